@@ -1,0 +1,1 @@
+//! Proxy, circuit pool and stream resume.

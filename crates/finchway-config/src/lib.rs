@@ -1,0 +1,1 @@
+//! TOML loading and quantities with units.

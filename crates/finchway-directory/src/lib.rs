@@ -1,0 +1,1 @@
+//! Descriptors, signed relay lists, authority and cache.

@@ -1,0 +1,3 @@
+//! Frames, cells, handshake, onion layers, credit and stream state, without I/O.
+
+pub mod identity;

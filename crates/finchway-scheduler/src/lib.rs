@@ -1,0 +1,1 @@
+//! Priority, progress floor, write limit, pacer and uplink estimator, without I/O.

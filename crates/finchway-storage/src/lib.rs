@@ -1,0 +1,1 @@
+//! The data directory: keys and versioned state files.

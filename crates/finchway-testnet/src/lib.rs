@@ -1,0 +1,1 @@
+//! Test networks, load, faults and reports.

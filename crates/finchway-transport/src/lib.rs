@@ -1,0 +1,1 @@
+//! The data path that relays, clients and endpoints share.
