@@ -1,0 +1,182 @@
+//! Loads a TOML file and locates errors in it.
+
+use std::{
+    fmt,
+    fs::File,
+    io::Read,
+    path::{Path, PathBuf},
+};
+
+use serde::de::DeserializeOwned;
+use toml::de::{DeTable, Deserializer};
+
+/// Large enough for a generated scenario; refuses a device or a disk image given by mistake.
+const MAX_FILE_BYTES: u64 = 16 << 20;
+
+/// Reads and deserializes the TOML file at `path`.
+pub fn load_file<T: DeserializeOwned>(path: impl AsRef<Path>) -> Result<T, ConfigError> {
+    ConfigFile::read(path.as_ref())?.parse()
+}
+
+/// The text of a TOML file, kept so that checks after deserialization can name a line too.
+pub struct ConfigFile {
+    path: PathBuf,
+    text: String,
+}
+
+impl ConfigFile {
+    pub fn read(path: &Path) -> Result<Self, ConfigError> {
+        let create_error = |line, cause| ConfigError {
+            path: path.to_owned(),
+            line,
+            key: None,
+            cause,
+        };
+        let mut bytes = Vec::new();
+        File::open(path)
+            .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes))
+            .map_err(|error| create_error(None, format!("cannot read the file: {error}")))?;
+        if bytes.len() as u64 > MAX_FILE_BYTES {
+            let cause = format!("the file exceeds the limit of {MAX_FILE_BYTES} bytes");
+            return Err(create_error(None, cause));
+        }
+        let text = String::from_utf8(bytes).map_err(|error| {
+            let line = count_lines(&error.as_bytes()[..error.utf8_error().valid_up_to()]);
+            create_error(Some(line), "invalid UTF-8; save the file as UTF-8".into())
+        })?;
+        let path = path.to_owned();
+        Ok(Self { path, text })
+    }
+
+    pub fn parse<T: DeserializeOwned>(&self) -> Result<T, ConfigError> {
+        let deserializer =
+            Deserializer::parse(&self.text).map_err(|error| self.convert_syntax_error(&error))?;
+        serde_path_to_error::deserialize(deserializer).map_err(|error| {
+            // An empty path means that a top-level key is missing, which no line is the cause of.
+            let key = error.path().iter().next().map(|_| error.path().to_string());
+            let offset = key
+                .as_ref()
+                .and(error.inner().span())
+                .map(|span| span.start);
+            self.create_error(offset, key, error.inner().message().to_owned())
+        })
+    }
+
+    /// Returns an error for the top-level `key`, with its line if the file has that key.
+    pub fn reject_key(&self, key: &str, cause: impl fmt::Display) -> ConfigError {
+        let (table, _) = DeTable::parse_recoverable(&self.text);
+        let offset = table.get_ref().get(key).map(|value| value.span().start);
+        self.create_error(offset, Some(key.to_owned()), cause.to_string())
+    }
+
+    /// Resolves a relative `path` against this file's directory.
+    pub fn resolve_path(&self, path: &Path) -> PathBuf {
+        self.path.with_file_name("").join(path)
+    }
+
+    /// A syntax error has no key, so the message quotes the line instead.
+    fn convert_syntax_error(&self, error: &toml::de::Error) -> ConfigError {
+        let offset = error.span().map(|span| span.start);
+        let mut converted = self.create_error(offset, None, error.message().to_owned());
+        if let Some(line) = converted.line.and_then(|n| self.text.lines().nth(n - 1)) {
+            let line = line.trim().replace(char::is_control, " ");
+            converted.cause = format!("invalid TOML in `{line:.100}`: {}", converted.cause);
+        }
+        converted
+    }
+
+    fn create_error(
+        &self,
+        offset: Option<usize>,
+        key: Option<String>,
+        cause: String,
+    ) -> ConfigError {
+        ConfigError {
+            path: self.path.clone(),
+            line: offset.map(|offset| count_lines(&self.text.as_bytes()[..offset])),
+            key,
+            cause,
+        }
+    }
+}
+
+fn count_lines(prefix: &[u8]) -> usize {
+    prefix.split(|&byte| byte == b'\n').count()
+}
+
+/// Displays as `FILE:LINE: KEY: CAUSE`.
+#[derive(Debug, thiserror::Error)]
+pub struct ConfigError {
+    path: PathBuf,
+    line: Option<usize>,
+    key: Option<String>,
+    cause: String,
+}
+
+impl fmt::Display for ConfigError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.path.display())?;
+        if let Some(line) = self.line {
+            write!(formatter, ":{line}")?;
+        }
+        if let Some(key) = &self.key {
+            write!(formatter, ": {key}")?;
+        }
+        write!(formatter, ": {}", self.cause)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Rate;
+
+    #[derive(Debug, serde::Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Sample {
+        rate: Rate,
+    }
+
+    fn load_bytes(bytes: &[u8]) -> Result<Sample, String> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, bytes).unwrap();
+        let path = file.path().to_str().unwrap();
+        load_file(path).map_err(|error| error.to_string().replace(path, "FILE"))
+    }
+
+    #[test]
+    fn accepts_byte_order_mark_and_crlf() {
+        let sample = load_bytes(b"\xef\xbb\xbfrate = \"1 Mbit/s\"\r\n# comment\r\n").unwrap();
+        assert_eq!(sample.rate.as_bytes_per_second(), 125_000);
+    }
+
+    #[test]
+    fn errors_name_file_line_key_and_cause() {
+        let cases: [(&[u8], &str); 5] = [
+            (
+                b"\nrate = 50",
+                "FILE:2: rate: invalid type: integer `50`, expected a rate",
+            ),
+            (
+                b"rate = '1 Mbps'\r\n\r\nrat = 1",
+                "FILE:3: rat: unknown field `rat`",
+            ),
+            (
+                b"\nrate = 50 Mbps",
+                "FILE:2: invalid TOML in `rate = 50 Mbps`",
+            ),
+            (b"\n# caf\xe9", "FILE:2: invalid UTF-8"),
+            (b"", "FILE: missing field `rate`"),
+        ];
+        for (bytes, expected_prefix) in cases {
+            let message = load_bytes(bytes).unwrap_err();
+            assert!(message.starts_with(expected_prefix), "{message}");
+        }
+    }
+
+    #[test]
+    fn refuses_an_unbounded_file() {
+        let error = load_file::<Sample>("/dev/zero").unwrap_err();
+        assert!(error.to_string().contains("exceeds the limit"), "{error}");
+    }
+}
