@@ -1,0 +1,190 @@
+//! The circuit handshake: Noise NK between an anonymous client and one hop.
+//!
+//! The client calls [`Initiator::start`] and sends the request. The hop answers with
+//! [`answer_handshake`], and the client passes the reply to [`Initiator::finish`].
+
+mod x25519;
+
+use snow::{Builder, HandshakeState};
+use zeroize::{Zeroize, ZeroizeOnDrop};
+
+pub use self::x25519::{OnionKey, OnionPublicKey};
+use crate::identity::Identity;
+
+const NOISE_PROTOCOL_NAME: &str = "Noise_NK_25519_AESGCM_SHA256";
+const PROLOGUE_PREFIX: &[u8] = b"finchway circuit handshake 1\0";
+const KEY_ID_SIZE: usize = 4;
+/// An ephemeral public key and the tag of an empty payload.
+const NOISE_MESSAGE_SIZE: usize = 32 + 16;
+
+pub const REQUEST_SIZE: usize = KEY_ID_SIZE + NOISE_MESSAGE_SIZE;
+pub const REPLY_SIZE: usize = NOISE_MESSAGE_SIZE;
+
+/// The first bytes of the hop's onion public key, followed by the first Noise message.
+pub type HandshakeRequest = [u8; REQUEST_SIZE];
+/// The second Noise message.
+pub type HandshakeReply = [u8; REPLY_SIZE];
+
+/// The secrets that a client shares with one hop of one circuit.
+#[derive(Zeroize, ZeroizeOnDrop)]
+pub struct HopKeys {
+    /// Protects cells that travel away from the client.
+    pub forward: [u8; 32],
+    /// Protects cells that travel toward the client.
+    pub backward: [u8; 32],
+    /// Identifies this handshake. A client signs it to prove its identity to an endpoint.
+    pub transcript_hash: [u8; 32],
+}
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum HandshakeError {
+    #[error("the handshake request names an onion key that this hop does not have")]
+    UnknownOnionKey,
+    #[error("the handshake message failed authentication: {0}")]
+    Authentication(#[from] snow::Error),
+}
+
+/// A client's handshake that awaits the hop's reply.
+pub struct Initiator(Box<HandshakeState>);
+
+impl Initiator {
+    /// Starts a handshake with the hop at `hop_position` (0 is the guard, 3 an endpoint).
+    ///
+    /// Fails only if `onion_key` is a point of low order.
+    pub fn start(
+        identity: &Identity,
+        onion_key: &OnionPublicKey,
+        hop_position: u8,
+    ) -> Result<(Self, HandshakeRequest), HandshakeError> {
+        let mut state = create_builder(None)
+            .prologue(&encode_prologue(identity, hop_position))?
+            .remote_public_key(&onion_key.0)?
+            .build_initiator()?;
+        let mut request = [0; REQUEST_SIZE];
+        let (key_id, message) = request.split_at_mut(KEY_ID_SIZE);
+        key_id.copy_from_slice(&onion_key.0[..KEY_ID_SIZE]);
+        state.write_message(&[], message)?;
+        Ok((Self(Box::new(state)), request))
+    }
+
+    pub fn finish(mut self, reply: &HandshakeReply) -> Result<HopKeys, HandshakeError> {
+        self.0.read_message(reply, &mut [])?;
+        Ok(derive_hop_keys(&mut self.0))
+    }
+}
+
+/// Answers `request` with the one of `onion_keys` that it names.
+///
+/// Fails unless the client meant this `identity` and this `hop_position`, so a relay cannot
+/// misreport a neighbour's position or claim another relay's onion key.
+pub fn answer_handshake<'a>(
+    identity: &Identity,
+    onion_keys: impl IntoIterator<Item = &'a OnionKey>,
+    hop_position: u8,
+    request: &HandshakeRequest,
+) -> Result<(HopKeys, HandshakeReply), HandshakeError> {
+    let (key_id, message) = request.split_at(KEY_ID_SIZE);
+    let onion_key = onion_keys
+        .into_iter()
+        .find(|key| key.get_public_key().0.starts_with(key_id))
+        .ok_or(HandshakeError::UnknownOnionKey)?;
+    let mut state = create_builder(Some(onion_key))
+        .prologue(&encode_prologue(identity, hop_position))?
+        .local_private_key(onion_key.as_bytes())?
+        .build_responder()?;
+    state.read_message(message, &mut [])?;
+    let mut reply = [0; REPLY_SIZE];
+    state.write_message(&[], &mut reply)?;
+    Ok((derive_hop_keys(&mut state), reply))
+}
+
+fn create_builder<'a>(static_key: Option<&OnionKey>) -> Builder<'a> {
+    let parameters = NOISE_PROTOCOL_NAME.parse();
+    let parameters = parameters.expect("NOISE_PROTOCOL_NAME is a valid protocol name");
+    Builder::with_resolver(parameters, Box::new(x25519::Provider(static_key.cloned())))
+}
+
+fn encode_prologue(identity: &Identity, hop_position: u8) -> Vec<u8> {
+    [PROLOGUE_PREFIX, &identity.0, &[hop_position]].concat()
+}
+
+fn derive_hop_keys(state: &mut HandshakeState) -> HopKeys {
+    let (forward, backward) = state.dangerously_get_raw_split();
+    let transcript_hash = state.get_handshake_hash().try_into();
+    HopKeys {
+        forward,
+        backward,
+        transcript_hash: transcript_hash.expect("a SHA-256 hash has 32 bytes"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::identity::IdentityKey;
+
+    const IDENTITY: Identity = Identity([7; 32]);
+
+    fn start_handshake(key: &OnionKey) -> (Initiator, HandshakeRequest) {
+        Initiator::start(&IDENTITY, &key.get_public_key(), 1).unwrap()
+    }
+
+    #[test]
+    fn both_sides_derive_the_same_keys_with_either_onion_key() {
+        let onion_keys = [OnionKey::generate(), OnionKey::generate()];
+        for key in &onion_keys {
+            let (initiator, request) = start_handshake(key);
+            let (hop, reply) = answer_handshake(&IDENTITY, &onion_keys, 1, &request).unwrap();
+            let client = initiator.finish(&reply).unwrap();
+            assert_eq!(client.forward, hop.forward);
+            assert_eq!(client.backward, hop.backward);
+            assert_eq!(client.transcript_hash, hop.transcript_hash);
+            assert_ne!(client.forward, client.backward);
+        }
+    }
+
+    #[test]
+    fn a_replayed_request_yields_different_keys() {
+        let key = OnionKey::generate();
+        let (_, request) = start_handshake(&key);
+        let answer = || answer_handshake(&IDENTITY, [&key], 1, &request).unwrap().0;
+        assert_ne!(answer().forward, answer().forward);
+    }
+
+    #[test]
+    fn a_request_is_bound_to_identity_position_and_onion_key() {
+        let key = OnionKey::generate();
+        let (_, request) = start_handshake(&key);
+        assert!(answer_handshake(&Identity([8; 32]), [&key], 1, &request).is_err());
+        assert!(answer_handshake(&IDENTITY, [&key], 2, &request).is_err());
+        let error = answer_handshake(&IDENTITY, [&OnionKey::generate()], 1, &request).err();
+        assert_eq!(error, Some(HandshakeError::UnknownOnionKey));
+    }
+
+    #[test]
+    fn every_altered_byte_fails_the_handshake() {
+        let key = OnionKey::generate();
+        for index in 0..REQUEST_SIZE {
+            let (initiator, mut request) = start_handshake(&key);
+            let (_, mut reply) = answer_handshake(&IDENTITY, [&key], 1, &request).unwrap();
+            request[index] ^= 0x80;
+            reply[index % REPLY_SIZE] ^= 0x80;
+            assert!(answer_handshake(&IDENTITY, [&key], 1, &request).is_err());
+            assert!(initiator.finish(&reply).is_err());
+        }
+    }
+
+    #[test]
+    fn a_low_order_onion_key_is_rejected() {
+        assert!(Initiator::start(&IDENTITY, &OnionPublicKey([0; 32]), 0).is_err());
+    }
+
+    #[test]
+    fn an_identity_and_its_key_convert_to_one_key_pair() {
+        let key = IdentityKey::generate();
+        assert_eq!(
+            OnionPublicKey::from_identity(&key.get_identity()),
+            Some(OnionKey::from_identity_key(&key).get_public_key())
+        );
+    }
+}
