@@ -1,1 +1,90 @@
 //! The data directory: keys and versioned state files.
+//!
+//! Every write replaces its file atomically and synchronizes the file and its directory, so that a
+//! crash, a power loss or a full disk leaves either the previous content or the new content.
+
+mod error;
+mod file;
+mod identity_key;
+
+use std::{
+    fs::{File, TryLockError},
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+};
+
+use finchway_protocol::identity::IdentityKey;
+use serde::{Serialize, de::DeserializeOwned};
+
+pub use crate::{error::StorageError, identity_key::load_or_create_identity_key};
+
+/// A data directory that this process has locked. The methods block on disk I/O.
+#[derive(Debug)]
+pub struct DataDirectory {
+    path: PathBuf,
+    /// The kernel releases the lock when the process ends, so a crash leaves no stale lock.
+    _lock_file: File,
+}
+
+impl DataDirectory {
+    /// Creates the directory with mode 0700 if it is absent, and locks it against other daemons.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self, StorageError> {
+        let path = path.as_ref().to_owned();
+        file::create_directory(&path)?;
+        let lock_path = path.join("lock");
+        let lock_file = File::options()
+            .create(true)
+            .append(true)
+            .mode(file::PRIVATE_FILE_MODE)
+            .open(&lock_path)
+            .map_err(|cause| StorageError::from_io("create", &lock_path, cause))?;
+        match lock_file.try_lock() {
+            Ok(()) => Ok(Self {
+                path,
+                _lock_file: lock_file,
+            }),
+            Err(TryLockError::WouldBlock) => Err(StorageError::Locked { path }),
+            Err(TryLockError::Error(cause)) => {
+                Err(StorageError::from_io("lock", &lock_path, cause))
+            }
+        }
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    /// See [`load_or_create_identity_key`].
+    pub fn load_or_create_identity_key(&self) -> Result<IdentityKey, StorageError> {
+        load_or_create_identity_key(&self.path)
+    }
+
+    /// Reads the JSON file that [`Self::save_state`] wrote, or returns `None` if it is absent.
+    pub fn load_state<T: DeserializeOwned>(
+        &self,
+        file_name: &str,
+        version: u32,
+    ) -> Result<Option<T>, StorageError> {
+        file::load_state(&self.path.join(file_name), version)
+    }
+
+    /// Writes `state` as JSON, together with the `version` of its format.
+    pub fn save_state<T: Serialize>(
+        &self,
+        file_name: &str,
+        version: u32,
+        state: &T,
+    ) -> Result<(), StorageError> {
+        file::save_state(&self.path.join(file_name), version, state)
+    }
+
+    /// Reads the file that [`Self::write_file`] wrote, or returns `None` if it is absent.
+    pub fn read_file(&self, file_name: &str) -> Result<Option<Vec<u8>>, StorageError> {
+        file::read_file(&self.path.join(file_name))
+    }
+
+    /// Writes `content` in a binary format that carries its own version.
+    pub fn write_file(&self, file_name: &str, content: &[u8]) -> Result<(), StorageError> {
+        file::write_file(&self.path.join(file_name), content)
+    }
+}

@@ -1,1 +1,3 @@
 //! The data path that relays, clients and endpoints share.
+
+pub mod tls;

@@ -1,0 +1,70 @@
+//! The file that holds a node's long-term private key.
+
+use std::{fs::File, path::Path};
+
+use finchway_protocol::identity::{Identity, IdentityKey};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroize;
+
+use crate::{StorageError, file};
+
+const FILE_NAME: &str = "identity.key";
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct StoredKey {
+    /// Every 32-byte value is a valid seed, so only this copy of the public key detects damage.
+    identity: Identity,
+    #[serde(with = "hex")]
+    seed: [u8; 32],
+}
+
+impl Drop for StoredKey {
+    fn drop(&mut self) {
+        self.seed.zeroize();
+    }
+}
+
+/// Returns the identity key in `data_directory`, and creates the directory and the key if absent.
+///
+/// An unreadable or damaged key is an error and stays unchanged. This function does not need the
+/// daemon's lock, so that `finchway keygen` can print the identity of a running daemon.
+pub fn load_or_create_identity_key(data_directory: &Path) -> Result<IdentityKey, StorageError> {
+    file::create_directory(data_directory)?;
+    // Without this lock, two processes that start together could each create a key.
+    let _creation_lock = File::open(data_directory)
+        .and_then(|directory| directory.lock().map(|()| directory))
+        .map_err(|cause| StorageError::from_io("lock", data_directory, cause))?;
+
+    let path = data_directory.join(FILE_NAME);
+    match file::load_state(&path, FORMAT_VERSION) {
+        Ok(Some(stored_key)) => verify_key(&path, &stored_key),
+        Ok(None) => create_key(&path),
+        Err(StorageError::DamagedState { path, cause }) => {
+            Err(StorageError::DamagedKey { path, cause })
+        }
+        Err(error) => Err(error),
+    }
+}
+
+fn verify_key(path: &Path, stored_key: &StoredKey) -> Result<IdentityKey, StorageError> {
+    let key = IdentityKey::from_seed(&stored_key.seed);
+    if key.get_identity() != stored_key.identity {
+        return Err(StorageError::DamagedKey {
+            path: path.to_owned(),
+            cause: "its seed does not match its identity".to_owned(),
+        });
+    }
+    Ok(key)
+}
+
+fn create_key(path: &Path) -> Result<IdentityKey, StorageError> {
+    let key = IdentityKey::generate();
+    let stored_key = StoredKey {
+        identity: key.get_identity(),
+        seed: *key.as_seed(),
+    };
+    file::save_state(path, FORMAT_VERSION, &stored_key)?;
+    tracing::info!(?path, "created a new identity key");
+    Ok(key)
+}

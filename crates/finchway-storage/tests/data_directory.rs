@@ -1,0 +1,94 @@
+use std::{fs, os::unix::fs::PermissionsExt, path::Path, thread};
+
+use finchway_protocol::identity::Identity;
+use finchway_storage::{DataDirectory, StorageError, load_or_create_identity_key};
+use tempfile::tempdir;
+
+fn load_identity(path: &Path) -> Result<Identity, StorageError> {
+    load_or_create_identity_key(path).map(|key| key.get_identity())
+}
+
+#[test]
+fn lock_excludes_a_second_daemon_but_not_keygen() {
+    let root = tempdir().unwrap();
+    let path = root.path().join("nested/data");
+    let directory = DataDirectory::open(&path).unwrap();
+    let key = directory.load_or_create_identity_key().unwrap();
+
+    let error = DataDirectory::open(&path).unwrap_err();
+    assert!(matches!(error, StorageError::Locked { .. }), "{error}");
+    assert_eq!(load_identity(&path).unwrap(), key.get_identity());
+    drop(directory);
+    DataDirectory::open(&path).unwrap();
+}
+
+#[test]
+fn concurrent_creation_gives_one_private_key() {
+    let root = tempdir().unwrap();
+    let identities = thread::scope(|scope| {
+        let threads = [(); 8].map(|()| scope.spawn(|| load_identity(root.path()).unwrap()));
+        threads.map(|thread| thread.join().unwrap())
+    });
+    assert_eq!(identities, [identities[0]; 8]);
+    let metadata = fs::metadata(root.path().join("identity.key")).unwrap();
+    assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn damaged_key_is_reported_and_never_replaced() {
+    let root = tempdir().unwrap();
+    load_identity(root.path()).unwrap();
+    let path = root.path().join("identity.key");
+    let original = fs::read(&path).unwrap();
+
+    for index in 0..original.len() {
+        let mut altered = original.clone();
+        altered[index] ^= 1;
+        for content in [&altered, &original[..index]] {
+            fs::write(&path, content).unwrap();
+            let error = load_identity(root.path()).unwrap_err();
+            assert!(error.to_string().contains("identity.key"), "{error}");
+            assert_eq!(fs::read(&path).unwrap(), content);
+        }
+    }
+}
+
+#[test]
+fn key_saved_by_an_editor_loads() {
+    let root = tempdir().unwrap();
+    let identity = load_identity(root.path()).unwrap();
+    let path = root.path().join("identity.key");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, format!("\u{feff}{text}\r\n")).unwrap();
+    assert_eq!(load_identity(root.path()).unwrap(), identity);
+}
+
+#[test]
+fn dangling_key_link_is_not_replaced() {
+    let root = tempdir().unwrap();
+    let path = root.path().join("identity.key");
+    std::os::unix::fs::symlink(root.path().join("unmounted/key"), &path).unwrap();
+    load_identity(root.path()).unwrap_err();
+    assert!(path.is_symlink());
+}
+
+#[test]
+fn state_round_trips_and_reports_version_and_damage() {
+    let root = tempdir().unwrap();
+    let directory = DataDirectory::open(root.path()).unwrap();
+    let load_state = |version| directory.load_state::<Vec<u8>>("state.json", version);
+    assert_eq!(load_state(1).unwrap(), None);
+
+    directory.save_state("state.json", 1, &[7, 8]).unwrap();
+    assert_eq!(load_state(1).unwrap(), Some(vec![7, 8]));
+    assert!(matches!(
+        load_state(2),
+        Err(StorageError::UnsupportedVersion { version: 1, .. })
+    ));
+
+    directory.write_file("state.json", b"{\"vers").unwrap();
+    assert!(matches!(
+        load_state(1),
+        Err(StorageError::DamagedState { .. })
+    ));
+}
