@@ -1,1 +1,4 @@
 //! Test networks, load, faults and reports.
+
+pub mod node;
+pub mod up;
