@@ -1,5 +1,17 @@
 //! Priority, progress floor, write limit, pacer and uplink estimator, without I/O.
 
+mod estimator;
+mod in_flight_cap;
 mod kind;
+mod pacer;
+mod probe;
+mod tcp_sample;
+mod write_limit;
 
+pub use estimator::{DelaySample, UplinkCounters, UplinkEstimator};
+pub use in_flight_cap::InFlightCap;
 pub use kind::{SchedulerKind, Urgency};
+pub use pacer::Pacer;
+pub use probe::{Probe, ProbeStatus};
+pub use tcp_sample::TcpSample;
+pub use write_limit::{Blocked, UNSENT_LOW_WATER_BYTES, WriteLimit};

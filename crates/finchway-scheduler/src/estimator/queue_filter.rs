@@ -1,0 +1,132 @@
+//! Derives the delay and the drain rate of the queue that all sockets share from delay samples.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+/// The filter uses the samples of this interval, within the two count bounds below.
+const WINDOW_DURATION: Duration = Duration::from_millis(40);
+const MIN_WINDOW_SAMPLES: usize = 4;
+const MAX_WINDOW_SAMPLES: usize = 64;
+const MAX_SAMPLE_AGE: Duration = Duration::from_millis(500);
+/// The filter selects the sample at this fraction of the sorted window. A shared queue delays
+/// every sample; a slow peer, jitter or a delayed ACK delays only some.
+const QUANTILE_DIVISOR: usize = 8;
+/// Over this span, a timing error of 1 ms changes the drain rate by 0.5%.
+const RATE_SPAN: Duration = Duration::from_millis(200);
+/// The span may shrink to this value to exclude the time before the queue formed.
+const MIN_RATE_SPAN: Duration = Duration::from_millis(40);
+const NOISE_INTERVAL: Duration = Duration::from_millis(50);
+const NOISE_GAIN: f64 = 1.0 / 40.0;
+
+/// The result of one [`Probe`](crate::Probe).
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct DelaySample {
+    pub sent_at: Instant,
+    /// The pacer's total at `sent_at`.
+    pub charged_bytes: u64,
+    /// The round trip minus `min_rtt`.
+    pub queue_delay: Duration,
+    pub min_rtt: Duration,
+}
+
+impl DelaySample {
+    fn get_departure_time(&self) -> Instant {
+        self.sent_at + self.queue_delay
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct QueueFilter {
+    /// Recent samples with their arrival times.
+    window: VecDeque<(Instant, DelaySample)>,
+    /// Selected samples in order of `sent_at`, covering [`RATE_SPAN`].
+    selections: VecDeque<DelaySample>,
+    noise_reference: Option<(Instant, Duration)>,
+    /// Mean change of the filtered delay per [`NOISE_INTERVAL`].
+    pub noise: Duration,
+    /// Mean `min_rtt` of the window, which is the delay of the control loop.
+    pub mean_rtt: Duration,
+}
+
+impl QueueFilter {
+    /// Adds a sample and returns the shared queueing delay, once there are enough samples.
+    pub fn add_sample(
+        &mut self,
+        sample: DelaySample,
+        threshold: Duration,
+        now: Instant,
+    ) -> Option<Duration> {
+        self.window.push_back((now, sample));
+        while let Some(&(arrived_at, _)) = self.window.front() {
+            let max_age = if self.window.len() > MIN_WINDOW_SAMPLES {
+                WINDOW_DURATION
+            } else {
+                MAX_SAMPLE_AGE
+            };
+            if now - arrived_at <= max_age && self.window.len() <= MAX_WINDOW_SAMPLES {
+                break;
+            }
+            self.window.pop_front();
+        }
+        let mut samples: Vec<_> = self.window.iter().map(|(_, sample)| *sample).collect();
+        self.mean_rtt = samples
+            .iter()
+            .map(|sample| sample.min_rtt)
+            .sum::<Duration>()
+            / samples.len() as u32;
+        if samples.len() < MIN_WINDOW_SAMPLES {
+            return None;
+        }
+        samples.sort_by_key(|sample| (sample.queue_delay, now - sample.sent_at));
+        let selected = samples[samples.len() / QUANTILE_DIVISOR];
+        self.record_selection(selected);
+        self.update_noise(selected.queue_delay, threshold, now);
+        Some(selected.queue_delay)
+    }
+
+    /// Returns the rate at which this sender's bytes left the queue, in bytes per second. While
+    /// the queue stands and has no other sender, this is the link rate.
+    pub fn compute_drain_rate(&self, empty_queue_delay: Duration) -> Option<f64> {
+        let latest = self.selections.back()?;
+        let compute_span =
+            |sample: &DelaySample| latest.get_departure_time() - sample.get_departure_time();
+        let earliest = self
+            .selections
+            .iter()
+            .rfind(|sample| {
+                sample.queue_delay <= empty_queue_delay && compute_span(sample) >= MIN_RATE_SPAN
+            })
+            .or(self.selections.front())?;
+        let span = compute_span(earliest);
+        (span >= MIN_RATE_SPAN).then(|| {
+            latest.charged_bytes.saturating_sub(earliest.charged_bytes) as f64 / span.as_secs_f64()
+        })
+    }
+
+    fn record_selection(&mut self, selected: DelaySample) {
+        if self
+            .selections
+            .back()
+            .is_some_and(|latest| latest.sent_at >= selected.sent_at)
+        {
+            return;
+        }
+        self.selections.push_back(selected);
+        while self.selections.get(1).is_some_and(|second| {
+            selected.get_departure_time() - second.get_departure_time() >= RATE_SPAN
+        }) {
+            self.selections.pop_front();
+        }
+    }
+
+    fn update_noise(&mut self, queue_delay: Duration, threshold: Duration, now: Instant) {
+        let (measured_at, previous_delay) = *self.noise_reference.get_or_insert((now, queue_delay));
+        if now - measured_at >= NOISE_INTERVAL {
+            let change = queue_delay.abs_diff(previous_delay).min(threshold);
+            self.noise = self.noise.mul_f64(1.0 - NOISE_GAIN) + change.mul_f64(NOISE_GAIN);
+            self.noise_reference = Some((now, queue_delay));
+        }
+    }
+}

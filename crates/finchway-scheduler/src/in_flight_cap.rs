@@ -1,0 +1,144 @@
+//! Layer 2: a bound on one socket's bulk bytes in the network, so that a slow peer's own FIFO
+//! stays short.
+
+use std::time::{Duration, Instant};
+
+use crate::TcpSample;
+
+/// Three round trips of TCP slow start fit in the initial cap.
+const INITIAL_CAP_BYTES: f64 = 64.0 * 1024.0;
+/// With fewer segments in flight, delayed ACKs would idle the path.
+const MIN_CAP_SEGMENTS: usize = 3;
+/// Shortest interval between two adjustments; otherwise it is one RTT.
+const MIN_ROUND_DURATION: Duration = Duration::from_millis(10);
+/// Share of the tolerated queueing delay that the cap converges to.
+const TARGET_DELAY_RATIO: f64 = 0.6;
+/// Time for which a queue may outlast cuts of the cap before it counts as another sender's.
+const FOREIGN_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
+const SUSPENSION_DURATION: Duration = Duration::from_secs(15);
+
+/// A delay-based window on top of the kernel's congestion control, adjusted once per RTT.
+#[derive(Debug)]
+pub struct InFlightCap {
+    cap_bytes: f64,
+    round: Round,
+    /// Consecutive rounds that used the cap and saw no queue. Each doubles the increment.
+    clear_round_count: u8,
+    state: State,
+}
+
+#[derive(Debug)]
+struct Round {
+    started_at: Instant,
+    initial_acked_bytes: u64,
+    peak_in_flight_bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum State {
+    Clear,
+    Queued {
+        since: Instant,
+        initial_rate: f64,
+    },
+    /// Cuts cost throughput and removed no delay, as with a competing flow or a longer route.
+    Suspended {
+        until: Instant,
+    },
+}
+
+impl InFlightCap {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            cap_bytes: INITIAL_CAP_BYTES,
+            round: Round {
+                started_at: now,
+                initial_acked_bytes: 0,
+                peak_in_flight_bytes: 0,
+            },
+            clear_round_count: u8::MAX,
+            state: State::Clear,
+        }
+    }
+
+    pub fn get_bytes(&self) -> usize {
+        match self.state {
+            State::Suspended { .. } => usize::MAX,
+            State::Clear | State::Queued { .. } => self.cap_bytes as usize,
+        }
+    }
+
+    /// Records the bytes in flight just after a write, which no sample observes.
+    pub fn record_in_flight(&mut self, in_flight_bytes: usize) {
+        self.round.peak_in_flight_bytes = self.round.peak_in_flight_bytes.max(in_flight_bytes);
+    }
+
+    /// Adjusts the cap toward a queue shorter than `tolerated_delay` if a round has ended.
+    pub fn handle_sample(&mut self, sample: &TcpSample, tolerated_delay: Duration, now: Instant) {
+        let min_cap_bytes = (MIN_CAP_SEGMENTS * sample.mss) as f64;
+        if now - self.round.started_at >= sample.smoothed_rtt.max(MIN_ROUND_DURATION) {
+            // The RTT of a nearly idle socket measures delayed ACKs, not a queue.
+            if self.round.peak_in_flight_bytes > 2 * sample.mss {
+                self.update_state(sample, tolerated_delay, now);
+                self.adjust_cap(sample, tolerated_delay);
+            }
+            self.round = Round {
+                started_at: now,
+                initial_acked_bytes: sample.acked_bytes,
+                peak_in_flight_bytes: sample.compute_in_flight_bytes(),
+            };
+        }
+        self.cap_bytes = self.cap_bytes.max(min_cap_bytes);
+    }
+
+    fn adjust_cap(&mut self, sample: &TcpSample, tolerated_delay: Duration) {
+        let rtt = sample
+            .smoothed_rtt
+            .max(Duration::from_micros(1))
+            .as_secs_f64();
+        let queue_delay = rtt - sample.min_rtt.as_secs_f64();
+        let target_delay = TARGET_DELAY_RATIO * tolerated_delay.as_secs_f64();
+        let peak_bytes = self.round.peak_in_flight_bytes as f64;
+        let relative_error = (target_delay - queue_delay) / rtt;
+        if queue_delay > target_delay / 2.0 {
+            self.clear_round_count = 0;
+        }
+        if queue_delay > tolerated_delay.as_secs_f64() {
+            self.cap_bytes = self.cap_bytes.min(peak_bytes * (1.0 + relative_error));
+        } else if relative_error < 0.0 || 2.0 * peak_bytes >= self.cap_bytes {
+            // Half the error per round, because the RTT shows a change one round late.
+            let gain = 2f64.powi(self.clear_round_count.saturating_sub(1).into()) / 2.0;
+            self.cap_bytes *= (1.0 + gain * relative_error).min(2.0);
+            self.clear_round_count = self.clear_round_count.saturating_add(1);
+        }
+    }
+
+    /// Cutting the cap leaves the delivery rate unchanged if the queue is this socket's own.
+    fn update_state(&mut self, sample: &TcpSample, tolerated_delay: Duration, now: Instant) {
+        let acked_bytes = sample
+            .acked_bytes
+            .saturating_sub(self.round.initial_acked_bytes);
+        let rate = acked_bytes as f64 / (now - self.round.started_at).as_secs_f64();
+        let is_queued = sample.smoothed_rtt > sample.min_rtt + tolerated_delay;
+        if let State::Suspended { .. } = self.state {
+            self.cap_bytes = self.round.peak_in_flight_bytes as f64;
+        }
+        self.state = match self.state {
+            _ if !is_queued => State::Clear,
+            State::Suspended { until } if now < until => self.state,
+            State::Clear | State::Suspended { .. } => State::Queued {
+                since: now,
+                initial_rate: rate,
+            },
+            State::Queued {
+                since,
+                initial_rate,
+            } if now - since > FOREIGN_QUEUE_TIMEOUT && rate < initial_rate / 2.0 => {
+                State::Suspended {
+                    until: now + SUSPENSION_DURATION,
+                }
+            }
+            State::Queued { .. } => self.state,
+        };
+    }
+}

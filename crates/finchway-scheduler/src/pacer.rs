@@ -1,0 +1,184 @@
+//! Layer 3: one token bucket over all sockets, shared by all workers without a lock.
+
+use std::{
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use crate::Urgency;
+
+/// Unused time that the bucket retains. It exceeds the event loop's timer resolution of 1 ms, so
+/// that a late wake-up loses no throughput.
+const BUCKET_DEPTH: Duration = Duration::from_millis(2);
+/// Transmission time of one bulk write, and so the longest that it delays an interactive cell.
+const BATCH_DURATION: Duration = Duration::from_millis(1);
+/// More than one segment, so that the peer acknowledges the write without delay.
+const MIN_BATCH_BYTES: usize = 2048;
+/// Larger writes save no further CPU time.
+const MAX_BATCH_BYTES: usize = 128 * 1024;
+/// Urgent writes may run ahead of the rate by this time plus [`OVERDRAFT_BYTES`].
+const OVERDRAFT_DURATION: Duration = Duration::from_millis(10);
+/// One low-rate burst with its overhead.
+const OVERDRAFT_BYTES: usize = 20 * 1024;
+const NANOS_PER_SECOND: u64 = 1_000_000_000;
+
+/// A token bucket in virtual-scheduling form: its state is the time at which all bytes charged so
+/// far will have left at the current rate.
+#[derive(Debug)]
+pub struct Pacer {
+    epoch: Instant,
+    idle_at_nanos: AtomicU64,
+    rate: AtomicU64,
+    charged_bytes: AtomicU64,
+    has_refused: AtomicBool,
+}
+
+impl Pacer {
+    /// Creates a pacer with `rate` in bytes per second.
+    pub fn new(rate: u64, now: Instant) -> Self {
+        Self {
+            epoch: now,
+            idle_at_nanos: AtomicU64::new(0),
+            rate: AtomicU64::new(rate.max(1)),
+            charged_bytes: AtomicU64::new(0),
+            has_refused: AtomicBool::new(false),
+        }
+    }
+
+    pub fn get_rate(&self) -> u64 {
+        self.rate.load(Relaxed)
+    }
+
+    pub fn set_rate(&self, rate: u64) {
+        self.rate.store(rate.max(1), Relaxed);
+    }
+
+    /// Returns the total of all charges.
+    pub fn get_charged_bytes(&self) -> u64 {
+        self.charged_bytes.load(Relaxed)
+    }
+
+    /// Returns the size of one write at the current rate.
+    pub fn get_batch_bytes(&self) -> usize {
+        ((self.get_rate() as f64 * BATCH_DURATION.as_secs_f64()) as usize)
+            .clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES)
+    }
+
+    /// Returns whether a write has been refused since the previous call.
+    pub fn take_has_refused(&self) -> bool {
+        self.has_refused.swap(false, Relaxed)
+    }
+
+    /// Returns the size of the next write, or the time at which to ask again.
+    pub fn check_write(&self, urgency: Urgency, now: Instant) -> Result<usize, Instant> {
+        let ready_at_nanos = self
+            .idle_at_nanos
+            .load(Relaxed)
+            .saturating_sub(self.compute_overdraft_nanos(urgency));
+        if ready_at_nanos <= self.convert_to_nanos(now) {
+            return Ok(self.get_batch_bytes());
+        }
+        self.has_refused.store(true, Relaxed);
+        Err(self.epoch + Duration::from_nanos(ready_at_nanos))
+    }
+
+    /// Charges a completed write of `wire_bytes`, including packet headers.
+    pub fn charge_write(&self, wire_bytes: usize, now: Instant) {
+        self.charge(wire_bytes, self.compute_transmission_nanos(wire_bytes), now);
+    }
+
+    /// Charges ACKs and retransmissions. The kernel sends them unasked, so their debt is bounded:
+    /// a fast download must not block the control frames that keep its link alive.
+    pub fn charge_unpaced_traffic(&self, wire_bytes: usize, now: Instant) {
+        let debt_nanos = self
+            .idle_at_nanos
+            .load(Relaxed)
+            .saturating_sub(self.convert_to_nanos(now));
+        let free_nanos =
+            (self.compute_overdraft_nanos(Urgency::Interactive) / 2).saturating_sub(debt_nanos);
+        self.charge(
+            wire_bytes,
+            self.compute_transmission_nanos(wire_bytes).min(free_nanos),
+            now,
+        );
+    }
+
+    fn charge(&self, wire_bytes: usize, cost_nanos: u64, now: Instant) {
+        self.charged_bytes.fetch_add(wire_bytes as u64, Relaxed);
+        let earliest_nanos = self
+            .convert_to_nanos(now)
+            .saturating_sub(BUCKET_DEPTH.as_nanos() as u64);
+        self.idle_at_nanos.fetch_max(earliest_nanos, Relaxed);
+        self.idle_at_nanos.fetch_add(cost_nanos, Relaxed);
+    }
+
+    /// The floor may overdraw furthest, so that interactive overload cannot stall bulk circuits.
+    fn compute_overdraft_nanos(&self, urgency: Urgency) -> u64 {
+        let overdraft_bytes = match urgency {
+            Urgency::Bulk => return 0,
+            Urgency::Interactive => OVERDRAFT_BYTES,
+            Urgency::Floor => OVERDRAFT_BYTES + MIN_BATCH_BYTES,
+        };
+        OVERDRAFT_DURATION.as_nanos() as u64 + self.compute_transmission_nanos(overdraft_bytes)
+    }
+
+    fn compute_transmission_nanos(&self, byte_count: usize) -> u64 {
+        byte_count as u64 * NANOS_PER_SECOND / self.get_rate()
+    }
+
+    fn convert_to_nanos(&self, time: Instant) -> u64 {
+        (time - self.epoch).as_nanos() as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RATE: u64 = 5_000_000;
+
+    fn write_until_refused(pacer: &Pacer, urgency: Urgency, now: Instant) -> usize {
+        let mut written_bytes = 0;
+        while pacer.check_write(urgency, now).is_ok() {
+            pacer.charge_write(500, now);
+            written_bytes += 500;
+        }
+        written_bytes
+    }
+
+    #[test]
+    fn late_wakeups_still_reach_the_rate() {
+        let start = Instant::now();
+        let pacer = Pacer::new(RATE, start);
+        let mut now = start;
+        while now < start + Duration::from_secs(1) {
+            write_until_refused(&pacer, Urgency::Bulk, now);
+            now = pacer.check_write(Urgency::Bulk, now).unwrap_err() + Duration::from_micros(1500);
+        }
+        assert!(pacer.get_charged_bytes().abs_diff(RATE) < RATE / 100);
+    }
+
+    #[test]
+    fn idle_time_and_overdraft_give_bounded_bursts() {
+        let start = Instant::now();
+        let pacer = Pacer::new(RATE, start);
+        let now = start + Duration::from_secs(60);
+        assert_eq!(write_until_refused(&pacer, Urgency::Bulk, now), 10_500);
+        assert_eq!(
+            write_until_refused(&pacer, Urgency::Interactive, now),
+            70_000
+        );
+        assert_eq!(write_until_refused(&pacer, Urgency::Floor, now), 2500);
+    }
+
+    #[test]
+    fn acks_never_block_interactive_writes() {
+        let now = Instant::now();
+        let pacer = Pacer::new(RATE, now);
+        for _ in 0..100_000 {
+            pacer.charge_unpaced_traffic(66, now);
+        }
+        assert!(pacer.check_write(Urgency::Bulk, now).is_err());
+        assert!(pacer.check_write(Urgency::Interactive, now).is_ok());
+    }
+}

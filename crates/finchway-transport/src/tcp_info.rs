@@ -1,0 +1,65 @@
+//! Safe wrappers for the two socket queries that no maintained crate offers.
+
+#![allow(unsafe_code)]
+
+use std::{io, net::TcpStream, os::fd::AsRawFd, time::Duration};
+
+use finchway_scheduler::TcpSample;
+
+/// `TCP_CA_Recovery` in `linux/tcp.h`; the only higher state is `TCP_CA_Loss`.
+const TCP_CA_RECOVERY: u8 = 3;
+
+/// Reads `TCP_INFO`. The newest field used, `tcpi_snd_wnd`, requires Linux 5.4.
+pub fn read_tcp_info(socket: &TcpStream) -> io::Result<TcpSample> {
+    // SAFETY: `tcp_info` contains only integers, for which zero is a valid value.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: the descriptor is open, and the kernel writes at most `length` bytes to `info`.
+    check_status(unsafe {
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            (&raw mut info).cast(),
+            &raw mut length,
+        )
+    })?;
+    let min_rtt_micros = if info.tcpi_min_rtt == u32::MAX {
+        0
+    } else {
+        info.tcpi_min_rtt
+    };
+    Ok(TcpSample {
+        mss: info.tcpi_snd_mss.max(1) as usize,
+        cwnd_segments: info.tcpi_snd_cwnd as usize,
+        unacked_segments: info.tcpi_unacked as usize,
+        in_flight_segments: (info.tcpi_unacked + info.tcpi_retrans)
+            .saturating_sub(info.tcpi_sacked + info.tcpi_lost) as usize,
+        unsent_bytes: info.tcpi_notsent_bytes as usize,
+        peer_window_bytes: info.tcpi_snd_wnd as usize,
+        sent_bytes: info.tcpi_bytes_sent.saturating_sub(info.tcpi_bytes_retrans),
+        acked_bytes: info.tcpi_bytes_acked,
+        retransmitted_bytes: info.tcpi_bytes_retrans,
+        pacing_rate: info.tcpi_pacing_rate,
+        smoothed_rtt: Duration::from_micros(info.tcpi_rtt.into()),
+        min_rtt: Duration::from_micros(min_rtt_micros.into()),
+        is_recovering: info.tcpi_ca_state >= TCP_CA_RECOVERY,
+    })
+}
+
+/// Returns the bytes written to `socket` that the peer has not acknowledged, sent or not
+/// (`SIOCOUTQ`, which has the value of `TIOCOUTQ`).
+pub fn read_unacknowledged_bytes(socket: &TcpStream) -> io::Result<usize> {
+    let mut byte_count: libc::c_int = 0;
+    // SAFETY: the descriptor is open, and this request writes one `c_int`.
+    check_status(unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) })?;
+    Ok(byte_count as usize)
+}
+
+fn check_status(status: libc::c_int) -> io::Result<()> {
+    if status < 0 {
+        Err(io::Error::last_os_error())
+    } else {
+        Ok(())
+    }
+}

@@ -1,0 +1,277 @@
+//! Decides how many bytes a socket may receive and when: layers 1 to 3 of the write path.
+
+mod kist;
+mod socket;
+mod uplink;
+
+use std::{
+    io,
+    net::TcpStream,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+pub use finchway_scheduler::Blocked;
+use finchway_scheduler::{DelaySample, Probe, ProbeStatus, SchedulerKind, Urgency};
+use kist::KistRounds;
+use socket::GatedSocket;
+pub use uplink::Uplink;
+
+use crate::tcp_info::read_unacknowledged_bytes;
+
+/// Ethernet, IPv4 and TCP headers with timestamps. The estimator measures the link in the same
+/// unit, so another encapsulation changes only the reported rate.
+const PACKET_HEADER_BYTES: usize = 66;
+const PROBE_INTERVAL: Duration = Duration::from_micros(2500);
+/// A write of one segment is a poor probe, so it is used only after this long without a better one.
+const SMALL_PROBE_INTERVAL: Duration = Duration::from_millis(25);
+
+/// One worker's view of the uplink and of its sockets.
+///
+/// For each write, call [`check_pacer`](Self::check_pacer) and
+/// [`check_socket`](Self::check_socket), write the smaller number of bytes, and call
+/// [`record_write`](Self::record_write). Methods that take an `index` panic if no socket has it.
+#[derive(Debug)]
+pub struct WriteGate {
+    uplink: Arc<Uplink>,
+    sockets: Vec<Option<GatedSocket>>,
+    /// Outstanding probes with their socket indexes.
+    probes: Vec<(usize, Probe)>,
+    next_poll_at: Option<Instant>,
+    probed_at: Instant,
+    delay_samples: Vec<DelaySample>,
+    /// The result of the latest [`Uplink::update_estimate`], and its time.
+    delay_threshold: Option<Duration>,
+    estimated_at: Instant,
+    kist_rounds: KistRounds,
+}
+
+impl WriteGate {
+    pub fn new(uplink: Arc<Uplink>) -> Self {
+        let now = Instant::now();
+        Self {
+            uplink,
+            sockets: Vec::new(),
+            probes: Vec::new(),
+            next_poll_at: None,
+            probed_at: now,
+            delay_samples: Vec::new(),
+            delay_threshold: Some(Duration::ZERO),
+            estimated_at: now,
+            kist_rounds: KistRounds::new(now),
+        }
+    }
+
+    /// Registers a connected socket and sets its options.
+    pub fn add_socket(
+        &mut self,
+        index: usize,
+        stream: Arc<TcpStream>,
+        now: Instant,
+    ) -> io::Result<()> {
+        if index >= self.sockets.len() {
+            self.sockets.resize_with(index + 1, || None);
+        }
+        self.sockets[index] = Some(GatedSocket::new(stream, self.uplink.kind, now)?);
+        Ok(())
+    }
+
+    pub fn remove_socket(&mut self, index: usize) {
+        self.sockets[index] = None;
+        self.probes
+            .retain(|(probed_index, _)| *probed_index != index);
+    }
+
+    /// Returns the size of the next write, or the time at which to ask again.
+    pub fn check_pacer(&self, urgency: Urgency, now: Instant) -> Result<usize, Instant> {
+        self.uplink.pacer.check_write(urgency, now)
+    }
+
+    /// Returns the number of bytes, at least one, that the socket may receive.
+    pub fn check_socket(
+        &mut self,
+        index: usize,
+        urgency: Urgency,
+        now: Instant,
+    ) -> Result<usize, Blocked> {
+        match self.uplink.kind {
+            SchedulerKind::Paced => self.check_paced_socket(index, urgency, now),
+            SchedulerKind::Kist => self.check_kist_socket(index, now).ok_or(Blocked {
+                retry_at: self.kist_rounds.get_next_start(),
+                wait_for_writable: false,
+            }),
+            SchedulerKind::Fifo => Ok(usize::MAX),
+        }
+    }
+
+    /// Accounts for `byte_count` bytes that the kernel has just accepted.
+    pub fn record_write(
+        &mut self,
+        index: usize,
+        byte_count: usize,
+        urgency: Urgency,
+        now: Instant,
+    ) {
+        let socket = get_socket(&mut self.sockets, index);
+        socket.record_write(byte_count, urgency);
+        let packet_count = byte_count.div_ceil(socket.sample.mss);
+        if self.uplink.kind == SchedulerKind::Paced {
+            let is_probe_due = match packet_count {
+                0 => false,
+                1 => {
+                    urgency != Urgency::Interactive && now - self.probed_at >= SMALL_PROBE_INTERVAL
+                }
+                _ => now - self.probed_at >= PROBE_INTERVAL,
+            };
+            if is_probe_due {
+                self.start_probe(index, byte_count, now);
+            }
+            self.update_estimate(now);
+        }
+        self.uplink
+            .pacer
+            .charge_write(byte_count + packet_count * PACKET_HEADER_BYTES, now);
+    }
+
+    /// Charges the ACKs for `byte_count` received bytes: one for every two segments.
+    pub fn record_read(&mut self, index: usize, byte_count: usize, now: Instant) {
+        let mss = get_socket(&mut self.sockets, index).sample.mss;
+        self.uplink
+            .pacer
+            .charge_unpaced_traffic(byte_count.div_ceil(mss) * PACKET_HEADER_BYTES / 2, now);
+    }
+
+    /// Polls the probes that are due. Call it once per event loop iteration.
+    pub fn handle_timeouts(&mut self, now: Instant) {
+        self.kist_rounds.finish_iteration();
+        if self.next_poll_at.is_some_and(|poll_at| poll_at <= now) {
+            self.poll_probes(now);
+            self.update_estimate(now);
+        }
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Instant> {
+        self.next_poll_at.or(self.kist_rounds.get_open_round())
+    }
+
+    /// Returns the socket's minimum RTT as of its latest sample.
+    pub fn get_min_rtt(&self, index: usize) -> Duration {
+        self.sockets[index]
+            .as_ref()
+            .expect(UNKNOWN_INDEX)
+            .sample
+            .min_rtt
+    }
+
+    /// Returns the pacing rate in bytes per second.
+    pub fn get_rate(&self) -> u64 {
+        self.uplink.get_rate()
+    }
+
+    /// Returns the unsent bytes in this worker's kernel send buffers. It reads only the sockets
+    /// that received more than their latest sample showed they could transmit.
+    pub fn get_kernel_unsent_bytes(&mut self) -> u64 {
+        let now = Instant::now();
+        let mut unsent_bytes = 0;
+        for socket in self.sockets.iter_mut().flatten() {
+            if socket.sample.unsent_bytes > 0
+                || socket.bytes_since_sample > socket.sample.compute_free_window_bytes()
+            {
+                socket.refresh_sample(&self.uplink, self.delay_threshold, now);
+                unsent_bytes += socket.sample.unsent_bytes as u64;
+            }
+        }
+        unsent_bytes
+    }
+
+    /// Reads `TCP_INFO` only when the previous grant is too small for a worthwhile write.
+    fn check_paced_socket(
+        &mut self,
+        index: usize,
+        urgency: Urgency,
+        now: Instant,
+    ) -> Result<usize, Blocked> {
+        let socket = get_socket(&mut self.sockets, index);
+        let sufficient_bytes = socket
+            .bytes_since_sample
+            .clamp(1, self.uplink.pacer.get_batch_bytes());
+        if socket.limit.get_granted_bytes(urgency, now) < sufficient_bytes {
+            socket.refresh_sample(&self.uplink, self.delay_threshold, now);
+        }
+        match socket.limit.get_granted_bytes(urgency, now) {
+            0 => Err(socket.limit.schedule_retry(&socket.sample, now)),
+            granted_bytes => Ok(granted_bytes),
+        }
+    }
+
+    fn check_kist_socket(&mut self, index: usize, now: Instant) -> Option<usize> {
+        let round_start = self.kist_rounds.join_round(now)?;
+        let socket = get_socket(&mut self.sockets, index);
+        if socket.limit.get_sample_age(now) > now - round_start {
+            socket.refresh_sample(&self.uplink, None, now);
+        }
+        let limit_bytes = socket.sample.compute_kist_limit();
+        (limit_bytes > socket.bytes_since_sample).then(|| limit_bytes - socket.bytes_since_sample)
+    }
+
+    fn start_probe(&mut self, index: usize, write_bytes: usize, now: Instant) {
+        self.probed_at = now;
+        let socket = get_socket(&mut self.sockets, index);
+        socket.refresh_sample(&self.uplink, self.delay_threshold, now);
+        let Ok(queued_bytes) = read_unacknowledged_bytes(&socket.stream) else {
+            return;
+        };
+        // `now` predates the write, and the difference would be measured as queueing delay.
+        let probe = Probe::new(
+            &socket.sample,
+            queued_bytes,
+            write_bytes,
+            self.uplink.pacer.get_charged_bytes(),
+            Instant::now(),
+        );
+        self.next_poll_at = self
+            .next_poll_at
+            .into_iter()
+            .chain([probe.get_poll_time()])
+            .min();
+        self.probes.push((index, probe));
+    }
+
+    fn poll_probes(&mut self, now: Instant) {
+        let charged_bytes = self.uplink.pacer.get_charged_bytes();
+        self.probes.retain_mut(|(index, probe)| {
+            if probe.get_poll_time() > now {
+                return true;
+            }
+            let socket = get_socket(&mut self.sockets, *index);
+            if !socket.limit.get_sample_age(now).is_zero() {
+                socket.refresh_sample(&self.uplink, self.delay_threshold, now);
+            }
+            let status = probe.handle_sample(&socket.sample, charged_bytes, now);
+            if let ProbeStatus::Complete(sample) = status {
+                self.delay_samples.push(sample);
+            }
+            status == ProbeStatus::Pending
+        });
+        self.next_poll_at = self
+            .probes
+            .iter()
+            .map(|(_, probe)| probe.get_poll_time())
+            .min();
+    }
+
+    fn update_estimate(&mut self, now: Instant) {
+        if !self.delay_samples.is_empty() || now - self.estimated_at >= PROBE_INTERVAL {
+            self.estimated_at = now;
+            self.delay_threshold = self
+                .uplink
+                .update_estimate(self.delay_samples.drain(..), now);
+        }
+    }
+}
+
+const UNKNOWN_INDEX: &str = "index must have been registered with add_socket";
+
+fn get_socket(sockets: &mut [Option<GatedSocket>], index: usize) -> &mut GatedSocket {
+    sockets[index].as_mut().expect(UNKNOWN_INDEX)
+}
