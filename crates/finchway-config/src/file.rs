@@ -12,6 +12,7 @@ use toml::de::{DeTable, Deserializer};
 
 /// Large enough for a generated scenario; refuses a device or a disk image given by mistake.
 const MAX_FILE_BYTES: u64 = 16 << 20;
+const MAX_TYPO_DISTANCE: usize = 3;
 
 /// Reads and deserializes the TOML file at `path`.
 pub fn load_file<T: DeserializeOwned>(path: impl AsRef<Path>) -> Result<T, ConfigError> {
@@ -60,6 +61,25 @@ impl ConfigFile {
                 .map(|span| span.start);
             self.create_error(offset, key, error.inner().message().to_owned())
         })
+    }
+
+    /// Fails if the file has a top-level key outside `known_keys`, and suggests the closest one.
+    ///
+    /// This replaces `deny_unknown_fields` for a file that is parsed into several structs.
+    pub fn check_keys(&self, known_keys: &[&str]) -> Result<(), ConfigError> {
+        let table: toml::Table = self.parse()?;
+        let Some(key) = table.keys().find(|key| !known_keys.contains(&key.as_str())) else {
+            return Ok(());
+        };
+        let lowercase_key = key.to_lowercase();
+        let distances = known_keys
+            .iter()
+            .map(|known| (strsim::osa_distance(&lowercase_key, known), known));
+        let advice = match distances.min() {
+            Some((..=MAX_TYPO_DISTANCE, closest_key)) => format!("did you mean `{closest_key}`?"),
+            _ => format!("expected one of {}", known_keys.join(", ")),
+        };
+        Err(self.reject_key(key, format!("unknown key; {advice}")))
     }
 
     /// Returns an error for the top-level `key`, with its line if the file has that key.

@@ -3,11 +3,12 @@
 //! `Display` is exact, so that it parses back to the same value. With a precision (`{:.1}`), a rate
 //! or size is rounded for reading instead.
 
-use std::{fmt, marker::PhantomData, str::FromStr, time::Duration};
+use std::{fmt, time::Duration};
 
 use byte_unit::Unit;
 use jiff::fmt::friendly::{Spacing, SpanParser, SpanPrinter};
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use crate::text::{TextValue, implement_text_conversions};
 
 /// A data rate, such as `"50 Mbit/s"`, `"50Mbps"` or `"6 MB/s"`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -53,22 +54,7 @@ impl TimeSpan {
     }
 }
 
-#[derive(Debug, thiserror::Error)]
-#[error("{text:?} {cause}; expected {expected_forms}")]
-pub struct ParseQuantityError {
-    text: String,
-    cause: &'static str,
-    expected_forms: &'static str,
-}
-
-trait Quantity: Sized {
-    const EXPECTED_FORMS: &'static str;
-
-    /// Parses `text`, whose whitespace is single ASCII spaces. An error is a predicate of `text`.
-    fn parse_normalized(text: &str) -> Result<Self, &'static str>;
-}
-
-impl Quantity for Rate {
+impl TextValue for Rate {
     const EXPECTED_FORMS: &'static str = r#"a rate such as "50 Mbit/s", "50Mbps" or "6 MB/s""#;
 
     fn parse_normalized(text: &str) -> Result<Self, &'static str> {
@@ -94,7 +80,7 @@ impl Quantity for Rate {
     }
 }
 
-impl Quantity for Size {
+impl TextValue for Size {
     const EXPECTED_FORMS: &'static str = r#"a size such as "512 MiB", "2 TB" or "1500 B""#;
 
     fn parse_normalized(text: &str) -> Result<Self, &'static str> {
@@ -104,7 +90,7 @@ impl Quantity for Size {
     }
 }
 
-impl Quantity for TimeSpan {
+impl TextValue for TimeSpan {
     const EXPECTED_FORMS: &'static str = r#"a duration such as "30 s", "250 ms", "5 min" or "2 h""#;
 
     fn parse_normalized(text: &str) -> Result<Self, &'static str> {
@@ -207,55 +193,6 @@ impl fmt::Display for TimeSpan {
         let printer = SpanPrinter::new().spacing(Spacing::BetweenUnitsAndDesignators);
         formatter.pad(&printer.unsigned_duration_to_string(&self.0))
     }
-}
-
-fn parse_quantity<Q: Quantity>(text: &str) -> Result<Q, ParseQuantityError> {
-    // Text copied from a web page has a no-break space before the unit.
-    let words: Vec<_> = text.split_whitespace().collect();
-    Q::parse_normalized(&words.join(" ")).map_err(|cause| ParseQuantityError {
-        text: text.to_owned(),
-        cause,
-        expected_forms: Q::EXPECTED_FORMS,
-    })
-}
-
-/// Makes the error for a bare number show the accepted forms.
-struct QuantityVisitor<Q>(PhantomData<Q>);
-
-impl<Q: Quantity> de::Visitor<'_> for QuantityVisitor<Q> {
-    type Value = Q;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(Q::EXPECTED_FORMS)
-    }
-
-    fn visit_str<E: de::Error>(self, text: &str) -> Result<Q, E> {
-        parse_quantity(text).map_err(E::custom)
-    }
-}
-
-macro_rules! implement_text_conversions {
-    ($($quantity:ty),*) => {$(
-        impl FromStr for $quantity {
-            type Err = ParseQuantityError;
-
-            fn from_str(text: &str) -> Result<Self, Self::Err> {
-                parse_quantity(text)
-            }
-        }
-
-        impl Serialize for $quantity {
-            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                serializer.collect_str(self)
-            }
-        }
-
-        impl<'de> Deserialize<'de> for $quantity {
-            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                deserializer.deserialize_str(QuantityVisitor(PhantomData))
-            }
-        }
-    )*};
 }
 
 implement_text_conversions!(Rate, Size, TimeSpan);
