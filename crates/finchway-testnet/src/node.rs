@@ -1,7 +1,5 @@
 //! One daemon of a test network: its key, its configuration file and its process.
 
-pub mod http;
-
 use std::{
     env, fs,
     os::unix::process::CommandExt,

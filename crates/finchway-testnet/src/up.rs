@@ -5,7 +5,6 @@ mod network;
 
 use std::{
     fs,
-    net::SocketAddr,
     path::{Path, PathBuf},
     str::FromStr,
     thread,
@@ -14,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
-use finchway_config::Rate;
+use finchway_config::{Address, Rate};
 use finchway_scheduler::SchedulerKind;
 use signal_hook::{
     consts::{SIGCHLD, SIGINT, SIGTERM},
@@ -55,7 +54,7 @@ pub struct UpArguments {
 #[derive(Clone, Debug)]
 struct EndpointArgument {
     name: String,
-    forward: SocketAddr,
+    forward: Address,
 }
 
 impl FromStr for EndpointArgument {
@@ -72,9 +71,7 @@ impl FromStr for EndpointArgument {
         );
         Ok(Self {
             name: name.to_owned(),
-            forward: address
-                .parse()
-                .context("ADDRESS must be an IP address and port, such as 127.0.0.1:22")?,
+            forward: address.parse()?,
         })
     }
 }

@@ -14,7 +14,7 @@ use serde_json::json;
 use socket2::{Domain, Socket, Type};
 
 use super::{Manifest, ManifestEntry, UpArguments};
-use crate::node::{Node, http, stop_nodes};
+use crate::node::{Node, stop_nodes};
 
 const ROLES: [&str; 3] = ["guard", "middle", "exit"];
 const LOOPBACK_EXIT_POLICY: [&str; 3] = ["accept 127.0.0.0/8:*", "accept [::1]:*", "reject *:*"];
@@ -211,12 +211,12 @@ impl Member {
     fn is_ready(&self, relay_count: usize) -> bool {
         let address = self.entry.metrics_address;
         let lists_every_relay = || {
-            http::fetch_metrics(address).is_ok_and(|metrics| {
+            finchway_metrics::fetch_metrics(address).is_ok_and(|metrics| {
                 metrics.sum_samples("finchway_directory_relays") >= relay_count as f64
             })
         };
         let needs_relay_list = matches!(self.node.kind, NodeKind::Relay | NodeKind::Client);
-        http::is_ready(address) && (!needs_relay_list || lists_every_relay())
+        finchway_metrics::is_ready(address) && (!needs_relay_list || lists_every_relay())
     }
 }
 
