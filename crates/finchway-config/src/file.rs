@@ -8,7 +8,7 @@ use std::{
 };
 
 use serde::de::DeserializeOwned;
-use toml::de::{DeTable, Deserializer};
+use toml::de::{DeTable, DeValue, Deserializer};
 
 /// Large enough for a generated scenario; refuses a device or a disk image given by mistake.
 const MAX_FILE_BYTES: u64 = 16 << 20;
@@ -82,11 +82,18 @@ impl ConfigFile {
         Err(self.reject_key(key, format!("unknown key; {advice}")))
     }
 
-    /// Returns an error for the top-level `key`, with its line if the file has that key.
+    /// Returns an error for `key`, such as `nodes[2].uplink`, at the deepest part that the file has.
     pub fn reject_key(&self, key: &str, cause: impl fmt::Display) -> ConfigError {
-        let (table, _) = DeTable::parse_recoverable(&self.text);
-        let offset = table.get_ref().get(key).map(|value| value.span().start);
-        self.create_error(offset, Some(key.to_owned()), cause.to_string())
+        let root = DeValue::Table(DeTable::parse_recoverable(&self.text).0.into_inner());
+        let parts = key.split(['.', '[', ']']).filter(|part| !part.is_empty());
+        let offsets = parts.scan(&root, |value, part| {
+            let child = part
+                .parse::<usize>()
+                .map_or(value.get(part), |index| value.get(index))?;
+            *value = child.get_ref();
+            Some(child.span().start)
+        });
+        self.create_error(offsets.last(), Some(key.to_owned()), cause.to_string())
     }
 
     /// Resolves a relative `path` against this file's directory.
@@ -192,6 +199,18 @@ mod tests {
             let message = load_bytes(bytes).unwrap_err();
             assert!(message.starts_with(expected_prefix), "{message}");
         }
+    }
+
+    #[test]
+    fn locates_nested_and_misspelled_keys() {
+        let file = ConfigFile {
+            path: "FILE".into(),
+            text: "[[nodes]]\n[[nodes]]\nrate = 1".into(),
+        };
+        assert_eq!(file.reject_key("nodes[1].rate", "").line, Some(3));
+        assert_eq!(file.reject_key("nodes[1].delay", "").line, Some(2));
+        let message = file.check_keys(&["seed", "node"]).unwrap_err().to_string();
+        assert_eq!(message, "FILE:1: nodes: unknown key; did you mean `node`?");
     }
 
     #[test]

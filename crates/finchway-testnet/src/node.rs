@@ -1,7 +1,9 @@
 //! One daemon of a test network: its key, its configuration file and its process.
 
 use std::{
-    env, fs,
+    env,
+    ffi::OsString,
+    fs,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Stdio},
@@ -23,6 +25,7 @@ use serde::Serialize;
 /// exits, so that a test network leaves no process behind even after SIGKILL.
 pub const EXIT_WITH_PARENT_VARIABLE: &str = "FINCHWAY_EXIT_WITH_PARENT";
 
+const CONFIG_FILE_NAME: &str = "config.toml";
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const LOG_TAIL_LINE_COUNT: usize = 5;
 
@@ -34,6 +37,8 @@ pub struct Node {
     /// Holds `config.toml`, `log` and the data directory `data`.
     pub directory: PathBuf,
     pub config: toml::Table,
+    /// The program and arguments that `start` runs. A peer system replaces them.
+    pub command: Vec<OsString>,
     process: Option<Child>,
 }
 
@@ -46,6 +51,12 @@ impl Node {
             name: name.to_owned(),
             kind,
             identity: key.get_identity(),
+            command: vec![
+                env::current_exe()?.into(),
+                kind.to_string().into(),
+                "--config".into(),
+                directory.join(CONFIG_FILE_NAME).into(),
+            ],
             directory,
             config: toml::toml! {
                 data_directory = "data"
@@ -62,7 +73,7 @@ impl Node {
     }
 
     pub fn get_config_path(&self) -> PathBuf {
-        self.directory.join("config.toml")
+        self.directory.join(CONFIG_FILE_NAME)
     }
 
     pub fn write_config(&self) -> Result<()> {
@@ -82,13 +93,12 @@ impl Node {
             .create(true)
             .append(true)
             .open(self.directory.join("log"))?;
-        let process = Command::new(env::current_exe()?)
-            .args([&self.kind.to_string(), "--config"])
-            .arg(self.get_config_path())
+        let process = Command::new(&self.command[0])
+            .args(&self.command[1..])
             .env(EXIT_WITH_PARENT_VARIABLE, "1")
             .env_remove("NOTIFY_SOCKET")
             .stdin(Stdio::null())
-            .stdout(Stdio::null())
+            .stdout(log_file.try_clone()?)
             .stderr(log_file)
             // Ctrl-C then reaches only the parent, which decides how its nodes stop.
             .process_group(0)
