@@ -1,1 +1,74 @@
-//! Descriptors, signed relay lists, authority and cache.
+//! Descriptors, signed relay lists, authority, cache and path selection.
+//!
+//! - A relay runs a [`Publisher`], which sends its descriptor to every authority and serves lists.
+//! - Each [`Authority`] tests the relays and signs its own list once per epoch.
+//! - A [`Subscriber`] downloads the lists and combines them into a [`NetworkView`] by majority.
+//! - A client's [`PathSelector`] keeps its guards and draws paths from the view.
+//!
+//! `docs/directory.md` describes the protocol and its limits.
+
+mod address;
+mod authority;
+mod codec;
+mod descriptor;
+mod dialer;
+mod exit_policy;
+mod family;
+mod list;
+mod message;
+mod path;
+mod publisher;
+mod record;
+mod roles;
+mod secret;
+mod server;
+mod settings;
+mod store;
+mod subscriber;
+#[cfg(test)]
+mod tests;
+mod time;
+mod update;
+mod view;
+
+use std::{io, net::SocketAddr};
+
+pub use crate::{
+    address::is_private_address,
+    authority::{Authority, AuthoritySettings, AuthorityStatus},
+    exit_policy::{ExitPolicy, ExitRule, ParseRuleError},
+    family::FamilySecret,
+    path::{ExitRequirement, Path, PathError, PathRequest, PathSelector, PathSettings},
+    publisher::{DescriptorSettings, Publisher, PublisherStatus},
+    record::RelayRecord,
+    roles::Roles,
+    server::Uplink,
+    settings::{AuthorityAddress, DirectorySettings},
+    store::DirectoryStatus,
+    subscriber::Subscriber,
+    view::NetworkView,
+};
+
+/// The reason that a directory component cannot start or reload.
+#[derive(Debug, thiserror::Error)]
+pub enum DirectoryError {
+    #[error("{key} {cause}")]
+    InvalidSetting { key: &'static str, cause: String },
+    #[error("cannot listen on {address}: {cause}")]
+    Listen {
+        address: SocketAddr,
+        cause: io::Error,
+    },
+    #[error(transparent)]
+    Storage(#[from] finchway_storage::StorageError),
+}
+
+/// Runs work that grows with the network's size, or writes to disk, off the async threads.
+async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(output) => output,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down and is about to drop the caller.
+        Err(_) => std::future::pending().await,
+    }
+}

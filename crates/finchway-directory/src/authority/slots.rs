@@ -1,0 +1,49 @@
+//! Lays out a new list so that it differs from the previous one in as few slots as possible.
+
+use std::collections::BTreeMap;
+
+use crate::{
+    list::{Entry, Slot},
+    time::UnixTime,
+};
+
+/// A listed weight stays until it is off by more than one part in this many. Capacity estimates
+/// drift all the time, and each change costs every client a slot in its next diff.
+const WEIGHT_TOLERANCE_DIVISOR: u32 = 8;
+
+/// Keeps each relay in its slot of `previous_slots`, and puts new relays in the free slots.
+pub fn assign_slots(
+    previous_slots: &[Slot],
+    entries: Vec<Entry>,
+    signed_at: UnixTime,
+) -> Vec<Slot> {
+    let mut unplaced: BTreeMap<_, _> = entries
+        .into_iter()
+        .map(|entry| (entry.record.identity, entry))
+        .collect();
+    let kept_entries = previous_slots.iter().map(|slot| {
+        let previous = slot.entry.as_ref()?;
+        let mut entry = unplaced.remove(&previous.record.identity)?;
+        if entry.weight.abs_diff(previous.weight) <= entry.weight / WEIGHT_TOLERANCE_DIVISOR {
+            entry.weight = previous.weight;
+        }
+        Some(entry)
+    });
+    let mut entries: Vec<_> = kept_entries.collect();
+
+    let mut new_entries = unplaced.into_values();
+    for free_slot in entries.iter_mut().filter(|entry| entry.is_none()) {
+        *free_slot = new_entries.next();
+    }
+    entries.extend(new_entries.map(Some));
+    while entries.pop_if(|entry| entry.is_none()).is_some() {}
+
+    let slots = entries.into_iter().enumerate().map(|(index, entry)| {
+        let unchanged_slot = previous_slots.get(index).filter(|slot| slot.entry == entry);
+        Slot {
+            changed_at: unchanged_slot.map_or(signed_at, |slot| slot.changed_at),
+            entry,
+        }
+    });
+    slots.collect()
+}

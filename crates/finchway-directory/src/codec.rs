@@ -1,0 +1,52 @@
+//! The binary encoding of every directory document: `postcard`, with bounded sequences.
+
+use std::{fmt, io, marker::PhantomData};
+
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{DeserializeOwned, Error, SeqAccess, Visitor},
+};
+
+pub fn encode_value(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
+    postcard::to_vec(value).expect("directory documents have an encoding")
+}
+
+pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    postcard::from_bytes_exact(bytes)
+        .map_err(|error| io::Error::other(format!("malformed directory document: {error:?}")))
+}
+
+/// Deserializes at most `MAX_LENGTH` elements. An element is larger in memory than on the wire, so
+/// the limit on a message's size alone would be a loose bound on memory.
+pub fn deserialize_bounded<'de, D, T, const MAX_LENGTH: usize>(
+    deserializer: D,
+) -> Result<Vec<T>, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de>,
+{
+    deserializer.deserialize_seq(BoundedVisitor::<T, MAX_LENGTH>(PhantomData))
+}
+
+struct BoundedVisitor<T, const MAX_LENGTH: usize>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>, const MAX_LENGTH: usize> Visitor<'de>
+    for BoundedVisitor<T, MAX_LENGTH>
+{
+    type Value = Vec<T>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "at most {MAX_LENGTH} elements")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Vec<T>, A::Error> {
+        let mut elements = Vec::with_capacity(sequence.size_hint().unwrap_or(0).min(MAX_LENGTH));
+        while let Some(element) = sequence.next_element()? {
+            if elements.len() == MAX_LENGTH {
+                return Err(Error::invalid_length(MAX_LENGTH + 1, &self));
+            }
+            elements.push(element);
+        }
+        Ok(elements)
+    }
+}

@@ -1,0 +1,55 @@
+//! Connects to the first server of a queue that answers.
+
+use std::{collections::VecDeque, io, time::Duration};
+
+use finchway_transport::tls::Connector;
+use tokio::{task::JoinSet, time::timeout};
+
+use crate::{message::Connection, settings::ServerAddress};
+
+/// The next attempt starts after this delay, so a paused or unreachable server costs no timeout.
+const ATTEMPT_DELAY: Duration = Duration::from_secs(1);
+
+pub struct Dialer {
+    connector: Connector,
+    pub servers: VecDeque<ServerAddress>,
+    attempts: JoinSet<io::Result<Connection>>,
+}
+
+impl Dialer {
+    pub fn new(connector: &Connector, servers: impl IntoIterator<Item = ServerAddress>) -> Self {
+        Self {
+            connector: connector.clone(),
+            servers: servers.into_iter().collect(),
+            attempts: JoinSet::new(),
+        }
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        self.servers.is_empty() && self.attempts.is_empty()
+    }
+
+    /// Returns a connection to one more server, or the last error if no remaining server answers.
+    pub async fn connect_next(&mut self) -> io::Result<Connection> {
+        let mut last_error = io::Error::other("no directory server remains");
+        while !self.is_exhausted() {
+            if let Some(server) = self.servers.pop_front() {
+                let connector = self.connector.clone();
+                self.attempts
+                    .spawn(async move { Connection::open(&connector, server).await });
+            }
+            let Ok(Some(attempt)) = timeout(ATTEMPT_DELAY, self.attempts.join_next()).await else {
+                continue;
+            };
+            match attempt? {
+                Ok(connection) => {
+                    self.servers
+                        .retain(|server| server.identity != connection.server.identity);
+                    return Ok(connection);
+                }
+                Err(error) => last_error = error,
+            }
+        }
+        Err(last_error)
+    }
+}

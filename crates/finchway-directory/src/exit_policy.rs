@@ -1,0 +1,124 @@
+//! The destinations that an exit connects to.
+
+mod rule;
+
+use std::net::{IpAddr, SocketAddr};
+
+use ipnet::IpNet;
+use serde::{Deserialize, Deserializer, Serialize};
+
+pub use self::rule::{ExitRule, ParseRuleError};
+use crate::{
+    address::{is_private_address, is_private_network},
+    codec::deserialize_bounded,
+};
+
+const MAX_SUMMARY_RULES: usize = 128;
+
+/// An ordered list of rules. The first match decides, and no match rejects.
+///
+/// Two kinds of destination match an `accept` rule only if the rule names them: a private address
+/// needs a rule whose network lies inside a private range, and a public address of the exit itself
+/// needs a rule for exactly that address. So `accept *:*` never exposes the operator's network.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct ExitPolicy {
+    rules: Vec<ExitRule>,
+}
+
+impl Default for ExitPolicy {
+    /// Allows every public destination except SMTP, which attracts spam.
+    fn default() -> Self {
+        let rules = ["reject *:25", "accept *:*"].into_iter().map(str::parse);
+        rules
+            .collect::<Result<_, _>>()
+            .expect("the default rules are valid")
+    }
+}
+
+impl FromIterator<ExitRule> for ExitPolicy {
+    fn from_iter<T: IntoIterator<Item = ExitRule>>(rules: T) -> Self {
+        Self {
+            rules: rules.into_iter().collect(),
+        }
+    }
+}
+
+impl ExitPolicy {
+    pub const REJECT_ALL: Self = Self { rules: Vec::new() };
+
+    /// Returns whether an exit whose host has `own_addresses` may connect to `destination`.
+    pub fn allows(&self, destination: SocketAddr, own_addresses: &[IpAddr]) -> bool {
+        let address = destination.ip().to_canonical();
+        let is_named_by = |rule: &ExitRule| {
+            if is_private_address(address) {
+                rule.network.as_ref().is_some_and(is_private_network)
+            } else if own_addresses
+                .iter()
+                .any(|own| own.to_canonical() == address)
+            {
+                rule.network == Some(IpNet::from(address))
+            } else {
+                true
+            }
+        };
+        self.find_rules(destination.port())
+            .filter(|rule| {
+                rule.network
+                    .is_none_or(|network| network.contains(&address))
+            })
+            .find(|rule| !rule.is_accept || is_named_by(rule))
+            .is_some_and(|rule| rule.is_accept)
+    }
+
+    /// Returns whether `port` is open toward public IPv4 or IPv6 addresses in general.
+    pub(crate) fn allows_most_addresses(&self, port: u16) -> bool {
+        [IpAddr::from([0_u8; 4]), IpAddr::from([0_u8; 16])]
+            .iter()
+            .any(|address| {
+                self.find_rules(port)
+                    .filter(|rule| rule.is_wildcard())
+                    .find(|rule| rule.network.is_none_or(|network| network.contains(address)))
+                    .is_some_and(|rule| rule.is_accept)
+            })
+    }
+
+    /// Returns whether `port` may be open toward at least one address.
+    pub(crate) fn allows_some_address(&self, port: u16) -> bool {
+        self.find_rules(port)
+            .find(|rule| rule.is_accept || rule.network.is_none())
+            .is_some_and(|rule| rule.is_accept)
+    }
+
+    pub(crate) fn has_accept_rule(&self) -> bool {
+        self.rules.iter().any(|rule| rule.is_accept)
+    }
+
+    /// Returns the policy that the exit publishes, which has at most `MAX_SUMMARY_RULES` rules.
+    ///
+    /// A longer policy loses its address blocklist first, and then its tail. That errs toward
+    /// accepting: the exit enforces the whole policy, so the cost is one refused attempt.
+    pub(crate) fn to_summary(&self) -> Self {
+        let mut rules = self.rules.clone();
+        if rules.len() > MAX_SUMMARY_RULES {
+            rules.retain(|rule| rule.is_accept || rule.is_wildcard());
+        }
+        if rules.len() > MAX_SUMMARY_RULES {
+            rules.truncate(MAX_SUMMARY_RULES - 1);
+            rules.push(ExitRule::ACCEPT_ALL);
+        }
+        Self { rules }
+    }
+
+    pub(crate) fn deserialize_summary<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Self, D::Error> {
+        deserialize_bounded::<_, _, MAX_SUMMARY_RULES>(deserializer).map(|rules| Self { rules })
+    }
+
+    fn find_rules(&self, port: u16) -> impl Iterator<Item = &ExitRule> {
+        self.rules
+            .iter()
+            .filter(move |rule| rule.ports.contains(&port))
+    }
+}

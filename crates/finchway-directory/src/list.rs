@@ -1,0 +1,136 @@
+//! One authority's signed list of relays.
+//!
+//! A list is an array of slots. A relay keeps its slot while it is listed, and each slot has the
+//! time of its last change. So the current list alone yields a diff from any earlier list, and no
+//! node stores a history.
+
+use std::sync::Arc;
+
+use aws_lc_rs::digest::{Context, SHA256};
+use finchway_protocol::identity::{Identity, IdentityKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    RelayRecord,
+    codec::encode_value,
+    time::{LIST_LIFETIME_SECONDS, MAX_CLOCK_SKEW_SECONDS, UnixTime},
+};
+
+pub const MAX_RELAYS: usize = 100_000;
+/// The bytes per second that one unit of weight stands for.
+pub const WEIGHT_UNIT: u64 = 1000;
+const SIGNATURE_CONTEXT: &str = "relay list 1";
+/// Hashing in batches keeps the encoded list, 0.6 MB for 6,500 relays, out of memory.
+const HASH_BATCH_SLOTS: usize = 128;
+
+/// An authority's statement about one relay. On the wire, `Record` is an index into a table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry<Record = Arc<RelayRecord>> {
+    pub record: Record,
+    /// The path selection weight, in multiples of `WEIGHT_UNIT`.
+    pub weight: u32,
+    /// The start of the weight ramp, in hours since the Unix epoch. An authority that has lost its
+    /// disk recovers it from here.
+    pub first_listed_hour: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Slot {
+    /// The `signed_at` of the first list in which the slot had this `entry`.
+    pub changed_at: UnixTime,
+    pub entry: Option<Entry>,
+}
+
+/// The signed part of a list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    pub authority: Identity,
+    /// The start of the list's epoch.
+    pub signed_at: UnixTime,
+    pub slot_count: usize,
+    pub slots_hash: [u8; 32],
+}
+
+impl Header {
+    pub fn has_signature(&self, signature: &[u8]) -> bool {
+        self.authority
+            .verify_signature(SIGNATURE_CONTEXT, &encode_value(self), signature)
+    }
+
+    pub fn is_from_future(&self, now: UnixTime) -> bool {
+        self.signed_at > now + MAX_CLOCK_SKEW_SECONDS
+    }
+
+    pub fn is_valid(&self, now: UnixTime) -> bool {
+        !self.is_from_future(now) && now < self.signed_at + LIST_LIFETIME_SECONDS
+    }
+}
+
+/// The content of a list. Successive lists with the same content share it.
+#[derive(Debug)]
+pub struct Body {
+    pub slots: Vec<Slot>,
+    pub hash: [u8; 32],
+    pub encoded_size: usize,
+}
+
+impl Body {
+    pub fn new(slots: Vec<Slot>) -> Self {
+        let mut context = Context::new(&SHA256);
+        let mut encoded_size = 0;
+        for batch in slots.chunks(HASH_BATCH_SLOTS).map(encode_value) {
+            context.update(&batch);
+            encoded_size += batch.len();
+        }
+        let hash = context
+            .finish()
+            .as_ref()
+            .try_into()
+            .expect("a SHA-256 hash has 32 bytes");
+        Self {
+            slots,
+            hash,
+            encoded_size,
+        }
+    }
+}
+
+/// A list whose signature and hash have been verified.
+#[derive(Clone, Debug)]
+pub struct SignedList {
+    pub header: Header,
+    pub signature: Vec<u8>,
+    pub body: Arc<Body>,
+}
+
+impl SignedList {
+    pub fn new(slots: Vec<Slot>, signed_at: UnixTime, key: &IdentityKey) -> Self {
+        let body = Body::new(slots);
+        let header = Header {
+            authority: key.get_identity(),
+            signed_at,
+            slot_count: body.slots.len(),
+            slots_hash: body.hash,
+        };
+        Self {
+            header,
+            signature: key
+                .sign_message(SIGNATURE_CONTEXT, &encode_value(&header))
+                .into(),
+            body: Arc::new(body),
+        }
+    }
+
+    pub fn iter_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.body
+            .slots
+            .iter()
+            .filter_map(|slot| slot.entry.as_ref())
+    }
+}
+
+pub fn find_list<'a>(lists: &'a [SignedList], authority: &Identity) -> Option<&'a SignedList> {
+    lists
+        .iter()
+        .find(|list| list.header.authority == *authority)
+}

@@ -1,0 +1,187 @@
+//! The directory protocol: requests and responses on a TLS connection.
+//!
+//! A message is a 32-bit big-endian length and one Zstandard frame. The protocol's version is in
+//! the ALPN name of [`Service::Directory`].
+
+use std::{io, time::Duration};
+
+use finchway_transport::tls::{Connector, Service, TlsStream};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::{
+    codec::{decode_value, deserialize_bounded, encode_value},
+    descriptor::SignedDescriptor,
+    run_blocking,
+    settings::ServerAddress,
+    time::UnixTime,
+    update::{KnownLists, Update},
+};
+
+/// The limit for a handshake, and for each read or write.
+pub const IO_TIMEOUT: Duration = Duration::from_secs(10);
+/// The limit for a whole exchange.
+pub const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The limit for every message that holds no lists.
+pub const MAX_SMALL_MESSAGE_SIZE: usize = 16 * 1024;
+pub const REFERRAL_CACHE_COUNT: usize = 8;
+/// Keys make up most of a list, so higher levels gain little (`journal/directory-format.md`).
+const COMPRESSION_LEVEL: i32 = 1;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Asks for the lists that are newer than `known`.
+    GetLists {
+        known: KnownLists,
+        accepts_referral: bool,
+    },
+    /// Asks an authority to test and list the sender.
+    Publish(SignedDescriptor),
+    /// Asks an authority to unlist the sender.
+    Withdraw,
+    /// An authority's reachability test of a relay.
+    GetDescriptor,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Response {
+    Lists {
+        update: Update,
+        /// Serves only to explain a skewed clock; no decision depends on it.
+        server_time: UnixTime,
+    },
+    /// An authority sends a new client to caches for its first download.
+    Referral {
+        relay_count: usize,
+        #[serde(deserialize_with = "deserialize_bounded::<_, _, { 2 * REFERRAL_CACHE_COUNT }>")]
+        caches: Vec<ServerAddress>,
+    },
+    Accepted,
+    Descriptor(SignedDescriptor),
+    Refused {
+        reason: String,
+    },
+}
+
+impl Response {
+    /// Converts a response that is not the expected kind.
+    pub fn into_error(self) -> io::Error {
+        match self {
+            // The reason is a peer's text, on its way to our log.
+            Self::Refused { reason } => io::Error::other(format!(
+                "refused: {:.300}",
+                reason.escape_debug().to_string()
+            )),
+            _ => io::Error::other("the response does not match the request"),
+        }
+    }
+}
+
+/// The requesting end of a connection.
+pub struct Connection {
+    pub server: ServerAddress,
+    stream: TlsStream,
+    /// The size of the last response on the wire.
+    pub response_size: usize,
+}
+
+impl Connection {
+    pub async fn open(connector: &Connector, server: ServerAddress) -> io::Result<Self> {
+        let handshake = connector.connect(server.address, server.identity, Service::Directory);
+        let stream = limit_time(IO_TIMEOUT, handshake).await.map_err(|cause| {
+            io::Error::new(
+                cause.kind(),
+                format!("cannot connect to {}: {cause}", server.address),
+            )
+        })?;
+        Ok(Self {
+            server,
+            stream,
+            response_size: 0,
+        })
+    }
+
+    /// Returns the response, which may have `max_size` bytes both before and after decompression.
+    pub async fn send_request(
+        &mut self,
+        request: &Request,
+        max_size: usize,
+    ) -> io::Result<Response> {
+        let response_timeout = match request {
+            // The authority answers after its reachability test.
+            Request::Publish(_) => 3 * IO_TIMEOUT,
+            _ => IO_TIMEOUT,
+        };
+        let exchange = async {
+            write_bytes(&mut self.stream, &encode_message(request)).await?;
+            read_frame(&mut self.stream, max_size, response_timeout).await
+        };
+        let frame = limit_time(EXCHANGE_TIMEOUT, exchange).await?;
+        self.response_size = frame.len();
+        if max_size <= MAX_SMALL_MESSAGE_SIZE {
+            return decode_frame(&frame, max_size);
+        }
+        run_blocking(move || decode_frame(&frame, max_size)).await
+    }
+}
+
+pub fn encode_message(message: &impl Serialize) -> Vec<u8> {
+    let frame = zstd::bulk::compress(&encode_value(message), COMPRESSION_LEVEL)
+        .expect("compression into a vector succeeds");
+    [&(frame.len() as u32).to_be_bytes(), &frame[..]].concat()
+}
+
+pub fn decode_frame<T: DeserializeOwned>(frame: &[u8], max_size: usize) -> io::Result<T> {
+    decode_value(&zstd::bulk::decompress(frame, max_size)?)
+}
+
+pub async fn read_request(stream: &mut TlsStream) -> io::Result<Request> {
+    let frame = read_frame(stream, MAX_SMALL_MESSAGE_SIZE, IO_TIMEOUT);
+    decode_frame(
+        &limit_time(IO_TIMEOUT, frame).await?,
+        MAX_SMALL_MESSAGE_SIZE,
+    )
+}
+
+pub async fn write_bytes(stream: &mut TlsStream, bytes: &[u8]) -> io::Result<()> {
+    let write = async {
+        stream.write_all(bytes).await?;
+        stream.flush().await
+    };
+    limit_time(IO_TIMEOUT, write).await
+}
+
+pub async fn limit_time<T>(
+    timeout: Duration,
+    operation: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    tokio::time::timeout(timeout, operation)
+        .await
+        .unwrap_or_else(|_| {
+            Err(io::Error::new(
+                io::ErrorKind::TimedOut,
+                format!("timed out after {} s", timeout.as_secs()),
+            ))
+        })
+}
+
+async fn read_frame(
+    stream: &mut TlsStream,
+    max_size: usize,
+    first_byte_timeout: Duration,
+) -> io::Result<Vec<u8>> {
+    let size = limit_time(first_byte_timeout, stream.read_u32()).await? as usize;
+    if size > max_size {
+        return Err(io::Error::other(format!(
+            "message size {size} exceeds max_size {max_size}"
+        )));
+    }
+    let mut frame = Vec::with_capacity(size);
+    let mut reader = stream.take(size as u64);
+    while frame.len() < size {
+        if limit_time(IO_TIMEOUT, reader.read_buf(&mut frame)).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(frame)
+}

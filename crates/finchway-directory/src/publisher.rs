@@ -1,0 +1,260 @@
+//! A relay's part of the directory: its descriptor, its onion keys and its cache of lists.
+
+mod onion_keys;
+mod publication;
+
+use std::{
+    collections::BTreeMap,
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use finchway_protocol::{
+    handshake::OnionKey,
+    identity::{Identity, IdentityKey},
+};
+use finchway_storage::DataDirectory;
+use finchway_transport::tls::TlsStream;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{sync::watch, task::JoinSet};
+
+use self::{onion_keys::OnionKeys, publication::maintain_publication};
+use crate::{
+    DirectoryError, DirectorySettings, DirectoryStatus, ExitPolicy, FamilySecret, RelayRecord,
+    Roles, Subscriber, Uplink,
+    descriptor::{Descriptor, SignedDescriptor},
+    family::FamilyProof,
+    list::WEIGHT_UNIT,
+    message::{Request, Response},
+    record::validate_addresses,
+    server::{ConnectionLimiter, DEFAULT_CAPACITY, Peer, RequestHandler, Server},
+    store::ListStore,
+    time::get_unix_time,
+};
+
+const MAX_CONNECTIONS: usize = 64;
+
+/// What a relay says about itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DescriptorSettings {
+    /// At most one per address family. A single wildcard address stands for the address from which
+    /// the authorities see the relay connect.
+    pub addresses: Vec<SocketAddr>,
+    pub roles: Roles,
+    pub exit_policy: ExitPolicy,
+    /// In bytes per second. The default is the capacity of the [`Uplink`].
+    pub advertised_bandwidth: Option<u64>,
+    pub family_secret: Option<FamilySecret>,
+}
+
+impl DescriptorSettings {
+    pub fn validate(&self) -> Result<(), DirectoryError> {
+        validate_addresses(&self.addresses).map_err(|cause| DirectoryError::InvalidSetting {
+            key: "advertised_addresses",
+            cause: cause.to_owned(),
+        })
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublisherStatus {
+    pub is_listed: bool,
+    /// The path selection weight after ramp and caps, in bytes per second.
+    pub weight: Option<u64>,
+    /// For each authority that has not accepted the descriptor, the reason.
+    pub publication_errors: BTreeMap<Identity, String>,
+    pub directory: DirectoryStatus,
+}
+
+/// A handle to a relay's directory tasks, which end when the last clone is dropped.
+#[derive(Clone)]
+pub struct Publisher {
+    state: Arc<PublisherState>,
+    _tasks: Arc<JoinSet<()>>,
+}
+
+struct PublisherState {
+    identity_key: IdentityKey,
+    settings: watch::Sender<DescriptorSettings>,
+    is_withdrawn: AtomicBool,
+    onion_keys: Mutex<OnionKeys>,
+    uplink: Arc<dyn Uplink>,
+    store: Arc<ListStore>,
+    subscriber: Subscriber,
+    server: Server,
+    connection_limiter: ConnectionLimiter,
+    publication_errors: Mutex<BTreeMap<Identity, String>>,
+}
+
+impl Publisher {
+    /// Starts publishing on the current tokio runtime. The relay must already listen, and must pass
+    /// its directory connections to [`Self::serve`], because the authorities connect back at once.
+    pub fn start(
+        directory_settings: DirectorySettings,
+        settings: DescriptorSettings,
+        identity_key: &IdentityKey,
+        data_directory: Option<Arc<DataDirectory>>,
+        uplink: Arc<dyn Uplink>,
+    ) -> Result<Self, DirectoryError> {
+        settings.validate()?;
+        let store = ListStore::open(directory_settings, None, data_directory)?;
+        let state = Arc::new(PublisherState {
+            identity_key: IdentityKey::from_seed(identity_key.as_seed()),
+            settings: watch::Sender::new(settings),
+            is_withdrawn: AtomicBool::new(false),
+            onion_keys: Mutex::new(OnionKeys::new(identity_key, get_unix_time())),
+            subscriber: Subscriber::start_with_store(
+                store.clone(),
+                Some(identity_key.get_identity()),
+            ),
+            server: Server::for_relay(store.clone(), uplink.clone()),
+            connection_limiter: ConnectionLimiter::new(
+                MAX_CONNECTIONS,
+                store.settings.testing_network,
+            ),
+            publication_errors: Mutex::default(),
+            uplink,
+            store,
+        });
+        let authorities = state.store.settings.get_identities().into_iter();
+        let tasks = authorities.map(|authority| maintain_publication(state.clone(), authority));
+        Ok(Self {
+            _tasks: Arc::new(tasks.collect()),
+            state,
+        })
+    }
+
+    /// Returns the keys that the relay accepts in circuit handshakes now, the listed one first.
+    pub fn get_onion_keys(&self) -> Arc<[OnionKey; 3]> {
+        self.state.get_onion_keys()
+    }
+
+    /// Returns whether a majority of the authorities lists the relay at its present addresses.
+    pub fn is_listed(&self) -> bool {
+        let view = self.state.store.get_view();
+        view.get_relay(&self.state.identity_key.get_identity())
+            .is_some_and(|record| record.has_addresses(&self.state.settings.borrow().addresses))
+    }
+
+    pub fn get_subscriber(&self) -> &Subscriber {
+        &self.state.subscriber
+    }
+
+    /// Answers one directory connection, or closes it at once if too many are open.
+    pub async fn serve(&self, stream: TlsStream, peer_identity: Option<Identity>) {
+        let Ok(address) = stream.get_ref().0.peer_addr() else {
+            return;
+        };
+        let peer = Peer {
+            address: address.ip(),
+            identity: peer_identity,
+        };
+        let permit = self.state.connection_limiter.admit_connection(peer.address);
+        // Otherwise anybody could fail the relay's reachability tests by holding connections open.
+        if permit.is_some() || self.state.is_authority(peer) {
+            self.state
+                .server
+                .serve_connection(stream, peer, &*self.state)
+                .await;
+        }
+    }
+
+    /// Sends a descriptor with `settings` to every authority.
+    pub fn reload(&self, settings: DescriptorSettings) -> Result<(), DirectoryError> {
+        settings.validate()?;
+        self.state.settings.send_replace(settings);
+        Ok(())
+    }
+
+    /// Takes the relay off the lists, or puts it back.
+    pub fn set_withdrawn(&self, is_withdrawn: bool) {
+        self.state.settings.send_if_modified(|_| {
+            self.state
+                .is_withdrawn
+                .swap(is_withdrawn, Ordering::Relaxed)
+                != is_withdrawn
+        });
+    }
+
+    pub fn get_status(&self) -> PublisherStatus {
+        let view = self.state.store.get_view();
+        let entry = view.get_entry(&self.state.identity_key.get_identity());
+        PublisherStatus {
+            is_listed: self.is_listed(),
+            weight: entry.map(|entry| u64::from(entry.weight) * WEIGHT_UNIT),
+            publication_errors: self.state.publication_errors.lock().clone(),
+            directory: self.state.store.get_status(),
+        }
+    }
+}
+
+impl PublisherState {
+    fn get_onion_keys(&self) -> Arc<[OnionKey; 3]> {
+        self.onion_keys
+            .lock()
+            .get_keys(&self.identity_key, get_unix_time())
+    }
+
+    fn is_authority(&self, peer: Peer) -> bool {
+        peer.identity
+            .is_some_and(|identity| self.store.settings.is_authority(&identity))
+    }
+
+    fn create_descriptor(&self) -> Descriptor {
+        let settings = self.settings.borrow();
+        let identity = self.identity_key.get_identity();
+        let family_proof = settings
+            .family_secret
+            .as_ref()
+            .map(|secret| FamilyProof::new(secret, &identity));
+        let bandwidth = settings
+            .advertised_bandwidth
+            .or_else(|| self.uplink.get_capacity());
+        Descriptor {
+            record: RelayRecord {
+                identity,
+                addresses: settings.addresses.clone(),
+                onion_key: self.get_onion_keys()[0].get_public_key(),
+                roles: settings.roles,
+                exit_policy: if settings.roles.exit {
+                    settings.exit_policy.to_summary()
+                } else {
+                    ExitPolicy::REJECT_ALL
+                },
+                family: family_proof.as_ref().map(FamilyProof::get_family_id),
+            },
+            bandwidth: bandwidth.unwrap_or(DEFAULT_CAPACITY),
+            family_proof,
+        }
+    }
+
+    fn is_withdrawn(&self) -> bool {
+        self.is_withdrawn.load(Ordering::Relaxed)
+    }
+
+    /// Returns `None` while the relay is withdrawn.
+    fn sign_descriptor(&self) -> Option<SignedDescriptor> {
+        (!self.is_withdrawn())
+            .then(|| SignedDescriptor::new(self.create_descriptor(), &self.identity_key))
+    }
+}
+
+impl RequestHandler for PublisherState {
+    async fn handle_request(&self, request: Request, peer: Peer) -> io::Result<Response> {
+        match request {
+            // The live capacity estimate would let others observe the relay's load.
+            Request::GetDescriptor if self.is_authority(peer) => self
+                .sign_descriptor()
+                .map(Response::Descriptor)
+                .ok_or_else(|| io::Error::other("this relay has withdrawn")),
+            _ => Err(io::Error::other(
+                "this relay serves only lists to this peer",
+            )),
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! The serving end of the directory protocol, which authorities and relays share.
+
+mod admission;
+mod throttle;
+
+use std::{io, net::IpAddr, sync::Arc, time::Duration};
+
+use finchway_protocol::identity::Identity;
+use finchway_transport::tls::TlsStream;
+use socket2::SockRef;
+use tokio::{sync::Semaphore, time::sleep};
+
+use self::throttle::{MAX_CHUNK_SIZE, Throttle};
+pub use self::{
+    admission::ConnectionLimiter,
+    throttle::{DEFAULT_CAPACITY, Uplink},
+};
+use crate::{
+    message::{
+        EXCHANGE_TIMEOUT, REFERRAL_CACHE_COUNT, Request, Response, encode_message, limit_time,
+        read_request, write_bytes,
+    },
+    run_blocking,
+    store::ListStore,
+    time::get_unix_time,
+    update::{KnownLists, Update},
+};
+
+/// A download needs two requests if its diff does not apply.
+const MAX_REQUESTS_PER_CONNECTION: usize = 2;
+/// A response with more slots than this is large, and few of those are in progress at a time.
+const MAX_SMALL_RESPONSE_SLOTS: usize = 4096;
+/// In a smaller network a first download costs an authority little more than a referral.
+const MIN_REFERRAL_RELAY_COUNT: usize = 100;
+/// Bounds the CPU time spent on peers that request a large response and disconnect.
+const ABORTED_RESPONSE_PENALTY: Duration = Duration::from_secs(1);
+
+/// The requesting end of a connection.
+#[derive(Clone, Copy)]
+pub struct Peer {
+    pub address: IpAddr,
+    pub identity: Option<Identity>,
+}
+
+/// Answers the requests that differ between an authority and a relay.
+pub trait RequestHandler {
+    fn handle_request(
+        &self,
+        request: Request,
+        peer: Peer,
+    ) -> impl Future<Output = io::Result<Response>> + Send;
+}
+
+pub struct Server {
+    store: Arc<ListStore>,
+    /// Set on a relay, whose uplink belongs to its circuits.
+    throttle: Option<Throttle>,
+    large_responses: Semaphore,
+    encoders: Semaphore,
+}
+
+impl Server {
+    pub fn for_authority(store: Arc<ListStore>) -> Self {
+        Self {
+            store,
+            throttle: None,
+            large_responses: Semaphore::new(128),
+            encoders: Semaphore::new(4),
+        }
+    }
+
+    /// A relay sends one large response at a time: a second client is better off at another cache.
+    pub fn for_relay(store: Arc<ListStore>, uplink: Arc<dyn Uplink>) -> Self {
+        Self {
+            store,
+            throttle: Some(Throttle::new(uplink)),
+            large_responses: Semaphore::new(1),
+            encoders: Semaphore::new(1),
+        }
+    }
+
+    pub async fn serve_connection(
+        &self,
+        mut stream: TlsStream,
+        peer: Peer,
+        handler: &impl RequestHandler,
+    ) {
+        let exchange = async {
+            // Otherwise a reader that pauses would later release the throttled bytes in one burst.
+            SockRef::from(stream.get_ref().0).set_tcp_notsent_lowat(MAX_CHUNK_SIZE as u32)?;
+            for _ in 0..MAX_REQUESTS_PER_CONNECTION {
+                self.serve_request(&mut stream, peer, handler).await?;
+            }
+            Ok(())
+        };
+        if let Err(error) = limit_time(EXCHANGE_TIMEOUT, exchange).await
+            && error.kind() != io::ErrorKind::UnexpectedEof
+        {
+            tracing::debug!("directory connection failed: {error}");
+        }
+    }
+
+    async fn serve_request(
+        &self,
+        stream: &mut TlsStream,
+        peer: Peer,
+        handler: &impl RequestHandler,
+    ) -> io::Result<()> {
+        let response = match read_request(stream).await? {
+            Request::GetLists {
+                known,
+                accepts_referral,
+            } => match accepts_referral.then(|| self.create_referral()).flatten() {
+                Some(referral) => referral,
+                None => return self.send_lists(stream, known).await,
+            },
+            request => handler
+                .handle_request(request, peer)
+                .await
+                .unwrap_or_else(|error| Response::Refused {
+                    reason: error.to_string(),
+                }),
+        };
+        self.send_message(stream, &encode_message(&response)).await
+    }
+
+    fn create_referral(&self) -> Option<Response> {
+        let view = self.store.get_view();
+        let relay_count = view.get_relay_count();
+        (relay_count >= MIN_REFERRAL_RELAY_COUNT).then(|| Response::Referral {
+            relay_count,
+            caches: view.choose_caches(Vec::new(), REFERRAL_CACHE_COUNT),
+        })
+    }
+
+    async fn send_lists(&self, stream: &mut TlsStream, known: KnownLists) -> io::Result<()> {
+        let lists = self.store.get_lists();
+        let is_large = known.count_changes(&lists) > MAX_SMALL_RESPONSE_SLOTS;
+        let Ok(_permit) = is_large
+            .then(|| self.large_responses.try_acquire())
+            .transpose()
+        else {
+            let reason = "the server is busy with other downloads".to_owned();
+            return self
+                .send_message(stream, &encode_message(&Response::Refused { reason }))
+                .await;
+        };
+        let message = {
+            let _permit = self.encoders.acquire().await;
+            run_blocking(move || {
+                let update = Update::new(&lists, &known);
+                encode_message(&Response::Lists {
+                    update,
+                    server_time: get_unix_time(),
+                })
+            })
+            .await
+        };
+        let result = self.send_message(stream, &message).await;
+        if is_large && result.is_err() {
+            sleep(ABORTED_RESPONSE_PENALTY).await;
+        }
+        result
+    }
+
+    async fn send_message(&self, stream: &mut TlsStream, mut message: &[u8]) -> io::Result<()> {
+        while !message.is_empty() {
+            let chunk_size = match &self.throttle {
+                Some(throttle) => throttle.reserve_chunk(message.len()).await,
+                None => message.len().min(MAX_CHUNK_SIZE),
+            };
+            let (chunk, remainder) = message.split_at(chunk_size);
+            write_bytes(stream, chunk).await?;
+            self.store.metrics.served_bytes.inc_by(chunk_size as u64);
+            message = remainder;
+        }
+        Ok(())
+    }
+}

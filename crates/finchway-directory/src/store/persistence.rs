@@ -1,0 +1,94 @@
+//! The file that keeps lists across restarts.
+
+use std::{
+    error::Error,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use finchway_storage::DataDirectory;
+use parking_lot::Mutex;
+
+use super::ListStore;
+use crate::{
+    codec::{decode_value, encode_value},
+    list::SignedList,
+    time::get_unix_time,
+    update::{KnownLists, Update},
+};
+
+const FILE_NAME: &str = "relay-lists.bin";
+const FILE_PREFIX: &[u8] = b"finchway relay lists 1\n";
+/// Lists whose content is unchanged are saved this often, for their newer signatures.
+const SIGNATURE_SAVE_INTERVAL: Duration = Duration::from_mins(10);
+/// Bounds the mean disk traffic, in bytes per second, of a node whose lists change in every epoch.
+const MAX_WRITE_RATE: f64 = 20_000.0;
+
+pub struct ListFile {
+    data_directory: Arc<DataDirectory>,
+    last_save: Mutex<Option<Save>>,
+}
+
+struct Save {
+    time: Instant,
+    size: usize,
+    hashes: Vec<[u8; 32]>,
+}
+
+impl ListFile {
+    pub fn new(data_directory: Arc<DataDirectory>) -> Self {
+        Self {
+            data_directory,
+            last_save: Mutex::default(),
+        }
+    }
+
+    /// Verifies the saved lists like downloaded ones. Damage is not fatal: other nodes have copies.
+    pub fn load_into(&self, store: &ListStore) {
+        if let Err(error) = self.try_load_into(store) {
+            let path = self.data_directory.get_path().join(FILE_NAME);
+            tracing::warn!("cache file {path:?} is damaged ({error}); downloading the lists again");
+        }
+    }
+
+    fn try_load_into(&self, store: &ListStore) -> Result<(), Box<dyn Error>> {
+        let Some(content) = self.data_directory.read_file(FILE_NAME)? else {
+            return Ok(());
+        };
+        let content = content
+            .strip_prefix(FILE_PREFIX)
+            .ok_or("unknown format version")?;
+        let mut failures = store.apply_update(decode_value(content)?, get_unix_time());
+        failures
+            .pop()
+            .map_or(Ok(()), |(_, error)| Err(error.into()))
+    }
+
+    pub fn save_if_due(&self, lists: &[SignedList]) {
+        let hashes: Vec<_> = lists.iter().map(|list| list.body.hash).collect();
+        let mut last_save = self.last_save.lock();
+        let is_due = last_save.as_ref().is_none_or(|save| {
+            let interval = if save.hashes == hashes {
+                SIGNATURE_SAVE_INTERVAL
+            } else {
+                Duration::from_secs_f64(save.size as f64 / MAX_WRITE_RATE)
+            };
+            save.time.elapsed() >= interval
+        });
+        if lists.is_empty() || !is_due {
+            return;
+        }
+        let update = encode_value(&Update::new(lists, &KnownLists::default()));
+        if let Err(error) = self
+            .data_directory
+            .write_file(FILE_NAME, &[FILE_PREFIX, &update].concat())
+        {
+            tracing::warn!("{error}; continuing with the lists in memory");
+        }
+        *last_save = Some(Save {
+            time: Instant::now(),
+            size: update.len(),
+            hashes,
+        });
+    }
+}

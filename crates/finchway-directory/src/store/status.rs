@@ -1,0 +1,100 @@
+//! What a node reports about its lists: status, metrics and the clock warning.
+
+use prometheus_client::{
+    metrics::{counter::Counter, gauge::Gauge},
+    registry::Registry,
+};
+use serde::{Deserialize, Serialize};
+
+use super::ListStore;
+use crate::time::get_unix_time;
+
+/// A smaller offset can be a slow response.
+const MIN_REPORTED_CLOCK_OFFSET_SECONDS: u64 = 60;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryStatus {
+    /// The relays that a majority of the authorities lists.
+    pub relay_count: usize,
+    pub authority_count: usize,
+    /// The authorities of which this node holds an unexpired list.
+    pub valid_list_count: usize,
+    /// The authorities of which this node holds a current list.
+    pub fresh_list_count: usize,
+    pub clock_warning: Option<String>,
+}
+
+#[derive(Default)]
+pub struct Metrics {
+    pub relay_count: Gauge,
+    pub fresh_list_count: Gauge,
+    pub downloaded_bytes: Counter,
+    pub served_bytes: Counter,
+}
+
+impl Metrics {
+    pub fn register_in(&self, registry: &mut Registry) {
+        let registry = registry.sub_registry_with_prefix("directory");
+        registry.register(
+            "relays",
+            "Relays that a majority of the authorities lists",
+            self.relay_count.clone(),
+        );
+        registry.register(
+            "fresh_lists",
+            "Authorities of which this node holds a current list",
+            self.fresh_list_count.clone(),
+        );
+        registry.register(
+            "downloaded_bytes",
+            "Bytes of lists and diffs received",
+            self.downloaded_bytes.clone(),
+        );
+        registry.register(
+            "served_bytes",
+            "Bytes of directory responses sent",
+            self.served_bytes.clone(),
+        );
+    }
+}
+
+impl ListStore {
+    pub fn get_status(&self) -> DirectoryStatus {
+        let now = get_unix_time();
+        DirectoryStatus {
+            relay_count: self.get_view().get_relay_count(),
+            authority_count: self.settings.get_identities().len(),
+            valid_list_count: self
+                .get_lists()
+                .iter()
+                .filter(|list| list.header.is_valid(now))
+                .count(),
+            fresh_list_count: self.count_fresh_lists(now),
+            clock_warning: self.clock_warning.lock().clone(),
+        }
+    }
+
+    /// Warns if the local clock differs from that of every server in one round of downloads.
+    pub fn check_clock(&self, offsets_seconds: &[i64]) {
+        let Some(&offset) = offsets_seconds
+            .iter()
+            .min_by_key(|offset| offset.unsigned_abs())
+        else {
+            return;
+        };
+        let warning = (offset.unsigned_abs() >= MIN_REPORTED_CLOCK_OFFSET_SECONDS).then(|| {
+            let direction = if offset > 0 { "ahead of" } else { "behind" };
+            format!(
+                "clock skew: the local clock is {} s {direction} the directory servers; correct \
+                 the system time and time zone, because relay lists are unusable on a clock that \
+                 is 1 hour behind or 24 hours ahead",
+                offset.unsigned_abs()
+            )
+        });
+        let mut current_warning = self.clock_warning.lock();
+        if let (None, Some(warning)) = (&*current_warning, &warning) {
+            tracing::warn!("{warning}");
+        }
+        *current_warning = warning;
+    }
+}

@@ -1,0 +1,138 @@
+//! Keeps a node's view of the network current.
+
+mod round;
+
+use std::sync::Arc;
+
+use finchway_protocol::identity::Identity;
+use finchway_storage::DataDirectory;
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use tokio::{
+    sync::{Notify, watch},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+use self::round::run_round;
+use crate::{
+    DirectoryError, DirectorySettings, DirectoryStatus, NetworkView, store::ListStore,
+    time::add_jitter,
+};
+
+/// Refresh requests raise a node's download rate by at most this factor.
+const MAX_REFRESH_SPEEDUP: u32 = 4;
+
+/// A handle to the task that downloads lists. Any number of clients in one process can share it,
+/// and the task ends when the last clone is dropped.
+#[derive(Clone)]
+pub struct Subscriber {
+    state: Arc<SubscriberState>,
+    _task: Arc<JoinSet<()>>,
+}
+
+struct SubscriberState {
+    store: Arc<ListStore>,
+    /// Set if this node is a relay, which downloads from the authorities and not from caches.
+    relay_identity: Option<Identity>,
+    preferred_caches: Mutex<Vec<Identity>>,
+    refresh_request: Notify,
+}
+
+impl Subscriber {
+    /// Starts a client's subscriber on the current tokio runtime. With a `data_directory`, the
+    /// lists of the previous run are in the view when this function returns.
+    pub fn start(
+        settings: DirectorySettings,
+        data_directory: Option<Arc<DataDirectory>>,
+    ) -> Result<Self, DirectoryError> {
+        Ok(Self::start_with_store(
+            ListStore::open(settings, None, data_directory)?,
+            None,
+        ))
+    }
+
+    pub(crate) fn start_with_store(
+        store: Arc<ListStore>,
+        relay_identity: Option<Identity>,
+    ) -> Self {
+        let state = Arc::new(SubscriberState {
+            store,
+            relay_identity,
+            preferred_caches: Mutex::default(),
+            refresh_request: Notify::new(),
+        });
+        let mut task = JoinSet::new();
+        task.spawn(follow_lists(state.clone()));
+        Self {
+            state,
+            _task: Arc::new(task),
+        }
+    }
+
+    pub fn get_view(&self) -> Arc<NetworkView> {
+        self.state.store.get_view()
+    }
+
+    pub fn watch_view(&self) -> watch::Receiver<Arc<NetworkView>> {
+        self.state.store.watch_view()
+    }
+
+    /// Brings the next download forward, for a caller that finds the view outdated.
+    pub fn request_refresh(&self) {
+        self.state.refresh_request.notify_one();
+    }
+
+    /// Downloads from `guards` first, so that no further relay learns the client's address.
+    pub fn prefer_caches(&self, guards: Vec<Identity>) {
+        *self.state.preferred_caches.lock() = guards;
+    }
+
+    pub fn get_status(&self) -> DirectoryStatus {
+        self.state.store.get_status()
+    }
+
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.state.store.metrics.register_in(registry);
+    }
+}
+
+impl SubscriberState {
+    /// Returns whether the view has what this node needs to do its job.
+    fn is_satisfied(&self) -> bool {
+        let view = self.store.get_view();
+        match &self.relay_identity {
+            Some(identity) => view.get_relay(identity).is_some(),
+            None => view.is_usable(),
+        }
+    }
+}
+
+async fn follow_lists(state: Arc<SubscriberState>) {
+    let timing = state.store.settings.get_timing();
+    let mut retry_delay = timing.min_retry_delay;
+    let mut was_failing = false;
+    loop {
+        let result = run_round(&state).await;
+        match (&result, was_failing) {
+            (Err(error), false) => tracing::warn!("cannot download relay lists, retrying: {error}"),
+            (Ok(()), true) => tracing::info!("a directory server has answered"),
+            _ => {}
+        }
+        was_failing = result.is_err();
+        state.store.run_maintenance().await;
+
+        let interval = state.store.get_update_interval();
+        let delay = if result.is_ok() && state.is_satisfied() {
+            retry_delay = timing.min_retry_delay.max(interval / 32);
+            interval
+        } else {
+            retry_delay = retry_delay.mul_f64(1.25).clamp(interval / 32, interval);
+            retry_delay
+        };
+        let delay = add_jitter(delay);
+        let min_delay = delay.min(interval / MAX_REFRESH_SPEEDUP);
+        sleep(min_delay).await;
+        let _ = timeout(delay - min_delay, state.refresh_request.notified()).await;
+    }
+}
