@@ -1,4 +1,16 @@
-//! Frames, cells, handshake, onion layers, credit and stream state, without I/O.
+//! Frames, cells, handshake, onion layers, credit and stream state.
+//!
+//! Nothing here performs I/O or reads the clock. `docs/protocol.md` specifies the wire format.
 
+pub mod cell;
+pub mod credit;
+mod error;
+pub mod frame;
 pub mod handshake;
 pub mod identity;
+pub mod message;
+pub mod onion;
+pub mod reason;
+pub mod stream;
+
+pub use error::ProtocolError;

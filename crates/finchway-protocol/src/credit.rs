@@ -1,0 +1,164 @@
+//! Byte credit with a self-tuning window, for one hop of a circuit or for one stream.
+//!
+//! The window is its initial size plus a multiple of what the receiver drained within about one
+//! round trip. While credit is the limit, that multiplies the window every round trip. When the
+//! receiver's queue stands, the drain rate is the limit and the window follows it down.
+
+use std::time::{Duration, Instant};
+
+use crate::ProtocolError;
+
+/// A circuit's initial window on each hop.
+///
+/// A grant is due after 3/8 of a window, so a 16 KiB burst and its overhead never wait for credit.
+pub const CIRCUIT_WINDOW: u32 = 32 * 1024;
+
+/// No window exceeds this: 100 Mbit/s over more than two seconds.
+pub const MAX_WINDOW: u32 = 32 * 1024 * 1024;
+
+/// A sender returns credit above the initial window after this time without sending.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Window bytes per byte drained within one round trip.
+const WINDOW_GAIN: f32 = 3.0;
+
+/// The receiver stops reserving memory for credit that is neither used nor returned in this time,
+/// so that a peer cannot hold the memory budget with idle circuits.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The sender's side.
+#[derive(Debug)]
+pub struct SendCredit {
+    initial_window: u32,
+    available: u32,
+    last_used_at: Instant,
+}
+
+impl SendCredit {
+    pub fn new(initial_window: u32, now: Instant) -> Self {
+        Self {
+            initial_window,
+            available: initial_window,
+            last_used_at: now,
+        }
+    }
+
+    pub fn get_available(&self) -> usize {
+        self.available as usize
+    }
+
+    pub fn set_available(&mut self, byte_count: u32) {
+        self.available = byte_count.min(MAX_WINDOW);
+    }
+
+    pub fn add_grant(&mut self, byte_count: u32) {
+        self.set_available(self.available.saturating_add(byte_count));
+    }
+
+    /// # Panics
+    ///
+    /// If `byte_count` exceeds [`Self::get_available`].
+    pub fn record_sent(&mut self, byte_count: usize, now: Instant) {
+        self.available = subtract_credit(self.available, byte_count).expect("credit was checked");
+        self.last_used_at = now;
+    }
+
+    /// Removes and returns the credit above the initial window, if the sender has been idle.
+    pub fn take_idle_credit(&mut self, now: Instant) -> Option<u32> {
+        let surplus = self.available.saturating_sub(self.initial_window);
+        if surplus == 0 || now.duration_since(self.last_used_at) < IDLE_TIMEOUT {
+            return None;
+        }
+        self.available -= surplus;
+        Some(surplus)
+    }
+}
+
+/// The receiver's side.
+#[derive(Debug)]
+pub struct ReceiveWindow {
+    initial_window: u32,
+    /// Bytes that the sender may still send, or has in flight.
+    outstanding: u32,
+    /// Bytes received and not yet drained.
+    queued: u32,
+    /// Drained bytes, decayed with the round trip as time constant.
+    recently_drained: f32,
+    last_drained_at: Instant,
+}
+
+impl ReceiveWindow {
+    pub fn new(initial_window: u32, now: Instant) -> Self {
+        Self {
+            initial_window,
+            outstanding: initial_window,
+            queued: 0,
+            recently_drained: 0.0,
+            last_drained_at: now,
+        }
+    }
+
+    pub fn get_outstanding_credit(&self) -> u32 {
+        self.outstanding
+    }
+
+    pub fn record_received(&mut self, byte_count: usize) -> Result<(), ProtocolError> {
+        let remaining = subtract_credit(self.outstanding, byte_count)?;
+        self.queued += self.outstanding - remaining;
+        self.outstanding = remaining;
+        Ok(())
+    }
+
+    pub fn record_returned(&mut self, byte_count: u32) -> Result<(), ProtocolError> {
+        self.outstanding = subtract_credit(self.outstanding, byte_count as usize)?;
+        self.recently_drained = 0.0;
+        Ok(())
+    }
+
+    /// Records that `byte_count` received bytes have left the receiver's memory.
+    pub fn record_drained(&mut self, byte_count: usize, round_trip: Duration, now: Instant) {
+        self.queued = subtract_credit(self.queued, byte_count).expect("the bytes were received");
+        let elapsed = now.duration_since(self.last_drained_at);
+        let decay = (-elapsed.div_duration_f32(round_trip.max(Duration::from_micros(1)))).exp();
+        self.recently_drained = self.recently_drained * decay + byte_count as f32;
+        self.last_drained_at = now;
+    }
+
+    /// Returns the grant that is due, if any. Small grants are deferred, as each costs a write.
+    ///
+    /// `spare_memory` bounds the growth of [`Self::get_reserved_bytes`].
+    pub fn take_grant(&mut self, spare_memory: usize) -> Option<u32> {
+        let affordable = (self.outstanding + self.queued)
+            .max(self.initial_window)
+            .saturating_add(u32::try_from(spare_memory).unwrap_or(u32::MAX));
+        let window = ((WINDOW_GAIN * self.recently_drained) as u32)
+            .saturating_add(self.initial_window)
+            .min(affordable)
+            .min(MAX_WINDOW);
+        let grant = window.saturating_sub(self.outstanding + self.queued);
+        if grant < (self.initial_window / 8 * 3).max(window / 4) {
+            return None;
+        }
+        self.outstanding += grant;
+        Some(grant)
+    }
+
+    /// Returns the outstanding credit that memory must back. Initial windows are overcommitted.
+    pub fn get_reserved_bytes(&self, now: Instant) -> usize {
+        let reserved = self.outstanding.saturating_sub(self.initial_window);
+        if reserved == 0 || now.duration_since(self.last_drained_at) >= RESERVATION_TIMEOUT {
+            return 0;
+        }
+        reserved as usize
+    }
+}
+
+fn subtract_credit(credit: u32, byte_count: usize) -> Result<u32, ProtocolError> {
+    u32::try_from(byte_count)
+        .ok()
+        .and_then(|byte_count| credit.checked_sub(byte_count))
+        .ok_or(ProtocolError::CreditExceeded {
+            byte_count: byte_count as u64,
+            credit: credit.into(),
+        })
+}

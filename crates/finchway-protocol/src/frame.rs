@@ -1,0 +1,109 @@
+//! Frames: what two neighbours exchange inside a link's TLS session.
+//!
+//! The encoding is postcard's, so the order of variants and fields is part of the wire format.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ProtocolError,
+    cell::CellSize,
+    handshake::{HandshakeReply, HandshakeRequest},
+    onion::SealedReport,
+    reason::RefusalReason,
+};
+
+/// The largest frame: a large cell with its type, circuit identifier, flag and length.
+pub const MAX_FRAME_SIZE: usize = CellSize::Large.to_bytes() + 9;
+
+/// Names a circuit on one link.
+///
+/// The side that opened the link chooses odd values and the other side even ones. Values rise and
+/// are never reused, so a late frame of a closed circuit cannot reach a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CircuitId(pub u32);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CreateRequest {
+    /// The receiver's position: 0 for a guard, up to 3 for an endpoint.
+    pub position: u8,
+    #[serde(with = "serde_bytes")]
+    pub handshake: HandshakeRequest,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Frame<'a> {
+    /// Shows that the sender's data path is running.
+    Heartbeat,
+    Cell {
+        circuit_id: CircuitId,
+        /// The sender treats the circuit as bulk. Behind a bottleneck a download may arrive at a
+        /// low rate, and only this flag distinguishes it from an interactive circuit.
+        is_backlogged: bool,
+        #[serde(with = "serde_bytes")]
+        cell: &'a [u8],
+    },
+    /// Permits the receiver to send `byte_count` more bytes of cells.
+    Credit {
+        circuit_id: CircuitId,
+        byte_count: u32,
+    },
+    /// Gives up credit that an idle circuit does not use.
+    ReturnCredit {
+        circuit_id: CircuitId,
+        byte_count: u32,
+    },
+    Create {
+        circuit_id: CircuitId,
+        request: CreateRequest,
+    },
+    Created {
+        circuit_id: CircuitId,
+        #[serde(with = "serde_bytes")]
+        reply: HandshakeReply,
+    },
+    Refused {
+        circuit_id: CircuitId,
+        reason: RefusalReason,
+    },
+    /// Tears the circuit down. `report` is empty toward the exit.
+    Destroy {
+        circuit_id: CircuitId,
+        report: SealedReport,
+    },
+    /// Tells the client that a hop is about to shut down. The circuit still works.
+    Draining {
+        circuit_id: CircuitId,
+        report: SealedReport,
+    },
+}
+
+impl<'a> Frame<'a> {
+    /// Removes the first frame from `input`, or returns `None` if it is incomplete.
+    pub fn decode(input: &mut &'a [u8]) -> Result<Option<Self>, ProtocolError> {
+        use postcard::{DecodeError, DeserializerError};
+
+        let prefix = &input[..input.len().min(MAX_FRAME_SIZE)];
+        match postcard::take_from_bytes(prefix) {
+            Ok((frame, remainder)) => {
+                *input = &input[prefix.len() - remainder.len()..];
+                Ok(Some(frame))
+            }
+            Err(DeserializerError::Decode(DecodeError::Pop(_)))
+                if prefix.len() < MAX_FRAME_SIZE =>
+            {
+                Ok(None)
+            }
+            Err(_) => Err(ProtocolError::MalformedFrame),
+        }
+    }
+
+    /// Writes the frame to the start of `output` and returns its length.
+    ///
+    /// # Panics
+    ///
+    /// If the frame does not fit; [`MAX_FRAME_SIZE`] bytes hold any valid frame.
+    pub fn encode(&self, output: &mut [u8]) -> usize {
+        let encoded = postcard::to_slice(self, output);
+        encoded.expect("output has room for the frame").len()
+    }
+}

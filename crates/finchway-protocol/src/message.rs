@@ -1,0 +1,164 @@
+//! Messages: what the client and the last hop of a circuit exchange inside cells.
+//!
+//! A payload holds whole messages followed by zeros. The encoding is postcard's, so the order of
+//! variants and fields is part of the wire format.
+
+use std::{fmt, net::SocketAddr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ProtocolError,
+    handshake::{HandshakeReply, HandshakeRequest},
+    identity::{Identity, Signature},
+    reason::{ExtendFailure, ResetReason},
+};
+
+/// The longest host name of a [`Target`], in bytes. With it an open still fits a small cell.
+pub const MAX_HOST_LENGTH: usize = 255;
+
+/// Names a stream on one circuit. The client chooses rising values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StreamId(pub u32);
+
+/// The secret that names a stream at its far end, across circuits.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StreamToken(pub [u8; 16]);
+
+/// A destination. `host` is a DNS name or an IP address without brackets.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Target {
+    pub host: String,
+    pub port: u16,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message<'a> {
+    /// Ends the payload.
+    Padding,
+    Control(ControlMessage),
+    Stream(StreamId, #[serde(borrow)] StreamMessage<'a>),
+}
+
+/// A message that builds the circuit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ControlMessage {
+    Extend {
+        address: SocketAddr,
+        identity: Identity,
+        #[serde(with = "serde_bytes")]
+        handshake: HandshakeRequest,
+    },
+    Extended(#[serde(with = "serde_bytes")] HandshakeReply),
+    ExtendFailed(ExtendFailure),
+    /// Proves the client's identity to an endpoint, by a signature of the handshake transcript.
+    Authenticate {
+        identity: Identity,
+        #[serde(with = "serde_bytes")]
+        signature: Signature,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StreamMessage<'a> {
+    /// The stream's next bytes; their offset is implicit.
+    Data(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// Closes this direction. It occupies one offset, so it is acknowledged like a byte.
+    End,
+    Acknowledge {
+        /// The sender may discard everything below this offset.
+        offset: u64,
+        /// The sender may send this many more bytes.
+        credit: u32,
+    },
+    /// Gives up credit that an idle stream does not use.
+    ReturnCredit(u32),
+    /// Opens a stream, or attaches an open one to this circuit.
+    Open(OpenRequest),
+    Opened(ResumePoint),
+    Reset(ResetReason),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenRequest {
+    pub token: StreamToken,
+    /// Rises with each attempt, and fences the circuits of earlier ones. Only at 0 may data follow
+    /// before [`StreamMessage::Opened`].
+    pub epoch: u32,
+    pub resume_point: ResumePoint,
+    /// Present until the client has seen [`StreamMessage::Opened`] once.
+    pub target: Option<Target>,
+    /// Milliseconds from the first unconfirmed data to the completion of this circuit's last
+    /// handshake, or 0. A far end that has been running for less than this before that handshake
+    /// may have delivered the data and forgotten the token, so it does not connect.
+    pub data_age_ms: u32,
+}
+
+/// Where a receiver expects its peer to continue on a new circuit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResumePoint {
+    pub received_offset: u64,
+    /// Bytes that the peer may send from there; replaces all earlier credit.
+    pub credit: u32,
+}
+
+impl<'a> Message<'a> {
+    /// Removes the first message from `payload`, or returns `None` at its end.
+    pub fn decode(payload: &mut &'a [u8]) -> Result<Option<Self>, ProtocolError> {
+        if payload.is_empty() {
+            return Ok(None);
+        }
+        let (message, remainder) =
+            postcard::take_from_bytes(payload).map_err(|_| ProtocolError::MalformedMessage)?;
+        *payload = remainder;
+        Ok((message != Self::Padding).then_some(message))
+    }
+}
+
+/// Packs messages into a zeroed payload.
+pub struct PayloadWriter<'a> {
+    payload: &'a mut [u8],
+    length: usize,
+}
+
+impl<'a> PayloadWriter<'a> {
+    pub fn new(payload: &'a mut [u8]) -> Self {
+        Self { payload, length: 0 }
+    }
+
+    /// Appends `message` and returns true, or returns false if it does not fit.
+    #[must_use]
+    pub fn append_message(&mut self, message: &Message<'_>) -> bool {
+        let remainder = &mut self.payload[self.length..];
+        let Ok(encoded) = postcard::to_slice(message, remainder) else {
+            remainder.fill(0);
+            return false;
+        };
+        self.length += encoded.len();
+        true
+    }
+
+    /// Returns how many bytes a [`StreamMessage::Data`] of `stream_id` can still carry.
+    pub fn get_data_capacity(&self, stream_id: StreamId) -> usize {
+        let header = Message::Stream(stream_id, StreamMessage::Data(&[]));
+        let header_size = postcard::serialized_size(&header).expect("a message serializes");
+        // A length from 128 up takes a second byte.
+        (self.payload.len() - self.length).saturating_sub(header_size + 1)
+    }
+
+    pub fn get_length(&self) -> usize {
+        self.length
+    }
+}
+
+impl fmt::Debug for StreamToken {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("StreamToken(redacted)")
+    }
+}
+
+impl fmt::Debug for Target {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Target(redacted)")
+    }
+}

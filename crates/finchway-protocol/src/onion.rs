@@ -1,0 +1,237 @@
+//! Onion layers: one AES-128-GCM layer per hop, in both directions.
+//!
+//! The layer of the hop at `position` covers a cell up to its last `16 * position` bytes, and its
+//! tag is the last 16 bytes of that range. Bytes after the range are zero and every hop checks
+//! them, so no bit of a cell can change without the next honest hop closing the circuit. The nonce
+//! is a cell counter, which gives a repeated, dropped or reordered cell the same result.
+
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use serde::{Deserialize, Serialize};
+use strum::VariantArray;
+
+use crate::{ProtocolError, cell::CellSize, handshake::HopKeys, reason::TeardownReason};
+
+pub const TAG_SIZE: usize = 16;
+
+/// Guard, middle, exit and an optional endpoint.
+pub const MAX_HOP_COUNT: usize = 4;
+
+/// Cells that one key may protect: 2^39 AES blocks, an attacker advantage of about 2^-50.
+const MAX_CELL_COUNT: u64 = 1 << 32;
+
+/// Separates the nonces of reports from each other and from those of cells (0).
+///
+/// A report overtakes queued cells, so it cannot use the cell counter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReportKind {
+    Teardown = 1,
+    Draining = 2,
+}
+
+/// A [`TeardownReason`] under the layers of the reporting hop and of the earlier hops it passed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedReport(#[serde(with = "serde_bytes")] pub Vec<u8>);
+
+/// A report as the client reads it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// The position of the hop whose next link is concerned, or `None` for this node's own link.
+    pub position: Option<u8>,
+    pub reason: TeardownReason,
+}
+
+/// The layers that one node holds for a circuit: one per hop at the client, its own at a relay.
+#[derive(Default)]
+pub struct Onion {
+    layers: Vec<Layer>,
+}
+
+impl Onion {
+    pub fn for_hop(position: u8, keys: &HopKeys) -> Self {
+        Self {
+            layers: vec![Layer::new(position.into(), &keys.backward, &keys.forward)],
+        }
+    }
+
+    /// Appends the client's layer for the next hop.
+    pub fn add_hop(&mut self, keys: &HopKeys) {
+        let layer = Layer::new(self.layers.len(), &keys.forward, &keys.backward);
+        self.layers.push(layer);
+    }
+
+    /// Returns how many bytes at the start of a cell hold messages for, or from, the last layer.
+    pub fn get_payload_size(&self, size: CellSize) -> usize {
+        size.to_bytes() - self.get_overhead()
+    }
+
+    /// Encrypts `cell` in place. Its bytes after the payload must be zero.
+    pub fn seal_cell(&mut self, cell: &mut [u8]) -> Result<(), ProtocolError> {
+        check_padding(&cell[cell.len() - self.get_overhead()..])?;
+        for layer in self.layers.iter_mut().rev() {
+            let end = cell.len() - TAG_SIZE * layer.position;
+            let nonce = layer.sealing.advance_nonce()?;
+            layer.sealing.seal_bytes(nonce, &mut cell[..end]);
+        }
+        Ok(())
+    }
+
+    /// Decrypts `cell` in place, zeroes the tags, and returns the payload.
+    pub fn open_cell<'a>(&mut self, cell: &'a mut [u8]) -> Result<&'a [u8], ProtocolError> {
+        if self.layers.is_empty() {
+            return Err(ProtocolError::Unexpected("a cell before the handshake"));
+        }
+        for layer in &mut self.layers {
+            let (covered, padding) = cell.split_at_mut(cell.len() - TAG_SIZE * layer.position);
+            check_padding(padding)?;
+            let nonce = layer.opening.advance_nonce()?;
+            layer.opening.open_bytes(nonce, covered)?;
+        }
+        Ok(&cell[..cell.len() - self.get_overhead()])
+    }
+
+    /// Seals this hop's own report. Fails if the hop has already sealed one of this `kind`.
+    pub fn create_report(
+        &mut self,
+        kind: ReportKind,
+        reason: TeardownReason,
+    ) -> Result<SealedReport, ProtocolError> {
+        self.seal_report(kind, SealedReport(vec![reason as u8]))
+    }
+
+    /// Adds this hop's layer to a later hop's report, so that earlier hops cannot recognize it.
+    pub fn wrap_report(
+        &mut self,
+        kind: ReportKind,
+        report: SealedReport,
+    ) -> Result<SealedReport, ProtocolError> {
+        let length = report.0.len();
+        let max_length = 1 + TAG_SIZE * MAX_HOP_COUNT - self.get_overhead();
+        if length % TAG_SIZE != 1 || !(TAG_SIZE..=max_length).contains(&length) {
+            return Err(ProtocolError::ReportLength(length));
+        }
+        self.seal_report(kind, report)
+    }
+
+    /// Reads a report at the client. An invalid one is charged to the last hop whose layer is valid.
+    pub fn open_report(&self, kind: ReportKind, SealedReport(mut bytes): SealedReport) -> Report {
+        let mut position = None;
+        for (index, layer) in (0..).zip(&self.layers) {
+            let nonce = build_nonce(kind as u8, 0);
+            if layer.opening.open_bytes(nonce, &mut bytes).is_err() {
+                break;
+            }
+            position = Some(index);
+            bytes.truncate(bytes.len() - TAG_SIZE);
+            if let [code] = bytes[..]
+                && let Some(&reason) = TeardownReason::VARIANTS.get(usize::from(code))
+            {
+                return Report { position, reason };
+            }
+        }
+        Report {
+            position,
+            reason: TeardownReason::ProtocolViolation,
+        }
+    }
+
+    fn seal_report(
+        &mut self,
+        kind: ReportKind,
+        SealedReport(mut bytes): SealedReport,
+    ) -> Result<SealedReport, ProtocolError> {
+        let [layer] = &mut self.layers[..] else {
+            return Err(ProtocolError::Unexpected("a report before the handshake"));
+        };
+        if layer.sealed_report_kinds & kind as u8 != 0 {
+            return Err(ProtocolError::Unexpected("a second report"));
+        }
+        layer.sealed_report_kinds |= kind as u8;
+        bytes.resize(bytes.len() + TAG_SIZE, 0);
+        layer
+            .sealing
+            .seal_bytes(build_nonce(kind as u8, 0), &mut bytes);
+        Ok(SealedReport(bytes))
+    }
+
+    fn get_overhead(&self) -> usize {
+        let hop_count = self.layers.last().map_or(0, |layer| layer.position + 1);
+        TAG_SIZE * hop_count
+    }
+}
+
+struct Layer {
+    position: usize,
+    sealing: DirectionKey,
+    opening: DirectionKey,
+    /// A bit per [`ReportKind`] whose only nonce is used.
+    sealed_report_kinds: u8,
+}
+
+impl Layer {
+    fn new(position: usize, sealing_key: &[u8; 32], opening_key: &[u8; 32]) -> Self {
+        assert!(
+            position < MAX_HOP_COUNT,
+            "position {position} is past the last hop"
+        );
+        Self {
+            position,
+            sealing: DirectionKey::new(sealing_key),
+            opening: DirectionKey::new(opening_key),
+            sealed_report_kinds: 0,
+        }
+    }
+}
+
+struct DirectionKey {
+    key: LessSafeKey,
+    cell_count: u64,
+}
+
+impl DirectionKey {
+    fn new(key_material: &[u8; 32]) -> Self {
+        let key = UnboundKey::new(&AES_128_GCM, &key_material[..AES_128_GCM.key_len()]);
+        Self {
+            key: LessSafeKey::new(key.expect("the key has the algorithm's length")),
+            cell_count: 0,
+        }
+    }
+
+    fn advance_nonce(&mut self) -> Result<Nonce, ProtocolError> {
+        if self.cell_count == MAX_CELL_COUNT {
+            return Err(ProtocolError::KeyExhausted);
+        }
+        self.cell_count += 1;
+        Ok(build_nonce(0, self.cell_count - 1))
+    }
+
+    /// Encrypts `bytes` up to their last [`TAG_SIZE`], which receive the tag.
+    fn seal_bytes(&self, nonce: Nonce, bytes: &mut [u8]) {
+        let (text, tag_bytes) = bytes.split_at_mut(bytes.len() - TAG_SIZE);
+        let tag = self
+            .key
+            .seal_in_place_separate_tag(nonce, Aad::empty(), text);
+        tag_bytes.copy_from_slice(tag.expect("a cell is below GCM's length limit").as_ref());
+    }
+
+    /// Reverses [`Self::seal_bytes`] and zeroes the tag.
+    fn open_bytes(&self, nonce: Nonce, bytes: &mut [u8]) -> Result<(), ProtocolError> {
+        let text = self.key.open_in_place(nonce, Aad::empty(), bytes);
+        let text_length = text.map_err(|_| ProtocolError::Authentication)?.len();
+        bytes[text_length..].fill(0);
+        Ok(())
+    }
+}
+
+fn build_nonce(domain: u8, counter: u64) -> Nonce {
+    let mut bytes = [0; 12];
+    bytes[0] = domain;
+    bytes[4..].copy_from_slice(&counter.to_be_bytes());
+    Nonce::assume_unique_for_key(bytes)
+}
+
+fn check_padding(padding: &[u8]) -> Result<(), ProtocolError> {
+    match padding.iter().fold(0, |bits, byte| bits | byte) {
+        0 => Ok(()),
+        _ => Err(ProtocolError::Authentication),
+    }
+}

@@ -1,0 +1,121 @@
+//! Why a circuit or stream was refused or closed. The `snake_case` names are metric labels.
+
+use serde::{Deserialize, Serialize};
+use strum::{Display, IntoStaticStr, VariantArray};
+
+/// Why a relay did not admit a circuit.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    Serialize,
+    Deserialize,
+    Display,
+    IntoStaticStr,
+    VariantArray,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum RefusalReason {
+    /// `max_circuits` is reached.
+    MaxCircuits,
+    /// The progress floor of one more circuit would not fit the uplink.
+    Bandwidth,
+    /// Low-rate traffic already takes most of the uplink.
+    InteractiveLoad,
+    Memory,
+    Descriptors,
+    HandshakeBacklog,
+    EventLoopLag,
+    /// The requester already holds its share of the remaining capacity.
+    PeerShare,
+    /// The traffic quota is used up.
+    Quota,
+    ShuttingDown,
+    /// The relay does not serve the requested position for this requester.
+    Role,
+    /// The handshake is invalid, or uses a key that the relay does not have.
+    Handshake,
+}
+
+/// Why a hop could not extend a circuit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ExtendFailure {
+    #[error("the next hop refused the circuit: {0}")]
+    Refused(RefusalReason),
+    #[error("the next hop is not listed, or the exit policy rejects it")]
+    NotPermitted,
+    #[error("no process with the next hop's identity listens at its address")]
+    NotListening,
+    #[error("the next hop is unreachable")]
+    Unreachable,
+}
+
+/// Why a circuit was torn down.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    Serialize,
+    Deserialize,
+    Display,
+    IntoStaticStr,
+    VariantArray,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum TeardownReason {
+    /// This node no longer needs the circuit.
+    Finished,
+    /// The neighbour sent a teardown.
+    Neighbor,
+    /// The link was closed or reset.
+    LinkClosed,
+    /// Nothing arrived on the link for the heartbeat timeout.
+    LinkTimeout,
+    ProtocolViolation,
+    MemoryLimit,
+}
+
+/// Why a stream was reset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Display, IntoStaticStr)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum ResetReason {
+    /// The far end has no room for another stream.
+    Overloaded,
+    /// The exit policy, or the endpoint's client list, rejects the stream.
+    NotPermitted,
+    HostUnreachable,
+    ConnectionRefused,
+    ConnectTimeout,
+    /// The TCP connection to the application or destination failed.
+    ConnectionReset,
+    /// The far end does not have the stream, and cannot rule out that it once did.
+    UnknownToken,
+    /// The stream stayed detached for the whole resume window.
+    ResumeTimeout,
+    MemoryLimit,
+    /// The far end had finished both directions; only its last acknowledgement was lost.
+    Completed,
+}
+
+impl ResetReason {
+    /// Returns whether the reason states that no byte has reached the destination.
+    pub fn is_open_failure(self) -> bool {
+        matches!(
+            self,
+            Self::Overloaded
+                | Self::NotPermitted
+                | Self::HostUnreachable
+                | Self::ConnectionRefused
+                | Self::ConnectTimeout
+        )
+    }
+}

@@ -1,0 +1,185 @@
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use crate::{
+    ProtocolError,
+    credit::ReceiveWindow,
+    message::{Message, PayloadWriter, ResumePoint, StreamId, StreamMessage},
+};
+
+/// The round trip that a stream's window is sized for. With the window's gain, a stream keeps its
+/// rate on paths of up to about one second; hop credit, not this window, keeps the queues short.
+const WINDOW_ROUND_TRIP: Duration = Duration::from_millis(500);
+
+/// An acknowledgement is due at once when it would free this much of the peer's resend buffer.
+const ACKNOWLEDGEMENT_BYTES: u64 = 256 * 1024;
+
+/// The receiving direction of a stream.
+///
+/// A byte is *received* from the circuit, *delivered* to the local socket, and *acknowledged* once
+/// the caller confirms that it has left that socket.
+#[derive(Debug)]
+pub struct StreamReceiver {
+    /// Received bytes that are not yet delivered.
+    buffer: VecDeque<u8>,
+    received_offset: u64,
+    delivered_offset: u64,
+    acknowledged_offset: u64,
+    /// `delivered_offset` when the last acknowledgement was written.
+    reported_offset: u64,
+    is_ended: bool,
+    window: ReceiveWindow,
+    /// Credit that `window` has granted and no message has carried yet.
+    unsent_credit: u32,
+}
+
+impl StreamReceiver {
+    pub fn new(initial_window: u32, now: Instant) -> Self {
+        Self {
+            buffer: VecDeque::new(),
+            received_offset: 0,
+            delivered_offset: 0,
+            acknowledged_offset: 0,
+            reported_offset: 0,
+            is_ended: false,
+            window: ReceiveWindow::new(initial_window, now),
+            unsent_credit: 0,
+        }
+    }
+
+    pub fn handle_data(&mut self, data: &[u8]) -> Result<(), ProtocolError> {
+        self.check_open()?;
+        self.window.record_received(data.len())?;
+        self.buffer.extend(data);
+        self.received_offset += data.len() as u64;
+        Ok(())
+    }
+
+    pub fn handle_end(&mut self) -> Result<(), ProtocolError> {
+        self.check_open()?;
+        self.is_ended = true;
+        self.received_offset += 1;
+        Ok(())
+    }
+
+    pub fn handle_returned_credit(&mut self, byte_count: u32) -> Result<(), ProtocolError> {
+        self.window.record_returned(byte_count)
+    }
+
+    /// Returns the undelivered bytes, in order.
+    pub fn peek_data(&self) -> (&[u8], &[u8]) {
+        self.buffer.as_slices()
+    }
+
+    /// Removes `byte_count` bytes of [`Self::peek_data`]. The window may grow by `spare_memory`.
+    pub fn record_delivered(&mut self, byte_count: usize, spare_memory: usize, now: Instant) {
+        self.buffer.drain(..byte_count);
+        self.delivered_offset += byte_count as u64;
+        self.window
+            .record_drained(byte_count, WINDOW_ROUND_TRIP, now);
+        if !self.is_ended {
+            let grant = self.window.take_grant(spare_memory).unwrap_or(0);
+            self.unsent_credit = self.unsent_credit.saturating_add(grant);
+        }
+    }
+
+    /// Returns true once, when every byte is delivered and the end of the stream is next.
+    pub fn take_end(&mut self) -> bool {
+        let is_next = self.buffer.is_empty() && self.delivered_offset < self.received_offset;
+        self.delivered_offset += u64::from(is_next);
+        is_next
+    }
+
+    /// Returns whether an acknowledgement is worth a cell of its own now. Other acknowledgements
+    /// wait for data to share a cell with, or for the caller's timer.
+    pub fn is_acknowledgement_due(&self) -> bool {
+        let unreported_bytes = self.delivered_offset - self.reported_offset;
+        self.unsent_credit > 0
+            || unreported_bytes >= ACKNOWLEDGEMENT_BYTES
+            || (unreported_bytes > 0 && self.is_end_delivered())
+    }
+
+    /// Appends an acknowledgement, if it has news, of all delivered bytes but `unconfirmed_bytes`.
+    pub fn write_acknowledgement(
+        &mut self,
+        id: StreamId,
+        unconfirmed_bytes: u64,
+        writer: &mut PayloadWriter<'_>,
+    ) {
+        let offset = self.delivered_offset - unconfirmed_bytes.min(self.get_unacknowledged_bytes());
+        let credit = self.unsent_credit;
+        let has_news = offset > self.acknowledged_offset || credit > 0;
+        let message = Message::Stream(id, StreamMessage::Acknowledge { offset, credit });
+        if !has_news || writer.append_message(&message) {
+            self.acknowledged_offset = offset;
+            self.reported_offset = self.delivered_offset;
+            self.unsent_credit = 0;
+        }
+    }
+
+    /// Returns the point for the peer to continue from on a new circuit.
+    ///
+    /// The last acknowledgement may be lost with the old circuit, so it will be written again.
+    pub fn take_resume_point(&mut self) -> ResumePoint {
+        self.acknowledged_offset = 0;
+        self.reported_offset = 0;
+        self.unsent_credit = 0;
+        ResumePoint {
+            received_offset: self.received_offset,
+            credit: self.window.get_outstanding_credit(),
+        }
+    }
+
+    /// Releases unused buffer capacity.
+    pub fn release_idle_resources(&mut self) {
+        super::shrink_buffer(&mut self.buffer);
+    }
+
+    pub fn get_undelivered_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Returns the delivered bytes, and the end, that no acknowledgement on this circuit covers.
+    pub fn get_unacknowledged_bytes(&self) -> u64 {
+        self.delivered_offset - self.acknowledged_offset
+    }
+
+    pub fn get_allocated_bytes(&self) -> usize {
+        self.buffer.capacity()
+    }
+
+    /// See [`ReceiveWindow::get_reserved_bytes`].
+    pub fn get_reserved_bytes(&self, now: Instant) -> usize {
+        if self.is_ended {
+            return 0;
+        }
+        self.window.get_reserved_bytes(now)
+    }
+
+    pub fn get_received_offset(&self) -> u64 {
+        self.received_offset
+    }
+
+    pub fn get_delivered_offset(&self) -> u64 {
+        self.delivered_offset
+    }
+
+    pub fn is_ended(&self) -> bool {
+        self.is_ended
+    }
+
+    pub fn is_end_delivered(&self) -> bool {
+        self.is_ended && self.delivered_offset == self.received_offset
+    }
+
+    fn check_open(&self) -> Result<(), ProtocolError> {
+        if self.is_ended {
+            return Err(ProtocolError::Unexpected(
+                "a message after the end of a stream",
+            ));
+        }
+        Ok(())
+    }
+}
