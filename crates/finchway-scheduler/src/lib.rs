@@ -4,6 +4,7 @@ mod estimator;
 mod in_flight_cap;
 mod kind;
 mod pacer;
+pub mod priority;
 mod probe;
 mod tcp_sample;
 mod write_limit;

@@ -1,0 +1,257 @@
+//! One priority order over everything that waits for any socket: layer 4 of the write path.
+//!
+//! A *flow* is a queue that the caller owns: one direction of a circuit, a link's control frames,
+//! or the bytes for a destination. Flows are ordered within each socket, and sockets by their first
+//! flow, so every operation is O(log n) and blocking a socket does not touch its flows.
+
+mod activity;
+mod floor;
+mod sockets;
+
+use std::time::{Duration, Instant};
+
+use activity::Activity;
+use floor::ProgressFloor;
+use slab::Slab;
+use sockets::{Rank, SocketQueues};
+
+use crate::{SchedulerKind, Urgency};
+
+/// Microseconds since the scheduler was created.
+type Micros = u64;
+
+/// The quantum shrinks so that all waiting flows are served within this time. It is below the
+/// floor's wait, so the floor acts only when priority withholds service.
+const ROUND_DURATION: Duration = Duration::from_millis(200);
+
+/// Tor reconsiders priority after every cell.
+const BASELINE_QUANTUM_BYTES: usize = 2048;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FlowId(usize);
+
+/// What remains of a flow after it was served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Backlog {
+    Empty,
+    /// More can be written.
+    Ready,
+    /// More is queued, and waits for credit.
+    Blocked,
+}
+
+/// Decides which flow is written next. `T` tells the caller whose flow it is.
+///
+/// Report new data with [`record_arrival`](Self::record_arrival), and call
+/// [`mark_ready`](Self::mark_ready) whenever the flow can be written. To write, call
+/// [`promote_overdue_flows`](Self::promote_overdue_flows), then
+/// [`select_socket`](Self::select_socket), then fill one write by alternating
+/// [`select_flow`](Self::select_flow) and [`record_service`](Self::record_service).
+#[derive(Debug)]
+pub struct Scheduler<T> {
+    kind: SchedulerKind,
+    created_at: Instant,
+    flows: Slab<Flow<T>>,
+    sockets: SocketQueues,
+    floor: ProgressFloor,
+}
+
+#[derive(Debug)]
+struct Flow<T> {
+    owner: T,
+    socket: usize,
+    activity: Activity,
+    /// The socket's virtual time at which the flow's last bulk service ended.
+    virtual_finish: u64,
+    last_service_bytes: usize,
+    /// The flow's rank, and since when it has waited, while it is ready.
+    waiting: Option<(Rank, Micros)>,
+}
+
+impl<T: Copy> Scheduler<T> {
+    pub fn new(kind: SchedulerKind, now: Instant) -> Self {
+        Self {
+            kind,
+            created_at: now,
+            flows: Slab::new(),
+            sockets: SocketQueues::default(),
+            floor: ProgressFloor::default(),
+        }
+    }
+
+    /// Adds an empty flow. `socket` is a small index that the caller chooses.
+    pub fn add_flow(&mut self, socket: usize, owner: T) -> FlowId {
+        self.sockets.reserve_index(socket);
+        FlowId(self.flows.insert(Flow {
+            owner,
+            socket,
+            activity: Activity::default(),
+            virtual_finish: 0,
+            last_service_bytes: 0,
+            waiting: None,
+        }))
+    }
+
+    pub fn remove_flow(&mut self, id: FlowId) {
+        self.remove_from_queues(id);
+        self.flows.remove(id.0);
+    }
+
+    /// Classifies the flow. `is_backlogged` tells that the previous hop treats it as bulk.
+    pub fn record_arrival(
+        &mut self,
+        id: FlowId,
+        byte_count: usize,
+        is_backlogged: bool,
+        now: Instant,
+    ) {
+        let now = self.to_micros(now);
+        self.flows[id.0]
+            .activity
+            .record_arrival(byte_count, is_backlogged, now);
+    }
+
+    /// Queues the flow, or updates its rank after an arrival.
+    pub fn mark_ready(&mut self, id: FlowId, now: Instant) {
+        let previous = self.flows[id.0].waiting;
+        if previous.is_some_and(|(rank, _)| rank.get_urgency() != Urgency::Interactive) {
+            return;
+        }
+        let now = self.to_micros(now);
+        let rank = self.compute_rank(id, now);
+        if previous.is_none() {
+            self.floor.insert_flow(id, now);
+        }
+        self.set_rank(id, rank, previous.map_or(now, |(_, since)| since));
+    }
+
+    /// Raises flows that have waited too long above all bulk. `rate` is in bytes per second.
+    pub fn promote_overdue_flows(&mut self, rate: u64, now: Instant) {
+        if self.kind != SchedulerKind::Paced {
+            return;
+        }
+        let now = self.to_micros(now);
+        while let Some((id, since)) = self.floor.pop_overdue_flow(rate, now) {
+            let flow = &mut self.flows[id.0];
+            self.floor
+                .charge_promotion(flow.last_service_bytes, rate, now);
+            // Behind every burst that is queued now, and ahead of all that arrive much later.
+            let promoted = Rank::Deadline(now + activity::BURST_DURATION, Urgency::Floor);
+            if flow.waiting.is_some_and(|(rank, _)| promoted < rank) {
+                self.set_rank(id, promoted, since);
+            }
+        }
+    }
+
+    /// Returns when [`Self::promote_overdue_flows`] next has work.
+    pub fn get_next_timeout(&self, rate: u64) -> Option<Instant> {
+        let due_at = self.floor.get_next_promotion_time(rate)?;
+        (self.kind == SchedulerKind::Paced).then(|| self.created_at + Duration::from_micros(due_at))
+    }
+
+    /// Returns the unblocked socket that holds the first flow, and that flow's urgency.
+    pub fn select_socket(&mut self) -> Option<(usize, Urgency)> {
+        self.sockets.select_socket()
+    }
+
+    /// Returns the flow that should come next in a write of `urgency`, and its quantum in bytes.
+    ///
+    /// A bulk flow may share the write up to one round before its turn, which saves a system call.
+    pub fn select_flow(&self, socket: usize, urgency: Urgency, rate: u64) -> Option<(T, usize)> {
+        let (rank, id) = self.sockets.get_first_flow(socket)?;
+        let flow = &self.flows[id.0];
+        let round_bytes = (rate as f64 * ROUND_DURATION.as_secs_f64()) as usize;
+        let quantum = match (self.kind, rank.get_urgency()) {
+            (SchedulerKind::Paced, Urgency::Floor) => 1,
+            (SchedulerKind::Paced, _) => (round_bytes / self.floor.get_flow_count().max(1)).max(1),
+            _ => BASELINE_QUANTUM_BYTES,
+        };
+        let round_end = self.sockets.get_global_time(socket) + activity::compute_full_cost(quantum);
+        (rank.get_urgency() <= urgency && rank <= Rank::VirtualTime(round_end))
+            .then_some((flow.owner, quantum))
+    }
+
+    /// Charges the flow for `byte_count` bytes.
+    pub fn record_service(
+        &mut self,
+        id: FlowId,
+        byte_count: usize,
+        backlog: Backlog,
+        now: Instant,
+    ) {
+        let now = self.to_micros(now);
+        let waiting = self.remove_from_queues(id);
+        let flow = &mut self.flows[id.0];
+        if let Some((Rank::VirtualTime(start), _)) = waiting {
+            flow.virtual_finish = start + flow.activity.compute_cost(byte_count);
+        }
+        flow.last_service_bytes = byte_count;
+        flow.activity.record_service(backlog == Backlog::Empty, now);
+        if self.kind == SchedulerKind::Kist {
+            flow.activity.add_to_decayed_count(byte_count, now);
+        }
+        if backlog == Backlog::Ready {
+            let rank = self.compute_rank(id, now);
+            self.floor.insert_flow(id, now);
+            self.set_rank(id, rank, now);
+        }
+    }
+
+    /// Skips the socket while its first flow is of `urgency` or less urgent.
+    pub fn block_socket(&mut self, socket: usize, urgency: Urgency) {
+        self.sockets.set_blocked(socket, Some(urgency));
+    }
+
+    /// Also call this before a socket index is reused.
+    pub fn unblock_socket(&mut self, socket: usize) {
+        self.sockets.set_blocked(socket, None);
+    }
+
+    /// Returns how long the flow has been ready without being served.
+    pub fn get_wait(&self, id: FlowId, now: Instant) -> Duration {
+        let waiting = self.flows[id.0].waiting;
+        Duration::from_micros(
+            waiting.map_or(0, |(_, since)| self.to_micros(now).saturating_sub(since)),
+        )
+    }
+
+    pub fn is_bulk(&self, id: FlowId, now: Instant) -> bool {
+        self.flows[id.0].activity.is_bulk(self.to_micros(now))
+    }
+
+    fn compute_rank(&self, id: FlowId, now: Micros) -> Rank {
+        let flow = &self.flows[id.0];
+        match self.kind {
+            SchedulerKind::Paced if flow.activity.is_bulk(now) => Rank::VirtualTime(
+                flow.virtual_finish
+                    .max(self.sockets.get_local_time(flow.socket)),
+            ),
+            SchedulerKind::Paced => {
+                Rank::Deadline(flow.activity.get_drain_time(), Urgency::Interactive)
+            }
+            SchedulerKind::Kist => {
+                Rank::Deadline(flow.activity.get_decayed_count_key(), Urgency::Bulk)
+            }
+            SchedulerKind::Fifo => Rank::Deadline(now, Urgency::Bulk),
+        }
+    }
+
+    fn set_rank(&mut self, id: FlowId, rank: Rank, waiting_since: Micros) {
+        let flow = &mut self.flows[id.0];
+        let previous = flow.waiting.replace((rank, waiting_since));
+        self.sockets
+            .move_flow(flow.socket, id, previous.map(|(rank, _)| rank), Some(rank));
+    }
+
+    fn remove_from_queues(&mut self, id: FlowId) -> Option<(Rank, Micros)> {
+        let flow = &mut self.flows[id.0];
+        let (rank, since) = flow.waiting.take()?;
+        self.sockets.move_flow(flow.socket, id, Some(rank), None);
+        self.floor.remove_flow(id, since);
+        Some((rank, since))
+    }
+
+    fn to_micros(&self, now: Instant) -> Micros {
+        now.duration_since(self.created_at).as_micros() as Micros
+    }
+}

@@ -1,0 +1,114 @@
+//! Classifies a flow by its recent behaviour. `journal/priority.md` explains the constants.
+
+use super::Micros;
+
+/// 256 kbit/s with a quarter of slack, because earlier hops compress a flow's timing.
+const LOW_RATE_BYTES_PER_SECOND: u64 = 40_000;
+
+/// The low-rate bucket's depth: a 16 KiB burst with its cell overhead, at the rate above.
+pub(super) const BURST_DURATION: Micros = 512_000;
+
+/// A flow stays bulk this long after the last sign of it, so that its class does not oscillate.
+const BULK_HOLD: Micros = 300_000;
+
+/// A queue that has not emptied for this long is standing, whatever its arrival rate.
+const STANDING_DURATION: Micros = 250_000;
+
+/// A transfer has `2^MAX_COST_SHIFT` times the weight of a long download for this long, which
+/// covers a page load. The weight then halves every `COST_DOUBLING_DURATION`.
+const SHORT_TRANSFER_DURATION: Micros = 2_000_000;
+const COST_DOUBLING_DURATION: Micros = 125_000;
+const MAX_COST_SHIFT: u64 = 8;
+const MAX_BULK_DURATION: Micros = 5_000_000;
+
+/// Time outside the bulk class cancels time inside it at this ratio.
+const RECOVERY_FACTOR: u64 = 2;
+
+/// With this unit, virtual time overflows after 57 years at 10 Gbit/s.
+const COST_UNIT_BYTES: usize = 64;
+
+/// Tor's `CircuitPriorityHalflifeMsec`, for the `kist` baseline.
+const DECAYED_COUNT_HALF_LIFE: Micros = 30_000_000;
+
+#[derive(Debug, Default)]
+pub(super) struct Activity {
+    /// When the leaky bucket of arrivals will be empty. Earlier means less recent traffic.
+    drain_time: Micros,
+    bulk_until: Micros,
+    /// When the queue last became non-empty.
+    backlogged_since: Option<Micros>,
+    /// The flow was bulk, and its queue has not emptied since.
+    has_bulk_backlog: bool,
+    /// Recent time in the bulk class, as of `updated_at`.
+    bulk_duration: Micros,
+    updated_at: Micros,
+    /// log2 of the sent bytes, each scaled by `2^(time / half-life)`, so that it needs no decay.
+    log_decayed_count: f64,
+}
+
+impl Activity {
+    pub fn record_arrival(&mut self, byte_count: usize, is_backlogged: bool, now: Micros) {
+        self.update_bulk_duration(now);
+        let duration = byte_count as u64 * 1_000_000 / LOW_RATE_BYTES_PER_SECOND;
+        let drain_time = self.drain_time.max(now) + duration;
+        self.drain_time = drain_time.min(now + BURST_DURATION);
+        if is_backlogged || drain_time > self.drain_time {
+            self.bulk_until = now + BULK_HOLD;
+        }
+        self.has_bulk_backlog = self.is_bulk(now);
+        self.backlogged_since.get_or_insert(now);
+    }
+
+    pub fn record_service(&mut self, is_empty: bool, now: Micros) {
+        self.update_bulk_duration(now);
+        if is_empty {
+            self.backlogged_since = None;
+            self.has_bulk_backlog = false;
+        } else if now >= *self.backlogged_since.get_or_insert(now) + STANDING_DURATION {
+            self.has_bulk_backlog = true;
+        }
+    }
+
+    pub fn is_bulk(&self, now: Micros) -> bool {
+        self.has_bulk_backlog || now < self.bulk_until
+    }
+
+    pub fn get_drain_time(&self) -> Micros {
+        self.drain_time
+    }
+
+    /// Returns the virtual time that `byte_count` bytes of this flow consume.
+    pub fn compute_cost(&self, byte_count: usize) -> u64 {
+        let excess = self.bulk_duration.saturating_sub(SHORT_TRANSFER_DURATION);
+        compute_full_cost(byte_count)
+            >> MAX_COST_SHIFT.saturating_sub(excess / COST_DOUBLING_DURATION)
+    }
+
+    pub fn add_to_decayed_count(&mut self, byte_count: usize, now: Micros) {
+        let half_lives = now as f64 / DECAYED_COUNT_HALF_LIFE as f64;
+        let count = (self.log_decayed_count - half_lives).exp2() + byte_count as f64;
+        self.log_decayed_count = count.max(1.0).log2() + half_lives;
+    }
+
+    pub fn get_decayed_count_key(&self) -> u64 {
+        (self.log_decayed_count * f64::from(u32::MAX)) as u64
+    }
+
+    fn update_bulk_duration(&mut self, now: Micros) {
+        let elapsed = now.saturating_sub(self.updated_at);
+        let elapsed_as_bulk = if self.has_bulk_backlog {
+            elapsed
+        } else {
+            self.bulk_until.saturating_sub(self.updated_at).min(elapsed)
+        };
+        self.bulk_duration = (self.bulk_duration + elapsed_as_bulk)
+            .min(MAX_BULK_DURATION)
+            .saturating_sub(RECOVERY_FACTOR * (elapsed - elapsed_as_bulk));
+        self.updated_at += elapsed;
+    }
+}
+
+/// Returns the virtual time that `byte_count` bytes of a long download consume.
+pub(super) fn compute_full_cost(byte_count: usize) -> u64 {
+    (byte_count.div_ceil(COST_UNIT_BYTES).min(u32::MAX as usize) as u64) << MAX_COST_SHIFT
+}
