@@ -63,10 +63,14 @@ impl SendCredit {
         self.last_used_at = now;
     }
 
+    pub fn get_idle_duration(&self, now: Instant) -> Duration {
+        now.duration_since(self.last_used_at)
+    }
+
     /// Removes and returns the credit above the initial window, if the sender has been idle.
     pub fn take_idle_credit(&mut self, now: Instant) -> Option<u32> {
         let surplus = self.available.saturating_sub(self.initial_window);
-        if surplus == 0 || now.duration_since(self.last_used_at) < IDLE_TIMEOUT {
+        if surplus == 0 || self.get_idle_duration(now) < IDLE_TIMEOUT {
             return None;
         }
         self.available -= surplus;

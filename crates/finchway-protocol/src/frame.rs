@@ -97,6 +97,20 @@ impl<'a> Frame<'a> {
         }
     }
 
+    pub fn get_circuit_id(&self) -> Option<CircuitId> {
+        match *self {
+            Self::Heartbeat => None,
+            Self::Cell { circuit_id, .. }
+            | Self::Credit { circuit_id, .. }
+            | Self::ReturnCredit { circuit_id, .. }
+            | Self::Create { circuit_id, .. }
+            | Self::Created { circuit_id, .. }
+            | Self::Refused { circuit_id, .. }
+            | Self::Destroy { circuit_id, .. }
+            | Self::Draining { circuit_id, .. } => Some(circuit_id),
+        }
+    }
+
     /// Writes the frame to the start of `output` and returns its length.
     ///
     /// # Panics

@@ -146,6 +146,11 @@ impl<'a> PayloadWriter<'a> {
         (self.payload.len() - self.length).saturating_sub(header_size + 1)
     }
 
+    /// Returns whether the remaining room is too small to be worth a message.
+    pub fn is_full(&self) -> bool {
+        self.payload.len() - self.length < 16
+    }
+
     pub fn get_length(&self) -> usize {
         self.length
     }

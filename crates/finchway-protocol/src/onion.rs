@@ -59,6 +59,10 @@ impl Onion {
         self.layers.push(layer);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.layers.is_empty()
+    }
+
     /// Returns how many bytes at the start of a cell hold messages for, or from, the last layer.
     pub fn get_payload_size(&self, size: CellSize) -> usize {
         size.to_bytes() - self.get_overhead()

@@ -1,6 +1,23 @@
 //! The data path that relays, clients and endpoints share.
+//!
+//! Worker threads own the sockets and move every cell. The control plane, which is asynchronous
+//! code on other threads, drives them through the handles that [`DataPath`] leads to.
 
-pub mod tls;
-
+mod handle;
+pub mod history;
+mod memory;
+mod metrics;
+mod shared;
+mod stream_registry;
+mod table;
 pub mod tcp_info;
-pub mod write_gate;
+pub mod tls;
+mod tls_session;
+mod worker;
+mod write_gate;
+
+pub use handle::{
+    BuildError, Circuit, CircuitAcceptor, CircuitEvent, DataPath, DataPathSettings, DataPathStatus,
+    Link, Load, MAX_STREAMS_PER_CIRCUIT, Pacing, PendingStream, Permit, Stream, StreamEvent,
+};
+pub use write_gate::Uplink;

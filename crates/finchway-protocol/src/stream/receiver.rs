@@ -101,6 +101,11 @@ impl StreamReceiver {
             || (unreported_bytes > 0 && self.is_end_delivered())
     }
 
+    /// Returns whether an acknowledgement should join a cell that is sent anyway.
+    pub fn has_unreported_progress(&self) -> bool {
+        self.delivered_offset > self.reported_offset || self.unsent_credit > 0
+    }
+
     /// Appends an acknowledgement, if it has news, of all delivered bytes but `unconfirmed_bytes`.
     pub fn write_acknowledgement(
         &mut self,

@@ -2,7 +2,7 @@ use std::{collections::VecDeque, time::Instant};
 
 use crate::{
     ProtocolError,
-    credit::SendCredit,
+    credit::{MAX_WINDOW, SendCredit},
     message::{Message, PayloadWriter, ResumePoint, StreamId, StreamMessage},
 };
 
@@ -119,6 +119,15 @@ impl StreamSender {
     /// Returns the bytes that are unsent or unacknowledged.
     pub fn get_buffered_bytes(&self) -> usize {
         self.buffer.len()
+    }
+
+    /// Returns how many bytes can be pushed if the allocation, which doubles, may grow by
+    /// `spare_memory`.
+    pub fn get_affordable_bytes(&self, spare_memory: usize) -> usize {
+        match self.buffer.capacity() {
+            capacity if capacity <= spare_memory && capacity <= MAX_WINDOW as usize => spare_memory,
+            capacity => capacity - self.buffer.len(),
+        }
     }
 
     pub fn get_allocated_bytes(&self) -> usize {

@@ -1,0 +1,24 @@
+//! The control plane's view of the data path.
+//!
+//! A handle names an object that a worker thread owns. Its methods post a call to that worker and
+//! never block. Calls on one handle take effect in order; calls on a closed object do nothing.
+//!
+//! | Node | Call order |
+//! |---|---|
+//! | Client | [`DataPath::add_link`], [`Link::build_circuit`], [`Circuit::extend_to`] per hop, [`DataPath::create_stream`], [`Stream::attach_to`] |
+//! | Relay | [`CircuitAcceptor`], [`Circuit::accept`], [`Circuit::receive_event`], [`Link::request_circuit`], [`Circuit::forward_to`] |
+//! | Exit, endpoint | [`CircuitAcceptor`], [`Circuit::accept`], [`Circuit::receive_event`], [`PendingStream::accept`] |
+
+mod circuit;
+mod data_path;
+mod link;
+mod stream;
+
+pub(crate) use circuit::CircuitNotifier;
+pub use circuit::{BuildError, Circuit, CircuitEvent, MAX_STREAMS_PER_CIRCUIT};
+pub use data_path::{DataPath, DataPathSettings, DataPathStatus, Load};
+pub use link::{CircuitAcceptor, Link};
+pub use stream::{Pacing, PendingStream, Stream, StreamEvent};
+
+/// A value that the data path drops when the link, circuit or stream that it was given for closes.
+pub type Permit = Box<dyn Send + Sync>;

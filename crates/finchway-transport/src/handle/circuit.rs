@@ -1,0 +1,235 @@
+use std::{net::SocketAddr, sync::Arc};
+
+use finchway_protocol::{
+    ProtocolError,
+    handshake::{HandshakeError, HandshakeReply, HopKeys, Initiator, OnionPublicKey},
+    identity::Identity,
+    message::ControlMessage,
+    onion::{MAX_HOP_COUNT, Onion, Report},
+    reason::{ExtendFailure, RefusalReason, TeardownReason},
+};
+use tokio::sync::{Mutex, mpsc, watch};
+
+use super::PendingStream;
+use crate::shared::{Address, Shared};
+
+/// A client attaches at most this many streams to one circuit. The far end tolerates twice as many,
+/// because it learns late of streams that have moved away, and then closes the circuit.
+pub const MAX_STREAMS_PER_CIRCUIT: usize = 256;
+
+/// Leaves room for requests that the client has cancelled before the control plane saw them.
+const MAX_PENDING_EVENTS: usize = 2 * MAX_STREAMS_PER_CIRCUIT;
+
+/// Why a circuit did not gain a hop.
+#[derive(Debug, thiserror::Error)]
+pub enum BuildError {
+    /// After [`Circuit::extend_to`], the circuit is still open and can be extended elsewhere.
+    #[error(transparent)]
+    Failed(#[from] ExtendFailure),
+    #[error("the circuit was torn down: {}", .0.reason)]
+    Closed(Report),
+    #[error(transparent)]
+    Handshake(#[from] HandshakeError),
+}
+
+pub enum CircuitEvent {
+    Message(ControlMessage),
+    /// The client opens a new stream. Resumed streams need no decision and raise no event.
+    StreamRequested(PendingStream),
+}
+
+/// A circuit that ends at this node. After the handle is dropped, the circuit closes within a few
+/// seconds of its last stream, so that queued messages still arrive.
+pub struct Circuit {
+    shared: Arc<Shared>,
+    address: Address,
+    /// This node's position at a relay; the next hop's position at a client.
+    position: u8,
+    events: Mutex<mpsc::Receiver<Box<CircuitEvent>>>,
+    state: watch::Receiver<CircuitState>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct CircuitState {
+    draining_position: Option<u8>,
+    teardown: Option<Report>,
+}
+
+impl Circuit {
+    pub(crate) fn new(
+        shared: Arc<Shared>,
+        address: Address,
+        position: u8,
+    ) -> (Self, CircuitNotifier) {
+        let (event_sender, events) = mpsc::channel(MAX_PENDING_EVENTS);
+        let (state_sender, state) = watch::channel(CircuitState::default());
+        let circuit = Self {
+            shared,
+            address,
+            position,
+            events: Mutex::new(events),
+            state,
+        };
+        (
+            circuit,
+            CircuitNotifier {
+                events: event_sender,
+                state: state_sender,
+            },
+        )
+    }
+
+    /// Adds a hop to a client's circuit, and returns the transcript hash of its handshake.
+    ///
+    /// The caller sets the timeout, and closes the circuit if it drops the future.
+    pub async fn extend_to(
+        &mut self,
+        address: SocketAddr,
+        identity: Identity,
+        onion_key: &OnionPublicKey,
+    ) -> Result<[u8; 32], BuildError> {
+        assert!(
+            usize::from(self.position) < MAX_HOP_COUNT,
+            "the circuit has all its hops"
+        );
+        let (initiator, handshake) = Initiator::start(&identity, onion_key, self.position)?;
+        self.send_message(ControlMessage::Extend {
+            address,
+            identity,
+            handshake,
+        });
+        match self.receive_event().await.map_err(BuildError::Closed)? {
+            CircuitEvent::Message(ControlMessage::Extended(reply)) => {
+                let keys = initiator.finish(&reply)?;
+                let transcript_hash = keys.transcript_hash;
+                self.add_hop(identity, keys);
+                Ok(transcript_hash)
+            }
+            CircuitEvent::Message(ControlMessage::ExtendFailed(failure)) => Err(failure.into()),
+            _ => {
+                self.close();
+                Err(BuildError::Closed(Report {
+                    position: self.position.checked_sub(1),
+                    reason: TeardownReason::ProtocolViolation,
+                }))
+            }
+        }
+    }
+
+    /// Completes the handshake of a circuit that a [`CircuitAcceptor`](super::CircuitAcceptor) admitted.
+    pub fn accept(&self, reply: HandshakeReply, keys: &HopKeys) {
+        let onion = Onion::for_hop(self.position, keys);
+        self.shared.post_to_owner(self.address, move |worker, key| {
+            worker.accept_circuit(key, reply, onion);
+        });
+    }
+
+    /// Refuses a circuit that was admitted and not accepted.
+    pub fn refuse(self, reason: RefusalReason) {
+        self.shared.post_to_owner(self.address, move |worker, key| {
+            worker.refuse_circuit(key, reason);
+        });
+    }
+
+    /// Sends `reply` to the client, and from then on forwards cells between it and `next`.
+    pub fn forward_to(self, next: Self, reply: HandshakeReply) {
+        self.shared
+            .clone()
+            .post_to_owner(next.address, move |worker, _| {
+                worker.join_circuits(self, &next, reply);
+            });
+    }
+
+    pub fn send_message(&self, message: ControlMessage) {
+        self.shared.post_to_owner(self.address, move |worker, key| {
+            worker.send_control_message(key, message);
+        });
+    }
+
+    /// Returns the next event, or the teardown once the circuit is closed.
+    pub async fn receive_event(&self) -> Result<CircuitEvent, Report> {
+        match self.events.lock().await.recv().await {
+            Some(event) => Ok(*event),
+            None => Err(self.wait_closed().await),
+        }
+    }
+
+    pub async fn wait_closed(&self) -> Report {
+        let mut state = self.state.clone();
+        let state = state.wait_for(|state| state.teardown.is_some()).await;
+        state
+            .ok()
+            .and_then(|state| state.teardown)
+            .unwrap_or(Report {
+                position: None,
+                reason: TeardownReason::Finished,
+            })
+    }
+
+    /// Returns the position of the first hop that announces its shutdown, or `None` if the circuit
+    /// closes without an announcement.
+    pub async fn wait_draining(&self) -> Option<u8> {
+        let mut state = self.state.clone();
+        let state = state
+            .wait_for(|state| state.draining_position.is_some())
+            .await;
+        state.ok()?.draining_position
+    }
+
+    /// Returns the teardown, if any. It is set before the circuit's streams report their detachment.
+    pub fn get_teardown(&self) -> Option<Report> {
+        self.state.borrow().teardown
+    }
+
+    /// Tears the circuit down at once, ahead of any queued cell, and detaches its streams.
+    pub fn close(&self) {
+        self.shared.post_to_owner(self.address, |worker, key| {
+            worker.tear_down_circuit(key, TeardownReason::Finished);
+        });
+    }
+
+    pub(crate) fn get_address(&self) -> Address {
+        self.address
+    }
+
+    pub(super) fn add_hop(&mut self, identity: Identity, keys: HopKeys) {
+        self.position += 1;
+        self.shared.post_to_owner(self.address, move |worker, key| {
+            worker.add_hop(key, identity, &keys);
+        });
+    }
+}
+
+/// The worker's side of a [`Circuit`].
+pub(crate) struct CircuitNotifier {
+    /// Boxed, because the channel allocates 32 slots at a time and most circuits use one or two.
+    events: mpsc::Sender<Box<CircuitEvent>>,
+    state: watch::Sender<CircuitState>,
+}
+
+impl CircuitNotifier {
+    /// Discards the event if the handle is gone.
+    pub fn send_event(&self, event: CircuitEvent) -> Result<(), ProtocolError> {
+        match self.events.try_send(Box::new(event)) {
+            Err(mpsc::error::TrySendError::Full(_)) => Err(ProtocolError::LimitExceeded {
+                name: "unanswered requests",
+                limit: MAX_PENDING_EVENTS,
+            }),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn report_draining(&self, position: u8) {
+        self.state
+            .send_modify(|state| state.draining_position = Some(position));
+    }
+
+    pub fn report_teardown(&self, report: Report) {
+        self.state
+            .send_modify(|state| state.teardown = Some(report));
+    }
+
+    pub fn is_handle_dropped(&self) -> bool {
+        self.events.is_closed()
+    }
+}

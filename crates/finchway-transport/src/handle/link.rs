@@ -1,0 +1,96 @@
+use std::sync::Arc;
+
+use finchway_protocol::{
+    frame::CreateRequest,
+    handshake::{HandshakeReply, Initiator, OnionPublicKey},
+    identity::Identity,
+    onion::Report,
+    reason::{RefusalReason, TeardownReason},
+};
+use tokio::sync::{oneshot, watch};
+
+use super::{BuildError, Circuit, Permit};
+use crate::shared::{Address, Shared};
+
+/// Decides on the circuits that one link's peer requests.
+pub trait CircuitAcceptor: Send {
+    /// Runs on the data-path thread, so it must not block or do public-key work.
+    ///
+    /// An error refuses the circuit at once. Otherwise answer later, from any thread, with
+    /// [`Circuit::accept`] or [`Circuit::refuse`]. `request.position` is at most 3.
+    fn admit_circuit(
+        &mut self,
+        request: CreateRequest,
+        circuit: Circuit,
+    ) -> Result<Permit, RefusalReason>;
+}
+
+/// A TLS connection to a neighbour. Dropping the handle leaves it open; it closes by itself after
+/// two to three minutes without a circuit.
+#[derive(Clone)]
+pub struct Link {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) address: Address,
+    pub(crate) close_reason: watch::Receiver<Option<TeardownReason>>,
+}
+
+impl Link {
+    /// Builds a client's circuit whose first hop is this link's peer.
+    pub async fn build_circuit(
+        &self,
+        identity: Identity,
+        onion_key: &OnionPublicKey,
+    ) -> Result<Circuit, BuildError> {
+        let (initiator, handshake) = Initiator::start(&identity, onion_key, 0)?;
+        let (mut circuit, reply) = self
+            .request_circuit(CreateRequest {
+                position: 0,
+                handshake,
+            })
+            .await?;
+        circuit.add_hop(identity, initiator.finish(&reply)?);
+        Ok(circuit)
+    }
+
+    /// Sends `request` and waits for the peer's answer. The caller sets the timeout; dropping the
+    /// future tears the circuit down.
+    pub async fn request_circuit(
+        &self,
+        request: CreateRequest,
+    ) -> Result<(Circuit, HandshakeReply), BuildError> {
+        let (sender, receiver) = oneshot::channel();
+        self.shared.post_to_owner(self.address, move |worker, key| {
+            worker.request_circuit(key, request, sender);
+        });
+        receiver.await.unwrap_or_else(|_| {
+            let reason = self.get_close_reason();
+            Err(BuildError::Closed(Report {
+                position: None,
+                reason,
+            }))
+        })
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.close_reason.borrow().is_some() || self.close_reason.has_changed().is_err()
+    }
+
+    pub async fn wait_closed(&self) -> TeardownReason {
+        // An error means that the worker has stopped, which closes the link too.
+        let _ = self.close_reason.clone().wait_for(Option::is_some).await;
+        self.get_close_reason()
+    }
+
+    /// Resets the connection and tears down its circuits.
+    pub fn close(&self) {
+        self.shared.post_to_owner(self.address, |worker, key| {
+            worker.close_link(key, TeardownReason::LinkClosed);
+        });
+    }
+
+    fn get_close_reason(&self) -> TeardownReason {
+        self.close_reason
+            .borrow()
+            .unwrap_or(TeardownReason::LinkClosed)
+    }
+}

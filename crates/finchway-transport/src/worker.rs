@@ -1,0 +1,223 @@
+//! One data-path thread: an event loop that owns some links, their channels and their streams.
+//!
+//! A *channel* is one circuit on one link. A relay forwards between two channels, which may belong
+//! to different workers; they communicate only through [`Command`]s. Each iteration reads every
+//! ready socket into the channels' queues, and then writes a bounded amount in priority order.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `sockets` | epoll registration and retry timers |
+//! | `link` | Reading frames, queueing control frames, liveness |
+//! | `channel` | Queues, credit and onion layers of open circuits |
+//! | `setup`, `teardown` | The start and the end of a channel |
+//! | `multiplexer` | Streams into cells and back, where a circuit ends |
+//! | `stream`, `stream_io` | The life cycle of a stream, and its socket |
+//! | `client_end`, `far_end` | Open and resume |
+//! | `write_path` | What is written next |
+//! | `maintenance` | The timer and the memory limit |
+
+mod channel;
+mod client_end;
+mod far_end;
+mod link;
+mod maintenance;
+mod multiplexer;
+mod setup;
+mod sockets;
+mod stream;
+mod stream_io;
+mod teardown;
+mod write_path;
+
+use std::{io, sync::Arc, time::Instant};
+
+use finchway_scheduler::priority::Scheduler;
+use mio::{Events, Poll, event::Event};
+
+pub(crate) use self::client_end::ClientEnd;
+use self::{
+    channel::{Channel, QueuedCell},
+    link::LinkState,
+    maintenance::MaintenanceTimer,
+    sockets::{SocketOwner, Sockets},
+    stream::StreamState,
+    write_path::FlowOwner,
+};
+use crate::{
+    DataPathSettings,
+    history::History,
+    memory::MemoryAccount,
+    metrics::Statistics,
+    shared::{Address, Shared},
+    table::{Key, Table},
+    write_gate::WriteGate,
+};
+
+/// The most that one socket is read, or written, before the others get their turn.
+const IO_BUFFER_SIZE: usize = 128 * 1024;
+
+const MAX_EVENTS_PER_ITERATION: usize = 1024;
+
+/// Work for a worker from another thread. The two per-cell commands need no allocation.
+pub(crate) enum Command {
+    Call(Box<dyn FnOnce(&mut Worker) + Send>),
+    /// A cell for the channel's queue, from the circuit's other channel.
+    Forward {
+        key: Key,
+        cell: QueuedCell,
+        is_backlogged: bool,
+    },
+    /// The circuit's other channel has written bytes that this channel had received.
+    Drained {
+        key: Key,
+        byte_count: usize,
+    },
+}
+
+pub(crate) struct Worker {
+    index: usize,
+    shared: Arc<Shared>,
+    is_stopped: bool,
+    started_at: Instant,
+    /// Refreshed after waiting and after each write.
+    now: Instant,
+
+    sockets: Sockets,
+    gate: WriteGate,
+    scheduler: Scheduler<FlowOwner>,
+    links: Table<LinkState>,
+    channels: Table<Channel>,
+    streams: Table<Box<StreamState>>,
+
+    /// Commands for each other worker, sent as one batch.
+    outboxes: Vec<Vec<Command>>,
+    /// Links that may have unread bytes.
+    readable_links: Vec<Key>,
+    /// Streams that received messages from the link being read.
+    updated_streams: Vec<Key>,
+    read_buffer: Box<[u8]>,
+    frame_buffer: Vec<u8>,
+    write_buffer: Box<[u8]>,
+
+    timer: MaintenanceTimer,
+    memory: MemoryAccount,
+    statistics: Statistics,
+    history: History,
+}
+
+impl Worker {
+    pub fn new(
+        index: usize,
+        poll: Poll,
+        shared: Arc<Shared>,
+        settings: &DataPathSettings,
+    ) -> io::Result<Self> {
+        let now = Instant::now();
+        Ok(Self {
+            index,
+            is_stopped: false,
+            started_at: now,
+            now,
+            sockets: Sockets::new(poll),
+            gate: WriteGate::new(shared.uplink.clone()),
+            scheduler: Scheduler::new(settings.scheduler, now),
+            links: Table::new(),
+            channels: Table::new(),
+            streams: Table::new(),
+            outboxes: shared.workers.iter().map(|_| Vec::new()).collect(),
+            readable_links: Vec::new(),
+            updated_streams: Vec::new(),
+            read_buffer: vec![0; IO_BUFFER_SIZE].into(),
+            frame_buffer: Vec::new(),
+            write_buffer: vec![0; write_path::WRITE_BUFFER_SIZE].into(),
+            timer: MaintenanceTimer::new(now),
+            memory: MemoryAccount::default(),
+            statistics: Statistics::default(),
+            history: History::open(settings.history_file.as_deref())?,
+            shared,
+        })
+    }
+
+    pub fn run_event_loop(mut self) {
+        let mut events = Events::with_capacity(MAX_EVENTS_PER_ITERATION);
+        let mut commands = Vec::new();
+        let mut wake_at = self.now;
+        while !self.is_stopped {
+            self.sockets.wait_for_events(&mut events, wake_at);
+            self.now = Instant::now();
+            self.memory.synchronize_with(&self.shared.memory);
+
+            self.shared.workers[self.index].take_commands(&mut commands);
+            commands
+                .drain(..)
+                .for_each(|command| self.handle_command(command));
+            events.iter().for_each(|event| self.handle_event(event));
+            self.read_links();
+            self.run_maintenance();
+            self.flush_outboxes();
+
+            let write_at = self.write_sockets();
+            self.flush_outboxes();
+            wake_at = if self.readable_links.is_empty() {
+                write_at.map_or(self.timer.due_at, |write_at| {
+                    write_at.min(self.timer.due_at)
+                })
+            } else {
+                self.now
+            };
+        }
+        self.history.flush_records();
+    }
+
+    pub fn stop_event_loop(&mut self) {
+        self.is_stopped = true;
+    }
+
+    fn handle_event(&mut self, event: &Event) {
+        match self.sockets.get_owner(event.token().0) {
+            Some(SocketOwner::Link(key)) => self.handle_link_event(key, event),
+            Some(SocketOwner::Stream(key)) => self.handle_stream_event(key, event),
+            None => {}
+        }
+    }
+
+    fn handle_command(&mut self, command: Command) {
+        match command {
+            Command::Call(call) => call(self),
+            Command::Forward {
+                key,
+                cell,
+                is_backlogged,
+            } => self.enqueue_cell(key, cell, is_backlogged),
+            Command::Drained { key, byte_count } => self.record_drained(key, byte_count),
+        }
+    }
+
+    /// Runs `command` at once if `worker` is this one, and otherwise adds it to that worker's batch.
+    fn send_command(&mut self, worker: usize, command: Command) {
+        if worker == self.index {
+            self.handle_command(command);
+        } else {
+            self.outboxes[worker].push(command);
+        }
+    }
+
+    fn send_call(&mut self, worker: usize, call: impl FnOnce(&mut Self) + Send + 'static) {
+        self.send_command(worker, Command::Call(Box::new(call)));
+    }
+
+    fn flush_outboxes(&mut self) {
+        for (outbox, worker) in self.outboxes.iter_mut().zip(&self.shared.workers) {
+            if !outbox.is_empty() {
+                worker.push_commands(outbox.drain(..));
+            }
+        }
+    }
+
+    fn to_address(&self, key: Key) -> Address {
+        Address {
+            worker: self.index,
+            key,
+        }
+    }
+}

@@ -1,0 +1,347 @@
+//! A channel: the queue, credit and onion layers of one circuit on one link.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use finchway_protocol::{
+    ProtocolError,
+    cell::{Cell, CellSize},
+    credit::{ReceiveWindow, SendCredit},
+    frame::{CircuitId, Frame},
+    onion::Onion,
+    reason::TeardownReason,
+};
+use finchway_scheduler::priority::{Backlog, FlowId};
+
+use super::{Command, Worker, multiplexer::Multiplexer, setup::ReplySender, teardown::Origin};
+use crate::{
+    Permit,
+    history::{CellDigests, ChannelName, Direction, Event},
+    memory::{Charge, MemoryAccount},
+    shared::Address,
+    table::Key,
+};
+
+/// Added to a link's minimum RTT to size windows: the time that a grant and the cells it releases
+/// spend in the two event loops and uplinks.
+const CREDIT_LOOP_DELAY: Duration = Duration::from_millis(5);
+
+/// Longer waits for a write are recorded in the history.
+const RECORDED_WAIT: Duration = Duration::from_millis(500);
+
+pub(super) struct Channel {
+    pub link: Key,
+    pub socket_index: usize,
+    pub name: ChannelName,
+    pub flow: FlowId,
+    /// The neighbour created the circuit, so the link leads toward the client.
+    pub is_inbound: bool,
+    pub role: Role,
+    /// Empty on a relay's outbound channel: the inbound one holds the relay's layer.
+    pub onion: Onion,
+    /// Cells to be written to the link, not yet sealed.
+    pub queue: CellQueue,
+    pub credit: SendCredit,
+    pub window: ReceiveWindow,
+    pub charge: Charge,
+    pub is_draining: bool,
+    pub digests: CellDigests,
+    pub _permit: Option<Permit>,
+}
+
+pub(super) enum Role {
+    /// This node waits for the answer to its request.
+    Requested(ReplySender),
+    /// The circuit ends here.
+    End(Box<Multiplexer>),
+    /// Cells pass to and from the circuit's other channel.
+    Forwarding(Address),
+}
+
+pub(crate) struct QueuedCell {
+    pub(super) cell: Cell,
+    pub(super) arrived_at: Instant,
+    /// The cell used credit of the circuit's other channel.
+    pub(super) is_forwarded: bool,
+}
+
+#[derive(Default)]
+pub(super) struct CellQueue {
+    cells: VecDeque<QueuedCell>,
+    byte_count: usize,
+}
+
+impl CellQueue {
+    pub fn get_oldest_arrival(&self) -> Option<Instant> {
+        self.cells.front().map(|queued| queued.arrived_at)
+    }
+
+    fn push_cell(&mut self, queued: QueuedCell) {
+        self.byte_count += queued.cell.len();
+        self.cells.push_back(queued);
+    }
+
+    fn pop_cell(&mut self) -> Option<QueuedCell> {
+        let queued = self.cells.pop_front()?;
+        self.byte_count -= queued.cell.len();
+        Some(queued)
+    }
+}
+
+impl Channel {
+    pub fn get_circuit_id(&self) -> CircuitId {
+        CircuitId(self.name.circuit)
+    }
+
+    pub fn get_multiplexer(&mut self) -> Option<&mut Multiplexer> {
+        match &mut self.role {
+            Role::End(multiplexer) => Some(multiplexer),
+            _ => None,
+        }
+    }
+
+    fn get_backlog(&self) -> Backlog {
+        let next_cell_bytes = match (self.queue.cells.front(), &self.role) {
+            (Some(queued), _) => queued.cell.len(),
+            (None, Role::End(multiplexer)) if multiplexer.has_messages() => {
+                CellSize::Large.to_bytes()
+            }
+            _ => return Backlog::Empty,
+        };
+        if next_cell_bytes <= self.credit.get_available() {
+            Backlog::Ready
+        } else {
+            Backlog::Blocked
+        }
+    }
+
+    fn update_charge(&mut self, memory: &mut MemoryAccount, now: Instant) {
+        let used = self.queue.byte_count + self.queue.cells.capacity() * size_of::<QueuedCell>();
+        let reserved = self.window.get_reserved_bytes(now);
+        memory.replace_charge(&mut self.charge, Charge { used, reserved });
+    }
+}
+
+impl Worker {
+    pub(super) fn handle_channel_frame(
+        &mut self,
+        key: Key,
+        frame: Frame<'_>,
+    ) -> Result<(), ProtocolError> {
+        match frame {
+            Frame::Cell {
+                cell,
+                is_backlogged,
+                ..
+            } => self.handle_cell(key, cell, is_backlogged)?,
+            Frame::Credit { byte_count, .. } => self.handle_credit(key, byte_count),
+            Frame::ReturnCredit { byte_count, .. } => {
+                self.channels[key].window.record_returned(byte_count)?;
+                self.record_drained(key, 0);
+            }
+            Frame::Created { reply, .. } => self.handle_created(key, reply)?,
+            Frame::Refused { reason, .. } => self.handle_refused(key, reason)?,
+            Frame::Destroy { report, .. } => {
+                self.tear_down_channel(key, TeardownReason::Neighbor, Origin::Neighbor(report));
+            }
+            Frame::Draining { report, .. } => self.handle_draining(key, report)?,
+            Frame::Heartbeat | Frame::Create { .. } => {
+                unreachable!("the link handles these frames")
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn enqueue_cell(&mut self, key: Key, queued: QueuedCell, is_backlogged: bool) {
+        let Some(channel) = self.channels.get_mut(key) else {
+            return;
+        };
+        self.scheduler
+            .record_arrival(channel.flow, queued.cell.len(), is_backlogged, self.now);
+        channel.queue.push_cell(queued);
+        channel.update_charge(&mut self.memory, self.now);
+        self.schedule_channel(key);
+    }
+
+    /// Tells the scheduler if the channel can be written.
+    pub(super) fn schedule_channel(&mut self, key: Key) {
+        let channel = &self.channels[key];
+        if channel.get_backlog() == Backlog::Ready {
+            self.scheduler.mark_ready(channel.flow, self.now);
+        }
+    }
+
+    /// Grants credit for received bytes that have left this node's queues.
+    pub(super) fn record_drained(&mut self, key: Key, byte_count: usize) {
+        let Some(channel) = self.channels.get_mut(key) else {
+            return;
+        };
+        let round_trip = self.gate.get_min_rtt(channel.socket_index) + CREDIT_LOOP_DELAY;
+        channel
+            .window
+            .record_drained(byte_count, round_trip, self.now);
+        let grant = channel.window.take_grant(self.memory.get_spare_bytes());
+        channel.update_charge(&mut self.memory, self.now);
+        if let Some(byte_count) = grant {
+            let (link, circuit_id) = (channel.link, channel.get_circuit_id());
+            self.send_control_frame(
+                link,
+                &Frame::Credit {
+                    circuit_id,
+                    byte_count,
+                },
+            );
+        }
+    }
+
+    /// Encodes cells into `output` until they reach `limit` bytes, and returns their length.
+    ///
+    /// `quantum` is the circuit's share of one scheduler round, which may exceed `limit`.
+    pub(super) fn serve_channel(
+        &mut self,
+        key: Key,
+        output: &mut [u8],
+        limit: usize,
+        quantum: usize,
+    ) -> usize {
+        let (now, flow) = (self.now, self.channels[key].flow);
+        let is_bulk = self.scheduler.is_bulk(flow, now);
+        let wait = self.scheduler.get_wait(flow, now);
+        let (mut length, mut forwarded_bytes) = (0, 0);
+        while length < limit && self.channels[key].get_backlog() == Backlog::Ready {
+            let (mut cell, delay) = match self.channels[key].queue.pop_cell() {
+                Some(queued) => {
+                    forwarded_bytes += usize::from(queued.is_forwarded) * queued.cell.len();
+                    (queued.cell, now - queued.arrived_at)
+                }
+                None => match self.build_stream_cell(key, quantum) {
+                    Some(cell) => (cell, wait),
+                    None => continue,
+                },
+            };
+            let channel = &mut self.channels[key];
+            if let Err(error) = channel.onion.seal_cell(&mut cell) {
+                self.reject_circuit_input(key, error);
+                return length;
+            }
+            channel.credit.record_sent(cell.len(), now);
+            let circuit_id = channel.get_circuit_id();
+            length += Frame::Cell {
+                circuit_id,
+                is_backlogged: is_bulk,
+                cell: &cell,
+            }
+            .encode(&mut output[length..]);
+            self.statistics
+                .record_relayed_cell(cell.len(), is_bulk, delay);
+            self.history
+                .record_cell(channel.name, Direction::Sent, &mut channel.digests, &cell);
+        }
+        let channel = &mut self.channels[key];
+        channel.update_charge(&mut self.memory, now);
+        self.scheduler
+            .record_service(flow, length, channel.get_backlog(), now);
+        if wait >= RECORDED_WAIT {
+            self.history.record_event(|| Event::Waited {
+                channel: channel.name,
+                wait_us: wait.as_micros() as u64,
+            });
+        }
+        if let Role::Forwarding(Address { worker, key }) = channel.role
+            && forwarded_bytes > 0
+        {
+            self.send_command(
+                worker,
+                Command::Drained {
+                    key,
+                    byte_count: forwarded_bytes,
+                },
+            );
+        }
+        length
+    }
+
+    /// Returns the credit and memory of an idle channel, and closes one that nobody uses.
+    pub(super) fn maintain_channel(&mut self, key: Key) {
+        let Some(channel) = self.channels.get_mut(key) else {
+            return;
+        };
+        if channel.get_backlog() != Backlog::Empty {
+            return channel.update_charge(&mut self.memory, self.now);
+        }
+        channel.queue.cells.shrink_to_fit();
+        channel.update_charge(&mut self.memory, self.now);
+        let is_abandoned = match &channel.role {
+            Role::Requested(reply) => reply.is_closed(),
+            Role::End(multiplexer) => multiplexer.is_abandoned(self.now),
+            Role::Forwarding(_) => false,
+        };
+        if is_abandoned {
+            self.tear_down_circuit(key, TeardownReason::Finished);
+        } else if let Some(byte_count) = channel.credit.take_idle_credit(self.now) {
+            let (link, circuit_id) = (channel.link, channel.get_circuit_id());
+            self.send_control_frame(
+                link,
+                &Frame::ReturnCredit {
+                    circuit_id,
+                    byte_count,
+                },
+            );
+        }
+    }
+
+    fn handle_cell(
+        &mut self,
+        key: Key,
+        bytes: &[u8],
+        is_backlogged: bool,
+    ) -> Result<(), ProtocolError> {
+        let channel = &mut self.channels[key];
+        let mut cell = Cell::copy_from(bytes)?;
+        channel.window.record_received(bytes.len())?;
+        self.history.record_cell(
+            channel.name,
+            Direction::Received,
+            &mut channel.digests,
+            bytes,
+        );
+        let Role::Forwarding(Address { worker, key }) = channel.role else {
+            let payload = channel.onion.open_cell(&mut cell)?;
+            // Stream windows are backed by memory, so the end of a circuit always drains it.
+            self.record_drained(key, bytes.len());
+            return self.handle_payload(key, payload, is_backlogged);
+        };
+        if channel.is_inbound {
+            channel.onion.open_cell(&mut cell)?;
+        }
+        let cell = QueuedCell {
+            cell,
+            arrived_at: self.now,
+            is_forwarded: true,
+        };
+        self.send_command(
+            worker,
+            Command::Forward {
+                key,
+                cell,
+                is_backlogged,
+            },
+        );
+        Ok(())
+    }
+
+    fn handle_credit(&mut self, key: Key, byte_count: u32) {
+        let channel = &mut self.channels[key];
+        let blocked_duration = match channel.get_backlog() {
+            Backlog::Blocked => channel.credit.get_idle_duration(self.now),
+            _ => Duration::ZERO,
+        };
+        if let Some(multiplexer) = channel.get_multiplexer() {
+            multiplexer.last_credit_wait = blocked_duration;
+        }
+        channel.credit.add_grant(byte_count);
+        self.schedule_channel(key);
+    }
+}

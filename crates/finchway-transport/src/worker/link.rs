@@ -1,0 +1,289 @@
+//! Links: reading frames, queueing control frames, and detecting a dead peer.
+
+use std::{
+    collections::VecDeque,
+    io::{self, Read},
+    mem,
+    net::TcpStream,
+    time::{Duration, Instant},
+};
+
+use finchway_protocol::{
+    ProtocolError,
+    frame::{CircuitId, Frame},
+    reason::TeardownReason,
+};
+use finchway_scheduler::priority::FlowId;
+use foldhash::HashMap;
+use mio::event::Event;
+use socket2::SockRef;
+use tokio::sync::watch;
+
+use super::{FlowOwner, SocketOwner, Worker, teardown::Origin};
+use crate::{
+    CircuitAcceptor, Link, Pacing,
+    table::Key,
+    tls_session::{TlsSession, allow_would_block},
+};
+
+/// A link with circuits sends a heartbeat after this long without a write.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(1500);
+
+/// A link with circuits is dead after this long without a frame. It tolerates a 2 s pause of the
+/// peer, and leaves most of a second for the teardown to reach both ends within 5 s.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// The initiator closes a link after this long without a circuit, and the acceptor a minute later.
+const UNUSED_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Closes the link to a peer that sends heartbeats and does not read.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Queued control frames may take the first limit plus the second for each circuit. A peer that
+/// causes more is not reading our answers.
+const MAX_CONTROL_BYTES: usize = 32 * 1024;
+const MAX_CONTROL_BYTES_PER_CIRCUIT: usize = 256;
+
+/// No control frame is longer.
+const MAX_CONTROL_FRAME_SIZE: usize = 96;
+
+pub(super) struct LinkState {
+    pub session: TlsSession,
+    pub socket_index: usize,
+    pub history_name: u64,
+    pub acceptor: Option<Box<dyn CircuitAcceptor>>,
+    pub channels: HashMap<CircuitId, Key>,
+    pub next_circuit_id: u32,
+    pub last_peer_circuit_id: u32,
+    /// Encoded frames. They precede any cell, so a write may end in the middle of one.
+    pub control_bytes: VecDeque<u8>,
+    pub control_flow: FlowId,
+    pub last_written_at: Instant,
+    last_received_at: Instant,
+    last_used_at: Instant,
+    peak_channel_count: usize,
+    partial_frame: Vec<u8>,
+    /// The link is in [`Worker::readable_links`].
+    is_readable: bool,
+    /// An end of file or an error follows the unread bytes, and will raise no further event.
+    is_read_closed: bool,
+    close_reason: watch::Sender<Option<TeardownReason>>,
+}
+
+impl LinkState {
+    pub fn insert_channel(&mut self, circuit_id: CircuitId, key: Key, now: Instant) {
+        if self.channels.is_empty() {
+            // The peer owed no heartbeats until now.
+            self.last_received_at = now;
+        }
+        self.last_used_at = now;
+        self.channels.insert(circuit_id, key);
+        self.peak_channel_count = self.peak_channel_count.max(self.channels.len());
+    }
+
+    fn check_control_backlog(&self) -> Result<(), ProtocolError> {
+        let limit = MAX_CONTROL_BYTES + MAX_CONTROL_BYTES_PER_CIRCUIT * self.peak_channel_count;
+        if self.control_bytes.len() > limit {
+            return Err(ProtocolError::LimitExceeded {
+                name: "unread control bytes",
+                limit,
+            });
+        }
+        Ok(())
+    }
+}
+
+impl Worker {
+    pub fn add_link(
+        &mut self,
+        socket: TcpStream,
+        connection: rustls::Connection,
+        acceptor: Option<Box<dyn CircuitAcceptor>>,
+    ) -> io::Result<Link> {
+        SockRef::from(&socket).set_tcp_user_timeout(Some(WRITE_TIMEOUT))?;
+        let session = TlsSession::new(socket, connection);
+        let history_name = session.derive_name()?;
+        let key = self.links.peek_next_key();
+        let socket_index =
+            self.register_socket(&session.socket, SocketOwner::Link(key), Pacing::Paced)?;
+        let (close_sender, close_reason) = watch::channel(None);
+        self.links.insert(LinkState {
+            next_circuit_id: if session.is_initiator() { 1 } else { 2 },
+            last_peer_circuit_id: 0,
+            session,
+            socket_index,
+            history_name,
+            acceptor,
+            channels: HashMap::default(),
+            control_bytes: VecDeque::new(),
+            control_flow: self.scheduler.add_flow(socket_index, FlowOwner::Socket),
+            last_written_at: self.now,
+            last_received_at: self.now,
+            last_used_at: self.now,
+            peak_channel_count: 0,
+            partial_frame: Vec::new(),
+            is_readable: false,
+            is_read_closed: false,
+            close_reason: close_sender,
+        });
+        // Frames may have arrived together with the end of the TLS handshake.
+        self.mark_link_readable(key);
+        Ok(Link {
+            shared: self.shared.clone(),
+            address: self.to_address(key),
+            close_reason,
+        })
+    }
+
+    pub fn close_link(&mut self, key: Key, reason: TeardownReason) {
+        let Some(link) = self.links.get_mut(key) else {
+            return;
+        };
+        tracing::debug!(%reason, circuit_count = link.channels.len(), "closing a link");
+        link.close_reason.send_replace(Some(reason));
+        for channel in mem::take(&mut link.channels).into_values() {
+            self.tear_down_channel(channel, reason, Origin::Link);
+        }
+        let link = self.links.remove(key).expect("a teardown closes no link");
+        self.scheduler.remove_flow(link.control_flow);
+        self.deregister_socket(link.socket_index);
+    }
+
+    pub(super) fn send_control_frame(&mut self, key: Key, frame: &Frame<'_>) {
+        let link = &mut self.links[key];
+        let mut buffer = [0; MAX_CONTROL_FRAME_SIZE];
+        let length = frame.encode(&mut buffer);
+        link.control_bytes.extend(&buffer[..length]);
+        self.scheduler
+            .record_arrival(link.control_flow, length, false, self.now);
+        self.scheduler.mark_ready(link.control_flow, self.now);
+    }
+
+    pub(super) fn handle_link_event(&mut self, key: Key, event: &Event) {
+        // Any segment from the peer may carry the acknowledgement that the socket waits for.
+        self.unblock_socket(self.links[key].socket_index);
+        self.links[key].is_read_closed |= event.is_read_closed() || event.is_error();
+        if event.is_readable() || self.links[key].is_read_closed {
+            self.mark_link_readable(key);
+        }
+    }
+
+    /// Reads each readable link once. Credit bounds what a peer can send, so no link is skipped.
+    pub(super) fn read_links(&mut self) {
+        let link_count = self.readable_links.len();
+        for index in 0..link_count {
+            let key = self.readable_links[index];
+            if let Some(link) = self.links.get_mut(key) {
+                link.is_readable = false;
+                self.read_link(key);
+            }
+        }
+        self.readable_links.drain(..link_count);
+    }
+
+    /// Sends a heartbeat if one is due, and closes the link if it is dead or unused.
+    pub(super) fn maintain_link(&mut self, key: Key) {
+        let now = self.now;
+        let link = &mut self.links[key];
+        if link.channels.is_empty() {
+            let timeout = UNUSED_TIMEOUT.mul_f32(if link.session.is_initiator() {
+                1.0
+            } else {
+                1.5
+            });
+            if now - link.last_used_at >= timeout {
+                self.close_link(key, TeardownReason::Finished);
+            }
+            return;
+        }
+        link.last_used_at = now;
+        let last_received_at = link.last_received_at;
+        if now - link.last_written_at >= HEARTBEAT_INTERVAL && link.control_bytes.is_empty() {
+            link.control_bytes.shrink_to(MAX_CONTROL_FRAME_SIZE);
+            link.partial_frame.shrink_to_fit();
+            self.statistics.heartbeat_count += 1;
+            self.send_control_frame(key, &Frame::Heartbeat);
+        }
+        if now - last_received_at >= HEARTBEAT_TIMEOUT {
+            // This process may be the one that was paused.
+            self.read_link(key);
+            if self
+                .links
+                .get(key)
+                .is_some_and(|link| link.last_received_at == last_received_at)
+            {
+                self.close_link(key, TeardownReason::LinkTimeout);
+            }
+        }
+    }
+
+    fn mark_link_readable(&mut self, key: Key) {
+        if !mem::replace(&mut self.links[key].is_readable, true) {
+            self.readable_links.push(key);
+        }
+    }
+
+    fn read_link(&mut self, key: Key) {
+        let mut plaintext = mem::take(&mut self.frame_buffer);
+        plaintext.append(&mut self.links[key].partial_frame);
+        let read_result = self.read_plaintext(key, &mut plaintext);
+        if let Err(error) = self.handle_frames(key, &plaintext) {
+            tracing::debug!(%error, "protocol violation on a link");
+            self.close_link(key, TeardownReason::ProtocolViolation);
+        } else if read_result.is_err() {
+            self.close_link(key, TeardownReason::LinkClosed);
+        }
+        plaintext.clear();
+        self.frame_buffer = plaintext;
+        while let Some(stream) = self.updated_streams.pop() {
+            self.deliver_stream_data(stream);
+        }
+        self.enforce_memory_limit();
+    }
+
+    fn read_plaintext(&mut self, key: Key, plaintext: &mut Vec<u8>) -> io::Result<()> {
+        let link = &mut self.links[key];
+        let byte_count =
+            match allow_would_block((&*link.session.socket).read(&mut self.read_buffer))? {
+                Some(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Some(byte_count) => {
+                    link.last_received_at = self.now;
+                    byte_count
+                }
+                None => 0,
+            };
+        self.statistics.received_bytes += byte_count as u64;
+        self.gate
+            .record_read(link.socket_index, byte_count, self.now);
+        link.session
+            .decrypt_into(&self.read_buffer[..byte_count], plaintext)?;
+        // A short read has emptied the socket, and new bytes raise a new event.
+        if byte_count == self.read_buffer.len() || (byte_count > 0 && link.is_read_closed) {
+            self.mark_link_readable(key);
+        }
+        Ok(())
+    }
+
+    fn handle_frames(&mut self, key: Key, mut input: &[u8]) -> Result<(), ProtocolError> {
+        while let Some(frame) = Frame::decode(&mut input)? {
+            match frame {
+                Frame::Create {
+                    circuit_id,
+                    request,
+                } => self.handle_create(key, circuit_id, request)?,
+                // A frame for an unknown circuit crossed our teardown, and is ignored.
+                _ => {
+                    let channels = &self.links[key].channels;
+                    if let Some(&channel) = frame.get_circuit_id().and_then(|id| channels.get(&id))
+                        && let Err(error) = self.handle_channel_frame(channel, frame)
+                    {
+                        self.reject_circuit_input(channel, error);
+                    }
+                }
+            }
+        }
+        let link = &mut self.links[key];
+        link.partial_frame.extend_from_slice(input);
+        link.check_control_backlog()
+    }
+}

@@ -1,0 +1,127 @@
+//! Periodic work, and the last defence of the memory limit.
+//!
+//! Links, channels and streams have no timers of their own. Each tick visits a fixed fraction of
+//! them, which spreads heartbeats evenly and costs nothing per cell.
+
+use std::time::{Duration, Instant};
+
+use finchway_protocol::reason::{ResetReason, TeardownReason};
+
+use super::Worker;
+use crate::table::Key;
+
+const TICK: Duration = Duration::from_millis(20);
+
+/// Ticks between two visits of the same link (100 ms), stream (200 ms) and channel (1 s).
+const LINK_PERIOD: usize = 5;
+const STREAM_PERIOD: usize = 10;
+const CHANNEL_PERIOD: usize = 50;
+
+/// Bounds a lag sample, so that one pause of the process is not taken for overload.
+const MAX_LAG_SAMPLE: Duration = Duration::from_millis(100);
+
+/// Holders of less memory are closed last: an interactive stream is acknowledged lazily, so its few
+/// bytes look old.
+const SMALL_HOLDING_BYTES: usize = 20 * 1024;
+
+pub(super) struct MaintenanceTimer {
+    pub due_at: Instant,
+    tick_count: usize,
+}
+
+impl MaintenanceTimer {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            due_at: now,
+            tick_count: 0,
+        }
+    }
+}
+
+enum MemoryHolder {
+    Channel(Key),
+    Stream(Key),
+}
+
+impl Worker {
+    pub(super) fn run_maintenance(&mut self) {
+        let Some(lateness) = self.now.checked_duration_since(self.timer.due_at) else {
+            return;
+        };
+        self.timer.due_at = self.now + TICK;
+        self.timer.tick_count += 1;
+        let step = self.timer.tick_count;
+        for key in self.links.collect_key_slice(step, LINK_PERIOD) {
+            self.maintain_link(key);
+        }
+        for key in self.streams.collect_key_slice(step, STREAM_PERIOD) {
+            self.maintain_stream(key);
+        }
+        for key in self.channels.collect_key_slice(step, CHANNEL_PERIOD) {
+            self.maintain_channel(key);
+        }
+        if step.is_multiple_of(STREAM_PERIOD) {
+            self.statistics.kernel_unsent_bytes = self.gate.get_kernel_unsent_bytes();
+            self.shared.streams.lock().remove_expired_tokens(self.now);
+        }
+        self.enforce_memory_limit();
+        self.publish_statistics(lateness);
+        self.history.flush_records();
+    }
+
+    /// Above `max_queue_memory`, closes the circuits and streams whose data has waited longest.
+    pub(super) fn enforce_memory_limit(&mut self) {
+        let mut excess_bytes = self.memory.get_excess_bytes();
+        if excess_bytes == 0 {
+            return;
+        }
+        tracing::warn!(
+            excess_bytes,
+            "max_queue_memory is reached; closing the oldest queues"
+        );
+        let channels = self.channels.iter().filter_map(|(key, channel)| {
+            Some((
+                channel.queue.get_oldest_arrival()?,
+                channel.charge.used,
+                MemoryHolder::Channel(key),
+            ))
+        });
+        let streams = self.streams.iter().map(|(key, stream)| {
+            (
+                stream.last_progress_at,
+                stream.charge.used,
+                MemoryHolder::Stream(key),
+            )
+        });
+        let mut holders: Vec<_> = channels
+            .chain(streams)
+            .filter(|&(_, used, _)| used > 0)
+            .collect();
+        holders.sort_unstable_by_key(|&(waiting_since, used, _)| {
+            (used < SMALL_HOLDING_BYTES, waiting_since)
+        });
+        for (_, used, holder) in holders {
+            match holder {
+                MemoryHolder::Channel(key) => {
+                    self.tear_down_circuit(key, TeardownReason::MemoryLimit)
+                }
+                MemoryHolder::Stream(key) => self.close_stream(key, Err(ResetReason::MemoryLimit)),
+            }
+            excess_bytes = excess_bytes.saturating_sub(used);
+            if excess_bytes == 0 {
+                break;
+            }
+        }
+        self.memory.synchronize_with(&self.shared.memory);
+    }
+
+    fn publish_statistics(&mut self, lateness: Duration) {
+        let statistics = &mut self.statistics;
+        statistics.link_count = self.links.len() as u64;
+        statistics.stream_count = self.streams.len() as u64;
+        statistics.event_loop_lag =
+            (statistics.event_loop_lag * 15 + lateness.min(MAX_LAG_SAMPLE)) / 16;
+        statistics.interactive_rate *= (-(TICK + lateness).as_secs_f64()).exp();
+        *self.shared.workers[self.index].statistics.lock() = statistics.clone();
+    }
+}

@@ -1,0 +1,185 @@
+//! The end of a circuit: packs its streams into cells, and dispatches the messages it receives.
+//!
+//! Stream data stays in its resend buffer until the scheduler releases a cell, so a circuit has no
+//! queue of its own here and its streams take turns cell by cell.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use finchway_protocol::{
+    ProtocolError,
+    cell::{Cell, CellSize},
+    identity::Identity,
+    message::{Message, PayloadWriter, StreamId, StreamMessage},
+    reason::ResetReason,
+};
+use foldhash::HashMap;
+
+use super::{
+    Worker,
+    channel::{Channel, Role},
+};
+use crate::{CircuitEvent, MAX_STREAMS_PER_CIRCUIT, handle::CircuitNotifier, table::Key};
+
+/// A teardown overtakes queued cells, so a circuit without a handle waits this long after its last.
+const LINGER_DURATION: Duration = Duration::from_secs(3);
+
+/// With a smaller quantum, or a longer wait for credit, a circuit would send fewer than about
+/// three large cells a second. It sends small ones, so that it still moves several times a second.
+const MIN_LARGE_CELL_QUANTUM: usize = 1024;
+const MAX_LARGE_CELL_CREDIT_WAIT: Duration = Duration::from_secs(2);
+
+const SMALL_CELLS_PER_LARGE_CELL: usize = CellSize::Large.to_bytes() / CellSize::Small.to_bytes();
+
+pub(super) struct Multiplexer {
+    pub notifier: CircuitNotifier,
+    pub streams: HashMap<StreamId, Key>,
+    /// Streams with something to send, in round-robin order.
+    pub ready_streams: VecDeque<Key>,
+    resets: VecDeque<(StreamId, ResetReason)>,
+    /// Used by the client only, like `far_end`.
+    pub next_stream_id: u32,
+    /// The identity of the last hop.
+    pub far_end: Option<Identity>,
+    pub handshake_at: Instant,
+    pub last_used_at: Instant,
+    /// How long the circuit was blocked before its latest grant.
+    pub last_credit_wait: Duration,
+}
+
+impl Multiplexer {
+    pub fn new(notifier: CircuitNotifier, now: Instant) -> Self {
+        Self {
+            notifier,
+            streams: HashMap::default(),
+            ready_streams: VecDeque::new(),
+            resets: VecDeque::new(),
+            next_stream_id: 0,
+            far_end: None,
+            handshake_at: now,
+            last_used_at: now,
+            last_credit_wait: Duration::ZERO,
+        }
+    }
+
+    pub fn has_messages(&self) -> bool {
+        !self.ready_streams.is_empty() || !self.resets.is_empty()
+    }
+
+    pub fn is_abandoned(&self, now: Instant) -> bool {
+        self.streams.is_empty()
+            && now - self.last_used_at >= LINGER_DURATION
+            && self.notifier.is_handle_dropped()
+    }
+
+    /// Checks that a stream may be attached as `id`.
+    pub fn check_vacancy(&self, id: StreamId) -> Result<(), ProtocolError> {
+        if self.streams.contains_key(&id) {
+            return Err(ProtocolError::Unexpected("a stream identifier in use"));
+        }
+        if self.streams.len().max(self.resets.len()) >= 2 * MAX_STREAMS_PER_CIRCUIT {
+            return Err(ProtocolError::LimitExceeded {
+                name: "streams",
+                limit: MAX_STREAMS_PER_CIRCUIT,
+            });
+        }
+        Ok(())
+    }
+}
+
+impl Worker {
+    pub(super) fn get_multiplexer(&mut self, key: Key) -> Option<&mut Multiplexer> {
+        self.channels.get_mut(key)?.get_multiplexer()
+    }
+
+    pub(super) fn handle_payload(
+        &mut self,
+        key: Key,
+        mut payload: &[u8],
+        is_backlogged: bool,
+    ) -> Result<(), ProtocolError> {
+        let is_inbound = self.channels[key].is_inbound;
+        while let Some(message) = Message::decode(&mut payload)?
+            && let Some(multiplexer) = self.get_multiplexer(key)
+        {
+            match message {
+                Message::Padding => {}
+                Message::Control(message) => multiplexer
+                    .notifier
+                    .send_event(CircuitEvent::Message(message))?,
+                Message::Stream(id, StreamMessage::Open(request)) if is_inbound => {
+                    multiplexer.check_vacancy(id)?;
+                    let handshake_at = multiplexer.handshake_at;
+                    self.handle_open(key, id, request, handshake_at)?;
+                }
+                // A message for an unknown stream crossed its close or its move, and is ignored.
+                Message::Stream(id, message) => {
+                    if let Some(&stream) = multiplexer.streams.get(&id) {
+                        self.handle_stream_message(stream, message, is_backlogged)?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn send_reset(&mut self, key: Key, id: StreamId, reason: ResetReason) {
+        if let Some(multiplexer) = self.get_multiplexer(key) {
+            multiplexer.resets.push_back((id, reason));
+            self.schedule_channel(key);
+        }
+    }
+
+    /// Builds the next cell from the circuit's streams. Returns `None` if they had nothing to send.
+    pub(super) fn build_stream_cell(&mut self, key: Key, quantum: usize) -> Option<Cell> {
+        let size = self.select_cell_size(&self.channels[key], quantum);
+        let channel = &mut self.channels[key];
+        let mut cell = Cell::zeroed(size);
+        let mut writer = PayloadWriter::new(&mut cell[..channel.onion.get_payload_size(size)]);
+        let is_bulk = self.scheduler.is_bulk(channel.flow, self.now);
+        let multiplexer = channel.get_multiplexer()?;
+        multiplexer.last_used_at = self.now;
+        while let Some(&(id, reason)) = multiplexer.resets.front()
+            && writer.append_message(&Message::Stream(id, StreamMessage::Reset(reason)))
+        {
+            multiplexer.resets.pop_front();
+        }
+        for _ in 0..multiplexer.ready_streams.len() {
+            if writer.is_full() {
+                break;
+            }
+            if let Some(stream) = self
+                .get_multiplexer(key)
+                .and_then(|end| end.ready_streams.pop_front())
+            {
+                self.write_stream_messages(stream, &mut writer, is_bulk);
+            }
+        }
+        (writer.get_length() > 0).then_some(cell)
+    }
+
+    /// A large cell is chosen only if the same data would take as many bytes in small ones.
+    fn select_cell_size(&self, channel: &Channel, quantum: usize) -> CellSize {
+        let Role::End(multiplexer) = &channel.role else {
+            return CellSize::Small;
+        };
+        let next_streams = multiplexer
+            .ready_streams
+            .iter()
+            .take(SMALL_CELLS_PER_LARGE_CELL);
+        let sendable_bytes: usize = next_streams
+            .map(|&key| self.streams[key].sender.get_sendable_bytes())
+            .sum();
+        let small_payload_size = channel.onion.get_payload_size(CellSize::Small);
+        let is_large = sendable_bytes > (SMALL_CELLS_PER_LARGE_CELL - 1) * small_payload_size
+            && quantum >= MIN_LARGE_CELL_QUANTUM
+            && multiplexer.last_credit_wait <= MAX_LARGE_CELL_CREDIT_WAIT;
+        if is_large {
+            CellSize::Large
+        } else {
+            CellSize::Small
+        }
+    }
+}

@@ -1,0 +1,438 @@
+//! The life cycle of a stream, as far as the client and the far end share it.
+
+use std::{
+    mem,
+    time::{Duration, Instant},
+};
+
+use finchway_protocol::{
+    ProtocolError,
+    message::{Message, PayloadWriter, StreamId, StreamMessage, StreamToken},
+    reason::ResetReason,
+    stream::{DOWNLOAD_WINDOW, RESUME_WINDOW, StreamReceiver, StreamSender, UPLOAD_WINDOW},
+};
+
+use super::{ClientEnd, Worker, far_end::FarEnd, multiplexer::Multiplexer, stream_io::Connection};
+use crate::{
+    StreamEvent,
+    history::{Event, History, StreamChange, StreamOffsets, derive_stream_name},
+    memory::Charge,
+    stream_registry::Location,
+    table::Key,
+};
+
+/// An acknowledgement only frees the peer's memory, so a small one waits this long for data to
+/// share a cell with.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(2);
+
+/// From this many unacknowledged bytes, the next maintenance pass sends an acknowledgement.
+pub(super) const ACKNOWLEDGEMENT_THRESHOLD: u64 = 48 * 1024;
+
+pub(crate) type StreamVisitor = Box<dyn FnOnce(&mut Worker, Result<Key, ResetReason>) + Send>;
+
+pub(super) struct StreamState {
+    /// The stream's name in the registry. At the far end it is the client's token.
+    pub locator: StreamToken,
+    pub epoch: u32,
+    pub side: Side,
+    pub sender: StreamSender,
+    pub receiver: StreamReceiver,
+    /// `None` while the far end is connecting.
+    pub connection: Option<Connection>,
+    pub attachment: Option<Attachment>,
+    /// Since when the stream has been without a confirmed attachment.
+    pub detached_since: Option<Instant>,
+    /// When a byte last left one of the buffers.
+    pub last_progress_at: Instant,
+    last_acknowledged_at: Instant,
+    is_acknowledgement_due: bool,
+    pub charge: Charge,
+}
+
+pub(super) enum Side {
+    Client(Box<ClientEnd>),
+    Far(FarEnd),
+}
+
+pub(super) struct Attachment {
+    pub channel: Key,
+    id: StreamId,
+    /// The open or its confirmation, until it is sent.
+    pub first_message: Option<StreamMessage<'static>>,
+    /// The client does not know yet where to resume.
+    pub is_awaiting_resume_point: bool,
+    /// The stream is in its multiplexer's `ready_streams`.
+    is_ready: bool,
+}
+
+impl StreamState {
+    pub fn new(locator: StreamToken, side: Side, now: Instant) -> Box<Self> {
+        let (send_window, receive_window) = match side {
+            Side::Client(_) => (UPLOAD_WINDOW, DOWNLOAD_WINDOW),
+            Side::Far(_) => (DOWNLOAD_WINDOW, UPLOAD_WINDOW),
+        };
+        Box::new(Self {
+            locator,
+            epoch: 0,
+            side,
+            sender: StreamSender::new(send_window, now),
+            receiver: StreamReceiver::new(receive_window, now),
+            connection: None,
+            attachment: None,
+            detached_since: Some(now),
+            last_progress_at: now,
+            last_acknowledged_at: now,
+            is_acknowledgement_due: false,
+            charge: Charge::default(),
+        })
+    }
+
+    pub fn record_change(&self, history: &mut History, change: StreamChange) {
+        history.record_event(|| {
+            let (token, is_client) = match &self.side {
+                Side::Client(client) => (client.token, true),
+                Side::Far(_) => (self.locator, false),
+            };
+            let offsets = StreamOffsets {
+                sent: self.sender.get_sent_offset(),
+                acknowledged: self.sender.get_acknowledged_offset(),
+                received: self.receiver.get_received_offset(),
+                delivered: self.receiver.get_delivered_offset(),
+            };
+            Event::Stream {
+                stream: derive_stream_name(token),
+                is_client,
+                change,
+                offsets,
+            }
+        });
+    }
+
+    fn has_messages(&self) -> bool {
+        let (Some(attachment), Some(_)) = (&self.attachment, &self.connection) else {
+            return false;
+        };
+        let has_acknowledgement =
+            self.is_acknowledgement_due || self.receiver.is_acknowledgement_due();
+        attachment.first_message.is_some()
+            || (!attachment.is_awaiting_resume_point
+                && (has_acknowledgement || self.sender.has_messages()))
+    }
+
+    fn write_messages(&mut self, writer: &mut PayloadWriter<'_>, now: Instant) {
+        let (Some(attachment), Some(connection)) = (&mut self.attachment, &self.connection) else {
+            return;
+        };
+        attachment.is_ready = false;
+        let id = attachment.id;
+        attachment
+            .first_message
+            .take_if(|message| writer.append_message(&Message::Stream(id, message.clone())));
+        if attachment.first_message.is_some() || attachment.is_awaiting_resume_point {
+            return;
+        }
+        if mem::take(&mut self.is_acknowledgement_due) || self.receiver.has_unreported_progress() {
+            // The far end acknowledges only what the destination's TCP has acknowledged.
+            let unconfirmed_bytes = match self.side {
+                Side::Client(_) => 0,
+                Side::Far(_) => connection.read_unconfirmed_bytes(),
+            };
+            self.receiver
+                .write_acknowledgement(id, unconfirmed_bytes, writer);
+            self.last_acknowledged_at = now;
+        }
+        self.sender.write_messages(id, writer, now);
+    }
+
+    fn is_finished(&self) -> bool {
+        self.sender.is_finished()
+            && self.receiver.is_end_delivered()
+            && self.receiver.get_unacknowledged_bytes() == 0
+    }
+}
+
+impl Worker {
+    /// Runs `visitor` on the worker that owns the stream, or anywhere with the reason for its absence.
+    pub fn visit_stream(&mut self, locator: StreamToken, visitor: StreamVisitor) {
+        let location = self.shared.streams.lock().locate_stream(locator);
+        match location {
+            Ok(Location {
+                worker,
+                key: Some(key),
+            }) if worker == self.index => visitor(self, Ok(key)),
+            Ok(Location { worker, .. }) => {
+                self.shared
+                    .post_to_worker(worker, move |worker| worker.visit_stream(locator, visitor));
+            }
+            Err(reason) => visitor(self, Err(reason)),
+        }
+    }
+
+    /// Closes the stream. An error resets both the local socket and, if attached, the peer.
+    pub fn close_stream(&mut self, key: Key, result: Result<(), ResetReason>) {
+        if let (Some(attachment), Err(reason)) = (self.detach_stream(key), result) {
+            self.send_reset(attachment.channel, attachment.id, reason);
+        }
+        let mut stream = self.remove_stream(key);
+        stream.record_change(
+            &mut self.history,
+            result.map_or_else(StreamChange::Reset, |()| StreamChange::Finished),
+        );
+        if let (Some(connection), Ok(())) = (stream.connection.take(), result) {
+            connection.close_gracefully();
+        }
+        let mut registry = self.shared.streams.lock();
+        match &stream.side {
+            Side::Client(client) => {
+                registry.remove_token(stream.locator);
+                client.send_event(StreamEvent::Closed(result));
+            }
+            Side::Far(far_end) => {
+                let reason = result.err().unwrap_or(ResetReason::Completed);
+                registry.record_close(
+                    stream.locator,
+                    reason,
+                    far_end.get_retention(&stream.receiver),
+                    self.now,
+                );
+            }
+        }
+    }
+
+    /// Takes ownership of `stream`. Returns `None` if its socket cannot be registered.
+    pub(super) fn insert_stream(&mut self, stream: Box<StreamState>) -> Option<Key> {
+        let locator = stream.locator;
+        let key = self.streams.insert(stream);
+        self.shared
+            .streams
+            .lock()
+            .record_location(locator, self.index, key);
+        self.register_connection(key).then_some(key)
+    }
+
+    /// Detaches the stream, moves it to `worker` if that is another one, and runs `then` there.
+    pub(super) fn transfer_stream(
+        &mut self,
+        key: Key,
+        worker: usize,
+        then: impl FnOnce(&mut Self, Key) + Send + 'static,
+    ) {
+        self.detach_stream(key);
+        if worker == self.index {
+            return then(self, key);
+        }
+        let stream = self.remove_stream(key);
+        self.shared
+            .streams
+            .lock()
+            .record_transfer(stream.locator, worker);
+        self.shared.post_to_worker(worker, |worker| {
+            if let Some(key) = worker.insert_stream(stream) {
+                then(worker, key);
+            }
+        });
+    }
+
+    /// `channel` must end here and have a vacancy for `id`.
+    pub(super) fn attach_stream(
+        &mut self,
+        key: Key,
+        channel: Key,
+        id: StreamId,
+        first_message: StreamMessage<'static>,
+    ) {
+        let multiplexer = self
+            .get_multiplexer(channel)
+            .expect("the circuit ends here");
+        multiplexer.streams.insert(id, key);
+        let stream = &mut self.streams[key];
+        stream.attachment = Some(Attachment {
+            channel,
+            id,
+            first_message: Some(first_message),
+            is_awaiting_resume_point: matches!(stream.side, Side::Client(_)) && stream.epoch > 0,
+            is_ready: false,
+        });
+        let channel = &self.channels[channel];
+        self.scheduler.record_arrival(
+            channel.flow,
+            stream.sender.get_unsent_bytes(),
+            false,
+            self.now,
+        );
+        let change = StreamChange::Attached {
+            channel: channel.name,
+            epoch: stream.epoch,
+        };
+        stream.record_change(&mut self.history, change);
+        self.update_stream(key);
+    }
+
+    pub(super) fn detach_stream(&mut self, key: Key) -> Option<Attachment> {
+        let stream = &mut self.streams[key];
+        let attachment = stream.attachment.take()?;
+        stream.detached_since.get_or_insert(self.now);
+        if let Some(multiplexer) = self.get_multiplexer(attachment.channel) {
+            multiplexer.streams.remove(&attachment.id);
+            multiplexer.ready_streams.retain(|&ready| ready != key);
+        }
+        Some(attachment)
+    }
+
+    /// Detaches the streams of a circuit that no longer ends here.
+    pub(super) fn detach_all_streams(&mut self, multiplexer: &Multiplexer) {
+        for &key in multiplexer.streams.values() {
+            self.detach_stream(key);
+            let stream = &self.streams[key];
+            stream.record_change(&mut self.history, StreamChange::Detached);
+            if let Side::Client(client) = &stream.side {
+                client.report_detached();
+            }
+        }
+    }
+
+    pub(super) fn handle_stream_message(
+        &mut self,
+        key: Key,
+        message: StreamMessage<'_>,
+        is_backlogged: bool,
+    ) -> Result<(), ProtocolError> {
+        let stream = &mut *self.streams[key];
+        match &mut stream.side {
+            Side::Client(client) => client.check_message(&message, is_backlogged)?,
+            Side::Far(far_end) => far_end.record_message(&message),
+        }
+        match message {
+            StreamMessage::Data(data) => {
+                stream.receiver.handle_data(data)?;
+                if let Some(flow) = stream.connection.as_ref().and_then(Connection::get_flow) {
+                    self.scheduler
+                        .record_arrival(flow, data.len(), is_backlogged, self.now);
+                }
+            }
+            StreamMessage::End => stream.receiver.handle_end()?,
+            StreamMessage::Acknowledge { offset, credit } => {
+                if offset > stream.sender.get_acknowledged_offset() {
+                    stream.last_progress_at = self.now;
+                }
+                stream.sender.handle_acknowledgement(offset, credit)?;
+            }
+            StreamMessage::ReturnCredit(byte_count) => {
+                stream.receiver.handle_returned_credit(byte_count)?
+            }
+            StreamMessage::Open(_) => {
+                return Err(ProtocolError::Unexpected("an open from the far end"));
+            }
+            StreamMessage::Opened(resume_point) => self.handle_opened(key, resume_point)?,
+            StreamMessage::Reset(reason) => self.handle_reset(key, reason),
+        }
+        if self.updated_streams.last() != Some(&key) {
+            self.updated_streams.push(key);
+        }
+        Ok(())
+    }
+
+    pub(super) fn write_stream_messages(
+        &mut self,
+        key: Key,
+        writer: &mut PayloadWriter<'_>,
+        is_bulk: bool,
+    ) {
+        let stream = &mut *self.streams[key];
+        let unsent_bytes = stream.sender.get_unsent_bytes();
+        stream.write_messages(writer, self.now);
+        if let Side::Client(client) = &mut stream.side
+            && stream.sender.get_sent_offset() > 0
+        {
+            client.record_sent(
+                unsent_bytes - stream.sender.get_unsent_bytes(),
+                is_bulk,
+                self.now,
+            );
+        }
+        self.update_stream(key);
+    }
+
+    /// Acts on any change: reads the socket, then closes the stream or schedules its messages.
+    pub(super) fn update_stream(&mut self, key: Key) {
+        self.read_stream_data(key);
+        let stream = &mut *self.streams[key];
+        if stream.is_finished() {
+            return self.close_stream(key, Ok(()));
+        }
+        if stream.is_failure_flushed(self.now) {
+            return self.close_stream(key, Err(ResetReason::ConnectionReset));
+        }
+        let charge = Charge {
+            used: stream.sender.get_allocated_bytes() + stream.receiver.get_allocated_bytes(),
+            reserved: stream.receiver.get_reserved_bytes(self.now),
+        };
+        self.memory.replace_charge(&mut stream.charge, charge);
+        if stream.has_messages()
+            && let Some(attachment) = &mut stream.attachment
+        {
+            let (channel, was_ready) = (
+                attachment.channel,
+                mem::replace(&mut attachment.is_ready, true),
+            );
+            if !was_ready && let Some(multiplexer) = self.get_multiplexer(channel) {
+                multiplexer.ready_streams.push_back(key);
+            }
+            self.schedule_channel(channel);
+        }
+    }
+
+    /// Runs the stream's timers and releases its unused memory.
+    pub(super) fn maintain_stream(&mut self, key: Key) {
+        let (now, stream) = (self.now, &mut *self.streams[key]);
+        if stream
+            .detached_since
+            .is_some_and(|since| now - since >= RESUME_WINDOW)
+        {
+            return self.close_stream(key, Err(ResetReason::ResumeTimeout));
+        }
+        match stream.receiver.get_unacknowledged_bytes() {
+            0 => stream.last_acknowledged_at = now,
+            byte_count => {
+                stream.is_acknowledgement_due = byte_count >= ACKNOWLEDGEMENT_THRESHOLD
+                    || stream.receiver.is_end_delivered()
+                    || now - stream.last_acknowledged_at >= ACKNOWLEDGEMENT_DELAY;
+            }
+        }
+        if stream.sender.get_buffered_bytes() + stream.receiver.get_undelivered_bytes() == 0 {
+            stream.last_progress_at = now;
+        }
+        stream.sender.release_idle_resources(now);
+        stream.receiver.release_idle_resources();
+        if let Side::Client(client) = &mut stream.side {
+            client.detect_sustained_bulk(now);
+        }
+        self.update_stream(key);
+    }
+
+    fn handle_reset(&mut self, key: Key, reason: ResetReason) {
+        self.detach_stream(key);
+        let stream = &mut *self.streams[key];
+        match (&mut stream.side, &mut stream.connection, reason) {
+            (Side::Client(client), ..) if reason.is_open_failure() && !client.has_opened() => {
+                client.report_open_failure(reason);
+            }
+            (_, Some(connection), ResetReason::ConnectionReset) => {
+                connection.record_remote_failure(self.now)
+            }
+            (.., ResetReason::Completed) if stream.receiver.is_end_delivered() => {
+                self.close_stream(key, Ok(()))
+            }
+            _ => self.close_stream(key, Err(reason)),
+        }
+    }
+
+    /// The stream must be detached.
+    fn remove_stream(&mut self, key: Key) -> Box<StreamState> {
+        self.deregister_connection(key);
+        let mut stream = self.streams.remove(key).expect("the key is live");
+        self.memory
+            .replace_charge(&mut stream.charge, Charge::default());
+        stream
+    }
+}

@@ -1,0 +1,311 @@
+//! A stream's TCP connection to the application or the destination.
+
+use std::{
+    io::{self, IoSlice, Read, Write},
+    net::{Shutdown, TcpStream},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use finchway_protocol::{cell::CellSize, reason::ResetReason};
+use finchway_scheduler::priority::FlowId;
+use mio::event::Event;
+use socket2::SockRef;
+
+use super::{
+    FlowOwner, IO_BUFFER_SIZE, SocketOwner, Worker,
+    stream::{ACKNOWLEDGEMENT_THRESHOLD, StreamState},
+};
+use crate::{
+    Pacing, table::Key, tcp_info::read_unacknowledged_bytes, tls_session::allow_would_block,
+};
+
+/// The socket is read only when fewer bytes than this are unsent, so a slow circuit slows the peer.
+const READ_THRESHOLD: usize = 4 * 1024;
+
+/// Reads follow the circuit's credit, from this size up. It exceeds a low-rate burst, so that the
+/// scheduler recognizes a download before its first cell leaves.
+const MIN_READ_SIZE: usize = 24 * 1024;
+
+/// Without spare memory, a stream reads nothing while its resend buffer holds this much. The
+/// peer acknowledges that amount promptly.
+const MIN_RESEND_BUFFER: usize = ACKNOWLEDGEMENT_THRESHOLD as usize;
+
+/// Even one byte costs a whole cell.
+const MIN_ARRIVAL_BYTES: usize = CellSize::Small.to_bytes();
+
+/// How long data that preceded a failure may wait to be passed on before the reset follows.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(super) struct Connection {
+    socket: Arc<TcpStream>,
+    pacing: Pacing,
+    /// The socket index, and the flow if paced, on the current worker.
+    registration: Option<(usize, Option<FlowId>)>,
+    is_readable: bool,
+    is_writable: bool,
+    is_read_finished: bool,
+    failure: Option<(Failure, Instant)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Failure {
+    /// The socket failed. An end of file that a later read returns is an artefact of the failure.
+    Local,
+    /// The socket failed after its peer had closed it, so its unread bytes are complete.
+    LocalAfterEnd,
+    /// The socket at the other end of the stream failed.
+    Remote,
+}
+
+impl Connection {
+    pub fn new(socket: Arc<TcpStream>, pacing: Pacing) -> Self {
+        Self {
+            socket,
+            pacing,
+            registration: None,
+            is_readable: false,
+            is_writable: true,
+            is_read_finished: false,
+            failure: None,
+        }
+    }
+
+    pub fn get_flow(&self) -> Option<FlowId> {
+        self.registration?.1
+    }
+
+    /// Returns the written bytes, and the FIN, that the peer's TCP has not acknowledged.
+    pub fn read_unconfirmed_bytes(&self) -> u64 {
+        read_unacknowledged_bytes(&self.socket).map_or(u64::MAX, |byte_count| byte_count as u64)
+    }
+
+    /// Writes a few bytes to a socket whose send buffer is still empty.
+    pub fn write_reply(&mut self, reply: &[u8], now: Instant) {
+        if let Err(error) = (&*self.socket).write_all(reply) {
+            self.record_error(&error, now);
+        }
+    }
+
+    pub fn record_remote_failure(&mut self, now: Instant) {
+        self.is_read_finished = true;
+        self.failure = Some((Failure::Remote, now));
+    }
+
+    pub fn close_gracefully(self) {
+        // If this fails the socket is already broken, and closing it is all that is left.
+        let _ = SockRef::from(&self.socket).set_linger(None);
+    }
+
+    fn record_error(&mut self, error: &io::Error, now: Instant) {
+        // Linux reports a reset as EPIPE exactly when the peer's FIN came first.
+        let failure = match error.kind() {
+            io::ErrorKind::BrokenPipe => Failure::LocalAfterEnd,
+            _ => Failure::Local,
+        };
+        self.failure.get_or_insert((failure, now));
+        self.is_readable = true;
+        self.is_writable = false;
+    }
+}
+
+impl StreamState {
+    /// Returns whether the stream has failed, and has passed on the data that preceded the failure
+    /// or run out of time for it. Complete data gets more time for as long as it moves.
+    pub fn is_failure_flushed(&self, now: Instant) -> bool {
+        let Some(
+            connection @ Connection {
+                failure: Some((failure, failed_at)),
+                ..
+            },
+        ) = &self.connection
+        else {
+            return false;
+        };
+        let (is_flushed, has_complete_data) = if *failure == Failure::Remote {
+            let is_delivered = self.receiver.get_undelivered_bytes() == 0;
+            (
+                is_delivered && connection.read_unconfirmed_bytes() == 0,
+                !is_delivered && self.receiver.is_ended(),
+            )
+        } else {
+            let is_sent = self.sender.get_unsent_bytes() == 0 && !self.sender.has_messages();
+            (
+                is_sent && connection.is_read_finished,
+                *failure == Failure::LocalAfterEnd,
+            )
+        };
+        let waiting_since = if has_complete_data {
+            self.last_progress_at.max(*failed_at)
+        } else {
+            *failed_at
+        };
+        is_flushed || now - waiting_since >= FLUSH_TIMEOUT
+    }
+
+    pub fn can_deliver_data(&self) -> bool {
+        self.receiver.get_undelivered_bytes() > 0
+            && self
+                .connection
+                .as_ref()
+                .is_some_and(|connection| connection.is_writable)
+    }
+}
+
+impl Worker {
+    /// Registers the stream's socket, if it has one. On failure, closes the stream and returns false.
+    pub(super) fn register_connection(&mut self, key: Key) -> bool {
+        let Some(mut connection) = self.streams[key].connection.take() else {
+            return true;
+        };
+        match self.register_socket(
+            &connection.socket,
+            SocketOwner::Stream(key),
+            connection.pacing,
+        ) {
+            Ok(index) => {
+                let flow = (connection.pacing == Pacing::Paced)
+                    .then(|| self.scheduler.add_flow(index, FlowOwner::Socket));
+                connection.registration = Some((index, flow));
+                self.streams[key].connection = Some(connection);
+                true
+            }
+            Err(error) => {
+                tracing::debug!(%error, "cannot register a stream's socket");
+                drop(connection);
+                self.close_stream(key, Err(ResetReason::ConnectionReset));
+                false
+            }
+        }
+    }
+
+    pub(super) fn deregister_connection(&mut self, key: Key) {
+        let connection = self.streams[key].connection.as_mut();
+        if let Some((index, flow)) =
+            connection.and_then(|connection| connection.registration.take())
+        {
+            if let Some(flow) = flow {
+                self.scheduler.remove_flow(flow);
+            }
+            self.deregister_socket(index);
+        }
+    }
+
+    pub(super) fn handle_stream_event(&mut self, key: Key, event: &Event) {
+        self.unblock_socket(event.token().0);
+        let connection = self.streams[key]
+            .connection
+            .as_mut()
+            .expect("the socket is registered");
+        connection.is_readable |= event.is_readable() || event.is_read_closed();
+        connection.is_writable |= event.is_writable();
+        if event.is_error()
+            && let Ok(Some(error)) | Err(error) = connection.socket.take_error()
+        {
+            connection.record_error(&error, self.now);
+        }
+        self.deliver_stream_data(key);
+    }
+
+    /// Writes received data to an unpaced socket, or schedules it for a paced one.
+    pub(super) fn deliver_stream_data(&mut self, key: Key) {
+        let Some(stream) = self.streams.get(key) else {
+            return;
+        };
+        match stream.connection.as_ref().and_then(Connection::get_flow) {
+            Some(flow) if stream.can_deliver_data() => self.scheduler.mark_ready(flow, self.now),
+            _ => _ = self.write_stream_data(key, usize::MAX),
+        }
+        self.update_stream(key);
+    }
+
+    /// Writes up to `limit` received bytes and then a due end of stream. Returns the byte count.
+    pub(super) fn write_stream_data(&mut self, key: Key, limit: usize) -> usize {
+        let stream = &mut *self.streams[key];
+        let can_deliver_data = stream.can_deliver_data();
+        let Some(connection) = &mut stream.connection else {
+            return 0;
+        };
+        let mut byte_count = 0;
+        if can_deliver_data {
+            let (front, back) = stream.receiver.peek_data();
+            let front = &front[..front.len().min(limit)];
+            let back = &back[..back.len().min(limit - front.len())];
+            match allow_would_block(
+                (&*connection.socket).write_vectored(&[IoSlice::new(front), IoSlice::new(back)]),
+            ) {
+                Ok(written) => {
+                    byte_count = written.unwrap_or(0);
+                    connection.is_writable = byte_count == front.len() + back.len();
+                }
+                Err(error) => connection.record_error(&error, self.now),
+            }
+        }
+        if byte_count > 0 {
+            stream
+                .receiver
+                .record_delivered(byte_count, self.memory.get_spare_bytes(), self.now);
+            stream.last_progress_at = self.now;
+        }
+        if stream.receiver.take_end()
+            && let Err(error) = connection.socket.shutdown(Shutdown::Write)
+        {
+            connection.record_error(&error, self.now);
+        }
+        byte_count
+    }
+
+    /// Reads the socket if the stream is about to run out of data to send.
+    pub(super) fn read_stream_data(&mut self, key: Key) {
+        let StreamState {
+            connection: Some(connection),
+            sender,
+            attachment,
+            ..
+        } = &mut *self.streams[key]
+        else {
+            return;
+        };
+        while connection.is_readable
+            && !connection.is_read_finished
+            && sender.get_unsent_bytes() < READ_THRESHOLD
+        {
+            let channel = attachment
+                .as_ref()
+                .map(|attachment| &self.channels[attachment.channel]);
+            let credit = channel.map_or(0, |channel| channel.credit.get_available());
+            let size = match sender.get_affordable_bytes(self.memory.get_spare_bytes()) {
+                ..MIN_READ_SIZE if sender.get_buffered_bytes() >= MIN_RESEND_BUFFER => return,
+                affordable => credit.min(affordable).clamp(MIN_READ_SIZE, IO_BUFFER_SIZE),
+            };
+            match allow_would_block((&*connection.socket).read(&mut self.read_buffer[..size])) {
+                Ok(None) => connection.is_readable = false,
+                Ok(Some(0)) => {
+                    connection.is_read_finished = true;
+                    if !matches!(connection.failure, Some((Failure::Local, _))) {
+                        sender.push_end();
+                    }
+                }
+                Ok(Some(byte_count)) => {
+                    sender.push_data(&self.read_buffer[..byte_count]);
+                    if let Some(channel) = channel {
+                        self.scheduler.record_arrival(
+                            channel.flow,
+                            byte_count.max(MIN_ARRIVAL_BYTES),
+                            false,
+                            self.now,
+                        );
+                    }
+                    if let Some((index, Some(_))) = connection.registration {
+                        self.statistics.received_bytes += byte_count as u64;
+                        self.gate.record_read(index, byte_count, self.now);
+                    }
+                }
+                Err(error) => {
+                    connection.is_read_finished = true;
+                    connection.record_error(&error, self.now);
+                }
+            }
+        }
+    }
+}
