@@ -1,0 +1,131 @@
+//! `finchway demo`: compares the schedulers on a small saturated network.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use finchway_scheduler::SchedulerKind;
+
+use crate::experiment::Experiment;
+use crate::network::Network;
+use crate::report::table::{Table, format_distribution, format_number};
+use crate::report::{Report, check_correctness};
+use crate::sandbox::{get_search_path, is_inside_sandbox, run_in_sandbox};
+use crate::scenario::Scenario;
+
+const SHAPED_DESCRIPTION: &str = "\
+40 chat streams and 20 downloads cross the same three relays, each on its own onion circuit.
+Every relay has a 30 Mbit/s uplink behind a 100 ms FIFO, and is not told that rate.
+The round trip of the bare path is 65 ms. Each scheduler takes about 20 s.";
+
+const SHAPED_LEGEND: &str = "\
+fifo   writes until the socket is full
+kist   limits each socket by its congestion window, as Tor does
+paced  the default: also paces all sockets together, just under the estimated uplink rate";
+
+const LOOPBACK_DESCRIPTION: &str = "\
+User namespaces or iproute2 are unavailable, so there is no shaped network to compare schedulers on.
+Running only the default scheduler, on loopback, with `bandwidth_rate = \"30 Mbit/s\"` as the bottleneck.
+40 chat streams and 20 downloads cross the same three relays for about 20 s.";
+
+#[derive(Debug, clap::Args)]
+pub struct DemoArguments {
+    /// Seeds payloads, sizes and schedules
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    seed: u64,
+}
+
+/// Fails only if a stream or daemon fails, not on a slow result. The process must be single-threaded.
+pub fn run_demo(DemoArguments { seed }: DemoArguments) -> Result<ExitCode> {
+    let mut scenario: Scenario = toml::from_str(include_str!("demo.toml"))?;
+    if is_inside_sandbox() || is_shaping_available() {
+        return run_in_sandbox(|| {
+            writeln!(io::stdout(), "{SHAPED_DESCRIPTION}\n\n{SHAPED_LEGEND}\n")?;
+            let schedulers = [
+                SchedulerKind::Fifo,
+                SchedulerKind::Kist,
+                SchedulerKind::Paced,
+            ];
+            compare_schedulers(&scenario, seed, &schedulers, || {
+                Network::create(&scenario, seed)
+            })
+        });
+    }
+    writeln!(io::stdout(), "{LOOPBACK_DESCRIPTION}\n")?;
+    for group in &mut scenario.nodes {
+        if let Some(rate) = group.uplink.take() {
+            group
+                .settings
+                .insert("bandwidth_rate".to_owned(), rate.to_string().into());
+        }
+    }
+    compare_schedulers(&scenario, seed, &[SchedulerKind::Paced], || {
+        Ok(Network::create_on_loopback(&scenario))
+    })
+}
+
+/// Probes in a child process, because a process cannot leave a user namespace that proves unusable.
+fn is_shaping_available() -> bool {
+    let script =
+        "ip link add type veth && tc qdisc add dev veth0 root tbf rate 1mbit burst 9k limit 9k";
+    duct::cmd!(
+        "unshare",
+        "--map-root-user",
+        "--net",
+        "--pid",
+        "--fork",
+        "--mount-proc",
+        "sh",
+        "-c",
+        script
+    )
+    .env("PATH", get_search_path())
+    .stderr_null()
+    .run()
+    .is_ok()
+}
+
+fn compare_schedulers(
+    scenario: &Scenario,
+    seed: u64,
+    schedulers: &[SchedulerKind],
+    create_network: impl Fn() -> Result<Network>,
+) -> Result<ExitCode> {
+    let mut rows = Vec::new();
+    let mut exit_code = ExitCode::SUCCESS;
+    for &scheduler in schedulers {
+        let experiment = Experiment {
+            scheduler,
+            seed,
+            scenario: scenario.clone(),
+            ..Experiment::default()
+        };
+        let node_directory = tempfile::TempDir::with_prefix("finchway-demo-")?;
+        let records = experiment.execute(&create_network()?, node_directory.path())?;
+        for check in check_correctness(&records)
+            .iter()
+            .filter(|check| !check.passed)
+        {
+            tracing::error!("the check `{}` failed: {}", check.name, check.detail);
+            exit_code = ExitCode::FAILURE;
+        }
+        let report = Report::new(&experiment, &records)?;
+        let latency = &report.latency["chat"].completion;
+        rows.push([
+            scheduler.to_string(),
+            format_distribution(&latency.idle_ms),
+            format_distribution(&latency.loaded_ms),
+            format_number(latency.added_p99_ms),
+            format_number(report.bulk["download"].goodput_mbit_per_second),
+        ]);
+    }
+    let header = [
+        "Scheduler",
+        "Idle p50 / p99, ms",
+        "Loaded p50 / p99, ms",
+        "Added p99, ms",
+        "Bulk, Mbit/s",
+    ];
+    write!(io::stdout(), "\n{}", Table::new(header, rows))?;
+    Ok(exit_code)
+}

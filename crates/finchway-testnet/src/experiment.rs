@@ -1,0 +1,121 @@
+//! One execution of a scenario: starts the daemons, applies the load and collects the records.
+
+use std::path::Path;
+use std::thread::{self, ScopedJoinHandle};
+use std::time::Instant;
+
+use anyhow::Result;
+use finchway_scheduler::SchedulerKind;
+use serde::{Deserialize, Serialize};
+
+use crate::network::Network;
+use crate::records::{DelayLineRecords, Records};
+use crate::scenario::Scenario;
+use crate::system::{self, System};
+use crate::timeline::{Clock, Timeline};
+use crate::{load, monitor};
+
+const MAX_LOAD_THREADS: usize = 4;
+
+/// Everything that determines a run.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct Experiment {
+    pub name: String,
+    pub system: System,
+    /// Applies only if `system` is Finchway.
+    pub scheduler: SchedulerKind,
+    pub seed: u64,
+    pub scenario: Scenario,
+}
+
+impl Experiment {
+    /// Runs all phases on `network`. Each daemon's files go in a subdirectory of `node_directory`.
+    pub fn execute(&self, network: &Network, node_directory: &Path) -> Result<Records> {
+        tracing::info!(
+            "starting {} nodes: {}",
+            network.hosts.len(),
+            self.format_variant()
+        );
+        let mut daemons =
+            system::start_daemons(self.system, self.scheduler, network, node_directory)?;
+        let processes: Vec<_> = daemons
+            .iter()
+            .filter_map(|daemon| Some((daemon.host, daemon.node.get_pid()?)))
+            .collect();
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(
+                thread::available_parallelism()?
+                    .get()
+                    .div_ceil(2)
+                    .min(MAX_LOAD_THREADS),
+            )
+            .thread_name("load")
+            .enable_all()
+            .build()?;
+
+        let timeline = Timeline::new(&self.scenario.phases);
+        tracing::info!("measuring for {:.0?}", timeline.loaded.end);
+        let clock = Clock {
+            start: Instant::now(),
+        };
+        let mut records = thread::scope(|scope| {
+            let queues =
+                scope.spawn(|| monitor::sample_queues(network, clock, timeline.loaded.end));
+            let processes = scope
+                .spawn(|| monitor::measure_processes(&processes, clock, timeline.loaded.clone()));
+            let delay_line = scope.spawn(|| self.control_network(network, &timeline, clock));
+            anyhow::Ok(Records {
+                workloads: runtime.block_on(load::generate_load(
+                    &self.scenario,
+                    network,
+                    clock,
+                    self.seed,
+                ))?,
+                queues: join_thread(queues)?,
+                processes: join_thread(processes),
+                delay_line: join_thread(delay_line)?,
+                ..Records::default()
+            })
+        })?;
+        let failures = daemons
+            .iter_mut()
+            .filter_map(|daemon| daemon.node.check_running().err());
+        records.daemon_failures = failures.map(|error| error.to_string()).collect();
+        Ok(records)
+    }
+
+    /// Describes what distinguishes this run from others of the same scenario.
+    pub fn format_variant(&self) -> String {
+        let system = match self.system {
+            System::Finchway => format!("{} scheduler", self.scheduler),
+            other => other.to_string(),
+        };
+        format!(
+            "{system}, {}, seed {}",
+            self.scenario.congestion_control, self.seed
+        )
+    }
+
+    /// Applies the timed changes, and returns the delay line's records of the loaded phase.
+    fn control_network(
+        &self,
+        network: &Network,
+        timeline: &Timeline,
+        clock: Clock,
+    ) -> Result<DelayLineRecords> {
+        clock.block_until(timeline.loaded.start);
+        network.take_delay_line_records();
+        for change in self.scenario.list_effective_changes() {
+            clock.block_until(timeline.resolve_offset(change.at));
+            network.apply_change(change)?;
+        }
+        clock.block_until(timeline.loaded.end);
+        Ok(network.take_delay_line_records())
+    }
+}
+
+fn join_thread<T>(handle: ScopedJoinHandle<T>) -> T {
+    handle
+        .join()
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}

@@ -1,0 +1,160 @@
+//! The load generator: runs both ends of every flow and verifies every byte.
+
+mod bare_path;
+mod bulk;
+pub mod connection;
+mod flow;
+mod latency;
+pub mod payload;
+mod recorder;
+mod request;
+mod server;
+mod tasks;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use tokio::task::JoinHandle;
+
+use crate::network::{Network, Port};
+use crate::records::WorkloadRecords;
+use crate::scenario::{Scenario, WorkloadKind};
+use crate::timeline::{Clock, Timeline};
+use flow::Flow;
+use recorder::Recorder;
+use tasks::Tasks;
+
+/// Bounds the descriptors that forwarders use: eleven for each flow on the bare path.
+const MAX_BARE_FLOWS_PER_WORKLOAD: usize = 100;
+
+/// Runs the scenario's workloads through all phases, and returns their records by workload name.
+pub async fn generate_load(
+    scenario: &Scenario,
+    network: &Network,
+    clock: Clock,
+    seed: u64,
+) -> Result<BTreeMap<String, WorkloadRecords>> {
+    let timeline = Timeline::new(&scenario.phases);
+    let workloads = scenario.workloads.iter().cloned().enumerate();
+    let recorders: Arc<[_]> = workloads
+        .map(|(workload_index, workload)| {
+            let timeline = timeline.clone();
+            Arc::new(Recorder {
+                workload,
+                workload_index,
+                timeline,
+                clock,
+                records: Default::default(),
+            })
+        })
+        .collect();
+    let tasks = Tasks::default();
+    start_servers(network, &recorders, &tasks)?;
+    let mut latency_flows = Vec::new();
+    for recorder in recorders.iter() {
+        let flows = start_flows(recorder, network, seed, &tasks)?;
+        if !recorder.workload.kind.is_bulk() {
+            latency_flows.extend(flows);
+        }
+    }
+
+    clock.sleep_until(timeline.loaded.end).await;
+    tokio::select! {
+        _ = join_all(latency_flows) => {}
+        () = clock.sleep_until(timeline.drain.end) => {}
+    }
+    tasks.cancel_all().await;
+    let take_records = |recorder: &Arc<Recorder>| {
+        (
+            recorder.workload.name.clone(),
+            std::mem::take(&mut *recorder.records.lock()),
+        )
+    };
+    Ok(recorders.iter().map(take_records).collect())
+}
+
+fn start_servers(network: &Network, recorders: &Arc<[Arc<Recorder>]>, tasks: &Tasks) -> Result<()> {
+    for host in &network.hosts {
+        if recorders
+            .iter()
+            .any(|recorder| host.node.matches(&recorder.workload.to))
+        {
+            let listener =
+                connection::open_listener(host, host.get_socket_address(Port::LoadServer))?;
+            tasks.spawn(server::serve_connections(
+                listener,
+                Arc::clone(recorders),
+                tasks.clone(),
+            ));
+        }
+    }
+    Ok(())
+}
+
+fn start_flows(
+    recorder: &Arc<Recorder>,
+    network: &Network,
+    seed: u64,
+    tasks: &Tasks,
+) -> Result<Vec<JoinHandle<()>>> {
+    let workload = &recorder.workload;
+    let sources: Vec<_> = network.select_hosts(&workload.from).collect();
+    let destinations: Vec<_> = network.select_hosts(&workload.to).collect();
+    let has_bare_path = workload.kind == WorkloadKind::Interactive
+        && !workload.direct
+        && !recorder.timeline.bare.is_empty();
+    let mut handles = Vec::new();
+    for index in 0..workload.count {
+        let source = Arc::clone(sources[index % sources.len()]);
+        let destination =
+            destinations[index % destinations.len()].get_socket_address(Port::LoadServer);
+        let flow = Flow::new(Arc::clone(recorder), index, source, destination, seed);
+        if has_bare_path && index < MAX_BARE_FLOWS_PER_WORKLOAD {
+            let mut bare_flow = flow.clone();
+            bare_flow.destination = bare_path::start_forwarders(&flow, network, tasks)?;
+            bare_flow.is_direct = true;
+            tasks.spawn(latency::run_interactive_flow(
+                bare_flow,
+                recorder.timeline.bare.clone(),
+            ));
+        }
+        let recorder = Arc::clone(recorder);
+        handles.push(tasks.spawn(async move {
+            recorder.record_result(run_flow(flow, &recorder).await);
+            Ok(())
+        }));
+    }
+    Ok(handles)
+}
+
+async fn run_flow(flow: Flow, recorder: &Recorder) -> Result<()> {
+    let Recorder {
+        workload,
+        timeline,
+        clock,
+        ..
+    } = recorder;
+    let period = if workload.kind.is_bulk() {
+        clock.sleep_until(timeline.warm_up.start).await;
+        timeline.get_active_period(workload)
+    } else {
+        timeline.idle.start..timeline.loaded.end
+    };
+    let stop_time = period.end;
+    let traffic = async {
+        match workload.kind {
+            WorkloadKind::Interactive => latency::run_interactive_flow(flow, period).await?,
+            WorkloadKind::Fetch => latency::run_fetch_flow(flow, period).await,
+            WorkloadKind::Download => bulk::run_download(flow, period.start).await?,
+            WorkloadKind::Upload => bulk::run_upload(flow, period.start).await?,
+            WorkloadKind::Churn => bulk::run_churn(flow, period.start).await?,
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = traffic => result,
+        () = clock.sleep_until(stop_time), if workload.stop.is_some() => Ok(()),
+    }
+}

@@ -1,0 +1,59 @@
+//! Flows that generate load: downloads, uploads and churn.
+
+use std::time::Duration;
+
+use anyhow::Result;
+
+use super::flow::Flow;
+use super::request::{ENDLESS, Request};
+
+/// The stream opens before `start_time`, so that the flows of a workload start simultaneously.
+pub async fn run_download(mut flow: Flow, start_time: Duration) -> Result<()> {
+    let request = Request {
+        response_bytes: ENDLESS,
+        ..flow.generate_request()
+    };
+    let clock = flow.recorder.clock;
+    let mut meter = flow.recorder.start_transfer(flow.index);
+    let mut stream = flow.connect(0).await?;
+    let (reader, mut writer) = stream.split();
+    clock.sleep_until(start_time).await;
+    request.send(&mut writer).await?;
+    request
+        .receive_response(&reader, |byte_count| {
+            meter.record_progress(byte_count, clock.now())
+        })
+        .await
+}
+
+/// The server measures an upload, because only the receiver knows when bytes arrive.
+pub async fn run_upload(mut flow: Flow, start_time: Duration) -> Result<()> {
+    let request = Request {
+        request_bytes: ENDLESS,
+        ..flow.generate_request()
+    };
+    let mut stream = flow.connect(0).await?;
+    flow.recorder.clock.sleep_until(start_time).await;
+    request.send(&mut stream.split().1).await
+}
+
+pub async fn run_churn(mut flow: Flow, start_time: Duration) -> Result<()> {
+    let recorder = flow.recorder.clone();
+    let clock = recorder.clock;
+    let mut meter = recorder.start_transfer(flow.index);
+    clock.sleep_until(start_time).await;
+    for circuit_index in 0.. {
+        let request = flow.generate_request();
+        let mut stream = flow.connect(circuit_index).await?;
+        let (reader, mut writer) = stream.split();
+        // The progress promise applies to open circuits, so circuit construction is not a gap.
+        meter.restart_gap(clock.now());
+        request.send(&mut writer).await?;
+        request
+            .receive_response(&reader, |byte_count| {
+                meter.record_progress(byte_count, clock.now())
+            })
+            .await?;
+    }
+    Ok(())
+}

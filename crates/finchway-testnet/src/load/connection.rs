@@ -1,0 +1,44 @@
+//! Sockets on emulated hosts.
+
+use std::net::SocketAddr;
+
+use anyhow::Result;
+use socket2::SockRef;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio_socks::tcp::Socks5Stream;
+
+use crate::network::{Host, Port};
+
+/// Without this bound each endless sender pins up to 4 MiB of the machine's TCP memory.
+const MAX_UNSENT_BYTES: u32 = 128 * 1024;
+const LISTEN_BACKLOG: u32 = 4096;
+
+pub fn open_listener(host: &Host, address: SocketAddr) -> Result<TcpListener> {
+    let socket = create_socket(host)?;
+    socket.bind(address)?;
+    Ok(socket.listen(LISTEN_BACKLOG)?)
+}
+
+pub async fn connect_directly(host: &Host, destination: SocketAddr) -> Result<TcpStream> {
+    Ok(create_socket(host)?.connect(destination).await?)
+}
+
+/// Connects through `host`'s SOCKS proxy. Different `isolation_key`s get different circuits.
+pub async fn connect_through_proxy(
+    host: &Host,
+    destination: SocketAddr,
+    isolation_key: &str,
+) -> Result<TcpStream> {
+    let proxy = connect_directly(host, host.get_socket_address(Port::Socks)).await?;
+    let stream =
+        Socks5Stream::connect_with_password_and_socket(proxy, destination, isolation_key, "-");
+    Ok(stream.await?.into_inner())
+}
+
+/// Accepted sockets inherit these options from their listener.
+fn create_socket(host: &Host) -> Result<TcpSocket> {
+    let socket = host.enter(|| Ok(TcpSocket::new_v4()?))?;
+    socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    Ok(socket)
+}

@@ -1,0 +1,96 @@
+//! What all kinds of flow share: endpoints, seeded requests and schedules.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use tokio::net::TcpStream;
+
+use super::connection::{connect_directly, connect_through_proxy};
+use super::recorder::Recorder;
+use super::request::Request;
+use crate::network::Host;
+
+/// One of a workload's `count` flows.
+#[derive(Clone)]
+pub struct Flow {
+    pub index: usize,
+    pub source: Arc<Host>,
+    pub destination: SocketAddr,
+    pub is_direct: bool,
+    pub recorder: Arc<Recorder>,
+    rng: Xoshiro256PlusPlus,
+}
+
+/// A registered exchange and the time at which it starts.
+#[derive(Clone, Copy)]
+pub struct ScheduledExchange {
+    pub index: usize,
+    pub time: Duration,
+}
+
+impl Flow {
+    /// The flow's sizes and times depend only on `seed`, its workload's index and its own.
+    pub fn new(
+        recorder: Arc<Recorder>,
+        index: usize,
+        source: Arc<Host>,
+        destination: SocketAddr,
+        seed: u64,
+    ) -> Self {
+        let flow_id = (recorder.workload_index as u64) << 32 | index as u64;
+        let run_key: u64 = Xoshiro256PlusPlus::seed_from_u64(seed).random();
+        let rng = Xoshiro256PlusPlus::seed_from_u64(run_key ^ flow_id);
+        Self {
+            index,
+            source,
+            destination,
+            is_direct: recorder.workload.direct,
+            recorder,
+            rng,
+        }
+    }
+
+    /// Opens a stream. Streams of one flow share a circuit if their `circuit_index` is equal.
+    pub async fn connect(&self, circuit_index: usize) -> Result<TcpStream> {
+        if self.is_direct {
+            return connect_directly(&self.source, self.destination).await;
+        }
+        let workload = &self.recorder.workload;
+        let owner = workload
+            .share_circuits_with
+            .as_ref()
+            .unwrap_or(&workload.name);
+        let isolation_key = format!("{owner}.{}.{circuit_index}", self.index);
+        connect_through_proxy(&self.source, self.destination, &isolation_key).await
+    }
+
+    pub fn generate_request(&mut self) -> Request {
+        let workload = &self.recorder.workload;
+        Request {
+            workload_index: self.recorder.workload_index,
+            flow_index: self.index,
+            seed: self.rng.random(),
+            request_bytes: workload.request_size.sample(&mut self.rng),
+            response_bytes: workload.response_size.sample(&mut self.rng),
+        }
+    }
+
+    /// Registers all exchanges of `period` in advance, so that a slow or broken stream cannot
+    /// reduce the number of samples.
+    pub fn schedule_exchanges(&mut self, period: Range<Duration>) -> Vec<ScheduledExchange> {
+        let interval = self.recorder.workload.interval;
+        let mut time = period.start + interval.sample(&mut self.rng).mul_f64(self.rng.random());
+        let mut schedule = Vec::new();
+        while time < period.end {
+            let index = self.recorder.register_exchange(self.index, time);
+            schedule.push(ScheduledExchange { index, time });
+            time += interval.sample(&mut self.rng);
+        }
+        schedule
+    }
+}

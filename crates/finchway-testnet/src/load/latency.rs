@@ -1,0 +1,104 @@
+//! Flows that measure latency. They start exchanges on a schedule, not after the previous reply.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::{join_all, try_join_all};
+use tokio::net::tcp::ReadHalf;
+use tokio::sync::mpsc;
+
+use super::flow::{Flow, ScheduledExchange};
+use super::request::Request;
+use crate::timeline::Clock;
+
+/// Opens one stream at once, and sends pipelined requests on it throughout `period`.
+pub async fn run_interactive_flow(mut flow: Flow, period: Range<Duration>) -> Result<()> {
+    let schedule = flow.schedule_exchanges(period);
+    let recorder = flow.recorder.clone();
+    let clock = recorder.clock;
+    let mut stream = flow.connect(0).await?;
+    let (reader, mut writer) = stream.split();
+    let (outstanding_sender, mut outstanding_receiver) = mpsc::unbounded_channel();
+    let send_requests = async move {
+        for exchange in schedule {
+            clock.sleep_until(exchange.time).await;
+            let request = flow.generate_request();
+            outstanding_sender.send((exchange.index, clock.now(), request))?;
+            request.send(&mut writer).await?;
+        }
+        anyhow::Ok(())
+    };
+    let receive_responses = async {
+        while let Some((exchange_index, start_time, request)) = outstanding_receiver.recv().await {
+            let first_byte_time = receive_timed_response(&request, &reader, clock).await?;
+            recorder.complete_exchange(exchange_index, start_time, first_byte_time);
+        }
+        Ok(())
+    };
+    tokio::try_join!(send_requests, receive_responses)?;
+    Ok(())
+}
+
+/// Starts fetches throughout `period`, each on a new circuit. Slow fetches overlap.
+pub async fn run_fetch_flow(mut flow: Flow, period: Range<Duration>) {
+    let request_count = flow.recorder.workload.request_count;
+    let schedule = flow.schedule_exchanges(period);
+    let requests: Vec<_> = (0..schedule.len() * request_count)
+        .map(|_| flow.generate_request())
+        .collect();
+    let flow = &flow;
+    let fetches = schedule.into_iter().zip(requests.chunks(request_count));
+    let fetches: Vec<_> = fetches
+        .map(|(exchange, requests)| async move {
+            flow.recorder
+                .record_result(run_fetch(flow, exchange, requests).await);
+        })
+        .collect();
+    join_all(fetches).await;
+}
+
+/// Divides `requests` among parallel connections, each with one request outstanding as in HTTP/1.1.
+async fn run_fetch(flow: &Flow, exchange: ScheduledExchange, requests: &[Request]) -> Result<()> {
+    let clock = flow.recorder.clock;
+    let connection_count = flow.recorder.workload.connection_count;
+    clock.sleep_until(exchange.time).await;
+    let start_time = clock.now();
+    let connections = (0..connection_count).map(|connection_index| async move {
+        let mut stream = flow.connect(exchange.index).await?;
+        let (reader, mut writer) = stream.split();
+        let mut first_byte_time = Duration::MAX;
+        for request in requests
+            .iter()
+            .skip(connection_index)
+            .step_by(connection_count)
+        {
+            request.send(&mut writer).await?;
+            first_byte_time =
+                first_byte_time.min(receive_timed_response(request, &reader, clock).await?);
+        }
+        anyhow::Ok(first_byte_time)
+    });
+    let first_byte_time = try_join_all(connections)
+        .await?
+        .into_iter()
+        .fold(Duration::MAX, Duration::min);
+    flow.recorder
+        .complete_exchange(exchange.index, start_time, first_byte_time);
+    Ok(())
+}
+
+/// Receives the whole response, and returns the time at which its first byte arrived.
+async fn receive_timed_response(
+    request: &Request,
+    reader: &ReadHalf<'_>,
+    clock: Clock,
+) -> Result<Duration> {
+    let mut first_byte_time = Duration::MAX;
+    request
+        .receive_response(reader, |_| {
+            first_byte_time = first_byte_time.min(clock.now())
+        })
+        .await?;
+    Ok(first_byte_time)
+}

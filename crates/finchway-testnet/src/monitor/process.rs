@@ -1,0 +1,64 @@
+//! CPU time, memory and metrics of the daemons.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::ops::Range;
+use std::time::Duration;
+
+use nix::time::clock_getcpuclockid;
+use nix::unistd::Pid;
+
+use crate::network::Host;
+use crate::records::ProcessRecords;
+use crate::timeline::Clock;
+
+/// Measures each process, given by host and process ID, over `period`. Blocks the calling thread.
+///
+/// A process that exits before the end of `period` has no entry in the result.
+pub fn measure_processes(
+    processes: &[(&Host, u32)],
+    clock: Clock,
+    period: Range<Duration>,
+) -> BTreeMap<String, ProcessRecords> {
+    let [initial_times, final_times] = [period.start, period.end].map(|time| {
+        clock.block_until(time);
+        processes
+            .iter()
+            .map(|&(_, pid)| read_cpu_time(pid))
+            .collect::<Vec<_>>()
+    });
+    let measure_process = |(index, &(host, pid)): (usize, &(&Host, u32))| {
+        let mut records = ProcessRecords {
+            cpu_time: final_times[index]?.checked_sub(initial_times[index]?)?,
+            peak_rss_bytes: read_peak_rss_bytes(pid)?,
+            metrics: super::fetch_metrics(host).0,
+        };
+        records
+            .metrics
+            .retain(|series, value| !series.contains("_bucket{") && value.is_finite());
+        Some((host.node.name.clone(), records))
+    };
+    processes
+        .iter()
+        .enumerate()
+        .filter_map(measure_process)
+        .collect()
+}
+
+/// Returns the user plus system time of all threads.
+fn read_cpu_time(pid: u32) -> Option<Duration> {
+    let clock_id = clock_getcpuclockid(Pid::from_raw(pid as i32)).ok()?;
+    clock_id.now().ok().map(Duration::from)
+}
+
+fn read_peak_rss_bytes(pid: u32) -> Option<u64> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let kibibytes: u64 = status
+        .split_once("VmHWM:")?
+        .1
+        .split_whitespace()
+        .next()?
+        .parse()
+        .ok()?;
+    Some(kibibytes * 1024)
+}

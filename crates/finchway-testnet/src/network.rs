@@ -1,0 +1,175 @@
+//! The emulated network: a star of hosts, each behind its own shaping router.
+//!
+//! ```text
+//! host ── router (uplink and downlink tbf, netem) ── core (delay line) ── router ── host
+//! ```
+
+mod delay_line;
+mod host;
+mod namespace;
+mod shaping;
+mod wiring;
+
+use std::collections::HashSet;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use anyhow::Result;
+
+use crate::records::DelayLineRecords;
+use crate::scenario::{Change, NodeKind, Scenario};
+use delay_line::DelayLine;
+pub use host::{AccessLink, Attachment, Host, Port};
+pub use namespace::Namespace;
+use shaping::Impairment;
+pub use shaping::{DOWNLINK_DEVICE, Shaping, UPLINK_DEVICE};
+
+const NETWORK_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);
+
+pub struct Network {
+    /// One host per node, in the order of [`Scenario::list_nodes`].
+    pub hosts: Vec<Arc<Host>>,
+    /// Joins the routers. `None` on a loopback network.
+    pub core: Option<Namespace>,
+    /// Present if the kernel lacks netem.
+    delay_line: Option<DelayLine>,
+}
+
+impl Network {
+    /// Builds the scenario's topology. The process must be inside the sandbox.
+    pub fn create(scenario: &Scenario, seed: u64) -> Result<Self> {
+        let core = Namespace::create()?;
+        core.enable_forwarding()?;
+        let mut hosts: Vec<Arc<Host>> = Vec::new();
+        for node in scenario.list_nodes() {
+            let link_owner = node.group.share_link_with.as_ref().and_then(|name| {
+                hosts
+                    .iter()
+                    .find(|host| &host.node.name == name)?
+                    .attachment
+                    .as_ref()
+            });
+            let address = node.get_address(NETWORK_ADDRESS);
+            let attachment = Some(wiring::attach_node(
+                &core, &node, address, link_owner, scenario,
+            )?);
+            hosts.push(Arc::new(Host {
+                node,
+                address,
+                attachment,
+            }));
+        }
+        let has_netem = Namespace::create()?
+            .run_batch("tc", "qdisc add dev lo root netem\n")
+            .is_ok();
+        let delay_line = (!has_netem)
+            .then(|| start_delay_line(&core, &hosts, scenario, seed))
+            .transpose()?;
+        let network = Self {
+            hosts,
+            core: Some(core),
+            delay_line,
+        };
+        network
+            .hosts
+            .iter()
+            .try_for_each(|host| network.install_shaping(host))?;
+        Ok(network)
+    }
+
+    /// Gives each node an unshaped loopback address, in a random range so that runs can coexist.
+    pub fn create_on_loopback(scenario: &Scenario) -> Self {
+        let network_address = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 0);
+        let nodes = scenario.list_nodes().into_iter();
+        let hosts = nodes
+            .map(|node| {
+                Arc::new(Host {
+                    address: node.get_address(network_address),
+                    node,
+                    attachment: None,
+                })
+            })
+            .collect();
+        Self {
+            hosts,
+            core: None,
+            delay_line: None,
+        }
+    }
+
+    /// Returns the hosts whose node or node group is named `selector`.
+    pub fn select_hosts(&self, selector: &str) -> impl Iterator<Item = &Arc<Host>> {
+        self.hosts
+            .iter()
+            .filter(move |host| host.node.matches(selector))
+    }
+
+    pub fn list_hosts(&self, kind: NodeKind) -> impl Iterator<Item = &Arc<Host>> {
+        self.hosts
+            .iter()
+            .filter(move |host| host.node.group.kind == kind)
+    }
+
+    pub fn apply_change(&self, change: &Change) -> Result<()> {
+        let mut changed_devices = HashSet::new();
+        for link in self
+            .select_hosts(&change.node)
+            .filter_map(|host| host.get_link())
+        {
+            link.shaping.lock().apply_change(change);
+            changed_devices.insert(&link.core_device);
+        }
+        let is_affected = |host: &&Arc<Host>| {
+            host.get_link()
+                .is_some_and(|link| changed_devices.contains(&link.core_device))
+        };
+        self.hosts
+            .iter()
+            .filter(is_affected)
+            .try_for_each(|host| self.install_shaping(host))
+    }
+
+    /// Returns the delay line's statistics since the previous call, which are empty under netem.
+    pub fn take_delay_line_records(&self) -> DelayLineRecords {
+        self.delay_line
+            .as_ref()
+            .map(DelayLine::take_records)
+            .unwrap_or_default()
+    }
+
+    fn install_shaping(&self, host: &Host) -> Result<()> {
+        let Some(link) = host.get_link() else {
+            return Ok(());
+        };
+        let shaping = *link.shaping.lock();
+        if let Some(delay_line) = &self.delay_line {
+            delay_line.set_impairment(host.address, shaping.impairment);
+        }
+        let commands = shaping.format_tc_commands(self.delay_line.is_none());
+        if !commands.is_empty() {
+            link.router.run_batch("tc", &commands)?;
+        }
+        Ok(())
+    }
+}
+
+fn start_delay_line(
+    core: &Namespace,
+    hosts: &[Arc<Host>],
+    scenario: &Scenario,
+    seed: u64,
+) -> Result<DelayLine> {
+    let bypass_devices = hosts.iter().filter_map(|host| {
+        let link = host
+            .get_link()
+            .filter(|_| host.node.group.share_link_with.is_none())?;
+        let is_never_impaired = link.shaping.lock().impairment == Impairment::default()
+            && !scenario
+                .changes
+                .iter()
+                .any(|change| host.node.matches(&change.node));
+        is_never_impaired.then(|| link.core_device.clone())
+    });
+    core.run_batch("ip", &wiring::format_delay_line_commands(bypass_devices))?;
+    core.enter(|| DelayLine::start(wiring::DELAY_LINE_DEVICE, seed))
+}

@@ -1,0 +1,133 @@
+//! The properties of a host's access link, and the `tc` commands that implement them.
+
+use std::time::Duration;
+
+use finchway_config::Rate;
+
+use crate::scenario::{Change, NodeGroup};
+
+/// The router's interface toward the core; its egress is the host's uplink.
+pub const UPLINK_DEVICE: &str = "wan";
+/// The router's interface toward the host; its egress is the host's downlink.
+pub const DOWNLINK_DEVICE: &str = "lan";
+
+const ETHERNET_FRAME_BYTES: u64 = 1514;
+/// The token bucket's depth. A shallower bucket loses throughput to late kernel timers.
+const BURST_DURATION: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Shaping {
+    pub uplink: Option<Bottleneck>,
+    pub downlink: Option<Bottleneck>,
+    pub impairment: Impairment,
+}
+
+/// A rate limit behind a drop-tail FIFO.
+#[derive(Clone, Copy, Debug)]
+pub struct Bottleneck {
+    pub rate: Rate,
+    /// Constant when `rate` changes, like a modem's buffer.
+    fifo_bytes: u64,
+}
+
+/// Delay and loss, applied to every packet that a host sends.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Impairment {
+    pub delay: Duration,
+    pub jitter: Duration,
+    pub loss_percent: f64,
+}
+
+impl Shaping {
+    pub fn new(group: &NodeGroup) -> Self {
+        let create_bottleneck = |rate| Bottleneck {
+            rate,
+            fifo_bytes: compute_buffer_bytes(rate, group.fifo.as_duration()),
+        };
+        Self {
+            uplink: group.uplink.map(create_bottleneck),
+            downlink: group.downlink.map(create_bottleneck),
+            impairment: Impairment {
+                delay: group.delay.as_duration(),
+                jitter: group.jitter.as_duration(),
+                loss_percent: group.loss_percent,
+            },
+        }
+    }
+
+    pub fn apply_change(&mut self, change: &Change) {
+        for pair in [
+            (&mut self.uplink, change.uplink),
+            (&mut self.downlink, change.downlink),
+        ] {
+            if let (Some(bottleneck), Some(rate)) = pair {
+                bottleneck.rate = rate;
+            }
+        }
+        let impairment = &mut self.impairment;
+        impairment.delay = change
+            .delay
+            .map_or(impairment.delay, |delay| delay.as_duration());
+        impairment.loss_percent = change.loss_percent.unwrap_or(impairment.loss_percent);
+    }
+
+    /// Returns the commands that create or update the router's queueing disciplines.
+    pub fn format_tc_commands(&self, uses_netem: bool) -> String {
+        let mut commands = String::new();
+        let mut uplink_parent = "root";
+        if uses_netem {
+            commands += &self.impairment.format_netem_command();
+            uplink_parent = "parent 1:1";
+        }
+        let directions = [
+            (UPLINK_DEVICE, uplink_parent, self.uplink),
+            (DOWNLINK_DEVICE, "root", self.downlink),
+        ];
+        for (device, parent, bottleneck) in directions {
+            if let Some(Bottleneck { rate, fifo_bytes }) = bottleneck {
+                commands += &format!(
+                    "qdisc replace dev {device} {parent} handle 2: tbf rate {}bit burst {} limit {fifo_bytes}\n",
+                    rate.as_bits_per_second(),
+                    compute_buffer_bytes(rate, BURST_DURATION),
+                );
+            }
+        }
+        commands
+    }
+}
+
+impl Impairment {
+    /// netem's jitter is symmetric around the delay, and it preserves order only if given a `rate`.
+    fn format_netem_command(&self) -> String {
+        format!(
+            "qdisc replace dev {UPLINK_DEVICE} root handle 1: netem limit 1000000 rate 100gbit \
+             delay {}us {}us loss {}%\n",
+            (self.delay + self.jitter / 2).as_micros(),
+            (self.jitter / 2).as_micros(),
+            self.loss_percent,
+        )
+    }
+}
+
+/// Returns the bytes that pass at `rate` in `duration`, and at least two full frames.
+fn compute_buffer_bytes(rate: Rate, duration: Duration) -> u64 {
+    let byte_count = rate.as_bytes_per_second() as f64 * duration.as_secs_f64();
+    (byte_count as u64).max(2 * ETHERNET_FRAME_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rate_change_keeps_fifo_size() {
+        let group = toml::from_str("uplink = '50 Mbit/s'\nfifo = '100 ms'").unwrap();
+        let change = toml::from_str("at = '1 s'\nnode = 'a'\nuplink = '25 Mbit/s'").unwrap();
+        let mut shaping = Shaping::new(&group);
+        shaping.apply_change(&change);
+        assert_eq!(
+            shaping.format_tc_commands(false),
+            "qdisc replace dev wan root handle 2: tbf rate 25000000bit burst 3125 limit 625000\n"
+        );
+    }
+}

@@ -1,0 +1,119 @@
+//! The `ip` commands that connect namespaces.
+//!
+//! Every link is a point-to-point veth pair. All interfaces share one MAC address and have one
+//! permanent neighbour entry for a fictitious gateway. This avoids ARP, whose table is limited to
+//! 1,024 dynamic entries across all namespaces of a machine.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use anyhow::Result;
+
+use super::shaping::{DOWNLINK_DEVICE, UPLINK_DEVICE};
+use super::{AccessLink, Attachment, Namespace, Shaping};
+use crate::scenario::{Node, Scenario};
+
+/// The end of the delay line's veth pair to which its packet socket attaches.
+pub const DELAY_LINE_DEVICE: &str = "delay1";
+
+const MAC_ADDRESS: &str = "02:00:00:00:00:01";
+const GATEWAY_ADDRESS: &str = "192.0.2.1";
+
+/// Creates the namespace of `node`, and connects it to `core`.
+///
+/// A node that shares the link of `link_owner` is attached behind that node, which forwards its
+/// packets. Any other node gets its own router.
+pub fn attach_node(
+    core: &Namespace,
+    node: &Node,
+    address: Ipv4Addr,
+    link_owner: Option<&Attachment>,
+    scenario: &Scenario,
+) -> Result<Attachment> {
+    let link = match link_owner {
+        Some(owner) => Arc::clone(&owner.link),
+        None => Arc::new(create_access_link(core, node)?),
+    };
+    let namespace = Namespace::create()?;
+    let offload = if scenario.segmentation_offload {
+        ""
+    } else {
+        "gso_max_segs 1"
+    };
+    let peer = format!("eth0 {offload} netns {}", namespace.get_path());
+    let address = address.to_string();
+    let mut router_commands = String::new();
+    if let Some(owner) = link_owner {
+        let device = format_device_name(node);
+        owner.namespace.enable_forwarding()?;
+        owner.namespace.run_batch(
+            "ip",
+            &(format_veth_pair(&device, &peer) + &format_route(&device, &address)),
+        )?;
+    } else {
+        router_commands =
+            format_veth_pair(DOWNLINK_DEVICE, &peer) + &format_route(UPLINK_DEVICE, "default");
+    }
+    link.router.run_batch(
+        "ip",
+        &(router_commands + &format_route(DOWNLINK_DEVICE, &address)),
+    )?;
+    core.run_batch("ip", &format_route(&link.core_device, &address))?;
+
+    let host_commands = format!("address add {address}/32 dev eth0\n")
+        + &format_route(
+            "eth0",
+            &format!("default congctl {}", scenario.congestion_control),
+        );
+    namespace.run_batch("ip", &host_commands)?;
+    Ok(Attachment { namespace, link })
+}
+
+/// Returns the core's commands that divert all packets through the delay line, except those that
+/// arrive on `bypass_devices`.
+pub fn format_delay_line_commands(bypass_devices: impl Iterator<Item = String>) -> String {
+    let mut commands = format_veth_pair("delay0", DELAY_LINE_DEVICE);
+    // With a different MAC address the IP stack ignores the frames, and only the socket reads them.
+    commands += &format!("link set dev {DELAY_LINE_DEVICE} address 02:00:00:00:00:02 up\n");
+    commands += &format_route("delay0", "default table 100");
+    for device in ["delay0".to_owned()].into_iter().chain(bypass_devices) {
+        commands += &format!("rule add priority 1000 iif {device} lookup main\n");
+    }
+    commands + "rule add priority 2000 lookup 100\n"
+}
+
+fn create_access_link(core: &Namespace, node: &Node) -> Result<AccessLink> {
+    let router = Namespace::create()?;
+    router.enable_forwarding()?;
+    let core_device = format_device_name(node);
+    let peer = format!("{UPLINK_DEVICE} netns {}", router.get_path());
+    core.run_batch("ip", &format_veth_pair(&core_device, &peer))?;
+    Ok(AccessLink {
+        router,
+        core_device,
+        shaping: Shaping::new(&node.group).into(),
+    })
+}
+
+fn format_device_name(node: &Node) -> String {
+    format!("node{}", node.index)
+}
+
+fn format_veth_pair(device: &str, peer: &str) -> String {
+    format!(
+        "link add name {device} address {MAC_ADDRESS} type veth peer name {peer} address {MAC_ADDRESS}\n"
+    )
+}
+
+/// Returns the commands that bring `device` up and add `route` through it.
+///
+/// The kernel can reject an `onlink` gateway in a namespace whose loopback interface is down.
+fn format_route(device: &str, route: &str) -> String {
+    format!(
+        "link set dev lo up\n\
+         link set dev {device} addrgenmode none\n\
+         link set dev {device} up\n\
+         neighbour replace {GATEWAY_ADDRESS} lladdr {MAC_ADDRESS} dev {device} nud permanent\n\
+         route add {route} via {GATEWAY_ADDRESS} dev {device} onlink\n"
+    )
+}

@@ -1,0 +1,129 @@
+//! The raw observations of a run, from which its report is computed.
+//!
+//! Every collection is keyed by name and holds samples or counts, never percentiles, so the
+//! records of several machines can be combined.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// The width of one element of [`WorkloadRecords::bytes_per_interval`].
+pub const GOODPUT_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Default, Deserialize, Serialize)]
+pub struct Records {
+    pub workloads: BTreeMap<String, WorkloadRecords>,
+    pub queues: BTreeMap<String, QueueRecords>,
+    pub processes: BTreeMap<String, ProcessRecords>,
+    pub delay_line: DelayLineRecords,
+    /// The exit status and last log lines of each daemon that exited unexpectedly.
+    pub daemon_failures: Vec<String>,
+}
+
+#[derive(Debug, Default, Deserialize, Serialize)]
+pub struct WorkloadRecords {
+    /// Every scheduled exchange or fetch, including those on the bare path.
+    pub exchanges: Vec<Exchange>,
+    /// One element per bulk flow.
+    pub transfers: Vec<Transfer>,
+    /// Verified bulk payload over time.
+    pub bytes_per_interval: Vec<u64>,
+    /// The number of streams on which a byte differed from the seeded sequence.
+    pub corrupt_stream_count: u64,
+    /// The number of failed streams by error message.
+    pub errors: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct Exchange {
+    pub flow_index: usize,
+    pub scheduled_time: Duration,
+    /// `None` if the exchange failed or did not finish.
+    pub timing: Option<ExchangeTiming>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct ExchangeTiming {
+    pub start_time: Duration,
+    pub first_byte_time: Duration,
+    pub end_time: Duration,
+}
+
+/// The progress of one bulk flow during its measured period, as seen by the receiver.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct Transfer {
+    pub flow_index: usize,
+    pub byte_count: u64,
+    pub longest_gap: Duration,
+}
+
+/// Periodic samples of the queues of one shaped node.
+#[derive(Debug, Default, Deserialize, Serialize)]
+pub struct QueueRecords {
+    pub uplink: Vec<LinkSample>,
+    pub downlink: Vec<LinkSample>,
+    pub host: Vec<HostSample>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct LinkSample {
+    pub time: Duration,
+    pub rate_bytes_per_second: u64,
+    pub backlog_bytes: u64,
+    pub total_sent_bytes: u64,
+    pub total_drop_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct HostSample {
+    pub time: Duration,
+    /// Bytes that the host's TCP sockets have accepted but not transmitted.
+    pub unsent_bytes: u64,
+    /// Present for Finchway daemons only.
+    pub daemon_queue_bytes: Option<f64>,
+    pub uplink_estimate_bytes_per_second: Option<f64>,
+}
+
+/// What one daemon consumed during the loaded phase.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct ProcessRecords {
+    pub cpu_time: Duration,
+    pub peak_rss_bytes: u64,
+    /// The daemon's metrics at the end of the loaded phase, without histogram buckets.
+    pub metrics: BTreeMap<String, f64>,
+}
+
+#[derive(Debug, Default, Deserialize, Serialize)]
+pub struct DelayLineRecords {
+    pub lateness: Lateness,
+    /// Packets lost to overload, as opposed to the scenario's `loss_percent`.
+    pub drop_count: u64,
+}
+
+/// A histogram of how late packets were released.
+#[derive(Debug, Default, Deserialize, Serialize)]
+pub struct Lateness {
+    /// Counts by lateness in tenths of a millisecond, rounded up.
+    pub counts: BTreeMap<u64, u64>,
+}
+
+impl Lateness {
+    pub fn record(&mut self, lateness: Duration) {
+        *self
+            .counts
+            .entry(lateness.as_micros().div_ceil(100) as u64)
+            .or_default() += 1;
+    }
+
+    pub fn compute_p99_ms(&self) -> Option<f64> {
+        let mut tail_count = self.counts.values().sum::<u64>() / 100;
+        for (&tenths, &count) in self.counts.iter().rev() {
+            if count > tail_count {
+                return Some(tenths as f64 / 10.0);
+            }
+            tail_count -= count;
+        }
+        None
+    }
+}

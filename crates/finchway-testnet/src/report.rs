@@ -1,0 +1,135 @@
+//! Computes a run's results from its records, and writes them as JSON, HTML and text.
+
+mod bulk;
+mod change;
+mod check;
+mod html;
+mod latency;
+mod plot;
+mod queue;
+mod resource;
+pub mod statistics;
+pub mod table;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{self, Write};
+use std::path::Path;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+
+use crate::experiment::Experiment;
+use crate::records::Records;
+use crate::timeline::Timeline;
+pub use bulk::BulkReport;
+use change::ChangeReport;
+pub use check::{Check, check_correctness};
+pub use latency::LatencyReport;
+use queue::QueueReport;
+use resource::{EmulationReport, RoleReport};
+
+/// The version of the formats of `report.json` and `records.json`.
+const FORMAT_VERSION: u32 = 1;
+
+/// The content of `report.json`, in which an infinite or undefined value is `null`.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub version: u32,
+    pub passed: bool,
+    pub checks: Vec<Check>,
+    /// By workload name.
+    pub latency: BTreeMap<String, LatencyReport>,
+    pub bulk: BTreeMap<String, BulkReport>,
+    /// By node name.
+    pub queues: BTreeMap<String, QueueReport>,
+    pub roles: BTreeMap<String, RoleReport>,
+    pub changes: Vec<ChangeReport>,
+    pub emulation: EmulationReport,
+    pub experiment: Experiment,
+}
+
+impl Report {
+    pub fn new(experiment: &Experiment, records: &Records) -> Result<Self> {
+        let scenario = &experiment.scenario;
+        let timeline = Timeline::new(&scenario.phases);
+        let (mut latency, mut bulk) = (BTreeMap::new(), BTreeMap::new());
+        for workload in &scenario.workloads {
+            let (name, workload_records) =
+                (workload.name.clone(), &records.workloads[&workload.name]);
+            if workload.kind.is_bulk() {
+                bulk.insert(name, BulkReport::new(workload, workload_records, &timeline));
+            } else {
+                latency.insert(name, LatencyReport::new(workload_records, &timeline));
+            }
+        }
+        let queues = records.queues.iter();
+        let mut report = Self {
+            version: FORMAT_VERSION,
+            passed: false,
+            checks: Vec::new(),
+            queues: queues
+                .map(|(name, queues)| (name.clone(), QueueReport::new(queues, &timeline.loaded)))
+                .collect(),
+            roles: resource::summarize_roles(scenario, records, &bulk),
+            changes: change::summarize_changes(scenario, records, &latency),
+            emulation: EmulationReport::new(records),
+            experiment: experiment.clone(),
+            latency,
+            bulk,
+        };
+        report.checks = check::run_checks(&report, records)?;
+        report.passed = report.checks.iter().all(|check| check.passed);
+        Ok(report)
+    }
+}
+
+/// Writes the report's files, prints its summary, and returns failure if a check failed.
+pub fn publish_report(
+    experiment: &Experiment,
+    records: &Records,
+    output_directory: &Path,
+) -> Result<ExitCode> {
+    let report = Report::new(experiment, records)?;
+    let files = [
+        (
+            "records.json",
+            serde_json::to_string(&RecordsFile {
+                version: FORMAT_VERSION,
+                records,
+            })?,
+        ),
+        ("report.json", serde_json::to_string_pretty(&report)?),
+        ("report.html", html::render_page(&report, records)?),
+    ];
+    for (file_name, content) in files {
+        let path = output_directory.join(file_name);
+        fs::write(&path, content).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let mut stdout = io::stdout().lock();
+    writeln!(
+        stdout,
+        "{}: {}\n",
+        experiment.name,
+        experiment.format_variant()
+    )?;
+    write!(stdout, "{}", table::format_summary(&report))?;
+    writeln!(
+        stdout,
+        "Report: {}",
+        output_directory.join("report.html").display()
+    )?;
+    Ok(if report.passed {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
+}
+
+#[derive(Serialize)]
+struct RecordsFile<'a> {
+    version: u32,
+    #[serde(flatten)]
+    records: &'a Records,
+}

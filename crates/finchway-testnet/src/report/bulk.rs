@@ -1,0 +1,44 @@
+//! Results of download, upload and churn workloads.
+
+use serde::Serialize;
+
+use super::statistics::{compute_jain_index, to_megabits, to_milliseconds};
+use crate::records::WorkloadRecords;
+use crate::scenario::Workload;
+use crate::timeline::Timeline;
+
+#[derive(Debug, Serialize)]
+pub struct BulkReport {
+    pub flow_count: usize,
+    pub verified_bytes: u64,
+    pub goodput_mbit_per_second: f64,
+    pub jain_index: f64,
+    /// The longest time for which any flow's receiver got no byte.
+    pub longest_gap_ms: f64,
+}
+
+impl BulkReport {
+    pub fn new(workload: &Workload, records: &WorkloadRecords, timeline: &Timeline) -> Self {
+        let period = timeline.get_measured_period(workload);
+        let duration = period.end - period.start;
+        let transfers = &records.transfers;
+        let byte_counts: Vec<_> = transfers
+            .iter()
+            .map(|transfer| transfer.byte_count as f64)
+            .collect();
+        let verified_bytes: f64 = byte_counts.iter().sum();
+        // An upload that never reached its server has no record, and made no progress at all.
+        let missing_flow_gap = (transfers.len() < workload.count).then_some(duration);
+        let gaps = transfers
+            .iter()
+            .map(|transfer| transfer.longest_gap)
+            .chain(missing_flow_gap);
+        Self {
+            flow_count: workload.count,
+            verified_bytes: verified_bytes as u64,
+            goodput_mbit_per_second: to_megabits(verified_bytes) / duration.as_secs_f64(),
+            jain_index: compute_jain_index(&byte_counts, workload.count),
+            longest_gap_ms: to_milliseconds(gaps.max().unwrap_or_default()),
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! `finchway testnet run`: runs one scenario and writes its report.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use finchway_config::TimeSpan;
+use finchway_scheduler::SchedulerKind;
+
+use crate::experiment::Experiment;
+use crate::network::Network;
+use crate::report::publish_report;
+use crate::sandbox::run_in_sandbox;
+use crate::scenario::{CongestionControl, Scenario};
+use crate::system::System;
+
+/// Marks a `nodes` directory as created by this command, so that a later run may replace it.
+const MARKER_FILE_NAME: &str = ".finchway-testnet";
+
+#[derive(Debug, clap::Args)]
+pub struct RunArguments {
+    /// The scenario file
+    scenario: PathBuf,
+    /// Receives report.json, report.html, records.json and each node's configuration and log
+    #[arg(long, value_name = "DIR")]
+    output_directory: PathBuf,
+    /// The relay implementation to measure
+    #[arg(long, value_enum, default_value_t)]
+    system: System,
+    /// Finchway's scheduler: paced, kist or fifo
+    #[arg(long, value_name = "NAME", default_value_t)]
+    scheduler: SchedulerKind,
+    /// Seeds payloads, sizes, schedules, jitter and loss
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    seed: u64,
+    /// Overrides the hosts' default TCP congestion control
+    #[arg(long, value_enum, value_name = "NAME")]
+    congestion_control: Option<CongestionControl>,
+    /// Overrides the duration of the bare-path phase
+    #[arg(long, value_name = "DURATION")]
+    bare: Option<TimeSpan>,
+    /// Overrides the duration of the idle phase
+    #[arg(long, value_name = "DURATION")]
+    idle: Option<TimeSpan>,
+    /// Overrides the duration of the warm-up phase
+    #[arg(long, value_name = "DURATION")]
+    warm_up: Option<TimeSpan>,
+    /// Overrides the duration of the loaded phase
+    #[arg(long, value_name = "DURATION")]
+    loaded: Option<TimeSpan>,
+}
+
+/// Returns failure if a check failed. The process must be single-threaded.
+pub fn run_scenario(arguments: RunArguments) -> Result<ExitCode> {
+    let experiment = arguments.load_experiment()?;
+    let output_directory = &arguments.output_directory;
+    run_in_sandbox(|| {
+        let node_directory = output_directory.join("nodes");
+        let _lock = prepare_output_directory(output_directory, &node_directory)
+            .with_context(|| format!("cannot use {}", node_directory.display()))?;
+        let network = Network::create(&experiment.scenario, experiment.seed)?;
+        let records = experiment.execute(&network, &node_directory)?;
+        publish_report(&experiment, &records, output_directory)
+    })
+}
+
+impl RunArguments {
+    fn load_experiment(&self) -> Result<Experiment> {
+        let mut scenario = Scenario::load(&self.scenario)?;
+        scenario.congestion_control = self
+            .congestion_control
+            .unwrap_or(scenario.congestion_control);
+        let phases = &mut scenario.phases;
+        phases.bare = self.bare.unwrap_or(phases.bare);
+        phases.idle = self.idle.unwrap_or(phases.idle);
+        phases.warm_up = self.warm_up.unwrap_or(phases.warm_up);
+        phases.loaded = self.loaded.unwrap_or(phases.loaded);
+        Ok(Experiment {
+            name: self
+                .scenario
+                .file_stem()
+                .unwrap_or_default()
+                .to_string_lossy()
+                .into_owned(),
+            system: self.system,
+            scheduler: self.scheduler,
+            seed: self.seed,
+            scenario,
+        })
+    }
+}
+
+/// Locks `output_directory`, and removes an earlier run's node state, which would affect this run.
+fn prepare_output_directory(output_directory: &Path, node_directory: &Path) -> Result<fs::File> {
+    fs::create_dir_all(output_directory)?;
+    let lock = fs::File::open(output_directory)?;
+    ensure!(
+        lock.try_lock().is_ok(),
+        "another run is using the output directory"
+    );
+    if node_directory.join(MARKER_FILE_NAME).exists() {
+        fs::remove_dir_all(node_directory)?;
+    }
+    fs::create_dir(node_directory)?;
+    fs::write(node_directory.join(MARKER_FILE_NAME), "")?;
+    Ok(lock)
+}

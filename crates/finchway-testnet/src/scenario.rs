@@ -1,0 +1,214 @@
+//! The scenario file: topology, shaping, traffic, timed changes and targets.
+
+mod node;
+mod validation;
+mod workload;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+
+use finchway_config::{ConfigError, ConfigFile, Rate, TimeSpan};
+use serde::{Deserialize, Serialize};
+
+pub use node::{Node, NodeGroup, NodeKind, Role};
+pub use workload::{Bounds, Workload, WorkloadKind};
+
+/// The only `version` of the scenario format that this build reads.
+pub const SCENARIO_VERSION: u32 = 1;
+
+/// A complete description of one experiment. `docs/testnet.md` documents every key.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    pub version: u32,
+    pub description: String,
+    pub congestion_control: CongestionControl,
+    /// Lets TCP pass 64 KiB segments through the emulated network. It reduces the emulation's CPU
+    /// cost, but a FIFO then holds bursts that no real uplink carries, so it suits unshaped runs.
+    pub segmentation_offload: bool,
+    pub phases: Phases,
+    pub nodes: Vec<NodeGroup>,
+    pub workloads: Vec<Workload>,
+    pub changes: Vec<Change>,
+    /// Bounds on report values, keyed by their dotted path in `report.json`.
+    pub targets: BTreeMap<String, Target>,
+}
+
+impl Scenario {
+    /// Reads and validates the scenario at `path`.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let file = ConfigFile::read(path)?;
+        let scenario: Self = file.parse()?;
+        validation::validate_scenario(&scenario)
+            .map_err(|(key, cause)| file.reject_key(&key, cause))?;
+        Ok(scenario)
+    }
+
+    /// Returns the changes that occur before the loaded phase ends.
+    pub fn list_effective_changes(&self) -> &[Change] {
+        &self.changes[..self
+            .changes
+            .partition_point(|change| change.at < self.phases.loaded)]
+    }
+
+    /// Expands every node group, in file order.
+    pub fn list_nodes(&self) -> Vec<Node> {
+        node::expand_groups(&self.nodes)
+    }
+}
+
+/// The TCP congestion control that every host uses unless a socket selects another.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize, clap::ValueEnum, strum::Display)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum CongestionControl {
+    #[default]
+    Cubic,
+    Bbr,
+    Reno,
+}
+
+/// The duration of each phase of a run, in execution order.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Phases {
+    /// Interactive traffic crosses the same hosts through plain TCP forwarders.
+    pub bare: TimeSpan,
+    /// Only the workloads that measure latency run.
+    pub idle: TimeSpan,
+    /// All workloads run, and nothing is measured.
+    pub warm_up: TimeSpan,
+    /// All workloads run and are measured.
+    pub loaded: TimeSpan,
+    /// The timeout, still under load, for exchanges that are outstanding after `loaded`.
+    pub drain: TimeSpan,
+}
+
+impl Default for Phases {
+    fn default() -> Self {
+        let [bare, idle, warm_up, loaded, drain] =
+            [5, 10, 10, 30, 10].map(|seconds| TimeSpan(Duration::from_secs(seconds)));
+        Self {
+            bare,
+            idle,
+            warm_up,
+            loaded,
+            drain,
+        }
+    }
+}
+
+/// New link properties for the selected nodes. Absent values stay as they are.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Change {
+    /// Offset from the start of the loaded phase.
+    pub at: TimeSpan,
+    pub node: String,
+    pub uplink: Option<Rate>,
+    pub downlink: Option<Rate>,
+    pub delay: Option<TimeSpan>,
+    pub loss_percent: Option<f64>,
+}
+
+/// Inclusive bounds on one report value.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Target {
+    pub min: Option<f64>,
+    pub max: Option<f64>,
+    /// The path of a value by which to divide first.
+    pub relative_to: Option<String>,
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+    use crate::random::draw_scenario;
+
+    fn load_text(text: &str) -> Result<Scenario, ConfigError> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, text).unwrap();
+        Scenario::load(file.path())
+    }
+
+    #[test]
+    fn shipped_scenarios_are_valid() {
+        let entries =
+            fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios")).unwrap();
+        let paths: Vec<_> = entries
+            .map(|entry| entry.unwrap().path())
+            .filter(|path| path.is_file())
+            .collect();
+        assert!(!paths.is_empty());
+        for path in paths {
+            Scenario::load(&path).unwrap();
+        }
+    }
+
+    #[test]
+    fn random_scenarios_are_valid_and_reproducible() {
+        for seed in 0..50 {
+            let text = toml::to_string(&draw_scenario(seed)).unwrap();
+            assert_eq!(
+                toml::to_string(&load_text(&text).unwrap()),
+                toml::to_string(&draw_scenario(seed))
+            );
+        }
+    }
+
+    #[test]
+    fn rejection_names_the_key_and_the_cause() {
+        let cases = [
+            (
+                "version = 1",
+                "version = 2",
+                "version: expected `version = 1`",
+            ),
+            (
+                "name = \"server\"",
+                "name = \"../server\"",
+                "nodes[5].name: expected 1 to 64 ASCII",
+            ),
+            (
+                "name = \"server\"",
+                "name = \"web\"",
+                "workloads[0].to: \"server\" names no node",
+            ),
+            (
+                "name = \"server\"",
+                "name = \"client1\"",
+                "\"client1\" occurs twice",
+            ),
+            (
+                "count = 2,",
+                "count = 0,",
+                "nodes[4].count: expected a value from 1",
+            ),
+            (
+                "count = 2,",
+                "exits = [\"guard\"],",
+                "\"guard\" names no relay with the role exit",
+            ),
+            (
+                "count = 2,",
+                "loss_percent = nan,",
+                "loss_percent: expected a value from 0 to 100",
+            ),
+            (
+                "count = 40",
+                "interval = [\"2 s\", \"1 s\"]",
+                "interval: expected [minimum, maximum]",
+            ),
+            ("count = 20", "from = \"exit\"", "\"exit\" is not a client"),
+        ];
+        for (original, replacement, expected) in cases {
+            let text = include_str!("demo.toml").replace(original, replacement);
+            let message = load_text(&text).unwrap_err().to_string();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}

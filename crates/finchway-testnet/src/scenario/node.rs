@@ -1,0 +1,137 @@
+//! The `[[nodes]]` tables of a scenario.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use finchway_config::{Rate, TimeSpan};
+use serde::{Deserialize, Serialize};
+
+/// `count` identical hosts, named `name` followed by an index.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeGroup {
+    pub name: String,
+    pub kind: NodeKind,
+    pub count: usize,
+    /// Absent means unshaped.
+    pub uplink: Option<Rate>,
+    pub downlink: Option<Rate>,
+    /// The depth of each shaped direction's drop-tail FIFO, at its initial rate.
+    pub fifo: TimeSpan,
+    /// Added to every packet that the host sends.
+    pub delay: TimeSpan,
+    /// The upper bound of a uniformly distributed additional delay. Packets stay in order.
+    pub jitter: TimeSpan,
+    pub loss_percent: f64,
+    /// Names an earlier node whose access link, with all its properties, these hosts also use.
+    pub share_link_with: Option<String>,
+    /// For a relay: the positions that it serves.
+    pub roles: Vec<Role>,
+    /// For a client: selectors of the relays allowed in each position. Empty means any.
+    pub guards: Vec<String>,
+    pub middles: Vec<String>,
+    pub exits: Vec<String>,
+    /// Additional keys for the Finchway daemon's configuration file.
+    pub settings: toml::Table,
+}
+
+impl Default for NodeGroup {
+    fn default() -> Self {
+        Self {
+            name: String::new(),
+            kind: NodeKind::Relay,
+            count: 1,
+            uplink: None,
+            downlink: None,
+            fifo: TimeSpan(Duration::from_millis(100)),
+            delay: TimeSpan::default(),
+            jitter: TimeSpan::default(),
+            loss_percent: 0.0,
+            share_link_with: None,
+            roles: Vec::new(),
+            guards: Vec::new(),
+            middles: Vec::new(),
+            exits: Vec::new(),
+            settings: toml::Table::new(),
+        }
+    }
+}
+
+impl NodeGroup {
+    /// Returns the selectors that restrict this client's choice for `role`.
+    pub fn get_relay_selectors(&self, role: Role) -> &[String] {
+        match role {
+            Role::Guard => &self.guards,
+            Role::Middle => &self.middles,
+            Role::Exit => &self.exits,
+        }
+    }
+
+    /// Returns whether this client may use `relay` in the position `role`.
+    pub fn allows_relay(&self, role: Role, relay: &Node) -> bool {
+        let selectors = self.get_relay_selectors(role);
+        relay.group.roles.contains(&role)
+            && (selectors.is_empty() || selectors.iter().any(|selector| relay.matches(selector)))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize, strum::Display)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum NodeKind {
+    Authority,
+    Relay,
+    Client,
+    /// A host without a daemon, used as a destination or as the source of a plain TCP flow.
+    Server,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize, strum::Display)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum Role {
+    Guard,
+    Middle,
+    Exit,
+}
+
+impl Role {
+    /// The positions of a circuit, starting at the client.
+    pub const PATH: [Self; 3] = [Self::Guard, Self::Middle, Self::Exit];
+}
+
+/// One member of a [`NodeGroup`].
+#[derive(Clone, Debug)]
+pub struct Node {
+    /// The node's index among all nodes of the scenario.
+    pub index: usize,
+    pub name: String,
+    pub group: Arc<NodeGroup>,
+}
+
+impl Node {
+    /// Returns whether `selector` is the name of this node or of its group.
+    pub fn matches(&self, selector: &str) -> bool {
+        self.name == selector || self.group.name == selector
+    }
+
+    /// Returns the node's address in the range that starts at `network_address`.
+    pub fn get_address(&self, network_address: Ipv4Addr) -> Ipv4Addr {
+        Ipv4Addr::from_bits(network_address.to_bits() + self.index as u32 + 1)
+    }
+}
+
+pub(super) fn expand_groups(groups: &[NodeGroup]) -> Vec<Node> {
+    let mut nodes = Vec::new();
+    for group in groups.iter().cloned().map(Arc::new) {
+        for member_index in 0..group.count {
+            nodes.push(Node {
+                index: nodes.len(),
+                name: format!("{}{member_index}", group.name),
+                group: Arc::clone(&group),
+            });
+        }
+    }
+    nodes
+}

@@ -1,0 +1,271 @@
+//! Checks on a scenario that its types cannot express.
+
+use std::collections::HashSet;
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use finchway_config::{Rate, Size, TimeSpan};
+
+use super::{
+    Bounds, Change, Node, NodeGroup, NodeKind, Role, SCENARIO_VERSION, Scenario, Workload,
+};
+
+/// The dotted path of the offending key, and the cause.
+type Rejection = (String, String);
+
+const NODE_COUNT_RANGE: RangeInclusive<usize> = 1..=100_000;
+const FLOW_COUNT_RANGE: RangeInclusive<usize> = 1..=1_000_000;
+const RATE_RANGE: RangeInclusive<Rate> =
+    Rate::from_bits_per_second(8_000)..=Rate::from_bits_per_second(100_000_000_000);
+const LOSS_PERCENT_RANGE: RangeInclusive<f64> = 0.0..=100.0;
+const MIN_INTERVAL: TimeSpan = TimeSpan(Duration::from_millis(1));
+
+pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), Rejection> {
+    require(
+        scenario.version == SCENARIO_VERSION,
+        "version",
+        format_args!("expected `version = {SCENARIO_VERSION}`"),
+    )?;
+    validate_each("nodes", &scenario.nodes, validate_group)?;
+    let nodes = scenario.list_nodes();
+    let group_names = scenario.nodes.iter().map(|group| &group.name);
+    require_unique(
+        "nodes",
+        group_names.chain(nodes.iter().map(|node| &node.name)),
+    )?;
+    require(
+        scenario
+            .nodes
+            .iter()
+            .any(|group| group.kind == NodeKind::Authority),
+        "nodes",
+        "expected a node with `kind = \"authority\"`",
+    )?;
+    validate_each("nodes", &scenario.nodes, |group| {
+        validate_shared_link(group, &nodes).and_then(|()| validate_path(group, &nodes))
+    })?;
+    require(
+        !scenario.workloads.is_empty(),
+        "workloads",
+        "expected at least one workload",
+    )?;
+    require_unique(
+        "workloads",
+        scenario.workloads.iter().map(|workload| &workload.name),
+    )?;
+    validate_each("workloads", &scenario.workloads, |workload| {
+        validate_workload(workload, scenario, &nodes)
+    })?;
+    validate_each("changes", &scenario.changes, |change| {
+        validate_change(change, &nodes)
+    })?;
+    require(
+        scenario.changes.is_sorted_by_key(|change| change.at),
+        "changes",
+        "expected changes in ascending order of `at`",
+    )
+}
+
+fn validate_group(group: &NodeGroup) -> Result<(), Rejection> {
+    require_name(&group.name)?;
+    require_range("count", Some(group.count), NODE_COUNT_RANGE)?;
+    require_range("uplink", group.uplink, RATE_RANGE)?;
+    require_range("downlink", group.downlink, RATE_RANGE)?;
+    require_range("loss_percent", Some(group.loss_percent), LOSS_PERCENT_RANGE)?;
+    require(
+        (group.kind == NodeKind::Relay) != group.roles.is_empty(),
+        "roles",
+        "a relay requires at least one role, and other kinds take none",
+    )
+}
+
+fn validate_shared_link(group: &NodeGroup, nodes: &[Node]) -> Result<(), Rejection> {
+    let Some(name) = &group.share_link_with else {
+        return Ok(());
+    };
+    let mut earlier_nodes = nodes
+        .iter()
+        .take_while(|node| node.group.name != group.name);
+    require(
+        earlier_nodes.any(|node| &node.name == name && node.group.share_link_with.is_none()),
+        "share_link_with",
+        format_args!("{name:?} names no earlier node that has its own link"),
+    )?;
+    require(
+        group.uplink.or(group.downlink).is_none()
+            && group.delay.max(group.jitter) == TimeSpan::default()
+            && group.loss_percent == 0.0,
+        "share_link_with",
+        "a node on another node's link cannot set link properties",
+    )
+}
+
+fn validate_path(group: &NodeGroup, nodes: &[Node]) -> Result<(), Rejection> {
+    for role in Role::PATH {
+        let key = format!("{role}s");
+        let mut relays = nodes.iter().filter(|node| node.group.roles.contains(&role));
+        for selector in group.get_relay_selectors(role) {
+            require(
+                relays.clone().any(|node| node.matches(selector)),
+                &key,
+                format_args!("{selector:?} names no relay with the role {role}"),
+            )?;
+        }
+        require(
+            group.kind != NodeKind::Client || relays.next().is_some(),
+            "kind",
+            format_args!("a client requires a relay with the role {role}"),
+        )?;
+    }
+    Ok(())
+}
+
+fn validate_workload(
+    workload: &Workload,
+    scenario: &Scenario,
+    nodes: &[Node],
+) -> Result<(), Rejection> {
+    require_name(&workload.name)?;
+    require_range("count", Some(workload.count), FLOW_COUNT_RANGE)?;
+    require_range(
+        "request_count",
+        Some(workload.request_count),
+        FLOW_COUNT_RANGE,
+    )?;
+    require_range(
+        "connection_count",
+        Some(workload.connection_count),
+        1..=workload.request_count,
+    )?;
+    require_bounds("request_size", workload.request_size, Size(0))?;
+    require_bounds("response_size", workload.response_size, Size(1))?;
+    require_bounds("interval", workload.interval, MIN_INTERVAL)?;
+    find_node("to", &workload.to, nodes)?;
+    let source = find_node("from", &workload.from, nodes)?;
+    require(
+        workload.direct || source.group.kind == NodeKind::Client,
+        "from",
+        format_args!(
+            "{:?} is not a client, which requires `direct = true`",
+            workload.from
+        ),
+    )?;
+    require(
+        workload.kind.is_bulk() || workload.start.or(workload.stop).is_none(),
+        "kind",
+        "only download, upload and churn take `start` and `stop`",
+    )?;
+    require(
+        workload
+            .stop
+            .is_none_or(|stop| stop > workload.start.unwrap_or_default()),
+        "stop",
+        "expected a time after `start`",
+    )?;
+    workload.share_circuits_with.iter().try_for_each(|name| {
+        require(
+            scenario.workloads.iter().any(|other| &other.name == name),
+            "share_circuits_with",
+            format_args!("{name:?} names no workload"),
+        )
+    })
+}
+
+fn validate_change(change: &Change, nodes: &[Node]) -> Result<(), Rejection> {
+    let group = &find_node("node", &change.node, nodes)?.group;
+    require(
+        group.share_link_with.is_none(),
+        "node",
+        "expected a node that has its own link",
+    )?;
+    for (key, rate, initial_rate) in [
+        ("uplink", change.uplink, group.uplink),
+        ("downlink", change.downlink, group.downlink),
+    ] {
+        require_range(key, rate, RATE_RANGE)?;
+        require(
+            rate.is_none() || initial_rate.is_some(),
+            key,
+            format_args!("{:?} has no initial {key} rate", change.node),
+        )?;
+    }
+    require_range("loss_percent", change.loss_percent, LOSS_PERCENT_RANGE)
+}
+
+/// Validates every table of the array `array_key`, and prefixes a rejected key with its table.
+fn validate_each<T>(
+    array_key: &str,
+    tables: &[T],
+    validate_table: impl Fn(&T) -> Result<(), Rejection>,
+) -> Result<(), Rejection> {
+    tables.iter().enumerate().try_for_each(|(index, table)| {
+        validate_table(table).map_err(|(key, cause)| (format!("{array_key}[{index}].{key}"), cause))
+    })
+}
+
+fn find_node<'a>(key: &str, selector: &str, nodes: &'a [Node]) -> Result<&'a Node, Rejection> {
+    let node = nodes.iter().find(|node| node.matches(selector));
+    node.ok_or_else(|| {
+        (
+            key.to_owned(),
+            format!("{selector:?} names no node or node group"),
+        )
+    })
+}
+
+/// Names become file names and parts of dotted report paths, hence the narrow alphabet.
+fn require_name(name: &str) -> Result<(), Rejection> {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+    require(
+        (1..=64).contains(&name.len()) && name.bytes().all(is_allowed),
+        "name",
+        format_args!("expected 1 to 64 ASCII letters, digits, `-` or `_`, found {name:?}"),
+    )
+}
+
+fn require_unique<'a>(
+    key: &str,
+    mut names: impl Iterator<Item = &'a String>,
+) -> Result<(), Rejection> {
+    let mut seen_names = HashSet::new();
+    names.try_for_each(|name| {
+        require(
+            seen_names.insert(name),
+            key,
+            format_args!("the name {name:?} occurs twice"),
+        )
+    })
+}
+
+fn require_bounds<T: Ord + Display>(
+    key: &str,
+    bounds: Bounds<T>,
+    lowest: T,
+) -> Result<(), Rejection> {
+    require(
+        lowest <= bounds.0 && bounds.0 <= bounds.1,
+        key,
+        format_args!("expected [minimum, maximum] with {lowest} <= minimum <= maximum"),
+    )
+}
+
+fn require_range<T: PartialOrd + Display>(
+    key: &str,
+    value: Option<T>,
+    range: RangeInclusive<T>,
+) -> Result<(), Rejection> {
+    require(
+        value.is_none_or(|value| range.contains(&value)),
+        key,
+        format_args!("expected a value from {} to {}", range.start(), range.end()),
+    )
+}
+
+fn require(condition: bool, key: &str, cause: impl Display) -> Result<(), Rejection> {
+    if condition {
+        Ok(())
+    } else {
+        Err((key.to_owned(), cause.to_string()))
+    }
+}

@@ -1,0 +1,97 @@
+//! The `[[workloads]]` tables of a scenario.
+
+use std::time::Duration;
+
+use finchway_config::{Size, TimeSpan};
+use rand::{Rng, RngExt};
+use serde::{Deserialize, Serialize};
+
+/// `count` concurrent flows of one kind, each on its own circuit.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Workload {
+    pub name: String,
+    pub kind: WorkloadKind,
+    pub count: usize,
+    /// Selects the nodes that open the connections. Flows are assigned to them round-robin.
+    pub from: String,
+    /// Selects the nodes that accept the connections.
+    pub to: String,
+    /// Connects with plain TCP instead of through the `from` node's SOCKS proxy.
+    pub direct: bool,
+    /// Names a workload whose SOCKS credentials, and therefore circuits, these flows share.
+    pub share_circuits_with: Option<String>,
+    /// Offsets from the start of the loaded phase, for bulk kinds. By default a bulk flow runs
+    /// from the start of the warm-up to the end of the run.
+    pub start: Option<TimeSpan>,
+    pub stop: Option<TimeSpan>,
+    pub request_size: Bounds<Size>,
+    pub response_size: Bounds<Size>,
+    /// The time between the starts of consecutive exchanges or fetches of one flow.
+    pub interval: Bounds<TimeSpan>,
+    /// The requests of one fetch, and the parallel connections that carry them.
+    pub request_count: usize,
+    pub connection_count: usize,
+}
+
+impl Default for Workload {
+    fn default() -> Self {
+        Self {
+            name: String::new(),
+            kind: WorkloadKind::Interactive,
+            count: 1,
+            from: "client".to_owned(),
+            to: "server".to_owned(),
+            direct: false,
+            share_circuits_with: None,
+            start: None,
+            stop: None,
+            request_size: Bounds(Size(100), Size(500)),
+            response_size: Bounds(Size(1000), Size(4000)),
+            interval: Bounds(
+                TimeSpan(Duration::from_millis(200)),
+                TimeSpan(Duration::from_secs(1)),
+            ),
+            request_count: 1,
+            connection_count: 1,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum WorkloadKind {
+    /// Pipelined exchanges on one long-lived stream, sent on a schedule.
+    Interactive,
+    /// Scheduled fetches, each on a new circuit.
+    Fetch,
+    /// An endless response.
+    Download,
+    /// An endless request.
+    Upload,
+    /// Back-to-back transfers, each on a new circuit.
+    Churn,
+}
+
+impl WorkloadKind {
+    /// Returns whether the kind generates load, as opposed to measuring latency.
+    pub fn is_bulk(self) -> bool {
+        matches!(self, Self::Download | Self::Upload | Self::Churn)
+    }
+}
+
+/// The inclusive minimum and maximum of a uniform distribution.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct Bounds<T>(pub T, pub T);
+
+impl Bounds<Size> {
+    pub fn sample(&self, rng: &mut impl Rng) -> u64 {
+        rng.random_range(self.0.as_bytes()..=self.1.as_bytes())
+    }
+}
+
+impl Bounds<TimeSpan> {
+    pub fn sample(&self, rng: &mut impl Rng) -> Duration {
+        rng.random_range(self.0.as_duration()..=self.1.as_duration())
+    }
+}

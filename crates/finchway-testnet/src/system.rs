@@ -1,0 +1,115 @@
+//! Starts the relay implementation under test on an emulated network.
+
+mod finchway;
+mod tor;
+
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use finchway_scheduler::SchedulerKind;
+use serde::{Deserialize, Serialize};
+
+use crate::network::{Host, Network};
+use crate::node::Node;
+use crate::scenario::{NodeKind, Role};
+
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
+const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Deserialize, Serialize, clap::ValueEnum, strum::Display,
+)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum System {
+    #[default]
+    Finchway,
+    /// The `tor` on PATH, with its default scheduler settings
+    Tor,
+    /// Tor with `KISTSockBufSizeFactor 0`, which minimizes its kernel queues
+    TorTuned,
+}
+
+/// A daemon and the host that it runs on. Dropping it kills the process.
+pub struct Daemon<'a> {
+    pub host: &'a Host,
+    pub node: Node,
+}
+
+/// Starts a daemon for every node except servers, and waits until all clients are ready.
+pub fn start_daemons<'a>(
+    system: System,
+    scheduler: SchedulerKind,
+    network: &'a Network,
+    directory: &Path,
+) -> Result<Vec<Daemon<'a>>> {
+    let mut daemons = Vec::new();
+    for host in &network.hosts {
+        let kind = match host.node.group.kind {
+            NodeKind::Authority => finchway_config::NodeKind::Directory,
+            NodeKind::Relay => finchway_config::NodeKind::Relay,
+            NodeKind::Client => finchway_config::NodeKind::Client,
+            NodeKind::Server => continue,
+        };
+        daemons.push(Daemon {
+            host,
+            node: Node::create(directory, &host.node.name, kind)?,
+        });
+    }
+    match system {
+        System::Finchway => finchway::start_network(&mut daemons, scheduler)?,
+        System::Tor | System::TorTuned => tor::start_network(&mut daemons, system)?,
+    }
+    Ok(daemons)
+}
+
+impl Daemon<'_> {
+    pub fn start(&mut self) -> Result<()> {
+        self.host.enter(|| self.node.start())
+    }
+
+    pub fn get_kind(&self) -> NodeKind {
+        self.host.node.group.kind
+    }
+
+    /// Polls `condition`. `description` completes the sentence "NAME is not ...".
+    fn wait_until(&mut self, description: &str, condition: impl Fn(&Self) -> bool) -> Result<()> {
+        let deadline = Instant::now() + STARTUP_TIMEOUT;
+        while !condition(self) {
+            self.node.check_running()?;
+            ensure!(
+                Instant::now() < deadline,
+                "{} is not {description} after {STARTUP_TIMEOUT:?}:\n{}",
+                self.node.name,
+                self.node.read_log_tail()
+            );
+            thread::sleep(STARTUP_POLL_INTERVAL);
+        }
+        Ok(())
+    }
+}
+
+fn select_daemons<'a, 'b>(
+    daemons: &'a mut [Daemon<'b>],
+    kind: NodeKind,
+) -> impl Iterator<Item = &'a mut Daemon<'b>> {
+    daemons
+        .iter_mut()
+        .filter(move |daemon| daemon.get_kind() == kind)
+}
+
+/// Returns the indices in `daemons` of the relays that `client` may use as `role`.
+fn list_allowed_relays(
+    daemons: &[Daemon],
+    client: &Host,
+    role: Role,
+) -> impl Iterator<Item = usize> {
+    (0..daemons.len()).filter(move |&index| {
+        client
+            .node
+            .group
+            .allows_relay(role, &daemons[index].host.node)
+    })
+}

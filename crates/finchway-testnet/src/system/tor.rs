@@ -1,0 +1,199 @@
+//! Runs a private Tor network on a scenario's topology, for comparison.
+//!
+//! The sandbox has no route to the Internet, and the configuration replaces Tor's built-in
+//! authorities and fallback directories.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+
+use super::{Daemon, System, list_allowed_relays, select_daemons};
+use crate::network::Port;
+use crate::scenario::{NodeKind, Role};
+
+/// Conflux needs two disjoint paths, which a pinned path does not offer.
+const COMMON_OPTIONS: &str = "\
+TestingTorNetwork 1
+UseDefaultFallbackDirs 0
+AssumeReachable 1
+ConfluxEnabled 0
+ServerDNSDetectHijacking 0
+";
+
+/// `ConsensusParams` enables congestion control and circuit priority as on the public network.
+const AUTHORITY_OPTIONS: &str = "\
+AuthoritativeDirectory 1
+V3AuthoritativeDirectory 1
+ContactInfo none
+TestingV3AuthInitialVotingInterval 6
+TestingV3AuthInitialVoteDelay 2
+TestingV3AuthInitialDistDelay 2
+V3AuthVotingInterval 20
+V3AuthVoteDelay 2
+V3AuthDistDelay 2
+TestingDirAuthVoteGuard *
+ConsensusParams cc_alg=2 CircuitPriorityHalflifeMsec=30000
+";
+
+/// Lets a client build hundreds of circuits at once without abandoning the slow ones.
+const CLIENT_OPTIONS: &str = "\
+MaxClientCircuitsPending 1024
+LearnCircuitBuildTimeout 0
+";
+
+const INSTALLATION_HINT: &str = "cannot generate Tor's keys; is the `tor` package installed?";
+
+pub(super) fn start_network(daemons: &mut [Daemon], system: System) -> Result<()> {
+    configure_daemons(daemons, system)?;
+    select_daemons(daemons, NodeKind::Authority).try_for_each(Daemon::start)?;
+    select_daemons(daemons, NodeKind::Relay).try_for_each(Daemon::start)?;
+    let router_count = daemons.len() - select_daemons(daemons, NodeKind::Client).count();
+    for authority in select_daemons(daemons, NodeKind::Authority) {
+        authority.wait_until("listing every relay", |daemon| {
+            read_node_file(daemon, "data/cached-microdesc-consensus")
+                .matches("\nr ")
+                .count()
+                == router_count
+        })?;
+    }
+    // A restart resets the download backoff that relays accumulate before the first consensus.
+    for kind in [NodeKind::Relay, NodeKind::Client] {
+        for daemon in select_daemons(daemons, kind) {
+            daemon.node.kill();
+            daemon.start()?;
+        }
+        for daemon in select_daemons(daemons, kind) {
+            daemon.wait_until("bootstrapped", |daemon| {
+                read_node_file(daemon, "log").contains("Bootstrapped 100%")
+            })?;
+        }
+    }
+    Ok(())
+}
+
+fn configure_daemons(daemons: &mut [Daemon], system: System) -> Result<()> {
+    let fingerprints = daemons
+        .iter()
+        .map(generate_router_keys)
+        .collect::<Result<Vec<_>>>()?;
+    let mut common_options = COMMON_OPTIONS.to_owned();
+    if system == System::TorTuned {
+        common_options += "KISTSockBufSizeFactor 0\n";
+    }
+    for (daemon, fingerprint) in daemons.iter().zip(&fingerprints) {
+        if daemon.get_kind() == NodeKind::Authority {
+            common_options += &format!(
+                "DirAuthority orport={} v3ident={} {} {fingerprint}\n",
+                Port::Relay as u16,
+                generate_authority_keys(daemon)?,
+                daemon.host.get_socket_address(Port::Directory),
+            );
+        }
+    }
+    for index in 0..daemons.len() {
+        let options = match daemons[index].get_kind() {
+            NodeKind::Client => format_client_options(&daemons[index], daemons, &fingerprints),
+            _ => format_router_options(&daemons[index]),
+        };
+        let node = &mut daemons[index].node;
+        let path = node.directory.join("torrc");
+        let data_directory = node.directory.join("data");
+        fs::write(
+            &path,
+            format!("DataDirectory {data_directory:?}\n{common_options}{options}"),
+        )?;
+        node.command = ["tor", "--defaults-torrc", "/dev/null", "-f"]
+            .map(Into::into)
+            .into();
+        node.command.push(path.into());
+    }
+    Ok(())
+}
+
+fn format_router_options(Daemon { host, .. }: &Daemon) -> String {
+    let address = host.get_socket_address(Port::Relay);
+    let options = format!("SocksPort 0\nAddress {}\nORPort {address}\n", host.address);
+    if host.node.group.kind == NodeKind::Authority {
+        format!(
+            "{options}{AUTHORITY_OPTIONS}DirPort {}\n",
+            host.get_socket_address(Port::Directory)
+        )
+    } else if host.node.group.roles.contains(&Role::Exit) {
+        options + "ExitRelay 1\nExitPolicy accept *:*\n"
+    } else {
+        options
+    }
+}
+
+fn format_client_options(client: &Daemon, daemons: &[Daemon], fingerprints: &[String]) -> String {
+    let [guards, middles, exits] = Role::PATH.map(|role| {
+        let relay_indices = list_allowed_relays(daemons, client.host, role);
+        relay_indices
+            .map(|index| fingerprints[index].as_str())
+            .collect::<Vec<_>>()
+    });
+    format!(
+        "{CLIENT_OPTIONS}SocksPort {}\nNumEntryGuards {}\nEntryNodes {}\nMiddleNodes {}\nExitNodes {}\n",
+        client.host.get_socket_address(Port::Socks),
+        guards.len(),
+        guards.join(","),
+        middles.join(","),
+        exits.join(","),
+    )
+}
+
+/// Returns the router's fingerprint, which is empty for a client.
+fn generate_router_keys(daemon: &Daemon) -> Result<String> {
+    if daemon.get_kind() == NodeKind::Client {
+        return Ok(String::new());
+    }
+    let data_directory = daemon.node.directory.join("data");
+    duct::cmd!(
+        "tor",
+        "--quiet",
+        "--list-fingerprint",
+        "-f",
+        "-",
+        "DataDirectory",
+        data_directory
+    )
+    .stdin_bytes("ORPort 1\n")
+    .stdout_null()
+    .run()
+    .context(INSTALLATION_HINT)?;
+    read_field(daemon, "data/fingerprint", "Unnamed ")
+}
+
+/// Returns the fingerprint of the authority's signing identity.
+fn generate_authority_keys(daemon: &Daemon) -> Result<String> {
+    duct::cmd!(
+        "tor-gencert",
+        "--create-identity-key",
+        "--passphrase-fd",
+        "0"
+    )
+    .dir(daemon.node.directory.join("data/keys"))
+    .stdin_bytes("\n")
+    .run()
+    .context(INSTALLATION_HINT)?;
+    read_field(daemon, "data/keys/authority_certificate", "fingerprint ")
+}
+
+fn read_field(daemon: &Daemon, path: &str, prefix: &str) -> Result<String> {
+    let text = read_node_file(daemon, path);
+    let value = text
+        .lines()
+        .find_map(|line| line.strip_prefix(prefix))
+        .map(str::to_owned);
+    value.with_context(|| {
+        format!(
+            "{}/{path} has no line that starts with {prefix:?}",
+            daemon.node.name
+        )
+    })
+}
+
+/// A file that Tor has not written yet reads as empty.
+fn read_node_file(daemon: &Daemon, path: &str) -> String {
+    fs::read_to_string(daemon.node.directory.join(path)).unwrap_or_default()
+}
