@@ -1,0 +1,208 @@
+//! Streams over real sockets and three real data paths.
+
+mod network;
+
+use std::{io::ErrorKind, time::Duration};
+
+use finchway_protocol::{
+    identity::IdentityKey,
+    onion::Report,
+    reason::{ResetReason, TeardownReason},
+};
+use finchway_transport::{DataPathSettings, Stream, StreamEvent};
+use network::{Network, Relay};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::sleep,
+};
+
+fn generate_payload(seed: u64, length: usize) -> Vec<u8> {
+    let mut payload = vec![0; length];
+    StdRng::seed_from_u64(seed).fill(&mut payload[..]);
+    payload
+}
+
+/// Writes `payload` and a half-close, while reading to the end of file.
+async fn exchange_payload(mut socket: TcpStream, payload: &[u8]) -> Vec<u8> {
+    let (mut reader, mut writer) = socket.split();
+    let mut received = Vec::new();
+    let write = async {
+        writer.write_all(payload).await?;
+        writer.shutdown().await
+    };
+    tokio::try_join!(write, reader.read_to_end(&mut received)).unwrap();
+    received
+}
+
+async fn wait_until(mut condition: impl FnMut() -> bool) {
+    let poll = async {
+        while !condition() {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), poll)
+        .await
+        .expect("the condition is met");
+}
+
+/// Moves the stream, or breaks a random link under it, until it closes. Returns the fault count.
+async fn inject_faults(network: &Network, mut stream: Stream, random: &mut StdRng) -> usize {
+    for fault_count in 0.. {
+        let circuit = network.build_circuit().await;
+        stream.attach_to(&circuit);
+        let lifetime = sleep(Duration::from_millis((1 << random.random_range(0..8)) - 1));
+        let wait_closed = async {
+            loop {
+                if let StreamEvent::Closed(result) = stream.receive_event().await {
+                    return result;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = wait_closed => {
+                assert_eq!(result, Ok(()));
+                return fault_count;
+            }
+            () = lifetime => {}
+        }
+        match random.random_range(0..4) {
+            position @ 0..2 => network.relays[position]
+                .outbound_links
+                .lock()
+                .pop()
+                .unwrap()
+                .close(),
+            2 => circuit.close(),
+            _ => {}
+        }
+    }
+    unreachable!()
+}
+
+#[tokio::test]
+async fn streams_survive_faults_and_moves_between_workers() {
+    let settings = DataPathSettings {
+        worker_threads: 3,
+        ..Default::default()
+    };
+    let network = Network::start(&settings).await;
+    let mut random = StdRng::seed_from_u64(1);
+    let mut total_fault_count = 0;
+    for length in [0, 1, 461, 2000, 70_000, 16 << 20] {
+        let (upload, download) = (generate_payload(1, length), generate_payload(2, length));
+        let (early_data, later_data) = upload.split_at(length.min(1000));
+        let (stream, application) = network.create_stream(early_data).await;
+        let serve = async {
+            exchange_payload(network.destination.accept().await.unwrap().0, &download).await
+        };
+        let (fault_count, downloaded, uploaded) = tokio::join!(
+            inject_faults(&network, stream, &mut random),
+            exchange_payload(application, later_data),
+            serve
+        );
+        assert!(
+            downloaded == download && uploaded == upload,
+            "length {length}"
+        );
+        total_fault_count += fault_count;
+    }
+    assert!(total_fault_count > 0);
+}
+
+#[tokio::test]
+async fn teardown_and_draining_name_the_reporting_hop() {
+    let network = Network::start(&DataPathSettings::default()).await;
+    for position in 0..2 {
+        let circuit = network.build_circuit().await;
+        let relay = &network.relays[usize::from(position)];
+        relay.data_path.announce_shutdown();
+        assert_eq!(circuit.wait_draining().await, Some(position));
+        relay.outbound_links.lock().pop().unwrap().close();
+        let expected = Report {
+            position: Some(position),
+            reason: TeardownReason::LinkClosed,
+        };
+        assert_eq!(circuit.wait_closed().await, expected);
+    }
+    wait_until(|| {
+        network
+            .relays
+            .iter()
+            .all(|relay| relay.data_path.get_status().circuit_count == 0)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn destination_reset_follows_its_data_and_is_no_end_of_file() {
+    let network = Network::start(&DataPathSettings::default()).await;
+    let circuit = network.build_circuit().await;
+    let (mut stream, mut application, mut server) = network.open_stream(&circuit).await;
+    server.write_all(b"partial").await.unwrap();
+    socket2::SockRef::from(&server)
+        .set_linger(Some(Duration::ZERO))
+        .unwrap();
+    drop(server);
+
+    assert_eq!(
+        stream.receive_event().await,
+        StreamEvent::Closed(Err(ResetReason::ConnectionReset))
+    );
+    drop(stream);
+    let mut received = Vec::new();
+    let error = application.read_to_end(&mut received).await.unwrap_err();
+    assert_eq!(
+        (error.kind(), &received[..]),
+        (ErrorKind::ConnectionReset, &b"partial"[..])
+    );
+}
+
+#[tokio::test]
+async fn stopped_reader_does_not_block_its_circuit() {
+    let settings = DataPathSettings {
+        max_queue_memory: 8 << 20,
+        ..Default::default()
+    };
+    let network = Network::start(&settings).await;
+    let circuit = network.build_circuit().await;
+    let (_stopped, stopped_application, server) = network.open_stream(&circuit).await;
+    let download = generate_payload(3, 24 << 20);
+    let payload = download.clone();
+    tokio::spawn(async move { exchange_payload(server, &payload).await });
+    wait_until(|| network.client.get_status().queue_memory_bytes >= 256 << 10).await;
+
+    let (_other, application, server) = network.open_stream(&circuit).await;
+    let exchanged = tokio::join!(
+        exchange_payload(application, b"ping"),
+        exchange_payload(server, b"pong")
+    );
+    assert_eq!(exchanged, (b"pong".to_vec(), b"ping".to_vec()));
+    assert!(exchange_payload(stopped_application, b"").await == download);
+    wait_until(|| network.relays[2].data_path.get_status().queue_memory_bytes == 0).await;
+}
+
+#[tokio::test]
+async fn restarted_exit_resets_a_resumed_stream() {
+    let (settings, key) = (DataPathSettings::default(), IdentityKey::generate());
+    let mut network = Network::start(&settings).await;
+    network.relays[2] = Relay::start_with_key(&settings, &key).await;
+    let (mut stream, _application, _server) =
+        network.open_stream(&network.build_circuit().await).await;
+
+    network.relays[2] = Relay::start(&settings).await;
+    stream.attach_to(&network.build_circuit().await);
+    assert_eq!(
+        stream.receive_event().await,
+        StreamEvent::Detached { is_pinned: true }
+    );
+
+    network.relays[2] = Relay::start_with_key(&settings, &key).await;
+    stream.attach_to(&network.build_circuit().await);
+    assert_eq!(
+        stream.receive_event().await,
+        StreamEvent::Closed(Err(ResetReason::UnknownToken))
+    );
+}
