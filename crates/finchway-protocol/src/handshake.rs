@@ -20,6 +20,9 @@ const NOISE_MESSAGE_SIZE: usize = 32 + 16;
 pub const REQUEST_SIZE: usize = KEY_ID_SIZE + NOISE_MESSAGE_SIZE;
 pub const REPLY_SIZE: usize = NOISE_MESSAGE_SIZE;
 
+/// The context in which a client signs [`HopKeys::transcript_hash`] for an endpoint.
+pub const AUTHENTICATION_CONTEXT: &str = "client authentication";
+
 /// The first bytes of the hop's onion public key, followed by the first Noise message.
 pub type HandshakeRequest = [u8; REQUEST_SIZE];
 /// The second Noise message.

@@ -5,6 +5,7 @@
 
 mod handle;
 pub mod history;
+pub mod listener;
 mod memory;
 mod metrics;
 mod shared;
