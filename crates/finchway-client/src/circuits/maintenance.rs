@@ -1,0 +1,37 @@
+//! The task that keeps spare circuits ready and expires old state.
+
+use std::{sync::Arc, time::Duration};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{Instant, MissedTickBehavior, interval};
+
+use super::{CircuitManager, Requirement};
+
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+
+impl CircuitManager {
+    pub(super) async fn maintain_pool(self: Arc<Self>) {
+        let requirement = Requirement::for_spare();
+        let mut builds = FuturesUnordered::new();
+        let mut view = self.services.subscriber.watch_view();
+        let mut expiry_timer = interval(EXPIRY_INTERVAL);
+        expiry_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let missing_count = self.state.lock().pool.count_missing_spares(Instant::now());
+            builds.extend((builds.len()..missing_count).map(|_| self.build_circuit(&requirement)));
+            tokio::select! {
+                Some(Ok(circuit)) = builds.next() => self.add_spare(circuit),
+                Ok(()) = view.changed() => self.recovery.notify_waiters(),
+                _ = expiry_timer.tick() => self.remove_expired(Instant::now()),
+                () = self.spare_demand.notified() => {}
+            }
+        }
+    }
+
+    fn remove_expired(&self, now: Instant) {
+        let mut state = self.state.lock();
+        state.pool.remove_expired(now);
+        state.health.remove_expired(now);
+        state.build_locks.retain(|_, lock| lock.strong_count() > 0);
+    }
+}

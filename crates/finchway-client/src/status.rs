@@ -1,0 +1,67 @@
+//! What `finchway status` shows of a client. It names no destination and no credentials.
+
+use std::net::SocketAddr;
+
+use finchway_directory::DirectoryStatus;
+use finchway_protocol::identity::Identity;
+use finchway_transport::DataPathStatus;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClientStatus {
+    /// The value to list in an endpoint's `authorized_clients`.
+    pub identity: Identity,
+    pub socks_address: SocketAddr,
+    pub guards: Vec<GuardStatus>,
+    pub circuits: Vec<CircuitStatus>,
+    pub directory: DirectoryStatus,
+    pub data_path: DataPathStatus,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GuardStatus {
+    pub identity: Identity,
+    pub state: GuardState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum GuardState {
+    Unused,
+    Connecting,
+    Connected,
+    /// The last connection attempt failed or is overdue. The client keeps probing the guard.
+    Down,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CircuitStatus {
+    pub id: u64,
+    pub state: CircuitState,
+    /// The guard, the middle, the exit and, if there is one, the endpoint.
+    pub path: Vec<HopStatus>,
+    pub stream_count: usize,
+    pub age_seconds: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum CircuitState {
+    /// Built in advance, and never used.
+    Spare,
+    Active,
+    /// Carries a bulk stream, and takes no other until that ends.
+    Bulk,
+    /// Kept for the next stream with the same credentials and destination.
+    Idle,
+    /// Takes no new stream, and closes with its last one.
+    Retired,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HopStatus {
+    pub identity: Identity,
+    pub address: SocketAddr,
+}

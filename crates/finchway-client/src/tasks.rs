@@ -1,0 +1,31 @@
+//! The background tasks of one client.
+
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+/// A clone refers to the same group.
+#[derive(Clone, Default)]
+pub struct TaskGroup {
+    cancellation: CancellationToken,
+    tracker: TaskTracker,
+}
+
+impl TaskGroup {
+    pub fn spawn_task(
+        &self,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) -> tokio::task::JoinHandle<Option<()>> {
+        self.tracker
+            .spawn(self.cancellation.clone().run_until_cancelled_owned(task))
+    }
+
+    /// Cancels the current tasks and any that are spawned later.
+    pub fn cancel_tasks(&self) {
+        self.cancellation.cancel();
+        self.tracker.close();
+    }
+
+    /// Returns once [`Self::cancel_tasks`] has been called and every task has been dropped.
+    pub async fn wait_stopped(&self) {
+        self.tracker.wait().await;
+    }
+}
