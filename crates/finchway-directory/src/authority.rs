@@ -5,9 +5,9 @@ mod listener;
 mod mirror;
 mod probe;
 mod signer;
-mod slots;
-mod table;
-mod weights;
+pub mod slots;
+pub mod table;
+pub mod weights;
 
 use std::{
     net::SocketAddr,
@@ -50,7 +50,7 @@ pub struct AuthorityStatus {
 /// A running authority. Dropping it stops its tasks.
 pub struct Authority {
     state: Arc<AuthorityState>,
-    tasks: JoinSet<()>,
+    _tasks: JoinSet<()>,
 }
 
 struct AuthorityState {
@@ -102,7 +102,10 @@ impl Authority {
         for peer in state.get_peers() {
             tasks.spawn(mirror::mirror_peer(state.clone(), peer));
         }
-        Ok(Self { state, tasks })
+        Ok(Self {
+            state,
+            _tasks: tasks,
+        })
     }
 
     /// Returns whether the authority has caught up with its peers, and so may sign.
@@ -117,10 +120,6 @@ impl Authority {
             reachable_relay_count: self.state.table.lock().get_relay_count(),
             directory: self.state.store.get_status(),
         }
-    }
-
-    pub async fn shut_down(mut self) {
-        self.tasks.shutdown().await;
     }
 }
 

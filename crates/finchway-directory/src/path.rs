@@ -1,7 +1,7 @@
 //! Path selection: persistent guards, and middles and exits drawn by weight.
 
 mod position;
-mod sample;
+pub mod sample;
 mod search;
 
 use std::{net::IpAddr, sync::Arc};

@@ -1,6 +1,6 @@
 //! A relay's part of the directory: its descriptor, its onion keys and its cache of lists.
 
-mod onion_keys;
+pub mod onion_keys;
 mod publication;
 
 use std::{

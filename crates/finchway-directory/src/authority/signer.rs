@@ -47,11 +47,7 @@ fn sign_list(state: &AuthorityState) {
         table.get_claims()
     };
     let entries = assign_weights(&claims, now, settings.testing_network);
-    let previous_slots = previous_list
-        .as_ref()
-        .map(|list| &list.body.slots[..])
-        .unwrap_or_default();
-    let slots = assign_slots(previous_slots, entries, signed_at);
+    let slots = assign_slots(previous_list.as_ref(), entries, signed_at);
     state
         .store
         .insert_own_list(SignedList::new(slots, signed_at, &state.identity_key), now);

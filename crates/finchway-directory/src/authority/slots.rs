@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    list::{Entry, Slot},
+    list::{Entry, SignedList, Slot},
     time::UnixTime,
 };
 
@@ -11,19 +11,20 @@ use crate::{
 /// drift all the time, and each change costs every client a slot in its next diff.
 const WEIGHT_TOLERANCE_DIVISOR: u32 = 8;
 
-/// Keeps each relay in its slot of `previous_slots`, and puts new relays in the free slots.
+/// Keeps each relay in its slot of `previous_list`, and puts new relays in the free slots.
 pub fn assign_slots(
-    previous_slots: &[Slot],
+    previous_list: Option<&SignedList>,
     entries: Vec<Entry>,
     signed_at: UnixTime,
 ) -> Vec<Slot> {
-    let mut unplaced: BTreeMap<_, _> = entries
+    let previous_slots = previous_list.map_or(&[][..], |list| &list.body.slots);
+    let mut unassigned: BTreeMap<_, _> = entries
         .into_iter()
         .map(|entry| (entry.record.identity, entry))
         .collect();
     let kept_entries = previous_slots.iter().map(|slot| {
         let previous = slot.entry.as_ref()?;
-        let mut entry = unplaced.remove(&previous.record.identity)?;
+        let mut entry = unassigned.remove(&previous.record.identity)?;
         if entry.weight.abs_diff(previous.weight) <= entry.weight / WEIGHT_TOLERANCE_DIVISOR {
             entry.weight = previous.weight;
         }
@@ -31,7 +32,7 @@ pub fn assign_slots(
     });
     let mut entries: Vec<_> = kept_entries.collect();
 
-    let mut new_entries = unplaced.into_values();
+    let mut new_entries = unassigned.into_values();
     for free_slot in entries.iter_mut().filter(|entry| entry.is_none()) {
         *free_slot = new_entries.next();
     }

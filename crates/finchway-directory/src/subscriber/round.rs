@@ -1,6 +1,9 @@
 //! One round of downloads: which servers a node asks, and when it has asked enough.
 
-use std::io;
+use std::{
+    io,
+    time::{Duration, Instant},
+};
 
 use finchway_transport::tls::Connector;
 use rand::seq::SliceRandom;
@@ -16,6 +19,8 @@ use crate::{
 
 /// A client turns to the authorities only after this many caches have failed it.
 const CACHE_COUNT: usize = 4;
+/// After this time a round skips its remaining caches, which may all be slow on purpose.
+const CACHE_TIME_LIMIT: Duration = Duration::from_secs(30);
 
 /// Downloads until the lists are fresh or no server remains. Fails if no server answered.
 pub async fn run_round(state: &SubscriberState) -> io::Result<()> {
@@ -26,6 +31,7 @@ pub async fn run_round(state: &SubscriberState) -> io::Result<()> {
     let mut referred_relay_count = 0;
     let mut clock_offsets = Vec::new();
     let mut last_failure = Ok(());
+    let start_time = Instant::now();
     while !dialer.is_exhausted() && !is_round_complete(store, clock_offsets.len()) {
         let download = async {
             let mut connection = dialer.connect_next().await?;
@@ -63,6 +69,11 @@ pub async fn run_round(state: &SubscriberState) -> io::Result<()> {
                 dialer.servers = caches.chain(dialer.servers).chain([authority]).collect();
             }
             Err(error) => last_failure = Err(error),
+        }
+        if start_time.elapsed() > CACHE_TIME_LIMIT {
+            dialer
+                .servers
+                .retain(|server| store.settings.is_authority(&server.identity));
         }
     }
     store.check_clock(&clock_offsets);

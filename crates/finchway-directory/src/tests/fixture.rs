@@ -20,9 +20,11 @@ use tokio::{
     time::{Instant, sleep},
 };
 
+use super::synthetic::{Signer, create_entry, create_record};
 use crate::{
     Authority, AuthorityAddress, AuthoritySettings, DescriptorSettings, DirectorySettings,
-    ExitPolicy, Publisher, Roles, Subscriber, Uplink,
+    ExitPolicy, Publisher, RelayRecord, Roles, Subscriber, Uplink, list::SignedList,
+    time::UnixTime,
 };
 
 pub const ALL_ROLES: Roles = Roles {
@@ -72,6 +74,15 @@ impl Host {
         AuthorityAddress {
             address: self.address,
             identity: self.key.get_identity(),
+        }
+    }
+
+    /// Returns a record with the identity and address of this host, and an unrelated onion key.
+    pub fn create_record(&self) -> RelayRecord {
+        RelayRecord {
+            identity: self.key.get_identity(),
+            addresses: vec![self.address],
+            ..create_record(0)
         }
     }
 
@@ -204,6 +215,28 @@ impl Network {
             relays.push(self.start_relay(index).await);
         }
         relays
+    }
+
+    /// Returns a list of every authority with the relay hosts, and with `extra_relay_count` middles
+    /// that have the address of the first host.
+    pub fn sign_lists(&self, extra_relay_count: usize, signed_at: UnixTime) -> Vec<SignedList> {
+        let middles = (0..extra_relay_count).map(|index| RelayRecord {
+            addresses: vec![self.relay_hosts[0].address],
+            roles: Roles {
+                guard: false,
+                ..Roles::default()
+            },
+            ..create_record(index)
+        });
+        let records = self
+            .relay_hosts
+            .iter()
+            .map(Host::create_record)
+            .chain(middles);
+        let entries: Vec<_> = records.map(|record| create_entry(record, 100)).collect();
+        let sign_list =
+            |host: &Host| Signer::new(&host.key).sign_entries(entries.clone(), signed_at);
+        self.authority_hosts.iter().map(sign_list).collect()
     }
 
     pub fn start_client(&self) -> Subscriber {

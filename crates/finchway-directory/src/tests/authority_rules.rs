@@ -1,0 +1,169 @@
+//! Descriptors, onion keys, reachability and weights, without I/O.
+
+use std::{io, net::IpAddr, sync::Arc, time::Instant};
+
+use finchway_protocol::identity::IdentityKey;
+
+use super::synthetic::{START, create_record, create_signers};
+use crate::{
+    FamilySecret, RelayRecord,
+    authority::{
+        table::RelayTable,
+        weights::{Claim, assign_weights},
+    },
+    descriptor::{Descriptor, SignedDescriptor},
+    family::FamilyProof,
+    publisher::onion_keys::OnionKeys,
+    time::{DAY_SECONDS, HOUR_SECONDS, UnixTime},
+};
+
+/// Returns the weights of `claims` in a network that also has 100 old relays of 1 MB/s.
+fn weigh_claims(claims: Vec<Claim>, testing_network: bool) -> Vec<u32> {
+    let claims = [vec![create_claim(1_000_000, 100, None); 100], claims].concat();
+    assign_weights(&claims, START, testing_network)[100..]
+        .iter()
+        .map(|entry| entry.weight)
+        .collect()
+}
+
+fn create_claim(bandwidth: u64, age_days: u64, family: Option<u8>) -> Claim {
+    Claim {
+        record: Arc::new(RelayRecord {
+            family: family.map(|byte| [byte; 12]),
+            ..create_record(0)
+        }),
+        bandwidth,
+        first_listed_hour: ((START - age_days * DAY_SECONDS) / HOUR_SECONDS) as u32,
+    }
+}
+
+fn pass_test(table: &mut RelayTable, index: usize, now: UnixTime) -> io::Result<()> {
+    let descriptor = Descriptor {
+        record: create_record(index),
+        bandwidth: 1,
+        family_proof: None,
+    };
+    table.record_success(
+        descriptor,
+        IpAddr::from([192, 0, 2, 1]),
+        Instant::now(),
+        now,
+    )
+}
+
+#[test]
+fn weights_are_ramped_and_capped_except_in_a_testing_network() {
+    let claims = [
+        (1_000_000, 0),
+        (1_000_000, 3),
+        (1_000_000, 7),
+        (1_000_000_000, 30),
+    ];
+    let claims = claims.map(|(bandwidth, age_days)| create_claim(bandwidth, age_days, None));
+    assert_eq!(
+        weigh_claims(claims.to_vec(), true),
+        [1000, 1000, 1000, 1_000_000]
+    );
+    // 11,270 is a tenth of the network's total weight.
+    assert_eq!(
+        weigh_claims(claims.to_vec(), false),
+        [125, 305, 1000, 11_270]
+    );
+    assert_eq!(
+        weigh_claims(vec![create_claim(u64::MAX, 30, None); 20], false),
+        [32_000; 20]
+    );
+}
+
+#[test]
+fn family_cannot_exceed_a_tenth_by_inflating_its_claims() {
+    let claims = [1, 2].map(|family| vec![create_claim(u64::MAX, 30, Some(family)); 25]);
+    assert_eq!(weigh_claims(claims.concat(), false), [500; 50]);
+}
+
+#[test]
+fn outage_of_the_authority_unlists_nobody() {
+    let mut table = RelayTable::new(&create_signers(1).1);
+    (0..3).for_each(|index| pass_test(&mut table, index, START).unwrap());
+    for index in (0..3).cycle().take(300) {
+        table.record_failure(&create_record(index).identity, Instant::now());
+    }
+    assert_eq!(table.get_relay_count(), 3);
+}
+
+#[test]
+fn relay_is_unlisted_after_three_failures_and_returns_with_its_age() {
+    let mut table = RelayTable::new(&create_signers(1).1);
+    pass_test(&mut table, 0, START).unwrap();
+    for expected_count in [2, 2, 1] {
+        pass_test(&mut table, 1, START).unwrap();
+        table.record_failure(&create_record(0).identity, Instant::now());
+        assert_eq!(table.get_relay_count(), expected_count);
+    }
+    pass_test(&mut table, 0, START + DAY_SECONDS).unwrap();
+    let hours: Vec<_> = table
+        .get_claims()
+        .iter()
+        .map(|claim| u64::from(claim.first_listed_hour))
+        .collect();
+    assert_eq!(hours, [START / HOUR_SECONDS; 2]);
+}
+
+#[test]
+fn one_host_has_at_most_eight_relays() {
+    let mut table = RelayTable::new(&create_signers(1).1);
+    (0..8)
+        .chain(0..8)
+        .for_each(|index| pass_test(&mut table, index, START).unwrap());
+    let error = pass_test(&mut table, 8, START).unwrap_err();
+    assert_eq!(
+        error.to_string(),
+        "192.0.2.1/32 has reached its limit of 8 relays"
+    );
+    table.unlist_relay(&create_record(0).identity, Instant::now());
+    pass_test(&mut table, 8, START).unwrap();
+}
+
+#[test]
+fn descriptor_and_family_proof_are_bound_to_their_relay() {
+    let (key, other_key) = (IdentityKey::generate(), IdentityKey::generate());
+    let identity = key.get_identity();
+    let secret = FamilySecret::try_from("0123456789abcdef".to_owned()).unwrap();
+    let is_accepted = |signing_key: &IdentityKey, member_key: &IdentityKey| {
+        let proof = FamilyProof::new(&secret, &member_key.get_identity());
+        let record = RelayRecord {
+            identity,
+            family: Some(proof.get_family_id()),
+            ..create_record(0)
+        };
+        let descriptor = Descriptor {
+            record,
+            bandwidth: 1,
+            family_proof: Some(proof),
+        };
+        SignedDescriptor::new(descriptor, signing_key)
+            .verify_sender(&identity)
+            .is_ok()
+    };
+    assert!(is_accepted(&key, &key));
+    assert!(!is_accepted(&other_key, &key));
+    assert!(!is_accepted(&key, &other_key));
+}
+
+#[test]
+fn onion_key_rotates_weekly_with_overlap_and_needs_no_state() {
+    let key = IdentityKey::generate();
+    let mut onion_keys = OnionKeys::new(&key, START);
+    let [first, second, third] = [0, 7, 14].map(|day| {
+        onion_keys
+            .get_keys(&key, START + day * DAY_SECONDS)
+            .each_ref()
+            .map(|key| key.get_public_key())
+    });
+    assert_ne!(first[0], second[0]);
+    assert!(second.contains(&first[0]) && !third.contains(&first[0]));
+    assert_eq!(
+        OnionKeys::new(&key, START).get_keys(&key, START)[0].get_public_key(),
+        first[0]
+    );
+}

@@ -1,0 +1,159 @@
+//! Referrals, and the limits that a server enforces.
+
+use std::{
+    io,
+    sync::{Arc, atomic::Ordering},
+    time::{Duration, Instant},
+};
+
+use finchway_transport::tls::{Connector, Service};
+use tokio::{io::AsyncReadExt, task::JoinSet, time::timeout};
+
+use super::{
+    fixture::{FixedUplink, Host, Network, wait_for_relay_count, wait_until},
+    synthetic::{create_store, deliver_lists},
+};
+use crate::{
+    message::{Connection, IO_TIMEOUT, Request, Response, encode_message, write_bytes},
+    server::{ConnectionLimiter, Peer, RequestHandler, Server},
+    store::ListStore,
+    time::get_unix_time,
+    update::KnownLists,
+};
+
+struct ListsOnly;
+
+impl RequestHandler for ListsOnly {
+    async fn handle_request(&self, _: Request, _: Peer) -> io::Result<Response> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+}
+
+fn create_filled_store(network: &Network, extra_relay_count: usize) -> Arc<ListStore> {
+    let (store, now) = (create_store(&network.settings), get_unix_time());
+    deliver_lists(
+        &store,
+        &network.sign_lists(extra_relay_count, now + 600),
+        now,
+    );
+    store
+}
+
+async fn start_server(host: &Host, server: Server) -> JoinSet<()> {
+    let (server, peer) = (
+        Arc::new(server),
+        Peer {
+            address: host.address.ip(),
+            identity: None,
+        },
+    );
+    host.listen(async move |accepted| {
+        server
+            .serve_connection(accepted.stream, peer, &ListsOnly)
+            .await
+    })
+    .await
+}
+
+async fn send_anonymous_request(host: &Host, request: Request) -> Response {
+    let mut connection = Connection::open(&Connector::new(None), host.get_server_address())
+        .await
+        .unwrap();
+    connection.send_request(&request, 1 << 20).await.unwrap()
+}
+
+#[tokio::test]
+async fn authority_refers_a_new_client_to_a_cache() {
+    let network = Network::new(1, 1);
+    let [authority_store, cache_store] = [(); 2].map(|()| create_filled_store(&network, 999));
+    let _authority = start_server(
+        &network.authority_hosts[0],
+        Server::for_authority(authority_store.clone()),
+    )
+    .await;
+    let mut cache = start_server(
+        &network.relay_hosts[0],
+        Server::for_relay(cache_store, FixedUplink::new(12_500_000)),
+    )
+    .await;
+    wait_for_relay_count(&network.start_client(), 1000).await;
+    assert!(authority_store.metrics.served_bytes.get() < 1000);
+
+    cache.shutdown().await;
+    wait_for_relay_count(&network.start_client(), 1000).await;
+}
+
+#[tokio::test]
+async fn cache_sends_one_large_response_at_a_tenth_of_its_uplink() {
+    let network = Network::new(1, 1);
+    let (host, uplink) = (&network.relay_hosts[0], FixedUplink::new(1_000_000));
+    let _cache = start_server(
+        host,
+        Server::for_relay(create_filled_store(&network, 5000), uplink.clone()),
+    )
+    .await;
+    let get_charged_bytes = || uplink.charged_bytes.load(Ordering::Relaxed);
+    let download_lists = || {
+        send_anonymous_request(
+            host,
+            Request::GetLists {
+                known: KnownLists::default(),
+                accepts_referral: false,
+            },
+        )
+    };
+
+    let start_time = Instant::now();
+    let (first_response, second_response) = tokio::join!(download_lists(), async {
+        wait_until("the first download has begun", || get_charged_bytes() > 0).await;
+        download_lists().await
+    });
+    assert!(matches!(first_response, Response::Lists { .. }));
+    assert!(second_response.into_error().to_string().contains("busy"));
+    assert!(get_charged_bytes() > 310_000);
+    assert!(start_time.elapsed() > Duration::from_secs(3));
+}
+
+#[tokio::test]
+async fn relay_closes_malformed_requests_and_keeps_serving() {
+    let network = Network::new(1, 1);
+    let (host, _relay) = (&network.relay_hosts[0], network.start_relay(0).await);
+    let oversized_length = u32::MAX.to_be_bytes().to_vec();
+    let oversized_content = encode_message(&vec![0_u8; 1 << 20]);
+    for request in [
+        oversized_length,
+        oversized_content,
+        vec![0, 0, 0, 1, 7],
+        encode_message(&99_u8),
+    ] {
+        let connector = Connector::new(None);
+        let mut stream = connector
+            .connect(host.address, host.key.get_identity(), Service::Directory)
+            .await
+            .unwrap();
+        write_bytes(&mut stream, &request).await.unwrap();
+        timeout(IO_TIMEOUT / 2, stream.read_u8())
+            .await
+            .unwrap()
+            .unwrap_err();
+    }
+    let response = send_anonymous_request(host, Request::GetDescriptor).await;
+    assert!(
+        response
+            .into_error()
+            .to_string()
+            .contains("serves only lists")
+    );
+}
+
+#[test]
+fn connections_are_limited_per_host_and_in_total() {
+    let limiter = ConnectionLimiter::new(20, false);
+    let admit_all = |host: u8| {
+        Vec::from_iter((0..100).map_while(|_| limiter.admit_connection([192, 0, 2, host].into())))
+    };
+    let permits = [1, 2].map(admit_all);
+    assert_eq!(permits.each_ref().map(Vec::len), [16, 4]);
+    drop(permits);
+    assert_eq!(admit_all(1).len(), 16);
+}
