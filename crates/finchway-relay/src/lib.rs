@@ -1,1 +1,26 @@
-//! Relay and endpoint daemons.
+//! The control plane of the [`Relay`] and [`Endpoint`] daemons.
+//!
+//! Cells never pass through this crate. It decides which connections, circuits and streams the
+//! data path of `finchway-transport` takes on, and opens the sockets that they need.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `admission` | Counts what peers hold, and decides whether there is room for more |
+//! | `server` | What both daemons do: listen, answer handshakes, open streams, drain |
+//! | `relay` | Roles, links to other relays, circuit extension, the exit, the traffic quota |
+//! | `endpoint` | Client authorization and the forwarded service |
+
+mod admission;
+mod endpoint;
+mod error;
+mod position;
+mod relay;
+mod server;
+
+pub use crate::{
+    admission::AdmissionStatus,
+    endpoint::{AuthorizedClients, Endpoint, EndpointSettings, EndpointStatus},
+    error::DaemonError,
+    relay::{QuotaStatus, Relay, RelaySettings, RelayStatus},
+    server::DEFAULT_SHUTDOWN_TIMEOUT,
+};

@@ -1,0 +1,172 @@
+//! Decides whether a node has room for another connection, circuit or stream.
+//!
+//! Every decision is a few counter comparisons, so that the data-path thread can refuse a circuit
+//! in the event loop iteration in which the request arrives.
+
+mod pool;
+mod rules;
+
+use finchway_protocol::reason::RefusalReason;
+use finchway_transport::DataPath;
+use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
+use serde::{Deserialize, Serialize};
+
+pub use self::pool::{Holder, Lease};
+use self::{
+    pool::{Pool, Shortage},
+    rules::Resources,
+};
+use crate::DaemonError;
+
+/// For listeners, event loops, files, the directory and the metrics and status servers.
+const RESERVED_DESCRIPTORS: usize = 48;
+const MIN_DESCRIPTOR_LIMIT: usize = 64;
+/// A typical relay has up to 7,000 links.
+const RECOMMENDED_DESCRIPTOR_LIMIT: usize = 16_384;
+
+/// A client needs one; the rest is for clients behind one NAT and relays on one host.
+const MAX_CONNECTIONS_PER_ADDRESS: usize = 128;
+
+/// Two per stream of a full circuit, and half as many again for cancelled requests.
+const MAX_DESCRIPTORS_PER_CIRCUIT: usize = 3 * finchway_transport::MAX_STREAMS_PER_CIRCUIT;
+
+/// Holds a burst of 1,000 requests from one client, and takes one thread about 0.1 s.
+const MAX_HANDSHAKE_BACKLOG: usize = 1280;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct AdmissionStatus {
+    /// How many circuits may be open under the present load.
+    pub circuit_capacity: usize,
+    /// Why the node refuses every new circuit, if it does.
+    pub refusal_reason: Option<RefusalReason>,
+    pub descriptor_count: usize,
+    pub max_descriptors: usize,
+}
+
+pub struct CircuitLeases {
+    pub circuit: Lease,
+    /// Outlives a circuit that closes while its handshake is still queued.
+    pub handshake: Lease,
+}
+
+pub struct Admission {
+    data_path: DataPath,
+    max_circuits: Mutex<Option<usize>>,
+    max_descriptors: usize,
+    max_connections_per_address: usize,
+    circuits: Pool,
+    handshakes: Pool,
+    descriptors: Pool,
+}
+
+impl Admission {
+    /// All nodes of a `testing_network` may share one address.
+    pub fn new(
+        data_path: DataPath,
+        max_circuits: Option<usize>,
+        testing_network: bool,
+    ) -> Result<Self, DaemonError> {
+        let max_descriptors = read_descriptor_limit()? - RESERVED_DESCRIPTORS;
+        Ok(Self {
+            data_path,
+            max_circuits: Mutex::new(max_circuits),
+            max_descriptors,
+            max_connections_per_address: if testing_network {
+                max_descriptors
+            } else {
+                MAX_CONNECTIONS_PER_ADDRESS
+            },
+            circuits: Pool::default(),
+            handshakes: Pool::default(),
+            descriptors: Pool::default(),
+        })
+    }
+
+    /// Circuits above a lowered limit stay open.
+    pub fn set_max_circuits(&self, max_circuits: Option<usize>) {
+        *self.max_circuits.lock() = max_circuits;
+    }
+
+    pub fn admit_circuit(&self, holder: Option<Holder>) -> Result<CircuitLeases, RefusalReason> {
+        let resources = self.get_resources();
+        if let Some(reason) = resources.find_overload() {
+            return Err(reason);
+        }
+        let acquire_from = |pool: &Pool, (capacity, reason)| {
+            pool.acquire_lease(holder, capacity, usize::MAX)
+                .map_err(|shortage| match shortage {
+                    Shortage::Capacity => reason,
+                    Shortage::Share => RefusalReason::PeerShare,
+                })
+        };
+        let backlog_limit = (MAX_HANDSHAKE_BACKLOG, RefusalReason::HandshakeBacklog);
+        Ok(CircuitLeases {
+            circuit: acquire_from(&self.circuits, resources.compute_circuit_capacity())?,
+            handshake: acquire_from(&self.handshakes, backlog_limit)?,
+        })
+    }
+
+    /// Takes a descriptor for a connection from `holder`, or for one to a listed relay.
+    pub fn admit_connection(&self, holder: Option<Holder>) -> Option<Lease> {
+        let capacity = self.get_resources().compute_link_capacity();
+        self.descriptors
+            .acquire_lease(holder, capacity, self.max_connections_per_address)
+            .ok()
+    }
+
+    /// Takes a descriptor for a connection to an address that the client of `circuit` chose.
+    pub fn admit_destination(&self, circuit: Holder) -> Option<Lease> {
+        let capacity = self.get_resources().compute_stream_capacity();
+        self.descriptors
+            .acquire_lease(Some(circuit), capacity, MAX_DESCRIPTORS_PER_CIRCUIT)
+            .ok()
+    }
+
+    pub fn get_circuit_count(&self) -> usize {
+        self.circuits.get_used_count()
+    }
+
+    pub fn get_status(&self) -> AdmissionStatus {
+        let resources = self.get_resources();
+        let (circuit_capacity, reason) = resources.compute_circuit_capacity();
+        let is_full = resources.circuit_count >= circuit_capacity;
+        AdmissionStatus {
+            circuit_capacity,
+            refusal_reason: resources.find_overload().or(is_full.then_some(reason)),
+            descriptor_count: resources.descriptor_count,
+            max_descriptors: self.max_descriptors,
+        }
+    }
+
+    fn get_resources(&self) -> Resources {
+        Resources {
+            load: self.data_path.get_load(),
+            circuit_count: self.get_circuit_count(),
+            descriptor_count: self.descriptors.get_used_count(),
+            max_descriptors: self.max_descriptors,
+            max_circuits: *self.max_circuits.lock(),
+        }
+    }
+}
+
+fn read_descriptor_limit() -> Result<usize, DaemonError> {
+    /// Keeps percentages of the limit within 32 bits.
+    const MAX_USABLE_LIMIT: u64 = 1 << 24;
+
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let limit = limit.min(MAX_USABLE_LIMIT) as usize;
+    if limit < MIN_DESCRIPTOR_LIMIT {
+        return Err(DaemonError::DescriptorLimit {
+            limit,
+            minimum: MIN_DESCRIPTOR_LIMIT,
+        });
+    }
+    if limit < RECOMMENDED_DESCRIPTOR_LIMIT {
+        tracing::warn!(
+            "the file descriptor limit of {limit} restricts the number of links and streams; raise \
+             it to at least {RECOMMENDED_DESCRIPTOR_LIMIT} with `ulimit -n` or LimitNOFILE"
+        );
+    }
+    Ok(limit)
+}

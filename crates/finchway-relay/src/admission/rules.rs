@@ -1,0 +1,188 @@
+//! The load at which one more circuit or stream would break a promise to those already admitted.
+//!
+//! `docs/limits.md` lists the rules, and `journal/admission.md` has the measurements behind them.
+
+use std::time::Duration;
+
+use finchway_protocol::reason::RefusalReason;
+use finchway_transport::Load;
+
+/// Five small cells a second. If every circuit wakes at once, each of three hops serves them all
+/// within a third of a second, TLS and TCP overhead included.
+const UPLINK_RATE_PER_CIRCUIT: u64 = 2560;
+
+/// Priority cannot shorten a queue that low-rate circuits form among themselves.
+const MAX_INTERACTIVE_PERCENT: u64 = 70;
+
+/// A cell waits for about one event loop iteration to be read and for another to be written.
+const MAX_EVENT_LOOP_LAG: Duration = Duration::from_millis(25);
+
+/// Between the 75% at which windows stop growing and the 100% at which circuits are torn down.
+const CIRCUIT_MEMORY_PERCENT: u64 = 85;
+
+/// The rest is for new connections, so that their circuits get an explicit refusal.
+const CIRCUIT_DESCRIPTOR_PERCENT: usize = 85;
+
+/// Below the limits for circuits, or detached streams could prevent their own resumption.
+const STREAM_DESCRIPTOR_PERCENT: usize = 75;
+const STREAM_MEMORY_PERCENT: u64 = 80;
+
+/// The state of an idle circuit, and of an idle link or stream, which no queue accounts for.
+const CIRCUIT_STATE_BYTES: u64 = 4096;
+const SOCKET_STATE_BYTES: u64 = 8192;
+
+/// What a node has and uses at one instant.
+#[derive(Clone, Copy, Debug)]
+pub struct Resources {
+    pub load: Load,
+    pub circuit_count: usize,
+    pub max_circuits: Option<usize>,
+    pub descriptor_count: usize,
+    pub max_descriptors: usize,
+}
+
+impl Resources {
+    /// Returns how many circuits may be open, and the reason for refusing the next one.
+    pub fn compute_circuit_capacity(&self) -> (usize, RefusalReason) {
+        let socket_bytes = self.descriptor_count as u64 * SOCKET_STATE_BYTES;
+        let available_bytes = (self.load.max_queue_memory / 100 * CIRCUIT_MEMORY_PERCENT)
+            .saturating_sub(self.load.queue_memory + socket_bytes);
+        let by_memory = (available_bytes / CIRCUIT_STATE_BYTES) as usize;
+        let by_uplink = self
+            .load
+            .uplink_capacity
+            .map(|rate| (rate / UPLINK_RATE_PER_CIRCUIT) as usize);
+        [
+            (by_uplink, RefusalReason::Bandwidth),
+            (self.max_circuits, RefusalReason::MaxCircuits),
+        ]
+        .into_iter()
+        .fold(
+            (by_memory, RefusalReason::Memory),
+            |lowest, limit| match limit {
+                (Some(capacity), reason) if capacity <= lowest.0 => (capacity, reason),
+                _ => lowest,
+            },
+        )
+    }
+
+    /// Returns the reason, other than their number, for which circuits must be refused.
+    pub fn find_overload(&self) -> Option<RefusalReason> {
+        let Load {
+            event_loop_lag,
+            interactive_rate,
+            uplink_capacity,
+            ..
+        } = self.load;
+        if self.descriptor_count >= self.max_descriptors * CIRCUIT_DESCRIPTOR_PERCENT / 100 {
+            Some(RefusalReason::Descriptors)
+        } else if event_loop_lag > MAX_EVENT_LOOP_LAG {
+            Some(RefusalReason::EventLoopLag)
+        } else if interactive_rate > uplink_capacity? / 100 * MAX_INTERACTIVE_PERCENT {
+            Some(RefusalReason::InteractiveLoad)
+        } else {
+            None
+        }
+    }
+
+    /// Returns how many descriptors may be in use after one is taken for a link.
+    pub fn compute_link_capacity(&self) -> usize {
+        self.max_descriptors
+            .min((self.load.max_queue_memory / SOCKET_STATE_BYTES) as usize)
+    }
+
+    /// Returns how many descriptors may be in use after one is taken for a destination.
+    pub fn compute_stream_capacity(&self) -> usize {
+        let circuit_bytes = self.circuit_count as u64 * CIRCUIT_STATE_BYTES;
+        let available_bytes = (self.load.max_queue_memory / 100 * STREAM_MEMORY_PERCENT)
+            .saturating_sub(self.load.queue_memory + circuit_bytes);
+        let by_memory = (available_bytes / SOCKET_STATE_BYTES) as usize;
+        by_memory.min(self.max_descriptors * STREAM_DESCRIPTOR_PERCENT / 100)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const IDLE: Resources = Resources {
+        load: Load {
+            queue_memory: 0,
+            max_queue_memory: 512 << 20,
+            event_loop_lag: Duration::ZERO,
+            interactive_rate: 0,
+            uplink_capacity: None,
+        },
+        circuit_count: 0,
+        max_circuits: None,
+        descriptor_count: 0,
+        max_descriptors: 20_000,
+    };
+
+    #[test]
+    fn the_lowest_capacity_names_the_reason() {
+        let mut resources = Resources {
+            descriptor_count: 7000,
+            ..IDLE
+        };
+        assert!(
+            resources.compute_circuit_capacity().0 > 25_000,
+            "the defaults fit a busy relay"
+        );
+        resources.max_circuits = Some(5000);
+        assert_eq!(
+            resources.compute_circuit_capacity(),
+            (5000, RefusalReason::MaxCircuits)
+        );
+        resources.load.uplink_capacity = Some(6_250_000);
+        assert_eq!(
+            resources.compute_circuit_capacity(),
+            (2441, RefusalReason::Bandwidth)
+        );
+        resources.load.queue_memory = 500 << 20;
+        assert_eq!(
+            resources.compute_circuit_capacity(),
+            (0, RefusalReason::Memory)
+        );
+    }
+
+    #[test]
+    fn interactive_load_counts_only_against_a_known_capacity() {
+        let mut resources = IDLE;
+        resources.load.interactive_rate = 1_000_000;
+        assert_eq!(resources.find_overload(), None);
+        resources.load.uplink_capacity = Some(2_000_000);
+        assert_eq!(resources.find_overload(), None);
+        resources.load.uplink_capacity = Some(1_250_000);
+        assert_eq!(
+            resources.find_overload(),
+            Some(RefusalReason::InteractiveLoad)
+        );
+    }
+
+    #[test]
+    fn lag_and_descriptors_have_their_own_reasons() {
+        let mut resources = IDLE;
+        resources.load.event_loop_lag = Duration::from_millis(30);
+        assert_eq!(resources.find_overload(), Some(RefusalReason::EventLoopLag));
+        let resources = Resources {
+            descriptor_count: 17_000,
+            ..IDLE
+        };
+        assert_eq!(resources.find_overload(), Some(RefusalReason::Descriptors));
+    }
+
+    #[test]
+    fn streams_leave_room_for_the_circuits_that_resume_them() {
+        for max_queue_memory in [8 << 20, 512 << 20] {
+            let mut resources = Resources {
+                circuit_count: 100,
+                ..IDLE
+            };
+            resources.load.max_queue_memory = max_queue_memory;
+            resources.descriptor_count = resources.compute_stream_capacity();
+            assert_eq!(resources.find_overload(), None);
+            assert!(resources.compute_circuit_capacity().0 >= 200);
+        }
+    }
+}

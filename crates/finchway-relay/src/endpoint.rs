@@ -1,0 +1,235 @@
+//! The endpoint daemon: a fourth hop that ends streams beside one service.
+
+mod authorization;
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use finchway_directory::DirectoryError;
+use finchway_protocol::{
+    frame::CreateRequest,
+    handshake::{
+        AUTHENTICATION_CONTEXT, HandshakeError, HandshakeReply, HopKeys, OnionKey, answer_handshake,
+    },
+    identity::Identity,
+    message::ControlMessage,
+    reason::{RefusalReason, ResetReason},
+};
+use finchway_storage::DataDirectory;
+use finchway_transport::{
+    Circuit, CircuitEvent, DataPathSettings, DataPathStatus, Pacing, PendingStream,
+    tls::{Accepted, Service},
+};
+use parking_lot::RwLock;
+use prometheus_client::registry::Registry;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
+
+pub use self::authorization::AuthorizedClients;
+use crate::{
+    AdmissionStatus, DaemonError,
+    admission::{Holder, Lease},
+    position,
+    server::{
+        Hop, HopOwner, Peer, Server, add_link, bind_listeners, connect_destination, open_stream,
+        start_accepting,
+    },
+};
+
+/// How long a client that is not authorized can hold a circuit.
+const AUTHORIZATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EndpointSettings {
+    pub listen: Vec<SocketAddr>,
+    /// The service. Every stream goes there, whatever host and port the client names.
+    pub forward: SocketAddr,
+    pub authorized_clients: AuthorizedClients,
+    pub max_circuits: Option<usize>,
+    pub shutdown_timeout: Duration,
+    pub testing_network: bool,
+    pub data_path: DataPathSettings,
+}
+
+impl EndpointSettings {
+    /// Checks what can be checked without starting an endpoint.
+    pub fn validate(&self) -> Result<(), DirectoryError> {
+        if self.forward.port() == 0 || self.listen.contains(&self.forward) {
+            return Err(DirectoryError::InvalidSetting {
+                key: "forward",
+                cause: format!(
+                    "is {}, expected the service's address, with a port other than 0 and that of `listen`",
+                    self.forward
+                ),
+            });
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EndpointStatus {
+    pub forward: SocketAddr,
+    pub admission: AdmissionStatus,
+    pub data_path: DataPathStatus,
+}
+
+/// A running endpoint. Dropping it resets its connections.
+pub struct Endpoint(HopOwner<EndpointState>);
+
+struct EndpointState {
+    server: Server,
+    identity: Identity,
+    onion_key: OnionKey,
+    settings: RwLock<EndpointSettings>,
+}
+
+impl Endpoint {
+    pub async fn start(
+        settings: EndpointSettings,
+        data_directory: Arc<DataDirectory>,
+        registry: &mut Registry,
+    ) -> Result<Self, DaemonError> {
+        settings.validate()?;
+        let identity_key = data_directory.load_or_create_identity_key()?;
+        let listeners = bind_listeners(&settings.listen)?;
+        let state = Arc::new(EndpointState {
+            server: Server::start(
+                &settings.data_path,
+                settings.max_circuits,
+                settings.testing_network,
+                registry,
+            )?,
+            identity: identity_key.get_identity(),
+            onion_key: OnionKey::from_identity_key(&identity_key),
+            settings: RwLock::new(settings),
+        });
+        start_accepting(&state, listeners, &identity_key);
+        Ok(Self(HopOwner(state)))
+    }
+
+    pub fn is_ready(&self) -> bool {
+        !self.0.server.is_shutting_down()
+    }
+
+    pub fn get_status(&self) -> EndpointStatus {
+        EndpointStatus {
+            admission: self.0.server.get_admission_status(),
+            data_path: self.0.server.data_path.get_status(),
+            forward: self.0.settings.read().forward,
+        }
+    }
+
+    /// Applies `settings` to new streams. `listen` and `testing_network` need a restart.
+    pub fn reload(&self, settings: EndpointSettings) -> Result<(), DaemonError> {
+        settings.validate()?;
+        self.0
+            .server
+            .reload_limits(&settings.data_path, settings.max_circuits);
+        *self.0.settings.write() = settings;
+        Ok(())
+    }
+
+    /// Rejects new streams, and waits up to `shutdown_timeout` for the open ones to finish.
+    pub async fn shut_down(&self) {
+        let shutdown_timeout = self.0.settings.read().shutdown_timeout;
+        self.0.server.drain_circuits(shutdown_timeout).await;
+    }
+}
+
+impl EndpointState {
+    fn is_authorized(&self, client: Option<&Identity>) -> bool {
+        self.settings
+            .read()
+            .authorized_clients
+            .allows_client(client)
+    }
+
+    fn forward_stream(&self, stream: PendingStream, circuit: Holder) {
+        let connect = connect_destination(self.settings.read().forward);
+        open_stream(&self.server, stream, circuit, Pacing::Unpaced, connect);
+    }
+}
+
+impl Hop for EndpointState {
+    fn get_server(&self) -> &Server {
+        &self.server
+    }
+
+    async fn serve_connection(
+        self: Arc<Self>,
+        connection: Accepted,
+        holder: Holder,
+        descriptor: Lease,
+    ) {
+        let peer = Peer {
+            identity: connection.peer_identity,
+            holder,
+        };
+        if connection.service == Service::Link {
+            add_link(&self, connection.stream, peer, descriptor)
+                .await
+                .ok();
+        }
+    }
+
+    fn authorize_circuit(&self, _: &Peer, position: u8) -> Result<(), RefusalReason> {
+        if position != position::ENDPOINT {
+            Err(RefusalReason::Role)
+        } else if self.server.is_shutting_down() && !self.server.has_streams() {
+            Err(RefusalReason::ShuttingDown)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn answer_handshake(
+        &self,
+        request: &CreateRequest,
+    ) -> Result<(HopKeys, HandshakeReply), HandshakeError> {
+        answer_handshake(
+            &self.identity,
+            [&self.onion_key],
+            request.position,
+            &request.handshake,
+        )
+    }
+
+    async fn serve_circuit(self: Arc<Self>, circuit: Circuit, _: u8, transcript_hash: [u8; 32]) {
+        let holder = Holder::create_unique();
+        let deadline = Instant::now() + AUTHORIZATION_TIMEOUT;
+        let mut client = None;
+        loop {
+            let event = if self.is_authorized(client.as_ref()) {
+                circuit.receive_event().await.ok()
+            } else {
+                timeout_at(deadline, circuit.receive_event())
+                    .await
+                    .ok()
+                    .and_then(Result::ok)
+            };
+            match event {
+                Some(CircuitEvent::Message(ControlMessage::Authenticate {
+                    identity,
+                    signature,
+                })) if client.is_none()
+                    && identity.verify_signature(
+                        AUTHENTICATION_CONTEXT,
+                        &transcript_hash,
+                        &signature,
+                    ) =>
+                {
+                    client = Some(identity);
+                }
+                Some(CircuitEvent::StreamRequested(stream))
+                    if self.is_authorized(client.as_ref()) =>
+                {
+                    self.forward_stream(stream, holder);
+                }
+                Some(CircuitEvent::StreamRequested(stream)) => {
+                    stream.reject(ResetReason::NotPermitted)
+                }
+                Some(CircuitEvent::Message(_)) | None => return circuit.close(),
+            }
+        }
+    }
+}

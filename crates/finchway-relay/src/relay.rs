@@ -1,0 +1,148 @@
+//! The relay daemon.
+
+mod circuit;
+mod exit;
+mod known_relays;
+mod link_table;
+mod links;
+mod quota;
+mod settings;
+mod state;
+mod uplink;
+
+use std::sync::Arc;
+
+use finchway_directory::{Publisher, PublisherStatus, Roles};
+use finchway_protocol::reason::RefusalReason;
+use finchway_storage::DataDirectory;
+use finchway_transport::{DataPathStatus, tls::Connector};
+use parking_lot::RwLock;
+use prometheus_client::registry::Registry;
+use serde::{Deserialize, Serialize};
+
+use self::{
+    exit::Exit,
+    known_relays::KnownRelays,
+    link_table::LinkTable,
+    quota::{Quota, QuotaLevel},
+    state::RelayState,
+    uplink::SharedUplink,
+};
+pub use self::{quota::QuotaStatus, settings::RelaySettings};
+use crate::{
+    AdmissionStatus, DaemonError,
+    server::{HopOwner, Server, bind_listeners, start_accepting},
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayStatus {
+    pub roles: Roles,
+    pub admission: AdmissionStatus,
+    /// Present if `monthly_quota` is set.
+    pub quota: Option<QuotaStatus>,
+    pub publisher: PublisherStatus,
+    pub data_path: DataPathStatus,
+}
+
+/// A running relay. Dropping it resets its connections.
+pub struct Relay(HopOwner<RelayState>);
+
+impl Relay {
+    pub async fn start(
+        settings: RelaySettings,
+        data_directory: Arc<DataDirectory>,
+        registry: &mut Registry,
+    ) -> Result<Self, DaemonError> {
+        settings.validate()?;
+        let identity_key = data_directory.load_or_create_identity_key()?;
+        let quota = Quota::load(settings.monthly_quota, data_directory.clone())?;
+        let listeners = bind_listeners(&settings.listen)?;
+        let testing_network = settings.directory.testing_network;
+        let server = Server::start(
+            &settings.data_path,
+            settings.max_circuits,
+            testing_network,
+            registry,
+        )?;
+        let uplink = Arc::new(SharedUplink::new(server.data_path.clone()));
+        let publisher = Publisher::start(
+            settings.directory.clone(),
+            settings.to_descriptor_settings(),
+            &identity_key,
+            Some(data_directory),
+            uplink.clone(),
+        )?;
+        publisher.get_subscriber().register_metrics(registry);
+
+        let state = Arc::new(RelayState {
+            identity: identity_key.get_identity(),
+            connector: Connector::new(Some(&identity_key)),
+            known_relays: KnownRelays::new(publisher.get_subscriber().get_view()),
+            links: LinkTable::default(),
+            exit: RwLock::new(Exit::from_settings(&settings)?),
+            settings: RwLock::new(settings),
+            server,
+            publisher,
+            quota,
+            uplink,
+        });
+        state
+            .server
+            .tasks
+            .spawn_control(state.clone().follow_directory());
+        state
+            .server
+            .tasks
+            .spawn_control(state.clone().enforce_quota());
+        start_accepting(&state, listeners, &identity_key);
+        Ok(Self(HopOwner(state)))
+    }
+
+    /// Returns whether the relay is listed and in service. Overload does not make it unready.
+    pub fn is_ready(&self) -> bool {
+        self.0.publisher.is_listed() && self.0.get_drain_reason().is_none()
+    }
+
+    pub fn get_status(&self) -> RelayStatus {
+        let state = &self.0;
+        let mut admission = state.server.get_admission_status();
+        if state.quota.get_level() != QuotaLevel::Available {
+            admission.refusal_reason = Some(RefusalReason::Quota);
+        }
+        RelayStatus {
+            admission,
+            quota: state.quota.get_status(),
+            publisher: state.publisher.get_status(),
+            data_path: state.server.data_path.get_status(),
+            roles: state.settings.read().roles,
+        }
+    }
+
+    /// Applies `settings` to new circuits and streams, or changes nothing if it fails.
+    ///
+    /// `listen` and `directory` need a restart.
+    pub fn reload(&self, settings: RelaySettings) -> Result<(), DaemonError> {
+        let state = &self.0;
+        let exit = Exit::from_settings(&settings)?;
+        state.publisher.reload(settings.to_descriptor_settings())?;
+        state
+            .server
+            .reload_limits(&settings.data_path, settings.max_circuits);
+        state.quota.set_limit(settings.monthly_quota);
+        *state.exit.write() = exit;
+        *state.settings.write() = settings;
+        Ok(())
+    }
+
+    /// Asks clients to move their circuits, and waits up to `shutdown_timeout` until they have
+    /// and until the streams that exit here have finished.
+    pub async fn shut_down(&self) {
+        let state = &self.0;
+        let shutdown_timeout = state.settings.read().shutdown_timeout;
+        state.server.drain_circuits(shutdown_timeout).await;
+        state
+            .quota
+            .save_exact_usage(state.uplink.get_traffic_bytes())
+            .await;
+    }
+}

@@ -1,0 +1,146 @@
+//! Answers a client's requests to extend a circuit and to open streams.
+
+use std::{
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
+
+use finchway_protocol::{
+    frame::CreateRequest,
+    handshake::HandshakeReply,
+    identity::Identity,
+    message::ControlMessage,
+    reason::{ExtendFailure, ResetReason, TeardownReason},
+};
+use finchway_transport::{BuildError, Circuit, CircuitEvent, Pacing, PendingStream};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::{link_table::NextHop, state::RelayState};
+use crate::{admission::Holder, position, server::open_stream};
+
+/// How long a circuit may end at a guard or a middle, where it is of no use.
+const UNEXTENDED_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Each attempt can cost this relay a connection, and the client only a cell.
+const MAX_EXTEND_ATTEMPTS: usize = 16;
+
+/// Longer than the heartbeat timeout, so it ends only the wait for a live peer that does not answer.
+const CREATE_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl RelayState {
+    /// Returns when the circuit closes or is extended; the data path forwards its cells from then on.
+    pub async fn answer_requests(self: &Arc<Self>, circuit: Circuit, position: u8) {
+        let holder = Holder::create_unique();
+        let is_exit = position == position::EXIT;
+        let deadline = Instant::now() + UNEXTENDED_TIMEOUT;
+        let mut attempt_count = 0;
+        loop {
+            let event = tokio::select! {
+                event = circuit.receive_event() => event,
+                () = sleep_until(deadline), if !is_exit => return circuit.close(),
+            };
+            match event {
+                Ok(CircuitEvent::Message(ControlMessage::Extend {
+                    address,
+                    identity,
+                    handshake,
+                })) if attempt_count < MAX_EXTEND_ATTEMPTS => {
+                    attempt_count += 1;
+                    let request = CreateRequest {
+                        position: position + 1,
+                        handshake,
+                    };
+                    // Boxed, so that the task of a circuit that ends here stays small.
+                    match Box::pin(self.create_next_hop(address, identity, request, holder)).await {
+                        Ok((next, reply)) => return circuit.forward_to(next, reply),
+                        Err(failure) => circuit.send_message(ControlMessage::ExtendFailed(failure)),
+                    }
+                }
+                Ok(CircuitEvent::StreamRequested(stream)) if is_exit => {
+                    self.open_exit_stream(stream, holder)
+                }
+                Ok(_) => return circuit.close(),
+                Err(_) => return,
+            }
+        }
+    }
+
+    async fn create_next_hop(
+        self: &Arc<Self>,
+        address: SocketAddr,
+        identity: Identity,
+        request: CreateRequest,
+        circuit: Holder,
+    ) -> Result<(Circuit, HandshakeReply), ExtendFailure> {
+        let permitted_hop = match request.position {
+            position::ENDPOINT => self.authorize_endpoint(identity, address),
+            _ => self.authorize_relay(identity, address),
+        };
+        let (next_hop, address) = permitted_hop.ok_or(ExtendFailure::NotPermitted)?;
+        // The peer may have just closed an idle link, or restarted. A new link settles which.
+        for _ in 0..2 {
+            let open_link = || Box::pin(self.open_link(next_hop, address, circuit));
+            let link = self.links.get_or_open(next_hop, open_link).await?;
+            match timeout(CREATE_TIMEOUT, link.request_circuit(request.clone())).await {
+                Ok(Ok(created)) => return Ok(created),
+                Ok(Err(BuildError::Failed(failure))) => return Err(failure),
+                Ok(Err(BuildError::Closed(report)))
+                    if report.reason == TeardownReason::LinkClosed =>
+                {
+                    link.wait_closed().await;
+                }
+                _ => break,
+            }
+        }
+        Err(ExtendFailure::Unreachable)
+    }
+
+    /// Takes the address from the list, so that no client can make a non-exit connect elsewhere.
+    /// `requested_address` selects only the address family.
+    fn authorize_relay(
+        &self,
+        identity: Identity,
+        requested_address: SocketAddr,
+    ) -> Option<(NextHop, SocketAddr)> {
+        let record = self
+            .find_relay(&identity)
+            .filter(|_| identity != self.identity)?;
+        let addresses = record.addresses.iter();
+        let address =
+            addresses.max_by_key(|address| address.is_ipv4() == requested_address.is_ipv4())?;
+        Some((NextHop::Relay(identity), *address))
+    }
+
+    fn authorize_endpoint(
+        &self,
+        identity: Identity,
+        address: SocketAddr,
+    ) -> Option<(NextHop, SocketAddr)> {
+        let exit = self.exit.read().clone()?;
+        exit.allows_address(address, &self.get_listed_addresses())
+            .then_some((NextHop::Endpoint(identity, address), address))
+    }
+
+    fn open_exit_stream(&self, stream: PendingStream, circuit: Holder) {
+        let Some(exit) = self.exit.read().clone() else {
+            return stream.reject(ResetReason::NotPermitted);
+        };
+        if self.get_drain_reason().is_some() {
+            return stream.reject(ResetReason::Overloaded);
+        }
+        let (target, listed_addresses) = (stream.target.clone(), self.get_listed_addresses());
+        let connect = async move { exit.connect_target(&target, &listed_addresses).await };
+        open_stream(&self.server, stream, circuit, Pacing::Paced, connect);
+    }
+
+    /// Returns this relay's addresses as the authorities see them, which NAT hides from the host.
+    fn get_listed_addresses(&self) -> Vec<IpAddr> {
+        let record = self.known_relays.get_relay(&self.identity);
+        record
+            .iter()
+            .flat_map(|record| &record.addresses)
+            .map(SocketAddr::ip)
+            .collect()
+    }
+}

@@ -1,0 +1,99 @@
+//! Opens and accepts a relay's links.
+
+use std::{io::ErrorKind, net::SocketAddr, sync::Arc, time::Duration};
+
+use finchway_protocol::{identity::Identity, reason::ExtendFailure};
+use finchway_transport::{
+    Link,
+    tls::{Service, TlsStream},
+};
+use tokio::time::timeout;
+
+use super::{link_table::NextHop, state::RelayState};
+use crate::{
+    admission::{Holder, Lease},
+    server::{Peer, add_link},
+};
+
+/// Covers the TCP and TLS handshakes with two lost SYNs.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl RelayState {
+    pub async fn accept_link(
+        self: &Arc<Self>,
+        stream: TlsStream,
+        identity: Option<Identity>,
+        address: Holder,
+        descriptor: Lease,
+    ) {
+        // The clients of a testing network share one address, and each has one link.
+        let is_testing_network = self.settings.read().directory.testing_network;
+        let holder = if is_testing_network {
+            Holder::create_unique()
+        } else {
+            address
+        };
+        let Ok(link) = add_link(self, stream, Peer { identity, holder }, descriptor).await else {
+            return;
+        };
+        if let Some(identity) = identity {
+            self.links
+                .insert_incoming(self.identity, identity, link.clone());
+        }
+        self.watch_link(link, identity.map(NextHop::Relay));
+    }
+
+    /// Opens a link to `next_hop` at `address` on behalf of `circuit`.
+    pub async fn open_link(
+        self: &Arc<Self>,
+        next_hop: NextHop,
+        address: SocketAddr,
+        circuit: Holder,
+    ) -> Result<Link, ExtendFailure> {
+        let admission = &self.server.admission;
+        let (identity, descriptor) = match next_hop {
+            NextHop::Relay(identity) => (identity, admission.admit_connection(None)),
+            NextHop::Endpoint(identity, _) => (identity, admission.admit_destination(circuit)),
+        };
+        let descriptor = descriptor.ok_or(ExtendFailure::Unreachable)?;
+        let connect = self.connector.connect(address, identity, Service::Link);
+        let stream = match timeout(CONNECT_TIMEOUT, connect).await {
+            Ok(Ok(stream)) => stream,
+            // The TLS library reports a different identity as invalid data.
+            Ok(Err(error))
+                if matches!(
+                    error.kind(),
+                    ErrorKind::ConnectionRefused | ErrorKind::InvalidData
+                ) =>
+            {
+                return Err(ExtendFailure::NotListening);
+            }
+            _ => return Err(ExtendFailure::Unreachable),
+        };
+        let peer = Peer {
+            identity: Some(identity),
+            holder: Holder::from_address(address.ip()),
+        };
+        let link = add_link(self, stream, peer, descriptor).await;
+        let link = link.map_err(|_| ExtendFailure::Unreachable)?;
+        self.watch_link(link.clone(), Some(next_hop));
+        Ok(link)
+    }
+
+    /// Closes `link` when the quota runs out, and removes it from the table once it is closed.
+    fn watch_link(self: &Arc<Self>, link: Link, next_hop: Option<NextHop>) {
+        let state = self.clone();
+        self.server.tasks.spawn_control(async move {
+            tokio::select! {
+                _ = link.wait_closed() => {}
+                () = state.quota.wait_for_exhaustion() => {
+                    link.close();
+                    link.wait_closed().await;
+                }
+            }
+            if let Some(next_hop) = next_hop {
+                state.links.remove_closed(next_hop);
+            }
+        });
+    }
+}

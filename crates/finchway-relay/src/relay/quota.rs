@@ -1,0 +1,107 @@
+//! The monthly traffic quota and its state file.
+
+mod ledger;
+
+use std::sync::Arc;
+
+use finchway_storage::{DataDirectory, StorageError};
+use jiff::{Timestamp, tz::Offset};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use self::ledger::{Ledger, Usage};
+pub use self::ledger::{QuotaLevel, QuotaStatus};
+
+const FILE_NAME: &str = "quota.json";
+const FILE_VERSION: u32 = 1;
+
+pub struct Quota {
+    ledger: Mutex<Ledger>,
+    exhaustion: Notify,
+    /// Locked during a write, so that an older usage cannot replace a newer one.
+    data_directory: tokio::sync::Mutex<Arc<DataDirectory>>,
+}
+
+impl Quota {
+    pub fn load(
+        limit: Option<u64>,
+        data_directory: Arc<DataDirectory>,
+    ) -> Result<Self, StorageError> {
+        let saved_usage = data_directory.load_state(FILE_NAME, FILE_VERSION)?;
+        let quota = Self {
+            ledger: Mutex::new(Ledger::new(None, saved_usage.unwrap_or_default())),
+            exhaustion: Notify::new(),
+            data_directory: data_directory.into(),
+        };
+        quota.count_traffic(0);
+        quota.set_limit(limit);
+        Ok(quota)
+    }
+
+    pub fn set_limit(&self, limit: Option<u64>) {
+        self.update_ledger(|ledger| ledger.limit = limit);
+    }
+
+    pub fn get_level(&self) -> QuotaLevel {
+        self.ledger.lock().get_level()
+    }
+
+    pub fn get_status(&self) -> Option<QuotaStatus> {
+        self.ledger.lock().get_status()
+    }
+
+    /// Returns when the level next changes to [`QuotaLevel::Exhausted`].
+    pub async fn wait_for_exhaustion(&self) {
+        self.exhaustion.notified().await;
+    }
+
+    /// `process_bytes` is all the traffic since the process started.
+    pub async fn record_traffic(&self, process_bytes: u64) {
+        self.count_traffic(process_bytes);
+        self.save_usage(Ledger::take_reservation).await;
+    }
+
+    pub async fn save_exact_usage(&self, process_bytes: u64) {
+        self.count_traffic(process_bytes);
+        self.save_usage(Ledger::take_exact_usage).await;
+    }
+
+    fn count_traffic(&self, process_bytes: u64) {
+        let today = Offset::UTC.to_datetime(Timestamp::now()).date();
+        self.update_ledger(|ledger| ledger.record_traffic(process_bytes, today));
+    }
+
+    fn update_ledger(&self, update: impl FnOnce(&mut Ledger)) {
+        let mut ledger = self.ledger.lock();
+        let previous_level = ledger.get_level();
+        update(&mut ledger);
+        let (level, status) = (ledger.get_level(), ledger.get_status());
+        drop(ledger);
+        match (level, status) {
+            _ if level == previous_level => {}
+            (QuotaLevel::Exhausted, Some(QuotaStatus { reset_date, .. })) => {
+                tracing::warn!(
+                    "monthly_quota is used up; relaying resumes on {reset_date} at 00:00 UTC"
+                );
+                self.exhaustion.notify_waiters();
+            }
+            (QuotaLevel::Draining, _) => {
+                tracing::warn!("monthly_quota is 99% used; asking clients to move")
+            }
+            _ => tracing::info!("monthly_quota has room again; relaying resumes"),
+        }
+    }
+
+    /// A full disk does not stop the relay; the count in memory still enforces the quota.
+    async fn save_usage(&self, take_usage: fn(&mut Ledger) -> Option<Usage>) {
+        let write_guard = self.data_directory.lock().await;
+        let Some(usage) = take_usage(&mut self.ledger.lock()) else {
+            return;
+        };
+        let data_directory = write_guard.clone();
+        let save = move || data_directory.save_state(FILE_NAME, FILE_VERSION, &usage);
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(save).await {
+            tracing::warn!("a restart will forget recent use of monthly_quota: {error}");
+        }
+    }
+}

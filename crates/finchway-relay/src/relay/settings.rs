@@ -1,0 +1,48 @@
+use std::{net::SocketAddr, time::Duration};
+
+use finchway_directory::{
+    DescriptorSettings, DirectoryError, DirectorySettings, ExitPolicy, FamilySecret, Roles,
+};
+use finchway_transport::DataPathSettings;
+
+use crate::server::remove_covered_addresses;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RelaySettings {
+    pub listen: Vec<SocketAddr>,
+    /// Where others reach the relay, if that differs from `listen`, as it does behind NAT.
+    pub advertised_addresses: Vec<SocketAddr>,
+    pub roles: Roles,
+    pub exit_policy: ExitPolicy,
+    /// The path selection weight in bytes per second. The default is the observed capacity.
+    pub advertised_bandwidth: Option<u64>,
+    pub family_secret: Option<FamilySecret>,
+    pub max_circuits: Option<usize>,
+    /// Bytes sent plus bytes received per calendar month in UTC.
+    pub monthly_quota: Option<u64>,
+    pub shutdown_timeout: Duration,
+    pub directory: DirectorySettings,
+    pub data_path: DataPathSettings,
+}
+
+impl RelaySettings {
+    /// Checks what can be checked without starting a relay.
+    pub fn validate(&self) -> Result<(), DirectoryError> {
+        self.directory.validate()?;
+        self.to_descriptor_settings().validate()
+    }
+
+    pub(super) fn to_descriptor_settings(&self) -> DescriptorSettings {
+        let addresses = match &self.advertised_addresses[..] {
+            [] => &self.listen,
+            addresses => addresses,
+        };
+        DescriptorSettings {
+            addresses: remove_covered_addresses(addresses),
+            roles: self.roles,
+            exit_policy: self.exit_policy.clone(),
+            advertised_bandwidth: self.advertised_bandwidth,
+            family_secret: self.family_secret.clone(),
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! The state that a relay's tasks share, and its rules for who may use it in which position.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use finchway_directory::{Publisher, RelayRecord};
+use finchway_protocol::{
+    frame::CreateRequest,
+    handshake::{HandshakeError, HandshakeReply, HopKeys, answer_handshake},
+    identity::Identity,
+    reason::RefusalReason,
+};
+use finchway_transport::{
+    Circuit,
+    tls::{Accepted, Connector, Service},
+};
+use parking_lot::RwLock;
+
+use super::{
+    RelaySettings,
+    exit::Exit,
+    known_relays::KnownRelays,
+    link_table::LinkTable,
+    quota::{Quota, QuotaLevel},
+    uplink::SharedUplink,
+};
+use crate::{
+    admission::{Holder, Lease},
+    position,
+    server::{Hop, Peer, Server},
+};
+
+const QUOTA_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+pub struct RelayState {
+    pub server: Server,
+    pub identity: Identity,
+    pub connector: Connector,
+    pub settings: RwLock<RelaySettings>,
+    /// Present while the relay has the exit role.
+    pub exit: RwLock<Option<Arc<Exit>>>,
+    pub publisher: Publisher,
+    pub known_relays: KnownRelays,
+    pub links: LinkTable,
+    pub quota: Quota,
+    pub uplink: Arc<SharedUplink>,
+}
+
+impl RelayState {
+    /// Looks up a relay. A miss may mean that a client has a newer list, so it starts a download.
+    pub fn find_relay(&self, identity: &Identity) -> Option<Arc<RelayRecord>> {
+        let record = self.known_relays.get_relay(identity);
+        if record.is_none() {
+            self.publisher.get_subscriber().request_refresh();
+        }
+        record
+    }
+
+    /// Returns why the relay takes on no new work, whatever its load.
+    pub fn get_drain_reason(&self) -> Option<RefusalReason> {
+        if self.quota.get_level() != QuotaLevel::Available {
+            return Some(RefusalReason::Quota);
+        }
+        self.server
+            .is_shutting_down()
+            .then_some(RefusalReason::ShuttingDown)
+    }
+
+    pub async fn follow_directory(self: Arc<Self>) {
+        let mut views = self.publisher.get_subscriber().watch_view();
+        views.mark_changed();
+        while views.changed().await.is_ok() {
+            let view = views.borrow_and_update().clone();
+            self.known_relays.update_view(view, Instant::now());
+        }
+    }
+
+    pub async fn enforce_quota(self: Arc<Self>) {
+        loop {
+            self.quota
+                .record_traffic(self.uplink.get_traffic_bytes())
+                .await;
+            let level = self.quota.get_level();
+            self.publisher.set_withdrawn(level != QuotaLevel::Available);
+            if level == QuotaLevel::Draining {
+                self.server.data_path.announce_shutdown();
+            }
+            tokio::time::sleep(QUOTA_POLL_INTERVAL).await;
+        }
+    }
+}
+
+impl Hop for RelayState {
+    fn get_server(&self) -> &Server {
+        &self.server
+    }
+
+    async fn serve_connection(
+        self: Arc<Self>,
+        connection: Accepted,
+        address: Holder,
+        descriptor: Lease,
+    ) {
+        let Accepted {
+            stream,
+            service,
+            peer_identity,
+        } = connection;
+        match service {
+            Service::Link => {
+                self.accept_link(stream, peer_identity, address, descriptor)
+                    .await
+            }
+            Service::Directory if self.quota.get_level() == QuotaLevel::Exhausted => {}
+            Service::Directory => self.publisher.serve(stream, peer_identity).await,
+        }
+    }
+
+    fn authorize_circuit(&self, peer: &Peer, position: u8) -> Result<(), RefusalReason> {
+        let may_resume_streams = || {
+            position == position::EXIT
+                && self.quota.get_level() != QuotaLevel::Exhausted
+                && self.server.has_streams()
+        };
+        if let Some(reason) = self.get_drain_reason()
+            && !may_resume_streams()
+        {
+            return Err(reason);
+        }
+        // Anybody can generate an identity. If that were enough, an exit would be a one-hop proxy.
+        let is_from_relay = || {
+            peer.identity
+                .is_some_and(|identity| self.find_relay(&identity).is_some())
+        };
+        let roles = self.settings.read().roles;
+        match position {
+            position::GUARD if roles.guard => Ok(()),
+            position::MIDDLE if roles.middle && is_from_relay() => Ok(()),
+            position::EXIT if roles.exit && is_from_relay() => Ok(()),
+            _ => Err(RefusalReason::Role),
+        }
+    }
+
+    fn answer_handshake(
+        &self,
+        request: &CreateRequest,
+    ) -> Result<(HopKeys, HandshakeReply), HandshakeError> {
+        let onion_keys = self.publisher.get_onion_keys();
+        answer_handshake(
+            &self.identity,
+            onion_keys.iter(),
+            request.position,
+            &request.handshake,
+        )
+    }
+
+    async fn serve_circuit(self: Arc<Self>, circuit: Circuit, position: u8, _: [u8; 32]) {
+        self.answer_requests(circuit, position).await;
+    }
+}

@@ -1,0 +1,42 @@
+//! The uplink that the data path and the directory cache share.
+
+use std::{
+    sync::atomic::{AtomicU64, Ordering},
+    time::Instant,
+};
+
+use finchway_transport::DataPath;
+
+pub struct SharedUplink {
+    data_path: DataPath,
+    directory_bytes: AtomicU64,
+}
+
+impl SharedUplink {
+    pub fn new(data_path: DataPath) -> Self {
+        Self {
+            data_path,
+            directory_bytes: AtomicU64::new(0),
+        }
+    }
+
+    /// Returns the bytes that this process has sent and received, without TCP and IP headers.
+    pub fn get_traffic_bytes(&self) -> u64 {
+        let status = self.data_path.get_status();
+        status.sent_bytes + status.received_bytes + self.directory_bytes.load(Ordering::Relaxed)
+    }
+}
+
+impl finchway_directory::Uplink for SharedUplink {
+    fn get_capacity(&self) -> Option<u64> {
+        self.data_path.get_uplink().get_capacity()
+    }
+
+    fn charge_bytes(&self, byte_count: usize) {
+        self.directory_bytes
+            .fetch_add(byte_count as u64, Ordering::Relaxed);
+        self.data_path
+            .get_uplink()
+            .charge_external_bytes(byte_count, Instant::now());
+    }
+}

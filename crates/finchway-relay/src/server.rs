@@ -1,0 +1,154 @@
+//! What a relay and an endpoint have in common: both accept links, circuits and streams.
+
+mod circuit;
+mod connection;
+mod stream;
+mod tasks;
+mod tls_backlog;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use finchway_protocol::{
+    frame::CreateRequest,
+    handshake::{HandshakeError, HandshakeReply, HopKeys},
+    reason::RefusalReason,
+};
+use finchway_transport::{Circuit, DataPath, DataPathSettings, tls::Accepted};
+use prometheus_client::registry::Registry;
+use tokio::time::{interval, timeout};
+
+use self::tasks::Tasks;
+pub use self::{
+    circuit::{Peer, add_link},
+    connection::{bind_listeners, remove_covered_addresses, start_accepting},
+    stream::{connect_destination, open_stream},
+};
+use crate::{
+    AdmissionStatus, DaemonError,
+    admission::{Admission, Holder, Lease},
+};
+
+/// How long a daemon waits for its circuits to move and its streams to finish.
+pub const DEFAULT_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What a relay and an endpoint do differently.
+pub trait Hop: Send + Sync + 'static {
+    fn get_server(&self) -> &Server;
+
+    /// Handles an incoming connection after its TLS handshake. `address` is its source network.
+    fn serve_connection(
+        self: Arc<Self>,
+        connection: Accepted,
+        address: Holder,
+        descriptor: Lease,
+    ) -> impl Future<Output = ()> + Send;
+
+    /// Decides whether `peer` may use this node at `position`. Runs on the data-path thread.
+    fn authorize_circuit(&self, peer: &Peer, position: u8) -> Result<(), RefusalReason>;
+
+    fn answer_handshake(
+        &self,
+        request: &CreateRequest,
+    ) -> Result<(HopKeys, HandshakeReply), HandshakeError>;
+
+    /// Answers the client's requests for as long as `circuit` ends at this node.
+    fn serve_circuit(
+        self: Arc<Self>,
+        circuit: Circuit,
+        position: u8,
+        transcript_hash: [u8; 32],
+    ) -> impl Future<Output = ()> + Send;
+}
+
+pub struct Server {
+    pub data_path: DataPath,
+    pub admission: Admission,
+    pub tasks: Tasks,
+    is_shutting_down: AtomicBool,
+}
+
+impl Server {
+    pub fn start(
+        settings: &DataPathSettings,
+        max_circuits: Option<usize>,
+        testing_network: bool,
+        registry: &mut Registry,
+    ) -> Result<Self, DaemonError> {
+        let data_path = DataPath::start(settings).map_err(DaemonError::Workers)?;
+        data_path.register_metrics(registry);
+        Ok(Self {
+            admission: Admission::new(data_path.clone(), max_circuits, testing_network)?,
+            tasks: Tasks::start(settings.worker_threads).map_err(DaemonError::Workers)?,
+            is_shutting_down: AtomicBool::new(false),
+            data_path,
+        })
+    }
+
+    pub fn reload_limits(&self, settings: &DataPathSettings, max_circuits: Option<usize>) {
+        self.data_path.reload_settings(settings);
+        self.admission.set_max_circuits(max_circuits);
+    }
+
+    pub fn is_shutting_down(&self) -> bool {
+        self.is_shutting_down.load(Ordering::Relaxed)
+    }
+
+    /// A stream that ends here cannot move, so it may need a new circuit even during shutdown.
+    pub fn has_streams(&self) -> bool {
+        self.data_path.get_status().stream_count > 0
+    }
+
+    pub fn get_admission_status(&self) -> AdmissionStatus {
+        let mut status = self.admission.get_status();
+        if self.is_shutting_down() {
+            status.refusal_reason = Some(RefusalReason::ShuttingDown);
+        }
+        status
+    }
+
+    /// Asks clients to move, and waits until they have or until `shutdown_timeout`.
+    pub async fn drain_circuits(&self, shutdown_timeout: Duration) {
+        self.is_shutting_down.store(true, Ordering::Relaxed);
+        let wait_until_empty = async {
+            let mut poll_timer = interval(DRAIN_POLL_INTERVAL);
+            while self.admission.get_circuit_count() > 0 || self.has_streams() {
+                // Repeated for circuits that complete their handshake in the meantime.
+                self.data_path.announce_shutdown();
+                poll_timer.tick().await;
+            }
+        };
+        if timeout(shutdown_timeout, wait_until_empty).await.is_err() {
+            let status = self.data_path.get_status();
+            tracing::warn!(
+                "shutdown_timeout of {shutdown_timeout:?} has expired; resetting {} circuits and {} streams",
+                status.circuit_count,
+                status.stream_count
+            );
+        }
+    }
+}
+
+/// Owns a node. Its tasks refer to it, so dropping this cancels them, which then frees the node.
+pub struct HopOwner<H: Hop>(pub Arc<H>);
+
+impl<H: Hop> std::ops::Deref for HopOwner<H> {
+    type Target = Arc<H>;
+
+    fn deref(&self) -> &Arc<H> {
+        &self.0
+    }
+}
+
+impl<H: Hop> Drop for HopOwner<H> {
+    fn drop(&mut self) {
+        self.get_server().tasks.cancel_all();
+    }
+}

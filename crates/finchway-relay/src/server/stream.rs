@@ -1,0 +1,67 @@
+//! Connects a client's stream to its destination.
+
+use std::{
+    io::{self, ErrorKind},
+    net::SocketAddr,
+    time::Duration,
+};
+
+use finchway_protocol::reason::ResetReason;
+use finchway_transport::{Pacing, PendingStream};
+use rustix::io::Errno;
+use tokio::{net::TcpStream, time::timeout};
+
+use super::Server;
+use crate::admission::Holder;
+
+/// Covers name resolution and all connection attempts, and ends before the client's own timeout.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Answers `stream`, a request of `circuit`, with the result of `connect`.
+pub fn open_stream(
+    server: &Server,
+    stream: PendingStream,
+    circuit: Holder,
+    pacing: Pacing,
+    connect: impl Future<Output = Result<TcpStream, ResetReason>> + Send + 'static,
+) {
+    // Until it is connected, a stream may have two DNS queries or connection attempts in progress.
+    let descriptors = [(); 2].map(|()| server.admission.admit_destination(circuit));
+    let ([Some(descriptor), Some(temporary_descriptor)], false) =
+        (descriptors, server.is_shutting_down())
+    else {
+        return stream.reject(ResetReason::Overloaded);
+    };
+    server.tasks.spawn_control(async move {
+        match timeout(OPEN_TIMEOUT, connect).await {
+            Ok(Ok(socket)) => {
+                if let Err(error) = stream.accept(socket, pacing, Box::new(descriptor)) {
+                    tracing::debug!("cannot hand a destination socket to the data path: {error}");
+                }
+            }
+            Ok(Err(reason)) => stream.reject(reason),
+            Err(_) => stream.reject(ResetReason::ConnectTimeout),
+        }
+        drop(temporary_descriptor);
+    });
+}
+
+pub async fn connect_destination(address: SocketAddr) -> Result<TcpStream, ResetReason> {
+    TcpStream::connect(address)
+        .await
+        .map_err(|error| classify_connect_error(&error))
+}
+
+/// A local shortage is reported as overload, so that the client tries another exit.
+fn classify_connect_error(error: &io::Error) -> ResetReason {
+    match (error.kind(), Errno::from_io_error(error)) {
+        (ErrorKind::ConnectionRefused | ErrorKind::ConnectionReset, _) => {
+            ResetReason::ConnectionRefused
+        }
+        (ErrorKind::TimedOut, _) => ResetReason::ConnectTimeout,
+        (_, Some(Errno::MFILE | Errno::NFILE | Errno::NOBUFS | Errno::NOMEM)) => {
+            ResetReason::Overloaded
+        }
+        _ => ResetReason::HostUnreachable,
+    }
+}
