@@ -4,6 +4,7 @@
 //! authorities and fallback directories.
 
 use std::fs;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 
@@ -41,6 +42,7 @@ MaxClientCircuitsPending 1024
 LearnCircuitBuildTimeout 0
 ";
 
+const CONSENSUS_FILE: &str = "data/cached-microdesc-consensus";
 const INSTALLATION_HINT: &str = "cannot generate Tor's keys; is the `tor` package installed?";
 
 pub(super) fn start_network(daemons: &mut [Daemon], system: System) -> Result<()> {
@@ -48,18 +50,27 @@ pub(super) fn start_network(daemons: &mut [Daemon], system: System) -> Result<()
     select_daemons(daemons, NodeKind::Authority).try_for_each(Daemon::start)?;
     select_daemons(daemons, NodeKind::Relay).try_for_each(Daemon::start)?;
     let router_count = daemons.len() - select_daemons(daemons, NodeKind::Client).count();
+    let mut cache_directory = PathBuf::new();
     for authority in select_daemons(daemons, NodeKind::Authority) {
+        cache_directory = authority.node.directory.clone();
         authority.wait_until("listing every relay", |daemon| {
-            read_node_file(daemon, "data/cached-microdesc-consensus")
+            read_node_file(daemon, CONSENSUS_FILE)
                 .matches("\nr ")
                 .count()
                 == router_count
         })?;
     }
-    // A restart resets the download backoff that relays accumulate before the first consensus.
+    // Starting with the authority's documents skips Tor's download backoff of up to a minute.
     for kind in [NodeKind::Relay, NodeKind::Client] {
         for daemon in select_daemons(daemons, kind) {
             daemon.node.kill();
+            for path in [
+                CONSENSUS_FILE,
+                "data/cached-certs",
+                "data/cached-microdescs.new",
+            ] {
+                fs::copy(cache_directory.join(path), daemon.node.directory.join(path))?;
+            }
             daemon.start()?;
         }
         for daemon in select_daemons(daemons, kind) {
