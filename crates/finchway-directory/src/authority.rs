@@ -19,7 +19,7 @@ use std::{
 
 use finchway_protocol::identity::{Identity, IdentityKey};
 use finchway_storage::DataDirectory;
-use finchway_transport::tls::Connector;
+use finchway_transport::{listener::bind_listener, tls::Connector};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
@@ -80,11 +80,10 @@ impl Authority {
                 ),
             });
         }
-        let listener =
-            listener::bind_listener(settings.listen).map_err(|cause| DirectoryError::Listen {
-                address: settings.listen,
-                cause,
-            })?;
+        let listener = bind_listener(settings.listen).map_err(|cause| DirectoryError::Listen {
+            address: settings.listen,
+            cause,
+        })?;
         let store = ListStore::open(settings.directory, Some(identity), Some(data_directory))?;
         store.metrics.register_in(registry);
         let state = Arc::new(AuthorityState {

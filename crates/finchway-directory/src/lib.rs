@@ -14,6 +14,8 @@ mod descriptor;
 mod dialer;
 mod exit_policy;
 mod family;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod list;
 mod message;
 mod path;

@@ -38,6 +38,8 @@ pub struct Entry<Record = Arc<RelayRecord>> {
 pub struct Slot {
     /// The `signed_at` of the first list in which the slot had this `entry`.
     pub changed_at: UnixTime,
+    /// The same, ignoring the weight. Most changes are to the weight, and need not resend the rest.
+    pub assigned_at: UnixTime,
     pub entry: Option<Entry>,
 }
 

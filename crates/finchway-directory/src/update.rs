@@ -2,9 +2,10 @@
 //!
 //! Honest authorities list the same records, so each record is sent, and held in memory, once.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
 use finchway_protocol::identity::Identity;
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -23,30 +24,35 @@ pub struct KnownLists(
 );
 
 impl KnownLists {
-    /// Returns the slots that the holder lacks, with their indexes, or `None` if the holder's list
-    /// is at least as new as `list`.
-    fn find_changes<'a>(
-        &self,
-        list: &'a SignedList,
-    ) -> Option<impl Iterator<Item = (usize, &'a Slot)> + use<'a>> {
-        let known = self
-            .0
-            .iter()
-            .find(|(authority, _)| *authority == list.header.authority);
-        let known_at = known.map(|(_, signed_at)| *signed_at);
-        let slots = list.body.slots.iter().enumerate();
-        (known_at < Some(list.header.signed_at))
-            .then(|| slots.filter(move |(_, slot)| known_at < Some(slot.changed_at)))
-    }
-
     /// Returns the number of slots in the update for `lists`, without building that update.
     pub fn count_changes(&self, lists: &[SignedList]) -> usize {
-        lists
-            .iter()
-            .filter_map(|list| self.find_changes(list))
-            .flatten()
-            .count()
+        self.find_newer_lists(lists)
+            .map(|(list, known_at)| find_changed_slots(list, known_at).count())
+            .sum()
     }
+
+    /// Returns each list that the holder lacks, with the `signed_at` of the one that it has instead.
+    fn find_newer_lists<'a>(
+        &self,
+        lists: &'a [SignedList],
+    ) -> impl Iterator<Item = (&'a SignedList, Option<UnixTime>)> {
+        lists.iter().filter_map(|list| {
+            let known = self
+                .0
+                .iter()
+                .find(|(authority, _)| *authority == list.header.authority);
+            let known_at = known.map(|(_, signed_at)| *signed_at);
+            (known_at < Some(list.header.signed_at)).then_some((list, known_at))
+        })
+    }
+}
+
+fn find_changed_slots(
+    list: &SignedList,
+    known_at: Option<UnixTime>,
+) -> impl Iterator<Item = (usize, &Slot)> {
+    let slots = list.body.slots.iter().enumerate();
+    slots.filter(move |(_, slot)| known_at < Some(slot.changed_at))
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -62,9 +68,9 @@ impl Update {
     /// Builds the update that takes a holder of `known` to `lists`.
     pub fn new(lists: &[SignedList], known: &KnownLists) -> Self {
         let mut table = RecordTable::default();
-        let diffs = lists
-            .iter()
-            .filter_map(|list| Some(ListDiff::new(list, known.find_changes(list)?, &mut table)));
+        let diffs = known
+            .find_newer_lists(lists)
+            .map(|(list, known_at)| ListDiff::new(list, known_at, &mut table));
         Self {
             diffs: diffs.collect(),
             records: table.records,
@@ -102,34 +108,50 @@ struct SlotChange {
     skip_count: u32,
     /// `signed_at` minus the slot's `changed_at`.
     age_seconds: u64,
-    entry: Option<Entry<u32>>,
+    content: ChangedContent,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum ChangedContent {
+    Weight(u32),
+    Entry {
+        /// The slot's `changed_at` minus its `assigned_at`.
+        assigned_seconds: u64,
+        entry: Option<Entry<u32>>,
+    },
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DiffError {
     #[error("the list's signature is invalid")]
     InvalidSignature,
-    #[error("the diff has a slot count, index or time that is out of range")]
-    OutOfRange,
     #[error("the diff does not produce the list that the authority signed")]
-    HashMismatch,
+    Mismatch,
 }
 
 impl ListDiff {
     fn new<'a>(
-        list: &SignedList,
-        changed_slots: impl Iterator<Item = (usize, &'a Slot)>,
+        list: &'a SignedList,
+        known_at: Option<UnixTime>,
         table: &mut RecordTable<'a>,
     ) -> Self {
         let mut next_index = 0;
-        let changes = changed_slots.map(|(index, slot)| SlotChange {
+        let changes = find_changed_slots(list, known_at).map(|(index, slot)| SlotChange {
             skip_count: (index - std::mem::replace(&mut next_index, index + 1)) as u32,
             age_seconds: list.header.signed_at - slot.changed_at,
-            entry: slot.entry.as_ref().map(|entry| Entry {
-                record: table.insert_record(&entry.record),
-                weight: entry.weight,
-                first_listed_hour: entry.first_listed_hour,
-            }),
+            content: match &slot.entry {
+                Some(entry) if Some(slot.assigned_at) <= known_at => {
+                    ChangedContent::Weight(entry.weight)
+                }
+                _ => ChangedContent::Entry {
+                    assigned_seconds: slot.changed_at - slot.assigned_at,
+                    entry: slot.entry.as_ref().map(|entry| Entry {
+                        record: table.insert_record(&entry.record),
+                        weight: entry.weight,
+                        first_listed_hour: entry.first_listed_hour,
+                    }),
+                },
+            },
         });
         Self {
             header: list.header,
@@ -153,12 +175,12 @@ impl ListDiff {
                 let base_slots = base.map(|base| &base.body.slots[..]).unwrap_or_default();
                 let slots = self
                     .patch_slots(base_slots, records)
-                    .ok_or(DiffError::OutOfRange)?;
+                    .ok_or(DiffError::Mismatch)?;
                 Arc::new(Body::new(slots))
             }
         };
         if body.hash != self.header.slots_hash || body.slots.len() != self.header.slot_count {
-            return Err(DiffError::HashMismatch);
+            return Err(DiffError::Mismatch);
         }
         Ok(SignedList {
             header: self.header,
@@ -167,7 +189,11 @@ impl ListDiff {
         })
     }
 
-    fn patch_slots(&self, base_slots: &[Slot], records: &[Arc<RelayRecord>]) -> Option<Vec<Slot>> {
+    pub fn patch_slots(
+        &self,
+        base_slots: &[Slot],
+        records: &[Arc<RelayRecord>],
+    ) -> Option<Vec<Slot>> {
         if self.header.slot_count > MAX_RELAYS {
             return None;
         }
@@ -177,14 +203,23 @@ impl ListDiff {
         for change in &self.changes {
             let slot = remaining_slots.nth(change.skip_count as usize)?;
             slot.changed_at = self.header.signed_at.checked_sub(change.age_seconds)?;
-            slot.entry = match &change.entry {
-                None => None,
-                Some(entry) => Some(Entry {
-                    record: records.get(entry.record as usize)?.clone(),
-                    weight: entry.weight,
-                    first_listed_hour: entry.first_listed_hour,
-                }),
-            };
+            match &change.content {
+                ChangedContent::Weight(weight) => slot.entry.as_mut()?.weight = *weight,
+                ChangedContent::Entry {
+                    assigned_seconds,
+                    entry,
+                } => {
+                    slot.assigned_at = slot.changed_at.checked_sub(*assigned_seconds)?;
+                    slot.entry = match entry {
+                        None => None,
+                        Some(entry) => Some(Entry {
+                            record: records.get(entry.record as usize)?.clone(),
+                            weight: entry.weight,
+                            first_listed_hour: entry.first_listed_hour,
+                        }),
+                    };
+                }
+            }
         }
         Some(slots)
     }

@@ -1,19 +1,12 @@
 //! Accepts an authority's connections, and the descriptors that arrive on them.
 
-use std::{
-    io,
-    net::SocketAddr,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{io, sync::Arc, time::Instant};
 
-use finchway_transport::tls::{Acceptor, Service};
-use socket2::SockRef;
-use tokio::{
-    net::{TcpListener, TcpSocket},
-    task::JoinSet,
-    time::sleep,
+use finchway_transport::{
+    listener::accept_connection,
+    tls::{Acceptor, Service},
 };
+use tokio::{net::TcpListener, task::JoinSet};
 
 use super::{AuthorityState, probe::test_relay};
 use crate::{
@@ -22,36 +15,14 @@ use crate::{
 };
 
 const MAX_CONNECTIONS: usize = 2048;
-const LISTEN_BACKLOG: u32 = 4096;
-/// `accept` fails again at once while the process has no free file descriptor.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_secs(1);
-
-pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() {
-        TcpSocket::new_v4()?
-    } else {
-        let socket = TcpSocket::new_v6()?;
-        SockRef::from(&socket).set_only_v6(false)?;
-        socket
-    };
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
-}
 
 pub async fn accept_connections(state: Arc<AuthorityState>, listener: TcpListener) {
     let acceptor = Acceptor::new(&state.identity_key);
     let limiter = ConnectionLimiter::new(MAX_CONNECTIONS, state.store.settings.testing_network);
     let mut connections = JoinSet::new();
     loop {
-        let (socket, address) = match listener.accept().await {
-            Ok((socket, address)) => (socket, address.ip()),
-            Err(error) => {
-                tracing::warn!("cannot accept a connection: {error}");
-                sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            }
-        };
+        let (socket, address) = accept_connection(&listener).await;
+        let address = address.ip();
         while connections.try_join_next().is_some() {}
         let Some(permit) = limiter.admit_connection(address) else {
             continue;

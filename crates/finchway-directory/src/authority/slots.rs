@@ -40,11 +40,19 @@ pub fn assign_slots(
     while entries.pop_if(|entry| entry.is_none()).is_some() {}
 
     let slots = entries.into_iter().enumerate().map(|(index, entry)| {
-        let unchanged_slot = previous_slots.get(index).filter(|slot| slot.entry == entry);
+        let previous_slot = previous_slots.get(index);
+        let unchanged_slot = previous_slot.filter(|slot| slot.entry == entry);
+        let reweighted_slot =
+            previous_slot.filter(|slot| omit_weight(&slot.entry) == omit_weight(&entry));
         Slot {
             changed_at: unchanged_slot.map_or(signed_at, |slot| slot.changed_at),
+            assigned_at: reweighted_slot.map_or(signed_at, |slot| slot.assigned_at),
             entry,
         }
     });
     slots.collect()
+}
+
+fn omit_weight(entry: &Option<Entry>) -> Option<Entry> {
+    entry.clone().map(|entry| Entry { weight: 0, ..entry })
 }

@@ -80,7 +80,7 @@ impl ListStore {
                     });
                 }
                 // An authority that lost its disk may have continued from another list than ours.
-                Some((_, DiffError::HashMismatch)) if !is_retry => is_retry = true,
+                Some((_, DiffError::Mismatch)) if !is_retry => is_retry = true,
                 Some((authority, error)) => {
                     return Err(io::Error::other(format!(
                         "authority {authority:.8}: {error}"

@@ -46,7 +46,9 @@ impl GeneratedNetwork {
                 .clone();
             slots.shuffle(&mut rng);
             for slot in &mut slots {
-                slot.changed_at = START - rng.random_range(0..7 * DAY_SECONDS) / 30 * 30;
+                let ages = [(); 2].map(|()| rng.random_range(0..7 * DAY_SECONDS) / 30 * 30);
+                slot.changed_at = START - ages[0].min(ages[1]);
+                slot.assigned_at = START - ages[0].max(ages[1]);
             }
             signer.list = Some(SignedList::new(slots, START, &signer.key));
         }
@@ -161,7 +163,7 @@ fn downloads_of_6500_relays_stay_within_their_limits() {
     for authority_count in [3, 5, 9] {
         let (first_size, hourly_size) =
             GeneratedNetwork::new(6500, authority_count).measure_sizes();
-        assert!(first_size <= 2_000_000 && hourly_size <= 200_000);
+        assert!(first_size <= 2_000_000 && hourly_size <= 100_000);
     }
 }
 
@@ -199,7 +201,7 @@ fn benchmark_directory_operations() {
         let (view, mut selector) = (store.get_view(), create_selector());
         for (description, port) in [
             ("select a path", 443),
-            ("select a path to a port that few exits allow", 25),
+            ("find that no exit allows a port", 25),
         ] {
             let request = PathRequest {
                 exit: ExitRequirement::Destination {
