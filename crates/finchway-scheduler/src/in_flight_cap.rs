@@ -142,3 +142,90 @@ impl InFlightCap {
         };
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TOLERATED_DELAY: Duration = Duration::from_millis(13);
+
+    /// A window-limited sender behind one FIFO.
+    struct Path {
+        cap: InFlightCap,
+        sample: TcpSample,
+        link_rate: f64,
+        foreign_delay: Duration,
+        now: Instant,
+    }
+
+    impl Path {
+        fn new(link_rate: f64, rtt_ms: u64) -> Self {
+            let now = Instant::now();
+            let sample = TcpSample {
+                min_rtt: Duration::from_millis(rtt_ms),
+                ..TcpSample::with_window(10, 0)
+            };
+            Self {
+                cap: InFlightCap::new(now),
+                sample,
+                link_rate,
+                foreign_delay: Duration::ZERO,
+                now,
+            }
+        }
+
+        /// Returns the link utilization and the sender's longest own queue.
+        fn run_for(&mut self, seconds: u64) -> (f64, Duration) {
+            let (start, initial_bytes) = (self.now, self.sample.acked_bytes);
+            let base_rtt = self.sample.min_rtt + self.foreign_delay;
+            let cwnd_bytes = (self.link_rate * (base_rtt.as_secs_f64() + 0.3)) as usize;
+            let mut max_queue_delay = Duration::ZERO;
+            while self.now - start < Duration::from_secs(seconds) {
+                let in_flight_bytes = self.cap.get_bytes().min(cwnd_bytes);
+                let rtt =
+                    Duration::from_secs_f64(in_flight_bytes as f64 / self.link_rate).max(base_rtt);
+                max_queue_delay = max_queue_delay.max(rtt - base_rtt);
+                self.now += rtt;
+                self.sample.acked_bytes += in_flight_bytes as u64;
+                self.cap.record_in_flight(in_flight_bytes);
+                self.cap
+                    .handle_sample(&self.sample, TOLERATED_DELAY, self.now);
+                // The sender learns the RTT of a round during the next round.
+                self.sample.smoothed_rtt = rtt;
+            }
+            let capacity_bytes = self.link_rate * (self.now - start).as_secs_f64();
+            (
+                (self.sample.acked_bytes - initial_bytes) as f64 / capacity_bytes,
+                max_queue_delay,
+            )
+        }
+    }
+
+    #[test]
+    fn cap_fills_the_link_with_a_short_queue() {
+        for (link_rate, rtt_ms) in [
+            (250e3, 20),
+            (2.5e6, 1),
+            (2.5e6, 20),
+            (12.5e6, 200),
+            (1e9, 20),
+        ] {
+            let mut path = Path::new(link_rate, rtt_ms);
+            path.run_for(10);
+            let (utilization, queue_delay) = path.run_for(30);
+            assert!(
+                utilization > 0.95 && queue_delay <= TOLERATED_DELAY,
+                "{link_rate} B/s, {rtt_ms} ms: {utilization}, {queue_delay:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn cap_does_not_yield_to_a_foreign_queue() {
+        let mut path = Path::new(2.5e6, 20);
+        path.run_for(5);
+        path.foreign_delay = Duration::from_millis(50);
+        let (utilization, _) = path.run_for(60);
+        assert!(utilization > 0.85, "{utilization}");
+    }
+}

@@ -118,12 +118,11 @@ impl WriteGate {
         if self.uplink.kind == SchedulerKind::Paced {
             let is_probe_due = match packet_count {
                 0 => false,
-                1 => {
-                    urgency != Urgency::Interactive && now - self.probed_at >= SMALL_PROBE_INTERVAL
-                }
+                1 => now - self.probed_at >= SMALL_PROBE_INTERVAL,
                 _ => now - self.probed_at >= PROBE_INTERVAL,
             };
-            if is_probe_due {
+            // Without bulk traffic a lower rate cannot shorten any queue.
+            if is_probe_due && urgency != Urgency::Interactive {
                 self.start_probe(index, byte_count, now);
             }
             self.update_estimate(now);
@@ -226,7 +225,7 @@ impl WriteGate {
             &socket.sample,
             queued_bytes,
             write_bytes,
-            self.uplink.pacer.get_charged_bytes(),
+            self.uplink.get_original_bytes(),
             Instant::now(),
         );
         self.next_poll_at = self
@@ -238,7 +237,7 @@ impl WriteGate {
     }
 
     fn poll_probes(&mut self, now: Instant) {
-        let charged_bytes = self.uplink.pacer.get_charged_bytes();
+        let charged_bytes = self.uplink.get_original_bytes();
         self.probes.retain_mut(|(index, probe)| {
             if probe.get_poll_time() > now {
                 return true;

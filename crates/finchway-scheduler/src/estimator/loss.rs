@@ -19,6 +19,8 @@ pub(super) struct LossMonitor {
     background_ratio: f64,
     /// Bytes per second that were sent and not lost in the last complete interval.
     pub delivered_rate: f64,
+    /// Share of the bytes of that interval that were retransmissions.
+    pub ratio: f64,
 }
 
 impl LossMonitor {
@@ -28,6 +30,7 @@ impl LossMonitor {
             initial_counters: UplinkCounters::default(),
             background_ratio: 0.0,
             delivered_rate: 0.0,
+            ratio: 0.0,
         }
     }
 
@@ -52,6 +55,7 @@ impl LossMonitor {
             BACKGROUND_GAIN * (ratio.min(MAX_BACKGROUND_RATIO) - self.background_ratio);
         self.delivered_rate =
             charged_bytes.saturating_sub(retransmitted_bytes) as f64 / elapsed.as_secs_f64();
+        self.ratio = ratio;
         self.started_at = now;
         self.initial_counters = counters;
         is_excessive

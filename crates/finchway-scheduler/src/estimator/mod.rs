@@ -1,10 +1,12 @@
 //! Layer 3: finds the highest pacing rate that leaves the uplink's FIFO empty.
 
+mod congestion;
 mod loss;
 mod queue_filter;
 
 use std::time::{Duration, Instant};
 
+use congestion::Congestion;
 use loss::LossMonitor;
 pub use queue_filter::DelaySample;
 use queue_filter::QueueFilter;
@@ -15,6 +17,12 @@ const INITIAL_RATE: f64 = 1_250_000.0;
 const MIN_RATE: f64 = 32_000.0;
 /// 400 Gbit/s.
 const MAX_RATE: f64 = 50e9;
+/// Queueing delay that counts as congestion at the initial rate. It exceeds the pacer's burst.
+const BASE_THRESHOLD_SECONDS: f64 = 0.0025;
+/// Two packets: a probe is acknowledged only after they have crossed the link.
+const PROBE_BYTES: f64 = 3000.0;
+/// Bound on that allowance. Without it, cuts raise the threshold above another sender's queue.
+const MAX_TRANSMISSION_SECONDS: f64 = 0.02;
 /// Share of the measured link rate at which growth restarts.
 const RESTART_RATIO: f64 = 0.95;
 /// Relative growth per second near the measured link rate.
@@ -29,11 +37,19 @@ const MIN_BINDING_RATIO: f64 = 0.7;
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(4);
 /// Longer intervals between updates are idle time.
 const MAX_UPDATE_INTERVAL: Duration = Duration::from_millis(20);
-/// Below one half, so that two relays that mistake each other for a greedy flow drain the queue.
-const HOLD_CAPACITY_RATIO: f64 = 0.47;
+/// Share of the capacity claimed against another sender.
+const COMPETING_SHARE: f64 = 0.5;
+/// The capacity cannot be measured beside another sender, and after this time it is out of date.
+const COMPETING_SHARE_PERIOD: Duration = Duration::from_secs(120);
+/// Share of the capacity below which a steady decline is attributed to another sender.
+const MIN_SHARE: f64 = 0.4;
+const MAX_DECLINE_COUNT: u32 = 4;
+const MIN_ROUTE_CHANGE_INTERVAL: Duration = Duration::from_secs(60);
+/// Loss ratio at which a search has found the limit.
+const SEARCH_LOSS_RATIO: f64 = 0.1;
 /// Below one, so that the queue drains if it was this sender's own.
 const HOLD_DELIVERED_RATIO: f64 = 0.85;
-const HOLD_DURATION: Duration = Duration::from_secs(10);
+const HOLD_DURATION: Duration = Duration::from_secs(4);
 const SEARCH_DURATION: Duration = Duration::from_secs(4);
 const SEARCH_GROWTH: f64 = 1.5;
 /// Half-life, in congested time, with which the capacity follows lower measurements.
@@ -73,8 +89,13 @@ pub struct UplinkEstimator {
     /// Share of recent time in which the pacer refused writes.
     binding_ratio: f64,
     updated_at: Instant,
-    /// Start and latest time of the current run of queues without a quiet interval.
-    congestion: Option<(Instant, Instant)>,
+    congestion: Option<Congestion>,
+    /// Delay of all paths that is not in their `min_rtt` and is not a queue.
+    route_delay: Duration,
+    /// When `route_delay` last rose, and the rate before that.
+    route_change: Option<(Instant, f64)>,
+    /// Consecutive restarts that each measured a lower link rate.
+    decline_count: u32,
     /// When the rate last restarted, and from which link rate.
     restart: (Instant, f64),
     capacity: Option<f64>,
@@ -88,11 +109,14 @@ impl UplinkEstimator {
             phase: Phase::Grow {
                 growth_seconds: f64::INFINITY,
             },
-            filter: QueueFilter::default(),
+            filter: QueueFilter::new(),
             loss: LossMonitor::new(now),
             binding_ratio: 0.0,
             updated_at: now,
             congestion: None,
+            route_delay: Duration::ZERO,
+            route_change: None,
+            decline_count: 0,
             restart: (now, 0.0),
             capacity: None,
         }
@@ -115,8 +139,13 @@ impl UplinkEstimator {
 
     /// Returns the shared queueing delay above which the rate is cut.
     pub fn get_delay_threshold(&self) -> Duration {
-        let noise_margin = (4 * self.filter.noise).min(Duration::from_millis(25));
-        Duration::from_secs_f64(0.002 + 3000.0 / self.rate) + noise_margin
+        let noise_margin = self.filter.compute_noise_margin();
+        let link_rate = self.rate.max(self.capacity.unwrap_or(0.0) / 2.0);
+        let transmission_seconds = (PROBE_BYTES / link_rate).min(MAX_TRANSMISSION_SECONDS);
+        // The threshold falls with the rate, so of two relays on one link the faster one yields first.
+        Duration::from_secs_f64(
+            BASE_THRESHOLD_SECONDS * (INITIAL_RATE / self.rate).powf(0.1) + transmission_seconds,
+        ) + noise_margin
     }
 
     /// Sets the configured upper bound of the rate.
@@ -128,7 +157,7 @@ impl UplinkEstimator {
     /// Returns whether a pacer that limits the traffic must have refused a write since the last update.
     pub fn is_update_due(&self, now: Instant) -> bool {
         now - self.updated_at
-            >= MIN_UPDATE_INTERVAL.max(Duration::from_secs_f64(3000.0 / self.rate))
+            >= MIN_UPDATE_INTERVAL.max(Duration::from_secs_f64(PROBE_BYTES / self.rate))
     }
 
     /// Grows the rate and checks for loss. `has_refused` tells whether the pacer has refused a
@@ -136,7 +165,8 @@ impl UplinkEstimator {
     pub fn update(&mut self, counters: UplinkCounters, has_refused: bool, now: Instant) {
         let elapsed = now - self.updated_at;
         self.updated_at = self.updated_at.max(now);
-        let max_interval = MAX_UPDATE_INTERVAL + Duration::from_secs_f64(6000.0 / self.rate);
+        let max_interval =
+            MAX_UPDATE_INTERVAL + Duration::from_secs_f64(2.0 * PROBE_BYTES / self.rate);
         let binding_duration = if has_refused {
             elapsed.min(max_interval)
         } else {
@@ -150,6 +180,9 @@ impl UplinkEstimator {
 
         let loss_interval = Duration::from_millis(250) + self.filter.mean_rtt;
         let has_excess_loss = self.loss.detect_excess_loss(counters, loss_interval, now);
+        if let Some(congestion) = &mut self.congestion {
+            congestion.has_loss |= has_excess_loss;
+        }
         match self.phase {
             Phase::Grow { .. } if has_excess_loss && now - self.restart.0 > 2 * loss_interval => {
                 self.restart_growth(
@@ -157,25 +190,29 @@ impl UplinkEstimator {
                     now,
                 );
             }
-            Phase::Search { until } if has_excess_loss || now >= until => {
-                self.hold_rate(HOLD_DELIVERED_RATIO * self.loss.delivered_rate, now);
+            Phase::Search { until } if self.loss.ratio > SEARCH_LOSS_RATIO || now >= until => {
+                self.set_rate(HOLD_DELIVERED_RATIO * self.loss.delivered_rate);
+                self.phase = Phase::Hold {
+                    until: now + HOLD_DURATION,
+                };
             }
-            Phase::Hold { until } if now >= until => {
-                self.phase = Phase::Search {
-                    until: now + SEARCH_DURATION,
-                }
-            }
+            Phase::Hold { until } if now >= until => self.start_search(now),
             _ => {}
         }
     }
 
     pub fn handle_delay_sample(&mut self, sample: DelaySample, now: Instant) {
         let threshold = self.get_delay_threshold();
-        let Some(queue_delay) = self.filter.add_sample(sample, threshold, now) else {
+        let Some(delay) = self.filter.add_sample(sample, threshold, now) else {
             return;
         };
-        let is_queued = queue_delay > threshold;
-        let congested_duration = self.track_congestion(is_queued, now);
+        self.route_delay = self.route_delay.min(delay);
+        let queue_delay = delay - self.route_delay;
+        self.track_congestion(queue_delay, threshold, now);
+        let is_foreign = self
+            .congestion
+            .as_ref()
+            .is_some_and(|congestion| congestion.is_foreign(self.filter.mean_rtt));
         match self.phase {
             Phase::Hold { .. } | Phase::Search { .. } if self.congestion.is_some() => {}
             Phase::Hold { .. } | Phase::Search { .. } => {
@@ -183,26 +220,20 @@ impl UplinkEstimator {
                     growth_seconds: ACCELERATION_DELAY,
                 }
             }
-            _ if congested_duration > Duration::from_secs(2) + 4 * self.filter.mean_rtt => {
-                match self.capacity {
-                    Some(capacity) => self.hold_rate(HOLD_CAPACITY_RATIO * capacity, now),
-                    None => {
-                        self.phase = Phase::Search {
-                            until: now + SEARCH_DURATION,
-                        }
-                    }
-                }
-            }
+            _ if is_foreign => self.start_search(now),
             Phase::Drain { link_rate } if queue_delay < threshold.mul_f64(0.75) => {
                 self.restart_growth(link_rate, now)
             }
-            _ if is_queued => self.drain_queue(queue_delay, threshold),
+            _ if queue_delay > threshold && self.congestion.is_some() => {
+                self.drain_queue(queue_delay, threshold)
+            }
             _ => {}
         }
     }
 
     fn grow_rate(&mut self, binding_seconds: f64) {
         let is_binding = self.binding_ratio >= MIN_BINDING_RATIO;
+        let claimed_rate = self.compute_claimed_rate();
         let growth = match &mut self.phase {
             Phase::Grow { growth_seconds } if is_binding || growth_seconds.is_infinite() => {
                 *growth_seconds += binding_seconds;
@@ -211,26 +242,44 @@ impl UplinkEstimator {
                 let max_growth = 0.2 / (self.filter.mean_rtt.as_secs_f64() + 0.01);
                 (BASE_GROWTH * doubling_count.exp2()).min(max_growth)
             }
-            Phase::Search { .. } if is_binding => SEARCH_GROWTH,
+            Phase::Search { .. } if is_binding && claimed_rate.is_none() => SEARCH_GROWTH,
             _ => return,
         };
         self.set_rate(self.rate * (1.0 + growth * binding_seconds));
     }
 
-    /// Returns for how long queues have followed each other without a quiet interval.
-    fn track_congestion(&mut self, is_queued: bool, now: Instant) -> Duration {
-        let quiet_interval = Duration::from_millis(400) + 2 * self.filter.mean_rtt;
+    fn track_congestion(&mut self, queue_delay: Duration, threshold: Duration, now: Instant) {
+        let rtt = self.filter.mean_rtt;
+        let has_link_to_itself = self.capacity.is_some() && !self.is_competing();
         self.congestion
-            .take_if(|(_, latest)| now - *latest > quiet_interval);
-        if is_queued {
-            self.congestion.get_or_insert((now, now)).1 = now;
+            .take_if(|congestion| congestion.has_ended(rtt, now));
+        if queue_delay > threshold && self.congestion.is_none() {
+            self.congestion = Some(Congestion::new(self.rate, now));
         }
-        self.congestion
-            .map_or(Duration::ZERO, |(start, latest)| latest - start)
+        let Some(congestion) = &mut self.congestion else {
+            return;
+        };
+        congestion.record_delay(queue_delay, threshold, now);
+        let is_repeated = self
+            .route_change
+            .is_some_and(|(changed_at, _)| now - changed_at < MIN_ROUTE_CHANGE_INTERVAL);
+        if !is_repeated
+            && has_link_to_itself
+            && let Some(added_delay) = congestion.detect_route_change(rtt)
+        {
+            let initial_rate = congestion.initial_rate;
+            self.route_delay += added_delay;
+            self.route_change = Some((now, initial_rate));
+            self.congestion = None;
+            self.restart_growth(initial_rate, now);
+        }
     }
 
     fn drain_queue(&mut self, queue_delay: Duration, threshold: Duration) {
-        let Some(link_rate) = self.filter.compute_drain_rate(threshold / 2) else {
+        let Some(link_rate) = self
+            .filter
+            .compute_drain_rate(self.route_delay + threshold / 2)
+        else {
             return;
         };
         let drain_duration = Duration::from_millis(150) + 2 * self.filter.mean_rtt;
@@ -242,9 +291,9 @@ impl UplinkEstimator {
 
     fn restart_growth(&mut self, link_rate: f64, now: Instant) {
         let (restarted_at, previous_rate) = self.restart;
-        if self.binding_ratio >= MIN_BINDING_RATIO
-            && (link_rate - previous_rate).abs() < 0.05 * link_rate
-        {
+        let is_binding = self.binding_ratio >= MIN_BINDING_RATIO;
+        let is_declining = link_rate < 0.99 * previous_rate;
+        if is_binding && !is_declining && link_rate < 1.05 * previous_rate {
             let age = (now - restarted_at).min(Duration::from_secs(3));
             let retained =
                 self.capacity.unwrap_or(0.0) * (-age.div_duration_f64(CAPACITY_HALF_LIFE)).exp2();
@@ -255,13 +304,44 @@ impl UplinkEstimator {
         self.phase = Phase::Grow {
             growth_seconds: 0.0,
         };
+
+        // A longer route leaves the link rate as it was; a standing queue of another sender does not.
+        if self
+            .route_change
+            .is_some_and(|(_, rate)| link_rate < MIN_SHARE * rate)
+        {
+            self.route_delay = Duration::ZERO;
+        }
+        // A flow with a long RTT fills no queue while this sender yields, but takes all that it yields.
+        self.decline_count = if is_binding && is_declining {
+            self.decline_count + 1
+        } else {
+            0
+        };
+        if self.decline_count >= MAX_DECLINE_COUNT
+            && self
+                .capacity
+                .is_none_or(|capacity| link_rate < MIN_SHARE * capacity)
+        {
+            self.start_search(now);
+        }
     }
 
-    fn hold_rate(&mut self, rate: f64, now: Instant) {
-        self.set_rate(rate);
-        self.phase = Phase::Hold {
-            until: now + HOLD_DURATION,
+    fn start_search(&mut self, now: Instant) {
+        self.route_delay = Duration::ZERO;
+        self.set_rate(self.compute_claimed_rate().unwrap_or(self.rate));
+        self.phase = Phase::Search {
+            until: now + SEARCH_DURATION,
         };
+    }
+
+    fn compute_claimed_rate(&self) -> Option<f64> {
+        let period_count = self
+            .congestion
+            .as_ref()?
+            .get_duration()
+            .div_duration_f64(COMPETING_SHARE_PERIOD);
+        (period_count < 1.0).then_some(self.capacity? * COMPETING_SHARE)
     }
 
     fn set_rate(&mut self, rate: f64) {

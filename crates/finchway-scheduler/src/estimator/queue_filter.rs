@@ -19,6 +19,12 @@ const RATE_SPAN: Duration = Duration::from_millis(200);
 const MIN_RATE_SPAN: Duration = Duration::from_millis(40);
 const NOISE_INTERVAL: Duration = Duration::from_millis(50);
 const NOISE_GAIN: f64 = 1.0 / 40.0;
+/// The noise that the polling interval causes.
+const JITTER_FREE_NOISE: Duration = Duration::from_micros(200);
+const NOISE_MULTIPLIER: u32 = 7;
+const MAX_NOISE_MARGIN: Duration = Duration::from_millis(20);
+/// The RTT assumed before the first sample.
+const INITIAL_RTT: Duration = Duration::from_millis(40);
 
 /// The result of one [`Probe`](crate::Probe).
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -44,13 +50,27 @@ pub(super) struct QueueFilter {
     /// Selected samples in order of `sent_at`, covering [`RATE_SPAN`].
     selections: VecDeque<DelaySample>,
     noise_reference: Option<(Instant, Duration)>,
-    /// Mean change of the filtered delay per [`NOISE_INTERVAL`].
-    pub noise: Duration,
+    /// Latest change of the filtered delay, in seconds per [`NOISE_INTERVAL`].
+    delay_slope: f64,
+    /// Half the mean change of that slope.
+    noise: Duration,
     /// Mean `min_rtt` of the window, which is the delay of the control loop.
     pub mean_rtt: Duration,
 }
 
 impl QueueFilter {
+    pub fn new() -> Self {
+        Self {
+            mean_rtt: INITIAL_RTT,
+            ..Self::default()
+        }
+    }
+
+    /// Returns by how much jitter alone may raise the filtered delay.
+    pub fn compute_noise_margin(&self) -> Duration {
+        (NOISE_MULTIPLIER * self.noise.saturating_sub(JITTER_FREE_NOISE)).min(MAX_NOISE_MARGIN)
+    }
+
     /// Adds a sample and returns the shared queueing delay, once there are enough samples.
     pub fn add_sample(
         &mut self,
@@ -121,10 +141,14 @@ impl QueueFilter {
         }
     }
 
-    fn update_noise(&mut self, queue_delay: Duration, threshold: Duration, now: Instant) {
+    fn update_noise(&mut self, queue_delay: Duration, max_change: Duration, now: Instant) {
         let (measured_at, previous_delay) = *self.noise_reference.get_or_insert((now, queue_delay));
         if now - measured_at >= NOISE_INTERVAL {
-            let change = queue_delay.abs_diff(previous_delay).min(threshold);
+            // The second difference is blind to the steady rise and fall of a real queue.
+            let slope = queue_delay.as_secs_f64() - previous_delay.as_secs_f64();
+            let change =
+                Duration::from_secs_f64((slope - self.delay_slope).abs() / 2.0).min(max_change);
+            self.delay_slope = slope;
             self.noise = self.noise.mul_f64(1.0 - NOISE_GAIN) + change.mul_f64(NOISE_GAIN);
             self.noise_reference = Some((now, queue_delay));
         }

@@ -80,6 +80,13 @@ impl Uplink {
         self.pacer.charge_unpaced_traffic(byte_count, now);
     }
 
+    /// Returns the pacer's total without retransmissions, which replace bytes that the link dropped.
+    pub(super) fn get_original_bytes(&self) -> u64 {
+        self.pacer
+            .get_charged_bytes()
+            .saturating_sub(self.retransmitted_bytes.load(Relaxed))
+    }
+
     pub(super) fn record_retransmission(&self, byte_count: u64, now: Instant) {
         self.retransmitted_bytes.fetch_add(byte_count, Relaxed);
         self.pacer.charge_unpaced_traffic(byte_count as usize, now);

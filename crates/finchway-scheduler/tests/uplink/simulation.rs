@@ -1,0 +1,170 @@
+//! A fluid model of paced senders and an optional greedy flow behind one drop-tail FIFO.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use finchway_scheduler::{DelaySample, UplinkCounters, UplinkEstimator};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+pub const MBIT: f64 = 125_000.0;
+const STEP: Duration = Duration::from_millis(1);
+const STEPS_PER_PROBE: u32 = 3;
+
+pub struct Sender {
+    pub estimator: UplinkEstimator,
+    /// The rate that the circuits offer, in bytes per second.
+    pub offered_rate: f64,
+    counters: UplinkCounters,
+    /// Samples with the times at which their ACKs arrive.
+    pending_samples: VecDeque<(Instant, DelaySample)>,
+}
+
+pub struct Simulation {
+    pub link_rate: f64,
+    pub fifo_seconds: f64,
+    /// Upper bound of a uniformly distributed delay of each ACK.
+    pub jitter_seconds: f64,
+    /// Delay that `min_rtt` does not include, as after a route change.
+    pub extra_delay_seconds: f64,
+    /// Congestion window of a Reno flow that shares the FIFO.
+    pub greedy_window_bytes: Option<f64>,
+    pub senders: Vec<Sender>,
+    rtt: Duration,
+    queued_bytes: f64,
+    greedy_recovery_end: Instant,
+    now: Instant,
+    rng: StdRng,
+}
+
+#[derive(Debug)]
+pub struct Outcome {
+    pub p99_delay_ms: f64,
+    /// Each sender's accepted bytes as a share of the link rate.
+    pub shares: Vec<f64>,
+}
+
+impl Simulation {
+    pub fn new(link_mbit: f64, rtt_ms: u64) -> Self {
+        let now = Instant::now();
+        let mut simulation = Self {
+            link_rate: link_mbit * MBIT,
+            fifo_seconds: 0.1,
+            jitter_seconds: 0.0,
+            extra_delay_seconds: 0.0,
+            greedy_window_bytes: None,
+            senders: Vec::new(),
+            rtt: Duration::from_millis(rtt_ms),
+            queued_bytes: 0.0,
+            greedy_recovery_end: now,
+            now,
+            rng: StdRng::seed_from_u64(rtt_ms),
+        };
+        simulation.add_sender();
+        simulation
+    }
+
+    pub fn add_sender(&mut self) {
+        self.senders.push(Sender {
+            estimator: UplinkEstimator::new(self.now),
+            offered_rate: f64::INFINITY,
+            counters: UplinkCounters::default(),
+            pending_samples: VecDeque::new(),
+        });
+    }
+
+    pub fn run_for(&mut self, seconds: u32) -> Outcome {
+        let mut shares = vec![0.0; self.senders.len()];
+        let mut delays = Vec::new();
+        for step_index in 0..seconds * 1000 {
+            self.now += STEP;
+            let delay_seconds = self.queued_bytes / self.link_rate;
+            delays.push(delay_seconds);
+            if step_index % STEPS_PER_PROBE == 0 {
+                self.send_probes(delay_seconds);
+            }
+            for (share, accepted_bytes) in shares.iter_mut().zip(self.advance_queue(delay_seconds))
+            {
+                *share += accepted_bytes / (self.link_rate * f64::from(seconds));
+            }
+            self.senders
+                .iter_mut()
+                .for_each(|sender| sender.update_estimator(self.now));
+        }
+        delays.sort_by(f64::total_cmp);
+        Outcome {
+            p99_delay_ms: 1000.0 * delays[delays.len() * 99 / 100],
+            shares,
+        }
+    }
+
+    fn send_probes(&mut self, delay_seconds: f64) {
+        for sender in &mut self.senders {
+            let delay = Duration::from_secs_f64(
+                delay_seconds
+                    + self.extra_delay_seconds
+                    + self.jitter_seconds * self.rng.random::<f64>(),
+            );
+            let poll_error = (delay / 8).max(STEP).mul_f64(self.rng.random());
+            let sample = DelaySample {
+                sent_at: self.now,
+                charged_bytes: sender.counters.charged_bytes - sender.counters.retransmitted_bytes,
+                queue_delay: delay.saturating_sub(poll_error),
+                min_rtt: self.rtt,
+            };
+            let arrives_at = self.now + self.rtt + delay;
+            let index = sender
+                .pending_samples
+                .partition_point(|(time, _)| *time <= arrives_at);
+            sender.pending_samples.insert(index, (arrives_at, sample));
+        }
+    }
+
+    /// Returns the bytes that the FIFO accepted from each sender in this step.
+    fn advance_queue(&mut self, delay_seconds: f64) -> Vec<f64> {
+        let loaded_rtt = self.rtt + Duration::from_secs_f64(delay_seconds);
+        let greedy_bytes =
+            self.greedy_window_bytes.unwrap_or(0.0) * STEP.div_duration_f64(loaded_rtt);
+        let arriving_bytes = greedy_bytes
+            + self
+                .senders
+                .iter()
+                .map(Sender::compute_step_bytes)
+                .sum::<f64>();
+        let backlog_bytes =
+            (self.queued_bytes + arriving_bytes - self.link_rate * STEP.as_secs_f64()).max(0.0);
+        self.queued_bytes = backlog_bytes.min(self.fifo_seconds * self.link_rate);
+        let loss_ratio = (backlog_bytes - self.queued_bytes) / arriving_bytes;
+        if let Some(window_bytes) = &mut self.greedy_window_bytes {
+            *window_bytes += 1500.0 * STEP.div_duration_f64(loaded_rtt);
+            if loss_ratio > 0.0 && self.now > self.greedy_recovery_end {
+                *window_bytes *= 0.7;
+                self.greedy_recovery_end = self.now + loaded_rtt;
+            }
+        }
+        let send = |sender: &mut Sender| {
+            let sent_bytes = sender.compute_step_bytes();
+            sender.counters.charged_bytes += sent_bytes as u64;
+            sender.counters.retransmitted_bytes += (sent_bytes * loss_ratio) as u64;
+            sent_bytes * (1.0 - loss_ratio)
+        };
+        self.senders.iter_mut().map(send).collect()
+    }
+}
+
+impl Sender {
+    fn compute_step_bytes(&self) -> f64 {
+        self.offered_rate.min(self.estimator.get_rate() as f64) * STEP.as_secs_f64()
+    }
+
+    fn update_estimator(&mut self, now: Instant) {
+        if self.estimator.is_update_due(now) {
+            let has_refused = self.offered_rate > self.estimator.get_rate() as f64;
+            self.estimator.update(self.counters, has_refused, now);
+        }
+        while let Some((_, sample)) = self.pending_samples.pop_front_if(|(time, _)| *time <= now) {
+            self.estimator.handle_delay_sample(sample, now);
+        }
+    }
+}
