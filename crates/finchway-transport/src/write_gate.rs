@@ -2,6 +2,8 @@
 
 mod kist;
 mod socket;
+#[cfg(test)]
+mod tests;
 mod uplink;
 
 use std::{

@@ -122,15 +122,11 @@ fn greedy_flow_that_started_first_does_not_starve_the_sender() {
 
 #[test]
 fn two_senders_share_a_link_with_a_short_queue() {
-    for mut simulation in create_settled_simulations() {
+    // Shares converge only where the two thresholds differ by a good part of the queue's overshoot.
+    let min_shares = [0.4, 0.4, 0.4, 0.25, 0.1, 0.1];
+    for (mut simulation, min_share) in create_settled_simulations().zip(min_shares) {
         simulation.add_sender();
         simulation.run_for(15);
-        // The thresholds of two senders differ too little on a faster link for equal shares.
-        let min_share = if simulation.link_rate <= 200.0 * MBIT {
-            0.3
-        } else {
-            0.1
-        };
         assert_outcome(simulation.run_for(60), min_share, 30.0);
     }
 }

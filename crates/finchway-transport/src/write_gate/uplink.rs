@@ -109,6 +109,7 @@ impl Uplink {
         }
         for sample in samples {
             estimator.handle_delay_sample(sample, now);
+            tracing::trace!(delay = ?sample.queue_delay, rate = estimator.get_rate(), threshold = ?estimator.get_delay_threshold(), is_competing = estimator.is_competing(), "probe completed");
         }
         self.pacer.set_rate(estimator.get_rate());
         (!estimator.is_competing()).then(|| estimator.get_delay_threshold())
