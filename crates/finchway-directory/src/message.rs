@@ -25,8 +25,8 @@ pub const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The limit for every message that holds no lists.
 pub const MAX_SMALL_MESSAGE_SIZE: usize = 16 * 1024;
 pub const REFERRAL_CACHE_COUNT: usize = 8;
-/// Keys make up most of a list, so higher levels gain little (`journal/directory-format.md`).
-const COMPRESSION_LEVEL: i32 = 1;
+/// Level 1 is 20% larger; level 9 saves 6% at five times the CPU (`journal/directory-format.md`).
+const COMPRESSION_LEVEL: i32 = 3;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
