@@ -5,6 +5,8 @@ use std::{
     net::{Ipv4Addr, SocketAddr},
 };
 
+use serde::{Deserialize, Deserializer, Serialize, de};
+
 use crate::text::{TextValue, implement_text_conversions};
 
 /// An IP address and a port. `localhost` is the only host name, so that parsing never uses DNS.
@@ -34,6 +36,45 @@ impl fmt::Display for Address {
 }
 
 implement_text_conversions!(Address);
+
+/// One address, or an array of at least one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(transparent)]
+pub struct AddressList(pub Vec<SocketAddr>);
+
+impl<'de> Deserialize<'de> for AddressList {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let addresses = deserializer.deserialize_any(AddressListVisitor)?;
+        Ok(Self(addresses.iter().map(|address| address.0).collect()))
+    }
+}
+
+/// An untagged enum would replace the cause of an error with "did not match any variant".
+struct AddressListVisitor;
+
+impl<'de> de::Visitor<'de> for AddressListVisitor {
+    type Value = Vec<Address>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "{}, or an array of them",
+            Address::EXPECTED_FORMS
+        )
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<Self::Value, E> {
+        Ok(vec![text.parse().map_err(E::custom)?])
+    }
+
+    fn visit_seq<A: de::SeqAccess<'de>>(self, sequence: A) -> Result<Self::Value, A::Error> {
+        let addresses = Vec::deserialize(de::value::SeqAccessDeserializer::new(sequence))?;
+        if addresses.is_empty() {
+            return Err(de::Error::invalid_length(0, &self));
+        }
+        Ok(addresses)
+    }
+}
 
 #[cfg(test)]
 mod tests {

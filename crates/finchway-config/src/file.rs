@@ -50,8 +50,20 @@ impl ConfigFile {
     }
 
     pub fn parse<T: DeserializeOwned>(&self) -> Result<T, ConfigError> {
-        let deserializer =
-            Deserializer::parse(&self.text).map_err(|error| self.convert_syntax_error(&error))?;
+        let deserializer = Deserializer::parse(&self.text);
+        self.deserialize(deserializer.map_err(|error| self.convert_syntax_error(&error))?)
+    }
+
+    /// Like [`Self::parse`], but ignores syntax errors in keys that `T` does not need.
+    pub fn parse_leniently<T: DeserializeOwned>(&self) -> Result<T, ConfigError> {
+        let (table, _) = DeTable::parse_recoverable(&self.text);
+        self.deserialize(table.into()).or_else(|_| self.parse())
+    }
+
+    fn deserialize<T: DeserializeOwned>(
+        &self,
+        deserializer: Deserializer,
+    ) -> Result<T, ConfigError> {
         serde_path_to_error::deserialize(deserializer).map_err(|error| {
             // An empty path means that a top-level key is missing, which no line is the cause of.
             let key = error.path().iter().next().map(|_| error.path().to_string());

@@ -1,1 +1,45 @@
-fn main() {}
+//! The `finchway` command: parses arguments, runs one subcommand and maps errors to exit statuses.
+
+mod cli;
+mod config;
+mod connect;
+mod daemon;
+mod process;
+mod status;
+
+use std::{io, process::ExitCode};
+
+use clap::Parser;
+use finchway_config::ConfigError;
+use finchway_directory::DirectoryError;
+
+/// Also what `clap` exits with for bad usage.
+const BAD_CONFIGURATION_STATUS: u8 = 2;
+
+// No thread starts here: `demo` and `testnet run` enter a user namespace, which requires a
+// single-threaded process.
+fn main() -> ExitCode {
+    let arguments = cli::Arguments::parse();
+    process::initialize_logging(arguments.log_level);
+    process::raise_descriptor_limit();
+    cli::run_command(arguments.command).unwrap_or_else(report_error)
+}
+
+fn report_error(error: anyhow::Error) -> ExitCode {
+    let io_error_kind = error.downcast_ref().map(io::Error::kind);
+    // As in `finchway status | head -1`, where a message would be noise.
+    let is_output_closed =
+        io_error_kind == Some(io::ErrorKind::BrokenPipe) && error.chain().len() == 1;
+    if !is_output_closed {
+        eprintln!("error: {error:#}");
+    }
+    let is_invalid_setting = matches!(
+        error.downcast_ref(),
+        Some(DirectoryError::InvalidSetting { .. })
+    );
+    if is_invalid_setting || error.chain().any(|cause| cause.is::<ConfigError>()) {
+        ExitCode::from(BAD_CONFIGURATION_STATUS)
+    } else {
+        ExitCode::FAILURE
+    }
+}

@@ -1,0 +1,172 @@
+//! The command line. Help, man pages and shell completions are all generated from these types.
+
+use std::{
+    fs,
+    io::{self, Write},
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+
+use anyhow::{Context, Result};
+use clap::{Args, CommandFactory, Parser, Subcommand};
+use clap_complete::Shell;
+use finchway_client::Client;
+use finchway_config::NodeKind;
+use finchway_directory::Authority;
+use finchway_relay::{Endpoint, Relay};
+use finchway_storage::load_or_create_identity_key;
+use finchway_testnet::{
+    DemoArguments, RandomArguments, RunArguments, print_random_scenario, run_demo, run_scenario,
+    up::{UpArguments, run_local_network},
+};
+use tracing::level_filters::LevelFilter;
+
+use crate::{
+    config::format_effective_config,
+    connect::{ConnectArguments, run_connect},
+    daemon::run_daemon,
+    status::{format_status, format_status_json, run_top},
+};
+
+/// An onion relay network that keeps interactive traffic fast under load
+#[derive(Debug, Parser)]
+#[command(name = "finchway", version, max_term_width = 100)]
+#[command(
+    after_help = "Exit status: 0 success, 1 a failed run or check, 2 bad usage or configuration."
+)]
+pub struct Arguments {
+    #[command(subcommand)]
+    pub command: Command,
+    /// Least severe level to log to standard error: off, error, warn, info, debug or trace
+    #[arg(long, global = true, value_name = "LEVEL", default_value = "info")]
+    #[arg(
+        env = "FINCHWAY_LOG_LEVEL",
+        hide_env_values = true,
+        display_order = 100
+    )]
+    pub log_level: LevelFilter,
+}
+
+#[derive(Debug, Subcommand)]
+pub enum Command {
+    /// Compare idle and loaded latency of each scheduler on a local network
+    ///
+    /// Takes about a minute, and needs neither root nor configuration.
+    Demo(DemoArguments),
+    /// Run a relay
+    ///
+    /// SIGHUP reloads the configuration. SIGTERM tells clients to move their streams and exits
+    /// once they have, or after shutdown_timeout. SIGINT exits at once.
+    Relay(ConfigArgument),
+    /// Run a SOCKS5 and HTTP CONNECT proxy that carries streams over three relays
+    Client(ConfigArgument),
+    /// Run a directory authority
+    Directory(ConfigArgument),
+    /// Terminate streams beside a service, so that they survive the loss of any relay
+    Endpoint(ConfigArgument),
+    /// Create a data directory and its key if absent, and print the public identity
+    Keygen {
+        /// The node's data_directory
+        #[arg(long, value_name = "DIR")]
+        data_directory: PathBuf,
+    },
+    /// Check a configuration file and print the effective settings
+    CheckConfig {
+        /// The daemon that the file is for
+        kind: NodeKind,
+        /// The configuration file
+        file: PathBuf,
+    },
+    /// Carry one stream on standard input and output, for ssh's ProxyCommand
+    ///
+    /// The stream has a circuit of its own. The end of standard input closes only the sending
+    /// direction. The exit status is 0 once both directions have ended, and 1 after a reset.
+    Connect(ConnectArguments),
+    /// Print the state of a running daemon
+    Status {
+        #[command(flatten)]
+        config: ConfigArgument,
+        /// Print everything that the daemon reports, as JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Show the state of a running daemon live
+    Top(ConfigArgument),
+    /// Run test networks on this machine
+    #[command(subcommand)]
+    Testnet(TestnetCommand),
+    /// Write man pages and shell completions
+    GenerateAssets {
+        /// Where to create the directories man and completions
+        #[arg(long, value_name = "DIR")]
+        output_directory: PathBuf,
+    },
+}
+
+#[derive(Debug, Subcommand)]
+pub enum TestnetCommand {
+    /// Run a network on loopback until SIGINT or SIGTERM
+    ///
+    /// Writes DIR/testnet.json, which lists every node's addresses, once all clients can open
+    /// streams through all relays. The exits allow loopback destinations only.
+    Up(UpArguments),
+    /// Run a scenario in network namespaces, check the promises and write a report
+    Run(RunArguments),
+    /// Print a scenario with a randomly drawn topology and load
+    Random(RandomArguments),
+}
+
+#[derive(Debug, Args)]
+pub struct ConfigArgument {
+    /// The daemon's configuration file
+    #[arg(long = "config", value_name = "FILE")]
+    path: PathBuf,
+}
+
+pub fn run_command(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Demo(arguments) => return run_demo(arguments),
+        Command::Relay(config) => run_daemon::<Relay>(&config.path)?,
+        Command::Client(config) => run_daemon::<Client>(&config.path)?,
+        Command::Directory(config) => run_daemon::<Authority>(&config.path)?,
+        Command::Endpoint(config) => run_daemon::<Endpoint>(&config.path)?,
+        Command::Keygen { data_directory } => {
+            let identity = load_or_create_identity_key(&data_directory)?.get_identity();
+            print_result(&identity.to_string())?;
+        }
+        Command::CheckConfig { kind, file } => {
+            print_result(&format_effective_config(kind, &file)?)?
+        }
+        Command::Connect(arguments) => run_connect(&arguments)?,
+        Command::Status { config, json: true } => print_result(&format_status_json(&config.path)?)?,
+        Command::Status { config, .. } => print_result(&format_status(&config.path)?)?,
+        Command::Top(config) => run_top(&config.path)?,
+        Command::Testnet(TestnetCommand::Up(arguments)) => run_local_network(&arguments)?,
+        Command::Testnet(TestnetCommand::Run(arguments)) => return run_scenario(arguments),
+        Command::Testnet(TestnetCommand::Random(arguments)) => print_random_scenario(arguments)?,
+        Command::GenerateAssets { output_directory } => generate_assets(&output_directory)
+            .with_context(|| format!("cannot write to {}", output_directory.display()))?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Unlike `println!`, this does not panic when standard output is closed or its disk is full.
+fn print_result(text: &str) -> io::Result<()> {
+    writeln!(io::stdout(), "{}", text.trim_end())
+}
+
+fn generate_assets(output_directory: &Path) -> io::Result<()> {
+    let [man_directory, completion_directory] =
+        ["man", "completions"].map(|name| output_directory.join(name));
+    fs::create_dir_all(&man_directory)?;
+    fs::create_dir_all(&completion_directory)?;
+    for shell in [Shell::Bash, Shell::Zsh, Shell::Fish] {
+        clap_complete::generate_to(
+            shell,
+            &mut Arguments::command(),
+            "finchway",
+            &completion_directory,
+        )?;
+    }
+    clap_mangen::generate_to(Arguments::command(), man_directory)
+}

@@ -1,0 +1,136 @@
+//! Daemon configuration files. `docs/configuration.md` describes every key.
+//!
+//! A file is flat, and is parsed once per section: the common keys, the data path's and those of one
+//! kind of daemon. `#[serde(flatten)]` would do it in one pass, but loses the line of an error.
+
+mod kinds;
+mod sections;
+
+use std::path::Path;
+
+use finchway_config::{Address, ConfigError, ConfigFile, NodeKind};
+use serde::{Serialize, de::DeserializeOwned};
+use serde_aux::serde_introspection::serde_introspect;
+
+use self::sections::{CommonConfig, DataPathConfig};
+pub use self::{
+    kinds::{AuthorityConfig, ClientConfig, DEFAULT_SOCKS_LISTEN, EndpointConfig, RelayConfig},
+    sections::read_data_directory,
+};
+
+/// The keys that a daemon reads only when it starts.
+const STARTUP_KEYS: [&str; 9] = [
+    "data_directory",
+    "metrics_listen",
+    "testing_network",
+    "authorities",
+    "listen",
+    "socks_listen",
+    "scheduler",
+    "worker_threads",
+    "history_file",
+];
+
+/// The keys that are particular to one kind of daemon.
+pub trait KindConfig: DeserializeOwned + Serialize {
+    const KIND: NodeKind;
+
+    /// What the daemon's crate takes.
+    type Settings;
+
+    /// Checks what deserialization cannot, and converts.
+    fn create_settings(config: &Config<Self>) -> Result<Self::Settings, ConfigError>;
+
+    /// Reports valid settings that the operator may not have intended.
+    fn log_warnings(&self) {}
+}
+
+pub struct Config<K> {
+    file: ConfigFile,
+    pub common: CommonConfig,
+    pub data_path: DataPathConfig,
+    kind: K,
+}
+
+impl<K: KindConfig> Config<K> {
+    pub fn load(path: &Path) -> Result<(Self, K::Settings), ConfigError> {
+        let file = ConfigFile::read(path)?;
+        file.check_keys(&Self::list_keys())?;
+        let common = CommonConfig::parse(&file)?;
+        let config = Self {
+            data_path: DataPathConfig::parse(&file, common.testing_network)?,
+            kind: file.parse()?,
+            common,
+            file,
+        };
+        let settings = K::create_settings(&config)?;
+        if let Some(address) = config.common.metrics_listen {
+            warn_unless_loopback("metrics_listen", address, "can observe this node's traffic");
+        }
+        config.kind.log_warnings();
+        Ok((config, settings))
+    }
+
+    /// A reload is all or nothing, so that a daemon always runs with the settings of one file.
+    pub fn check_reloadable(&self, running_config: &Self) -> Result<(), ConfigError> {
+        let (table, running_table) = (self.to_table(), running_config.to_table());
+        match STARTUP_KEYS
+            .into_iter()
+            .find(|&key| table.get(key) != running_table.get(key))
+        {
+            Some(key) => Err(self
+                .file
+                .reject_key(key, "changing this key requires a restart")),
+            None => Ok(()),
+        }
+    }
+
+    fn list_keys() -> Vec<&'static str> {
+        let mut keys = [serde_introspect::<CommonConfig>(), serde_introspect::<K>()].concat();
+        if K::KIND != NodeKind::Directory {
+            keys.extend(serde_introspect::<DataPathConfig>());
+        }
+        keys
+    }
+
+    fn to_table(&self) -> toml::Table {
+        let sections = [
+            toml::Table::try_from(&self.common),
+            toml::Table::try_from(&self.kind),
+            toml::Table::try_from(&self.data_path),
+        ];
+        sections
+            .into_iter()
+            .flat_map(|section| section.expect("the values came from TOML"))
+            .collect()
+    }
+
+    fn format_effective(path: &Path) -> Result<String, ConfigError> {
+        let table = Self::load(path)?.0.to_table();
+        let lines = Self::list_keys()
+            .into_iter()
+            .map(|key| match table.get(key) {
+                Some(value) => format!("{key} = {value}\n"),
+                None => format!("# {key} is not set\n"),
+            });
+        Ok(lines.collect())
+    }
+}
+
+/// Checks the file at `path` and returns every key with its effective value, as TOML.
+pub fn format_effective_config(kind: NodeKind, path: &Path) -> Result<String, ConfigError> {
+    match kind {
+        NodeKind::Relay => Config::<RelayConfig>::format_effective(path),
+        NodeKind::Client => Config::<ClientConfig>::format_effective(path),
+        NodeKind::Directory => Config::<AuthorityConfig>::format_effective(path),
+        NodeKind::Endpoint => Config::<EndpointConfig>::format_effective(path),
+    }
+}
+
+fn warn_unless_loopback(key: &str, address: Address, consequence: &str) {
+    if !address.0.ip().is_loopback() {
+        tracing::warn!(
+            "{key} {address} is not a loopback address; anyone who reaches it {consequence}"
+        );
+    }
+}

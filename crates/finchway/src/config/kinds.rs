@@ -1,0 +1,186 @@
+//! The keys that are particular to each kind of daemon.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
+use finchway_client::{ClientSettings, EndpointAddress};
+use finchway_config::{Address, AddressList, ConfigError, NodeKind, Rate, Size, TimeSpan};
+use finchway_directory::{AuthoritySettings, ExitPolicy, FamilySecret, PathSettings, Roles};
+use finchway_protocol::identity::Identity;
+use finchway_relay::{
+    AuthorizedClients, DEFAULT_SHUTDOWN_TIMEOUT, EndpointSettings, RelaySettings,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Config, KindConfig,
+    sections::{MIN_RATE, check_minimum, locate_invalid_setting},
+    warn_unless_loopback,
+};
+
+pub const DEFAULT_SOCKS_LISTEN: Address =
+    Address(SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 9050));
+
+#[derive(Deserialize, Serialize)]
+pub struct RelayConfig {
+    listen: AddressList,
+    advertised_addresses: Option<AddressList>,
+    #[serde(default)]
+    roles: Roles,
+    #[serde(default)]
+    exit_policy: ExitPolicy,
+    family_secret: Option<FamilySecret>,
+    advertised_bandwidth: Option<Rate>,
+    monthly_quota: Option<Size>,
+    max_circuits: Option<usize>,
+    #[serde(default = "get_default_shutdown_timeout")]
+    shutdown_timeout: TimeSpan,
+}
+
+impl KindConfig for RelayConfig {
+    const KIND: NodeKind = NodeKind::Relay;
+    type Settings = RelaySettings;
+
+    fn create_settings(config: &Config<Self>) -> Result<RelaySettings, ConfigError> {
+        let (file, relay) = (&config.file, &config.kind);
+        check_minimum(
+            file,
+            "advertised_bandwidth",
+            relay.advertised_bandwidth,
+            MIN_RATE,
+        )?;
+        let settings = RelaySettings {
+            listen: relay.listen.0.clone(),
+            advertised_addresses: relay.advertised_addresses.clone().unwrap_or_default().0,
+            roles: relay.roles,
+            exit_policy: relay.exit_policy.clone(),
+            advertised_bandwidth: relay.advertised_bandwidth.map(Rate::as_bytes_per_second),
+            family_secret: relay.family_secret.clone(),
+            max_circuits: relay.max_circuits,
+            monthly_quota: relay.monthly_quota.map(Size::as_bytes),
+            shutdown_timeout: relay.shutdown_timeout.as_duration(),
+            directory: config.common.create_directory_settings(file)?,
+            data_path: config.data_path.create_settings(),
+        };
+        locate_invalid_setting(file, settings.validate())?;
+        Ok(settings)
+    }
+
+    fn log_warnings(&self) {
+        if !self.roles.exit && self.exit_policy != ExitPolicy::default() {
+            tracing::warn!(r#"exit_policy has no effect, because roles does not include "exit""#);
+        }
+    }
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct ClientConfig {
+    #[serde(default = "get_default_socks_listen")]
+    socks_listen: Address,
+    #[serde(default)]
+    guards: Vec<Identity>,
+    #[serde(default)]
+    middles: Vec<Identity>,
+    #[serde(default)]
+    exits: Vec<Identity>,
+    #[serde(default)]
+    endpoints: Vec<EndpointEntry>,
+}
+
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+struct EndpointEntry {
+    hostname: String,
+    address: Address,
+    identity: Identity,
+}
+
+impl KindConfig for ClientConfig {
+    const KIND: NodeKind = NodeKind::Client;
+    type Settings = ClientSettings;
+
+    fn create_settings(config: &Config<Self>) -> Result<ClientSettings, ConfigError> {
+        let (file, client) = (&config.file, &config.kind);
+        let convert_entry = |entry: &EndpointEntry| EndpointAddress {
+            hostname: entry.hostname.clone(),
+            address: entry.address.0,
+            identity: entry.identity,
+        };
+        let endpoints: Vec<_> = client.endpoints.iter().map(convert_entry).collect();
+        EndpointAddress::validate_list(&endpoints)
+            .map_err(|cause| file.reject_key("endpoints", cause))?;
+        Ok(ClientSettings {
+            socks_listen: client.socks_listen.0,
+            directory: config.common.create_directory_settings(file)?,
+            paths: PathSettings {
+                guards: client.guards.clone(),
+                middles: client.middles.clone(),
+                exits: client.exits.clone(),
+            },
+            endpoints,
+            data_path: config.data_path.create_settings(),
+        })
+    }
+
+    fn log_warnings(&self) {
+        warn_unless_loopback(
+            "socks_listen",
+            self.socks_listen,
+            "can use this proxy and its endpoints",
+        );
+    }
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct AuthorityConfig {
+    listen: Address,
+}
+
+impl KindConfig for AuthorityConfig {
+    const KIND: NodeKind = NodeKind::Directory;
+    type Settings = AuthoritySettings;
+
+    fn create_settings(config: &Config<Self>) -> Result<AuthoritySettings, ConfigError> {
+        Ok(AuthoritySettings {
+            listen: config.kind.listen.0,
+            directory: config.common.create_directory_settings(&config.file)?,
+        })
+    }
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct EndpointConfig {
+    listen: AddressList,
+    forward: Address,
+    authorized_clients: AuthorizedClients,
+    max_circuits: Option<usize>,
+    #[serde(default = "get_default_shutdown_timeout")]
+    shutdown_timeout: TimeSpan,
+}
+
+impl KindConfig for EndpointConfig {
+    const KIND: NodeKind = NodeKind::Endpoint;
+    type Settings = EndpointSettings;
+
+    fn create_settings(config: &Config<Self>) -> Result<EndpointSettings, ConfigError> {
+        let endpoint = &config.kind;
+        let settings = EndpointSettings {
+            listen: endpoint.listen.0.clone(),
+            forward: endpoint.forward.0,
+            authorized_clients: endpoint.authorized_clients.clone(),
+            max_circuits: endpoint.max_circuits,
+            shutdown_timeout: endpoint.shutdown_timeout.as_duration(),
+            testing_network: config.common.testing_network,
+            data_path: config.data_path.create_settings(),
+        };
+        locate_invalid_setting(&config.file, settings.validate())?;
+        Ok(settings)
+    }
+}
+
+fn get_default_shutdown_timeout() -> TimeSpan {
+    TimeSpan(DEFAULT_SHUTDOWN_TIMEOUT)
+}
+
+fn get_default_socks_listen() -> Address {
+    DEFAULT_SOCKS_LISTEN
+}

@@ -1,0 +1,149 @@
+//! The keys that several kinds of daemon share.
+
+use std::{
+    fmt::Display,
+    path::{Path, PathBuf},
+};
+
+use finchway_config::{Address, ConfigError, ConfigFile, Rate, Size};
+use finchway_directory::{AuthorityAddress, DirectoryError, DirectorySettings};
+use finchway_scheduler::SchedulerKind;
+use finchway_transport::DataPathSettings;
+use serde::{Deserialize, Serialize};
+
+/// A lower rate cannot carry one interactive session, and is most likely a wrong unit.
+pub const MIN_RATE: Rate = Rate::from_bits_per_second(64_000);
+const MIN_QUEUE_MEMORY: Size = Size(1 << 20);
+const MAX_WORKER_THREADS: usize = 64;
+
+#[derive(Deserialize, Serialize)]
+pub struct CommonConfig {
+    pub data_directory: PathBuf,
+    pub metrics_listen: Option<Address>,
+    #[serde(default)]
+    pub testing_network: bool,
+    #[serde(default)]
+    authorities: Vec<AuthorityAddress>,
+}
+
+impl CommonConfig {
+    pub(super) fn parse(file: &ConfigFile) -> Result<Self, ConfigError> {
+        let mut config: Self = file.parse()?;
+        if config.data_directory.as_os_str().is_empty() || config.data_directory.starts_with("~") {
+            let cause =
+                "expected an absolute path, or one relative to this file; `~` is not expanded";
+            return Err(file.reject_key("data_directory", cause));
+        }
+        config.data_directory = file.resolve_path(&config.data_directory);
+        Ok(config)
+    }
+
+    pub(super) fn create_directory_settings(
+        &self,
+        file: &ConfigFile,
+    ) -> Result<DirectorySettings, ConfigError> {
+        let settings = DirectorySettings {
+            authorities: self.authorities.clone(),
+            testing_network: self.testing_network,
+        };
+        locate_invalid_setting(file, settings.validate())?;
+        Ok(settings)
+    }
+}
+
+/// Ignores all other keys, so that `status` works for any kind of daemon, and after a bad edit.
+pub fn read_data_directory(config_path: &Path) -> Result<PathBuf, ConfigError> {
+    #[derive(Deserialize)]
+    struct Location {
+        data_directory: PathBuf,
+    }
+
+    let file = ConfigFile::read(config_path)?;
+    Ok(file.resolve_path(&file.parse_leniently::<Location>()?.data_directory))
+}
+
+#[derive(Deserialize, Serialize)]
+#[serde(default)]
+pub struct DataPathConfig {
+    bandwidth_rate: Option<Rate>,
+    max_queue_memory: Size,
+    pub worker_threads: usize,
+    scheduler: SchedulerKind,
+    history_file: Option<PathBuf>,
+}
+
+impl Default for DataPathConfig {
+    fn default() -> Self {
+        let settings = DataPathSettings::default();
+        Self {
+            bandwidth_rate: None,
+            max_queue_memory: Size(settings.max_queue_memory),
+            worker_threads: settings.worker_threads,
+            scheduler: settings.scheduler,
+            history_file: None,
+        }
+    }
+}
+
+impl DataPathConfig {
+    pub(super) fn parse(file: &ConfigFile, is_testing_network: bool) -> Result<Self, ConfigError> {
+        let mut config: Self = file.parse()?;
+        check_minimum(file, "bandwidth_rate", config.bandwidth_rate, MIN_RATE)?;
+        check_minimum(
+            file,
+            "max_queue_memory",
+            Some(config.max_queue_memory),
+            MIN_QUEUE_MEMORY,
+        )?;
+        if !(1..=MAX_WORKER_THREADS).contains(&config.worker_threads) {
+            let cause = format!(
+                "expected 1 to {MAX_WORKER_THREADS}, found {}",
+                config.worker_threads
+            );
+            return Err(file.reject_key("worker_threads", cause));
+        }
+        if config.history_file.is_some() && !is_testing_network {
+            let cause = "requires testing_network = true, because a history identifies streams";
+            return Err(file.reject_key("history_file", cause));
+        }
+        config.history_file = config.history_file.map(|path| file.resolve_path(&path));
+        Ok(config)
+    }
+
+    pub(super) fn create_settings(&self) -> DataPathSettings {
+        DataPathSettings {
+            scheduler: self.scheduler,
+            bandwidth_rate: self.bandwidth_rate.map(Rate::as_bytes_per_second),
+            max_queue_memory: self.max_queue_memory.as_bytes(),
+            worker_threads: self.worker_threads,
+            history_file: self.history_file.clone(),
+        }
+    }
+}
+
+pub fn check_minimum<T: Ord + Display>(
+    file: &ConfigFile,
+    key: &str,
+    value: Option<T>,
+    minimum: T,
+) -> Result<(), ConfigError> {
+    match value {
+        Some(value) if value < minimum => Err(file.reject_key(
+            key,
+            format!("expected at least {minimum}, found {value}; omit the key for the default"),
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// Adds the file and line to the result of a settings struct's `validate`.
+pub fn locate_invalid_setting(
+    file: &ConfigFile,
+    result: Result<(), DirectoryError>,
+) -> Result<(), ConfigError> {
+    match result {
+        Err(DirectoryError::InvalidSetting { key, cause }) => Err(file.reject_key(key, cause)),
+        // Validation does no I/O, so it has no other error.
+        _ => Ok(()),
+    }
+}

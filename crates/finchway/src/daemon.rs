@@ -1,0 +1,167 @@
+//! The life cycle that all daemons share: start, metrics and status, reload and shutdown.
+
+mod kinds;
+
+use std::{io, path::Path, sync::Arc, time::Instant};
+
+use anyhow::{Context, Result};
+use finchway_config::Address;
+use finchway_metrics::{Metrics, serve_metrics};
+use finchway_storage::DataDirectory;
+use prometheus_client::registry::Registry;
+use sd_notify::NotifyState;
+use tokio::{
+    net::TcpListener,
+    runtime::{self, Runtime},
+    signal::unix::{SignalKind, signal},
+};
+use tracing::{error, info, warn};
+
+use crate::{
+    config::{Config, KindConfig},
+    process::apply_parent_death_signal,
+    status::{StatusDetails, StatusReport, StatusServer},
+};
+
+const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+type Settings<D> = <<D as Daemon>::Config as KindConfig>::Settings;
+
+pub trait Daemon: Sized + Send + Sync + 'static {
+    type Config: KindConfig;
+
+    async fn start(
+        settings: Settings<Self>,
+        data_directory: Arc<DataDirectory>,
+        registry: &mut Registry,
+    ) -> Result<Self>;
+
+    fn is_ready(&self) -> bool;
+
+    fn get_details(&self) -> StatusDetails;
+
+    fn reload(&self, _settings: Settings<Self>) -> Result<()> {
+        Ok(())
+    }
+
+    /// Lets streams move or finish. Dropping the daemon instead resets them.
+    async fn shut_down(&self) {}
+}
+
+pub fn run_daemon<D: Daemon>(config_path: &Path) -> Result<()> {
+    apply_parent_death_signal()?;
+    let (config, settings) = Config::load(config_path)?;
+    let runtime = create_runtime(config.data_path.worker_threads)?;
+    runtime.block_on(handle_signals::<D>(config_path, &config, settings))
+}
+
+/// The runtime does handshakes, DNS and directory work but never carries cells, so the main thread
+/// is enough unless the operator has asked for more.
+fn create_runtime(worker_threads: usize) -> io::Result<Runtime> {
+    let mut builder = match worker_threads {
+        1 => runtime::Builder::new_current_thread(),
+        _ => runtime::Builder::new_multi_thread(),
+    };
+    builder
+        .worker_threads(worker_threads)
+        .thread_name("control")
+        .enable_all()
+        .build()
+}
+
+async fn handle_signals<D: Daemon>(
+    config_path: &Path,
+    config: &Config<D::Config>,
+    settings: Settings<D>,
+) -> Result<()> {
+    // Before the daemon starts, because the default action of SIGHUP would end it.
+    let mut hangups = signal(SignalKind::hangup())?;
+    let mut terminations = signal(SignalKind::terminate())?;
+    let mut interrupts = signal(SignalKind::interrupt())?;
+    let (daemon, _status_server) = start_services::<D>(config, settings).await?;
+    notify_service_manager(&[NotifyState::Ready]);
+
+    loop {
+        tokio::select! {
+            _ = hangups.recv() => {
+                if let Err(cause) = reload_daemon(&*daemon, config_path, config) {
+                    error!("keeping the previous configuration: {cause:#}");
+                }
+            }
+            _ = terminations.recv() => break,
+            _ = interrupts.recv() => return Ok(()),
+        }
+    }
+
+    notify_service_manager(&[NotifyState::Stopping]);
+    info!("shutting down; another signal exits at once");
+    tokio::select! {
+        () = daemon.shut_down() => {}
+        _ = terminations.recv() => {}
+        _ = interrupts.recv() => {}
+    }
+    Ok(())
+}
+
+async fn start_services<D: Daemon>(
+    config: &Config<D::Config>,
+    settings: Settings<D>,
+) -> Result<(Arc<D>, StatusServer)> {
+    let start_time = Instant::now();
+    // The lock comes first, so that a second daemon reports it rather than a port in use.
+    let data_directory = Arc::new(DataDirectory::open(&config.common.data_directory)?);
+    let identity = data_directory.load_or_create_identity_key()?.get_identity();
+    info!(
+        "starting finchway {} {VERSION} with identity {identity}",
+        D::Config::KIND
+    );
+    let metrics_listener = match config.common.metrics_listen {
+        Some(address) => Some(bind_metrics_listener(address).await?),
+        None => None,
+    };
+
+    let mut registry = Registry::with_prefix("finchway");
+    let daemon = Arc::new(D::start(settings, data_directory.clone(), &mut registry).await?);
+    let registry = Arc::new(registry);
+    if let Some(listener) = metrics_listener {
+        let daemon = daemon.clone();
+        tokio::spawn(serve_metrics(listener, registry.clone(), move || {
+            daemon.is_ready()
+        }));
+    }
+
+    let reported_daemon = daemon.clone();
+    let status_server = StatusServer::start(data_directory, move || StatusReport {
+        version: VERSION.to_owned(),
+        identity,
+        pid: std::process::id(),
+        uptime_seconds: start_time.elapsed().as_secs_f64(),
+        ready: reported_daemon.is_ready(),
+        details: reported_daemon.get_details(),
+        metrics: Metrics::from_registry(&registry),
+    })?;
+    Ok((daemon, status_server))
+}
+
+async fn bind_metrics_listener(address: Address) -> Result<TcpListener> {
+    let listener = TcpListener::bind(address.0).await;
+    listener.with_context(|| format!("cannot listen on {address} (metrics_listen)"))
+}
+
+fn reload_daemon<D: Daemon>(
+    daemon: &D,
+    config_path: &Path,
+    startup_config: &Config<D::Config>,
+) -> Result<()> {
+    let (config, settings) = Config::load(config_path)?;
+    config.check_reloadable(startup_config)?;
+    daemon.reload(settings)?;
+    info!("reloaded the configuration");
+    Ok(())
+}
+
+fn notify_service_manager(states: &[NotifyState]) {
+    if let Err(cause) = sd_notify::notify(states) {
+        warn!("cannot notify the service manager: {cause}");
+    }
+}

@@ -1,0 +1,72 @@
+//! Adapts each crate's daemon type to [`Daemon`].
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use finchway_client::Client;
+use finchway_directory::Authority;
+use finchway_relay::{Endpoint, Relay};
+use finchway_storage::DataDirectory;
+use prometheus_client::registry::Registry;
+
+use super::{Daemon, Settings};
+use crate::{
+    config::{AuthorityConfig, ClientConfig, EndpointConfig, RelayConfig},
+    status::StatusDetails,
+};
+
+/// Forwards to the inherent methods of the same names.
+macro_rules! forward_required_methods {
+    ($daemon:ident) => {
+        async fn start(
+            settings: Settings<Self>,
+            data_directory: Arc<DataDirectory>,
+            registry: &mut Registry,
+        ) -> Result<Self> {
+            Ok($daemon::start(settings, data_directory, registry).await?)
+        }
+
+        fn is_ready(&self) -> bool {
+            $daemon::is_ready(self)
+        }
+
+        fn get_details(&self) -> StatusDetails {
+            StatusDetails::$daemon(self.get_status())
+        }
+    };
+}
+
+macro_rules! forward_all_methods {
+    ($daemon:ident) => {
+        forward_required_methods!($daemon);
+
+        fn reload(&self, settings: Settings<Self>) -> Result<()> {
+            Ok($daemon::reload(self, settings)?)
+        }
+
+        async fn shut_down(&self) {
+            $daemon::shut_down(self).await;
+        }
+    };
+}
+
+impl Daemon for Relay {
+    type Config = RelayConfig;
+    forward_all_methods!(Relay);
+}
+
+impl Daemon for Client {
+    type Config = ClientConfig;
+    forward_all_methods!(Client);
+}
+
+impl Daemon for Endpoint {
+    type Config = EndpointConfig;
+    forward_all_methods!(Endpoint);
+}
+
+/// An authority has no reloadable key and no stream to drain.
+impl Daemon for Authority {
+    type Config = AuthorityConfig;
+    forward_required_methods!(Authority);
+}

@@ -1,0 +1,70 @@
+//! What a running daemon reports about itself, and the `status` and `top` commands that show it.
+
+mod chart;
+mod socket;
+mod summary;
+mod top;
+
+use std::{fmt::Write, path::Path, thread, time::Duration};
+
+use anyhow::Result;
+use finchway_client::ClientStatus;
+use finchway_directory::AuthorityStatus;
+use finchway_metrics::Metrics;
+use finchway_protocol::identity::Identity;
+use finchway_relay::{EndpointStatus, RelayStatus};
+use serde::{Deserialize, Serialize};
+
+use self::summary::Interval;
+pub use self::{socket::StatusServer, top::run_top};
+use crate::config::read_data_directory;
+
+/// Rates and delays are differences between two reports.
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+pub struct StatusReport {
+    pub version: String,
+    pub identity: Identity,
+    pub pid: u32,
+    pub uptime_seconds: f64,
+    pub ready: bool,
+    #[serde(flatten)]
+    pub details: StatusDetails,
+    pub metrics: Metrics,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum StatusDetails {
+    Relay(RelayStatus),
+    Client(ClientStatus),
+    Authority(AuthorityStatus),
+    Endpoint(EndpointStatus),
+}
+
+pub fn format_status_json(config_path: &Path) -> Result<String> {
+    socket::fetch_report_json(&read_data_directory(config_path)?)
+}
+
+pub fn format_status(config_path: &Path) -> Result<String> {
+    let data_directory = read_data_directory(config_path)?;
+    let earlier = socket::fetch_report(&data_directory)?;
+    thread::sleep(SAMPLE_INTERVAL);
+    let report = socket::fetch_report(&data_directory)?;
+
+    let mut text = summary::format_title(&report) + "\n";
+    for row in summary::list_rows(&report, &Interval::between(&earlier, &report)) {
+        writeln!(
+            text,
+            "  {:1$}{2}",
+            row.label,
+            summary::LABEL_WIDTH,
+            row.text
+        )?;
+    }
+    for line in summary::list_circuit_lines(&report) {
+        write!(text, "\n  {line}")?;
+    }
+    Ok(text)
+}

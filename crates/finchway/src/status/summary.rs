@@ -1,0 +1,311 @@
+//! Turns reports into the text that both `status` and `top` show.
+
+use std::time::Duration;
+
+use finchway_client::ClientStatus;
+use finchway_config::{Rate, Size, TimeSpan};
+use finchway_directory::DirectoryStatus;
+use finchway_metrics::Metrics;
+use finchway_relay::{AdmissionStatus, RelayStatus};
+
+use super::{StatusDetails, StatusReport};
+
+pub const LABEL_WIDTH: usize = 19;
+/// The bound that the network promises for the p99 queueing delay of low-rate circuits.
+pub const MAX_INTERACTIVE_DELAY_SECONDS: f64 = 0.05;
+
+const REFUSALS: &str = "finchway_circuits_refused_total";
+const RELAYED_BYTES: &str = "finchway_relayed_bytes_total";
+
+pub struct Row {
+    pub label: &'static str,
+    pub text: String,
+    pub is_warning: bool,
+}
+
+impl Row {
+    fn new(label: &'static str, text: impl ToString) -> Self {
+        Self {
+            label,
+            text: text.to_string(),
+            is_warning: false,
+        }
+    }
+
+    fn warn_if(self, is_warning: bool) -> Self {
+        Self { is_warning, ..self }
+    }
+}
+
+/// What happened between two reports.
+pub struct Interval {
+    seconds: f64,
+    increments: Metrics,
+}
+
+impl Interval {
+    /// Starts at the daemon's start instead if it has restarted since `earlier`.
+    pub fn between(earlier: &StatusReport, later: &StatusReport) -> Self {
+        let seconds = later.uptime_seconds - earlier.uptime_seconds;
+        if earlier.pid == later.pid && seconds > 0.0 {
+            Self {
+                seconds,
+                increments: later.metrics.subtract_earlier(&earlier.metrics),
+            }
+        } else {
+            Self {
+                seconds: later.uptime_seconds,
+                increments: later.metrics.clone(),
+            }
+        }
+    }
+
+    pub fn compute_throughput(&self) -> Rate {
+        Rate::from_bytes_per_second(
+            (self.increments.sum_samples(RELAYED_BYTES) / self.seconds) as u64,
+        )
+    }
+
+    /// Returns the upper bound of a histogram bucket, in seconds.
+    pub fn find_delay(&self, class: &str, quantile: f64) -> Option<f64> {
+        self.increments.find_quantile_bound(
+            "finchway_queue_delay_seconds",
+            ("class", class),
+            quantile,
+        )
+    }
+}
+
+pub fn get_uplink_estimate(metrics: &Metrics) -> Rate {
+    Rate::from_bytes_per_second(
+        metrics.sum_samples("finchway_uplink_estimate_bytes_per_second") as u64,
+    )
+}
+
+pub fn format_title(report: &StatusReport) -> String {
+    let kind = match report.details {
+        StatusDetails::Relay(_) => "relay",
+        StatusDetails::Client(_) => "client",
+        StatusDetails::Authority(_) => "directory",
+        StatusDetails::Endpoint(_) => "endpoint",
+    };
+    let StatusReport { version, pid, .. } = report;
+    let uptime = TimeSpan(Duration::from_secs(report.uptime_seconds as u64));
+    format!("finchway {kind} {version}, pid {pid}, uptime {uptime}")
+}
+
+pub fn list_rows(report: &StatusReport, interval: &Interval) -> Vec<Row> {
+    let mut rows = vec![
+        Row::new("Identity", report.identity),
+        Row::new("State", if report.ready { "ready" } else { "not ready" }).warn_if(!report.ready),
+    ];
+    match &report.details {
+        StatusDetails::Relay(relay) => append_relay_rows(&mut rows, relay),
+        StatusDetails::Client(client) => append_client_rows(&mut rows, client),
+        StatusDetails::Endpoint(endpoint) => rows.extend([
+            Row::new("Forwards to", endpoint.forward),
+            create_admission_row(&endpoint.admission),
+        ]),
+        StatusDetails::Authority(authority) => {
+            rows.push(Row::new(
+                "Reachable relays",
+                authority.reachable_relay_count,
+            ));
+            append_directory_rows(&mut rows, &authority.directory);
+            return rows;
+        }
+    }
+    rows.extend(list_data_path_rows(&report.metrics, interval));
+    rows
+}
+
+fn append_relay_rows(rows: &mut Vec<Row>, relay: &RelayStatus) {
+    let publisher = &relay.publisher;
+    let listing = match publisher.weight.filter(|_| publisher.is_listed) {
+        Some(weight) => format!(
+            "listed with weight {:.1}",
+            Rate::from_bytes_per_second(weight)
+        ),
+        None => "not listed".to_owned(),
+    };
+    let roles = [
+        ("guard", relay.roles.guard),
+        ("middle", relay.roles.middle),
+        ("exit", relay.roles.exit),
+    ];
+    let roles = roles
+        .into_iter()
+        .filter(|&(_, is_offered)| is_offered)
+        .map(|(name, _)| name.to_owned());
+    rows.push(
+        Row::new("Roles", format!("{}; {listing}", join_items(roles)))
+            .warn_if(!publisher.is_listed),
+    );
+    for (authority, error) in &publisher.publication_errors {
+        rows.push(
+            Row::new(
+                "Publication error",
+                format!("authority {authority:.8}: {error}"),
+            )
+            .warn_if(true),
+        );
+    }
+    append_directory_rows(rows, &publisher.directory);
+    rows.push(create_admission_row(&relay.admission));
+    if let Some(quota) = relay.quota {
+        let [used, limit] = [quota.used_bytes, quota.limit_bytes].map(Size);
+        let text = format!(
+            "{used:.1} of {limit:.1} used; resets on {}",
+            quota.reset_date
+        );
+        rows.push(Row::new("Monthly quota", text).warn_if(used >= limit));
+    }
+}
+
+fn create_admission_row(admission: &AdmissionStatus) -> Row {
+    let decision = match admission.refusal_reason {
+        Some(reason) => format!("refusing circuits ({reason})"),
+        None => format!("up to {} circuits", admission.circuit_capacity),
+    };
+    let text = format!(
+        "{decision}; {} of {} descriptors in use",
+        admission.descriptor_count, admission.max_descriptors
+    );
+    Row::new("Admission", text).warn_if(admission.refusal_reason.is_some())
+}
+
+fn append_client_rows(rows: &mut Vec<Row>, client: &ClientStatus) {
+    rows.push(Row::new(
+        "Proxy",
+        format!("{} (SOCKS5 and HTTP CONNECT)", client.socks_address),
+    ));
+    let guards = client
+        .guards
+        .iter()
+        .map(|guard| format!("{:.8} {}", guard.identity, guard.state));
+    rows.push(Row::new("Guards", join_items(guards)));
+    append_directory_rows(rows, &client.directory);
+}
+
+fn append_directory_rows(rows: &mut Vec<Row>, directory: &DirectoryStatus) {
+    let DirectoryStatus {
+        relay_count,
+        authority_count,
+        fresh_list_count,
+        ..
+    } = directory;
+    let text = format!(
+        "{relay_count} relays; current lists from {fresh_list_count} of {authority_count} authorities"
+    );
+    rows.push(Row::new("Directory", text).warn_if(2 * fresh_list_count <= *authority_count));
+    rows.extend(
+        directory
+            .clock_warning
+            .iter()
+            .map(|warning| Row::new("Clock", warning).warn_if(true)),
+    );
+}
+
+fn list_data_path_rows(metrics: &Metrics, interval: &Interval) -> [Row; 9] {
+    let get_value = |name: &str| metrics.sum_samples(&format!("finchway_{name}")) as u64;
+    let [own_bytes, kernel_bytes] = ["queue_memory_bytes", "kernel_unsent_bytes"]
+        .map(get_value)
+        .map(Size);
+    let [link_count, circuit_count, stream_count] =
+        ["links_open", "circuits_open", "streams_open"].map(get_value);
+    let is_delay_excessive =
+        interval.find_delay("interactive", 0.99) > Some(MAX_INTERACTIVE_DELAY_SECONDS);
+    let is_refusing = interval.increments.sum_samples(REFUSALS) > 0.0;
+    let relayed_bytes = Size(metrics.sum_samples(RELAYED_BYTES) as u64);
+    [
+        Row::new(
+            "Throughput",
+            format_throughput(interval.compute_throughput(), get_uplink_estimate(metrics)),
+        ),
+        Row::new("Interactive delay", format_delays(interval, "interactive"))
+            .warn_if(is_delay_excessive),
+        Row::new("Bulk delay", format_delays(interval, "bulk")),
+        Row::new(
+            "Queued",
+            format!("{own_bytes:.1} in finchway, {kernel_bytes:.1} in the kernel"),
+        ),
+        Row::new(
+            "Open",
+            format!("links {link_count}, circuits {circuit_count}, streams {stream_count}"),
+        ),
+        Row::new("Refusals", format_reasons(metrics, REFUSALS)).warn_if(is_refusing),
+        Row::new(
+            "Teardowns",
+            format_reasons(metrics, "finchway_circuit_teardowns_total"),
+        ),
+        Row::new("Stream resumes", get_value("stream_resumes_total")),
+        Row::new("Relayed", format!("{relayed_bytes:.1}")),
+    ]
+}
+
+fn format_throughput(throughput: Rate, estimate: Rate) -> String {
+    match (100 * throughput.as_bytes_per_second()).checked_div(estimate.as_bytes_per_second()) {
+        Some(percent) => {
+            format!("{throughput:.1}, {percent}% of the uplink estimate {estimate:.1}")
+        }
+        None => format!("{throughput:.1}"),
+    }
+}
+
+fn format_delays(interval: &Interval, class: &str) -> String {
+    let quantiles = [("p50", 0.5), ("p99", 0.99)]
+        .into_iter()
+        .filter_map(|(name, quantile)| {
+            Some(match interval.find_delay(class, quantile)? {
+                f64::INFINITY => format!("{name} above the last bucket"),
+                seconds => format!("{name} <= {} ms", seconds * 1e3),
+            })
+        });
+    join_items(quantiles)
+}
+
+/// Lists the counts since the daemon's start, the most frequent reason first.
+fn format_reasons(metrics: &Metrics, name: &str) -> String {
+    let mut counts: Vec<_> = metrics
+        .list_by_label(name, "reason")
+        .filter(|&(_, count)| count > 0.0)
+        .collect();
+    counts.sort_by(|left, right| right.1.total_cmp(&left.1));
+    join_items(
+        counts
+            .iter()
+            .map(|(reason, count)| format!("{reason} {count}")),
+    )
+}
+
+fn join_items(items: impl Iterator<Item = String>) -> String {
+    items
+        .reduce(|text, item| text + ", " + &item)
+        .unwrap_or_else(|| "none".to_owned())
+}
+
+/// Returns a header and one line for each circuit of a client, or nothing for another daemon.
+pub fn list_circuit_lines(report: &StatusReport) -> Vec<String> {
+    let StatusDetails::Client(client) = &report.details else {
+        return Vec::new();
+    };
+    let lines = client.circuits.iter().map(|circuit| {
+        let hops: Vec<_> = circuit
+            .path
+            .iter()
+            .map(|hop| format!("{:.8}", hop.identity))
+            .collect();
+        format!(
+            "{:>7}  {:8}{:>7}{:>8} s  {}",
+            circuit.id,
+            circuit.state,
+            circuit.stream_count,
+            circuit.age_seconds,
+            hops.join(" > ")
+        )
+    });
+    ["Circuit  State   Streams       Age  Path".to_owned()]
+        .into_iter()
+        .chain(lines)
+        .collect()
+}

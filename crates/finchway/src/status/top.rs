@@ -1,0 +1,131 @@
+//! `finchway top`: the summary of `status`, refreshed every second, with charts of its history.
+
+use std::{
+    collections::VecDeque,
+    io::{self, IsTerminal},
+    path::Path,
+    time::Instant,
+};
+
+use anyhow::{Result, ensure};
+use ratatui::{
+    DefaultTerminal, Frame,
+    crossterm::event::{self, KeyCode, KeyEvent, KeyModifiers},
+    layout::{Constraint, Layout},
+    style::Stylize,
+    text::{Line, Span},
+    widgets::{Block, Padding, Paragraph},
+};
+
+use super::{
+    SAMPLE_INTERVAL, StatusReport,
+    chart::ChartHistory,
+    socket::fetch_report,
+    summary::{self, Interval, LABEL_WIDTH, Row},
+};
+use crate::config::read_data_directory;
+
+/// The summary spans this many sample intervals, because one holds too few cells for a p99.
+const SUMMARY_INTERVAL_COUNT: usize = 5;
+
+pub fn run_top(config_path: &Path) -> Result<()> {
+    let data_directory = read_data_directory(config_path)?;
+    let mut screen = Screen::new(fetch_report(&data_directory)?);
+    ensure!(
+        io::stdout().is_terminal(),
+        "standard output is not a terminal; use `finchway status` instead"
+    );
+    let result = screen.run_event_loop(&mut ratatui::try_init()?, &data_directory);
+    ratatui::restore();
+    result
+}
+
+struct Screen {
+    /// The most recent reports, oldest first. Never empty.
+    reports: VecDeque<StatusReport>,
+    history: ChartHistory,
+    /// Set while the daemon does not answer, for example during its restart.
+    fetch_error: Option<anyhow::Error>,
+}
+
+impl Screen {
+    fn new(report: StatusReport) -> Self {
+        Self {
+            reports: [report].into(),
+            history: ChartHistory::default(),
+            fetch_error: None,
+        }
+    }
+
+    fn run_event_loop(
+        &mut self,
+        terminal: &mut DefaultTerminal,
+        data_directory: &Path,
+    ) -> Result<()> {
+        let mut sample_time = Instant::now();
+        loop {
+            terminal.draw(|frame| self.draw_frame(frame))?;
+            if !event::poll(SAMPLE_INTERVAL.saturating_sub(sample_time.elapsed()))? {
+                sample_time = Instant::now();
+                self.fetch_error = fetch_report(data_directory)
+                    .map(|report| self.add_report(report))
+                    .err();
+            } else if event::read()?.as_key_press_event().is_some_and(is_quit_key) {
+                return Ok(());
+            }
+        }
+    }
+
+    fn get_latest_report(&self) -> &StatusReport {
+        &self.reports[self.reports.len() - 1]
+    }
+
+    fn add_report(&mut self, report: StatusReport) {
+        let interval = Interval::between(self.get_latest_report(), &report);
+        self.history.add_sample(&report.metrics, &interval);
+        if self.reports.len() > SUMMARY_INTERVAL_COUNT {
+            self.reports.pop_front();
+        }
+        self.reports.push_back(report);
+    }
+
+    fn draw_frame(&self, frame: &mut Frame) {
+        let report = self.get_latest_report();
+        let rows = summary::list_rows(report, &Interval::between(&self.reports[0], report));
+        let circuit_lines = summary::list_circuit_lines(report);
+        let [summary_area, chart_area, circuit_area] = frame.area().layout(&Layout::vertical([
+            Constraint::Length(rows.len() as u16 + 2),
+            Constraint::Fill(1),
+            Constraint::Max(
+                circuit_lines
+                    .len()
+                    .min(usize::from(frame.area().height) / 3) as u16,
+            ),
+        ]));
+
+        let title = match &self.fetch_error {
+            Some(error) => format!(" {error} ").red(),
+            None => format!(" {} ", summary::format_title(report)).bold(),
+        };
+        let block = Block::bordered()
+            .padding(Padding::horizontal(1))
+            .title(title)
+            .title_bottom(Line::from(" q: quit ").right_aligned());
+        let lines: Vec<_> = rows.into_iter().map(format_row).collect();
+        frame.render_widget(Paragraph::new(lines).block(block), summary_area);
+        self.history.draw_charts(frame, chart_area);
+        frame.render_widget(Paragraph::new(circuit_lines.join("\n")), circuit_area);
+    }
+}
+
+fn format_row(row: Row) -> Line<'static> {
+    let text = Span::from(row.text);
+    format!("{:LABEL_WIDTH$}", row.label).bold() + if row.is_warning { text.red() } else { text }
+}
+
+fn is_quit_key(key: KeyEvent) -> bool {
+    matches!(
+        (key.code, key.modifiers),
+        (KeyCode::Char('q') | KeyCode::Esc, _) | (KeyCode::Char('c'), KeyModifiers::CONTROL)
+    )
+}
