@@ -11,6 +11,7 @@ mod sockets;
 use std::time::{Duration, Instant};
 
 use activity::Activity;
+pub use activity::LOW_RATE_BYTES_PER_SECOND;
 use floor::ProgressFloor;
 use slab::Slab;
 use sockets::{Rank, SocketQueues};

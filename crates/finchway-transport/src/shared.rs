@@ -58,7 +58,7 @@ impl Shared {
                 Instant::now(),
             )),
             memory: MemoryBudget::new(settings.max_queue_memory),
-            streams: Mutex::default(),
+            streams: Mutex::new(StreamRegistry::new(Instant::now())),
         })
     }
 

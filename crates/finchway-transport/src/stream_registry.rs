@@ -2,15 +2,18 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use finchway_protocol::{message::StreamToken, reason::ResetReason, stream::RESUME_WINDOW};
 
 use crate::table::Key;
 
-/// The limit for each kind of [`Retention`].
+/// The limit for each kind of [`Retention`]. Beyond it, the oldest token is forgotten early.
 const MAX_CLOSED_TOKENS: usize = 50_000;
+
+/// A client starts its resume window at the teardown, which can be long after the close here.
+const TOKEN_LIFETIME: Duration = RESUME_WINDOW.saturating_mul(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Location {
@@ -21,21 +24,29 @@ pub(crate) struct Location {
 
 #[derive(Clone, Copy)]
 pub(crate) enum Retention {
-    /// The client may repeat its open, and the destination may have seen data. While the limit of
-    /// these tokens is reached, new streams are refused.
+    /// The client may repeat its open, and the destination may have seen data.
     Required,
-    /// The token only improves the answer to a late resume. At the limit, the oldest is dropped.
+    /// The token only improves the answer to a late resume.
     Optional,
 }
 
-#[derive(Default)]
 pub(crate) struct StreamRegistry {
     entries: HashMap<StreamToken, Result<Location, ResetReason>>,
     /// Closed tokens in order of expiry, by [`Retention`].
     closed_tokens: [VecDeque<(Instant, StreamToken)>; 2],
+    /// Every required token that closed after this time is still known, or has expired.
+    complete_since: Instant,
 }
 
 impl StreamRegistry {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            entries: HashMap::new(),
+            closed_tokens: Default::default(),
+            complete_since: now,
+        }
+    }
+
     /// Returns where the stream is, or why there is none.
     pub fn locate_stream(&self, token: StreamToken) -> Result<Location, ResetReason> {
         *self
@@ -44,16 +55,19 @@ impl StreamRegistry {
             .unwrap_or(&Err(ResetReason::UnknownToken))
     }
 
-    /// Assigns an unknown token to `worker` and returns true; returns false for a known one.
-    pub fn claim_token(&mut self, token: StreamToken, worker: usize) -> Result<bool, ResetReason> {
-        if self.entries.contains_key(&token) {
-            return Ok(false);
+    /// Assigns `token` to `worker` and returns true, if it is certain that no stream has used it
+    /// since `unused_before`.
+    pub fn claim_token(
+        &mut self,
+        token: StreamToken,
+        worker: usize,
+        unused_before: Instant,
+    ) -> bool {
+        let is_unused = unused_before >= self.complete_since && !self.entries.contains_key(&token);
+        if is_unused {
+            self.record_transfer(token, worker);
         }
-        if self.closed_tokens[Retention::Required as usize].len() >= MAX_CLOSED_TOKENS {
-            return Err(ResetReason::Overloaded);
-        }
-        self.record_transfer(token, worker);
-        Ok(true)
+        is_unused
     }
 
     pub fn record_transfer(&mut self, token: StreamToken, worker: usize) {
@@ -80,13 +94,14 @@ impl StreamRegistry {
     ) {
         self.entries.insert(token, Err(reason));
         let closed_tokens = &mut self.closed_tokens[retention as usize];
-        // A client starts its own window at the teardown, which can be seconds after this close.
-        closed_tokens.push_back((now + 2 * RESUME_WINDOW, token));
-        if matches!(retention, Retention::Optional)
-            && closed_tokens.len() > MAX_CLOSED_TOKENS
-            && let Some((_, oldest)) = closed_tokens.pop_front()
+        closed_tokens.push_back((now, token));
+        if closed_tokens.len() > MAX_CLOSED_TOKENS
+            && let Some((closed_at, oldest)) = closed_tokens.pop_front()
         {
             self.entries.remove(&oldest);
+            if matches!(retention, Retention::Required) {
+                self.complete_since = closed_at;
+            }
         }
     }
 
@@ -96,7 +111,9 @@ impl StreamRegistry {
 
     pub fn remove_expired_tokens(&mut self, now: Instant) {
         for closed_tokens in &mut self.closed_tokens {
-            while let Some((_, token)) = closed_tokens.pop_front_if(|(expiry, _)| *expiry <= now) {
+            while let Some((_, token)) =
+                closed_tokens.pop_front_if(|(closed_at, _)| now - *closed_at >= TOKEN_LIFETIME)
+            {
                 self.entries.remove(&token);
             }
         }
@@ -107,36 +124,31 @@ impl StreamRegistry {
 mod tests {
     use super::*;
 
-    fn close_tokens(retention: Retention, now: Instant) -> StreamRegistry {
-        let mut registry = StreamRegistry::default();
-        for index in 0..=MAX_CLOSED_TOKENS as u128 {
-            let token = StreamToken(index.to_le_bytes());
-            registry.record_close(token, ResetReason::ConnectionReset, retention, now);
+    #[test]
+    fn forgetting_a_required_token_rejects_only_older_claims() {
+        for (retention, is_old_claim_accepted) in
+            [(Retention::Required, false), (Retention::Optional, true)]
+        {
+            let started_at = Instant::now();
+            let closed_at = started_at + Duration::from_secs(1);
+            let mut registry = StreamRegistry::new(started_at);
+            let tokens: Vec<_> = (0..=MAX_CLOSED_TOKENS as u128)
+                .map(|index| StreamToken(index.to_le_bytes()))
+                .collect();
+            for &token in &tokens {
+                registry.record_close(token, ResetReason::ConnectionReset, retention, closed_at);
+            }
+            assert_eq!(registry.entries.len(), MAX_CLOSED_TOKENS);
+            assert_eq!(
+                registry.claim_token(tokens[0], 0, started_at),
+                is_old_claim_accepted
+            );
+
+            let later = closed_at + TOKEN_LIFETIME;
+            assert!(registry.claim_token(StreamToken([9; 16]), 0, later));
+            assert!(!registry.claim_token(tokens[1], 0, later));
+            registry.remove_expired_tokens(later);
+            assert!(registry.claim_token(tokens[1], 0, later));
         }
-        registry
-    }
-
-    #[test]
-    fn required_tokens_block_new_streams_until_they_expire() {
-        let now = Instant::now();
-        let mut registry = close_tokens(Retention::Required, now);
-        assert_eq!(registry.claim_token(StreamToken([0; 16]), 0), Ok(false));
-        assert_eq!(
-            registry.claim_token(StreamToken([9; 16]), 0),
-            Err(ResetReason::Overloaded)
-        );
-        registry.remove_expired_tokens(now + 2 * RESUME_WINDOW);
-        assert_eq!(registry.claim_token(StreamToken([9; 16]), 0), Ok(true));
-    }
-
-    #[test]
-    fn optional_tokens_are_dropped_oldest_first() {
-        let mut registry = close_tokens(Retention::Optional, Instant::now());
-        assert_eq!(registry.entries.len(), MAX_CLOSED_TOKENS);
-        assert_eq!(
-            registry.locate_stream(StreamToken([0; 16])),
-            Err(ResetReason::UnknownToken)
-        );
-        assert_eq!(registry.claim_token(StreamToken([9; 16]), 0), Ok(true));
     }
 }

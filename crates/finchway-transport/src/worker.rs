@@ -78,7 +78,6 @@ pub(crate) struct Worker {
     index: usize,
     shared: Arc<Shared>,
     is_stopped: bool,
-    started_at: Instant,
     /// Refreshed after waiting and after each write.
     now: Instant,
 
@@ -116,7 +115,6 @@ impl Worker {
         Ok(Self {
             index,
             is_stopped: false,
-            started_at: now,
             now,
             sockets: Sockets::new(poll),
             gate: WriteGate::new(shared.uplink.clone()),

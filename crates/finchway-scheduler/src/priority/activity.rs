@@ -3,7 +3,7 @@
 use super::Micros;
 
 /// 256 kbit/s with a quarter of slack, because earlier hops compress a flow's timing.
-const LOW_RATE_BYTES_PER_SECOND: u64 = 40_000;
+pub const LOW_RATE_BYTES_PER_SECOND: u64 = 40_000;
 
 /// The low-rate bucket's depth: a 16 KiB burst with its cell overhead, at the rate above.
 pub(super) const BURST_DURATION: Micros = 512_000;

@@ -78,26 +78,22 @@ impl Worker {
         handshake_at: Instant,
     ) -> Result<(), ProtocolError> {
         let data_age = Duration::from_millis(request.data_age_ms.into());
-        let would_remember_token = handshake_at - self.started_at >= data_age;
-        if let Some(target) = request.target.take().filter(|_| would_remember_token) {
+        if let Some(target) = request.target.take()
+            && let Some(unused_before) = handshake_at.checked_sub(data_age)
+        {
             if target.host.len() > MAX_HOST_LENGTH {
                 return Err(ProtocolError::LimitExceeded {
                     name: "host name bytes",
                     limit: MAX_HOST_LENGTH,
                 });
             }
-            let claim = self
+            if self
                 .shared
                 .streams
                 .lock()
-                .claim_token(request.token, self.index);
-            match claim {
-                Ok(true) => return self.create_far_stream(channel, id, &request, target),
-                Ok(false) => {}
-                Err(reason) => {
-                    self.send_reset(channel, id, reason);
-                    return Ok(());
-                }
+                .claim_token(request.token, self.index, unused_before)
+            {
+                return self.create_far_stream(channel, id, &request, target);
             }
         }
         let circuit = self.to_address(channel);
@@ -159,6 +155,8 @@ impl Worker {
             }
             // The request was delayed on a circuit that the client has left.
             Ok(_) => ResetReason::UnknownToken,
+            // A first attempt has delivered nothing, so the client may try another circuit.
+            Err(_) if request.epoch == 0 => ResetReason::Overloaded,
             Err(reason) => reason,
         };
         self.send_call(circuit.worker, move |worker| {

@@ -13,7 +13,7 @@ use finchway_protocol::{
     frame::{CircuitId, Frame},
     reason::TeardownReason,
 };
-use finchway_scheduler::priority::FlowId;
+use finchway_scheduler::priority::{FlowId, LOW_RATE_BYTES_PER_SECOND};
 use foldhash::HashMap;
 use mio::event::Event;
 use socket2::SockRef;
@@ -43,6 +43,9 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// causes more is not reading our answers.
 const MAX_CONTROL_BYTES: usize = 32 * 1024;
 const MAX_CONTROL_BYTES_PER_CIRCUIT: usize = 256;
+
+/// A link's control frames go first while they take less than a tenth of the uplink.
+const CONTROL_SHARE_DIVISOR: u64 = 10;
 
 /// No control frame is longer.
 const MAX_CONTROL_FRAME_SIZE: usize = 96;
@@ -154,8 +157,14 @@ impl Worker {
         let mut buffer = [0; MAX_CONTROL_FRAME_SIZE];
         let length = frame.encode(&mut buffer);
         link.control_bytes.extend(&buffer[..length]);
-        self.scheduler
-            .record_arrival(link.control_flow, length, false, self.now);
+        // Scaled, so that control frames turn bulk only above their share of the uplink.
+        let scale = self.gate.get_rate() / CONTROL_SHARE_DIVISOR / LOW_RATE_BYTES_PER_SECOND;
+        self.scheduler.record_arrival(
+            link.control_flow,
+            length / scale.max(1) as usize,
+            false,
+            self.now,
+        );
         self.scheduler.mark_ready(link.control_flow, self.now);
     }
 

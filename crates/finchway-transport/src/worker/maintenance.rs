@@ -24,9 +24,12 @@ const MAX_LAG_SAMPLE: Duration = Duration::from_millis(100);
 /// bytes look old.
 const SMALL_HOLDING_BYTES: usize = 20 * 1024;
 
+const MEMORY_WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
 pub(super) struct MaintenanceTimer {
     pub due_at: Instant,
     tick_count: usize,
+    memory_warning_at: Instant,
 }
 
 impl MaintenanceTimer {
@@ -34,6 +37,7 @@ impl MaintenanceTimer {
         Self {
             due_at: now,
             tick_count: 0,
+            memory_warning_at: now,
         }
     }
 }
@@ -75,10 +79,10 @@ impl Worker {
         if excess_bytes == 0 {
             return;
         }
-        tracing::warn!(
-            excess_bytes,
-            "max_queue_memory is reached; closing the oldest queues"
-        );
+        if self.timer.memory_warning_at <= self.now {
+            self.timer.memory_warning_at = self.now + MEMORY_WARNING_INTERVAL;
+            tracing::warn!("max_queue_memory is reached; closing the oldest queues");
+        }
         let channels = self.channels.iter().filter_map(|(key, channel)| {
             Some((
                 channel.queue.get_oldest_arrival()?,

@@ -17,7 +17,10 @@ use super::{
     stream::{ACKNOWLEDGEMENT_THRESHOLD, StreamState},
 };
 use crate::{
-    Pacing, table::Key, tcp_info::read_unacknowledged_bytes, tls_session::allow_would_block,
+    Pacing,
+    table::Key,
+    tcp_info::{read_tcp_info, read_unacknowledged_bytes},
+    tls_session::allow_would_block,
 };
 
 /// The socket is read only when fewer bytes than this are unsent, so a slow circuit slows the peer.
@@ -34,6 +37,13 @@ const MIN_RESEND_BUFFER: usize = ACKNOWLEDGEMENT_THRESHOLD as usize;
 /// Even one byte costs a whole cell.
 const MIN_ARRIVAL_BYTES: usize = CellSize::Small.to_bytes();
 
+/// The kernel's buffer for each direction of a stream's socket, outside `max_queue_memory`.
+///
+/// A nearby peer's receive buffer is fixed at this size. A distant peer needs autotuning to reach
+/// its rate, so unread bytes beyond this size are charged to the stream instead.
+const KERNEL_BUFFER_BYTES: usize = 256 * 1024;
+const NEARBY_RTT: Duration = Duration::from_millis(1);
+
 /// How long data that preceded a failure may wait to be passed on before the reset follows.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -46,6 +56,8 @@ pub(super) struct Connection {
     is_writable: bool,
     is_read_finished: bool,
     failure: Option<(Failure, Instant)>,
+    /// Unread bytes beyond [`KERNEL_BUFFER_BYTES`], as of the last maintenance pass.
+    pub excess_kernel_bytes: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,6 +80,7 @@ impl Connection {
             is_writable: true,
             is_read_finished: false,
             failure: None,
+            excess_kernel_bytes: 0,
         }
     }
 
@@ -95,6 +108,24 @@ impl Connection {
     pub fn close_gracefully(self) {
         // If this fails the socket is already broken, and closing it is all that is left.
         let _ = SockRef::from(&self.socket).set_linger(None);
+    }
+
+    pub fn measure_excess_kernel_bytes(&mut self) {
+        let has_unread_bytes = self.is_readable && !self.is_read_finished;
+        let unread_bytes =
+            has_unread_bytes.then(|| rustix::io::ioctl_fionread(&self.socket).unwrap_or(0));
+        self.excess_kernel_bytes =
+            (unread_bytes.unwrap_or(0) as usize).saturating_sub(KERNEL_BUFFER_BYTES);
+    }
+
+    fn bound_kernel_buffers(&self) -> io::Result<()> {
+        let socket = SockRef::from(&self.socket);
+        if read_tcp_info(&self.socket)?.min_rtt < NEARBY_RTT {
+            // Linux doubles the value.
+            socket.set_recv_buffer_size(KERNEL_BUFFER_BYTES / 2)?;
+        }
+        // The write gate replaces this with its own limits on a paced socket.
+        socket.set_tcp_notsent_lowat(KERNEL_BUFFER_BYTES as u32)
     }
 
     fn record_error(&mut self, error: &io::Error, now: Instant) {
@@ -158,11 +189,14 @@ impl Worker {
         let Some(mut connection) = self.streams[key].connection.take() else {
             return true;
         };
-        match self.register_socket(
-            &connection.socket,
-            SocketOwner::Stream(key),
-            connection.pacing,
-        ) {
+        let registration = connection.bound_kernel_buffers().and_then(|()| {
+            self.register_socket(
+                &connection.socket,
+                SocketOwner::Stream(key),
+                connection.pacing,
+            )
+        });
+        match registration {
             Ok(index) => {
                 let flow = (connection.pacing == Pacing::Paced)
                     .then(|| self.scheduler.add_flow(index, FlowOwner::Socket));
