@@ -1,0 +1,204 @@
+//! Credit bounds the receiver's memory and never deadlocks.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use finchway_protocol::credit::{
+    CIRCUIT_WINDOW, IDLE_TIMEOUT, MAX_WINDOW, ReceiveWindow, SendCredit,
+};
+use proptest::{collection::vec, prelude::*, sample::select};
+
+const LARGE_CELL_SIZE: usize = 2048;
+
+#[derive(Clone, Debug)]
+enum Operation {
+    Send { cell_size: usize, cell_count: usize },
+    DeliverToReceiver(usize),
+    DeliverGrants,
+    Drain(usize),
+    Advance(Duration),
+}
+
+enum ForwardFrame {
+    Cell(usize),
+    ReturnCredit(u32),
+}
+
+/// One direction of one hop, with the frames that are in flight either way.
+struct Hop {
+    now: Instant,
+    round_trip: Duration,
+    /// Memory for queued cells and reserved credit together.
+    memory_budget: usize,
+    sender: SendCredit,
+    receiver: ReceiveWindow,
+    forward_frames: VecDeque<ForwardFrame>,
+    grants: Vec<u32>,
+    queued_cells: VecDeque<usize>,
+    queued_bytes: usize,
+}
+
+impl Hop {
+    fn new(round_trip: Duration, memory_budget: usize) -> Self {
+        let now = Instant::now();
+        Self {
+            now,
+            round_trip,
+            memory_budget,
+            sender: SendCredit::new(CIRCUIT_WINDOW, now),
+            receiver: ReceiveWindow::new(CIRCUIT_WINDOW, now),
+            forward_frames: VecDeque::new(),
+            grants: Vec::new(),
+            queued_cells: VecDeque::new(),
+            queued_bytes: 0,
+        }
+    }
+
+    fn apply_operation(&mut self, operation: &Operation) {
+        match *operation {
+            Operation::Send {
+                cell_size,
+                cell_count,
+            } => _ = self.send_cells(cell_size, cell_count),
+            Operation::DeliverToReceiver(frame_count) => self.deliver_frames(frame_count),
+            Operation::DeliverGrants => self.deliver_grants(),
+            Operation::Drain(cell_count) => self.drain_cells(cell_count),
+            Operation::Advance(duration) => self.advance_time(duration),
+        }
+    }
+
+    /// Returns the bytes that the credit allowed.
+    fn send_cells(&mut self, cell_size: usize, max_cell_count: usize) -> usize {
+        let cell_count = max_cell_count.min(self.sender.get_available() / cell_size);
+        for _ in 0..cell_count {
+            self.sender.record_sent(cell_size, self.now);
+            self.forward_frames.push_back(ForwardFrame::Cell(cell_size));
+        }
+        cell_count * cell_size
+    }
+
+    fn deliver_frames(&mut self, frame_count: usize) {
+        let frame_count = frame_count.min(self.forward_frames.len());
+        for frame in self.forward_frames.drain(..frame_count) {
+            match frame {
+                ForwardFrame::Cell(size) => {
+                    self.receiver.record_received(size).unwrap();
+                    self.queued_cells.push_back(size);
+                    self.queued_bytes += size;
+                }
+                ForwardFrame::ReturnCredit(count) => self.receiver.record_returned(count).unwrap(),
+            }
+        }
+    }
+
+    fn deliver_grants(&mut self) {
+        for grant in self.grants.drain(..) {
+            self.sender.add_grant(grant);
+        }
+    }
+
+    fn drain_cells(&mut self, cell_count: usize) {
+        let cell_count = cell_count.min(self.queued_cells.len());
+        for size in self.queued_cells.drain(..cell_count) {
+            self.queued_bytes -= size;
+            self.receiver
+                .record_drained(size, self.round_trip, self.now);
+            let used_memory = self.queued_bytes + self.receiver.get_reserved_bytes(self.now);
+            let spare_memory = self.memory_budget.saturating_sub(used_memory);
+            self.grants.extend(self.receiver.take_grant(spare_memory));
+        }
+    }
+
+    fn advance_time(&mut self, duration: Duration) {
+        self.now += duration;
+        let idle_credit = self.sender.take_idle_credit(self.now);
+        self.forward_frames
+            .extend(idle_credit.map(ForwardFrame::ReturnCredit));
+    }
+
+    fn flush_all(&mut self) {
+        self.deliver_frames(usize::MAX);
+        self.drain_cells(usize::MAX);
+        self.deliver_grants();
+    }
+
+    /// Sends up to `max_bytes`, completes one round trip, and returns the bytes sent.
+    fn run_round_trip(&mut self, max_bytes: usize) -> usize {
+        let sent_bytes = self.send_cells(LARGE_CELL_SIZE, max_bytes / LARGE_CELL_SIZE);
+        self.advance_time(self.round_trip);
+        self.flush_all();
+        sent_bytes
+    }
+}
+
+fn generate_operation() -> impl Strategy<Value = Operation> {
+    let generate_count = || prop_oneof![1..8usize, 1..500usize];
+    let milliseconds = prop_oneof![9 => 0..50u64, 1 => 0..15_000u64];
+    prop_oneof![
+        (select(&[512, LARGE_CELL_SIZE][..]), generate_count()).prop_map(
+            |(cell_size, cell_count)| Operation::Send {
+                cell_size,
+                cell_count
+            }
+        ),
+        generate_count().prop_map(Operation::DeliverToReceiver),
+        Just(Operation::DeliverGrants),
+        generate_count().prop_map(Operation::Drain),
+        milliseconds.prop_map(|count| Operation::Advance(Duration::from_millis(count))),
+    ]
+}
+
+fn generate_round_trip() -> impl Strategy<Value = Duration> {
+    (1..400u64).prop_map(Duration::from_millis)
+}
+
+proptest! {
+    #![proptest_config(crate::create_config())]
+
+    #[test]
+    fn memory_is_bounded_and_no_credit_is_lost(
+        round_trip in generate_round_trip(),
+        memory_budget in prop_oneof![Just(0), 0..1usize << 20],
+        operations in vec(generate_operation(), 1..400),
+    ) {
+        let mut hop = Hop::new(round_trip, memory_budget);
+        for operation in &operations {
+            hop.apply_operation(operation);
+            let committed_bytes = hop.queued_bytes + hop.receiver.get_outstanding_credit() as usize;
+            prop_assert!(committed_bytes <= memory_budget + CIRCUIT_WINDOW as usize);
+        }
+        hop.flush_all();
+        let available = hop.sender.get_available();
+        prop_assert_eq!(available, hop.receiver.get_outstanding_credit() as usize);
+        prop_assert!(available >= 20 * 1024, "an interactive burst must not wait for credit");
+        prop_assert!(hop.receiver.record_received(available + 1).is_err());
+        prop_assert!(hop.receiver.record_returned(available as u32 + 1).is_err());
+    }
+
+    #[test]
+    fn a_window_grows_to_the_path_and_is_returned_when_idle(
+        round_trip in generate_round_trip(),
+        cells_per_round_trip in 1..2000usize,
+    ) {
+        let path_bytes = cells_per_round_trip * LARGE_CELL_SIZE;
+        let mut hop = Hop::new(round_trip, usize::MAX);
+        let sent_bytes: Vec<_> = (0..12).map(|_| hop.run_round_trip(path_bytes)).collect();
+        prop_assert_eq!(&sent_bytes[7..], [path_bytes; 5]);
+
+        hop.advance_time(IDLE_TIMEOUT);
+        hop.flush_all();
+        prop_assert!(hop.sender.get_available() <= CIRCUIT_WINDOW as usize);
+        prop_assert_eq!(hop.receiver.get_reserved_bytes(hop.now), 0);
+    }
+
+    #[test]
+    fn grants_cannot_overflow_the_sender(grants in vec(any::<u32>(), 1..8)) {
+        let mut sender = SendCredit::new(CIRCUIT_WINDOW, Instant::now());
+        for grant in grants {
+            sender.add_grant(grant);
+            prop_assert!((CIRCUIT_WINDOW..=MAX_WINDOW).contains(&(sender.get_available() as u32)));
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! A stream delivers every byte in order and exactly once, however often its circuit is lost.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use finchway_protocol::{
+    message::{Message, PayloadWriter, ResumePoint, StreamId, StreamMessage},
+    stream::{StreamReceiver, StreamSender},
+};
+use proptest::{collection::vec, prelude::*, sample::select};
+
+use crate::codec::decode_payload;
+
+const STREAM_ID: StreamId = StreamId(1);
+/// Small, so that short operation sequences exhaust it.
+const WINDOW: u32 = 4096;
+
+#[derive(Clone, Debug)]
+enum Operation {
+    Push(usize),
+    PushEnd,
+    Send {
+        payload_size: usize,
+        cell_count: usize,
+    },
+    Receive {
+        cell_count: usize,
+    },
+    /// Writes bytes to the local socket.
+    Deliver(usize),
+    /// The local socket's peer acknowledges bytes.
+    Confirm(u64),
+    SendAcknowledgement,
+    ReceiveAcknowledgement,
+    Idle,
+    /// Loses all cells in flight and attaches the stream to a new circuit.
+    Resume,
+}
+
+/// One direction of a stream, with the payloads that are in flight either way.
+struct Model {
+    now: Instant,
+    spare_memory: usize,
+    sender: StreamSender,
+    receiver: StreamReceiver,
+    data_payloads: VecDeque<Vec<u8>>,
+    acknowledgement_payloads: VecDeque<Vec<u8>>,
+    pushed_byte_count: usize,
+    is_end_pushed: bool,
+    delivered_byte_count: usize,
+    delivered_end_count: usize,
+    unconfirmed_byte_count: u64,
+}
+
+/// Returns stream bytes that differ for every wrong offset.
+fn generate_bytes(offset: usize, length: usize) -> Vec<u8> {
+    let hash_offset =
+        |offset: usize| ((offset as u64).pow(2).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8;
+    (offset..offset + length).map(hash_offset).collect()
+}
+
+impl Model {
+    fn new(spare_memory: usize) -> Self {
+        let now = Instant::now();
+        Self {
+            now,
+            spare_memory,
+            sender: StreamSender::new(WINDOW, now),
+            receiver: StreamReceiver::new(WINDOW, now),
+            data_payloads: VecDeque::new(),
+            acknowledgement_payloads: VecDeque::new(),
+            pushed_byte_count: 0,
+            is_end_pushed: false,
+            delivered_byte_count: 0,
+            delivered_end_count: 0,
+            unconfirmed_byte_count: 0,
+        }
+    }
+
+    fn apply_operation(&mut self, operation: &Operation) {
+        match *operation {
+            Operation::Push(_) if self.is_end_pushed => {}
+            Operation::Push(length) => {
+                self.sender
+                    .push_data(&generate_bytes(self.pushed_byte_count, length));
+                self.pushed_byte_count += length;
+            }
+            Operation::PushEnd => {
+                self.sender.push_end();
+                self.is_end_pushed = true;
+            }
+            Operation::Send {
+                payload_size,
+                cell_count,
+            } => {
+                (0..cell_count).for_each(|_| self.send_payload(payload_size));
+            }
+            Operation::Receive { cell_count } => {
+                for _ in 0..cell_count {
+                    let payload = self.data_payloads.pop_front();
+                    self.handle_payload(payload);
+                }
+            }
+            Operation::Deliver(max_bytes) => self.deliver_bytes(max_bytes),
+            Operation::Confirm(count) => {
+                self.unconfirmed_byte_count = self.unconfirmed_byte_count.saturating_sub(count);
+            }
+            Operation::SendAcknowledgement => {
+                let mut payload = vec![0; 32];
+                let writer = &mut PayloadWriter::new(&mut payload);
+                self.receiver
+                    .write_acknowledgement(STREAM_ID, self.unconfirmed_byte_count, writer);
+                self.acknowledgement_payloads.push_back(payload);
+            }
+            Operation::ReceiveAcknowledgement => {
+                let payload = self.acknowledgement_payloads.pop_front();
+                self.handle_payload(payload);
+            }
+            Operation::Idle => {
+                self.now += Duration::from_secs(3);
+                self.sender.release_idle_resources(self.now);
+                self.receiver.release_idle_resources();
+            }
+            Operation::Resume => {
+                self.data_payloads.clear();
+                self.acknowledgement_payloads.clear();
+                self.sender
+                    .rewind_to(self.receiver.take_resume_point())
+                    .unwrap();
+            }
+        }
+        self.check_invariants();
+    }
+
+    fn send_payload(&mut self, payload_size: usize) {
+        let mut payload = vec![0; payload_size];
+        let mut writer = PayloadWriter::new(&mut payload);
+        let has_messages = self.sender.has_messages();
+        self.sender.write_messages(STREAM_ID, &mut writer, self.now);
+        assert_eq!(writer.get_length() > 0, has_messages);
+        self.data_payloads.extend(has_messages.then_some(payload));
+    }
+
+    fn handle_payload(&mut self, payload: Option<Vec<u8>>) {
+        for message in decode_payload(&payload.unwrap_or_default()) {
+            let Message::Stream(STREAM_ID, message) = message else {
+                panic!("unexpected {message:?}");
+            };
+            let result = match message {
+                StreamMessage::Data(data) => self.receiver.handle_data(data),
+                StreamMessage::End => self.receiver.handle_end(),
+                StreamMessage::ReturnCredit(count) => self.receiver.handle_returned_credit(count),
+                StreamMessage::Acknowledge { offset, credit } => {
+                    self.sender.handle_acknowledgement(offset, credit)
+                }
+                _ => panic!("unexpected {message:?}"),
+            };
+            result.expect("a correct peer causes no protocol error");
+        }
+    }
+
+    fn deliver_bytes(&mut self, max_bytes: usize) {
+        let (front, back) = self.receiver.peek_data();
+        let bytes: Vec<u8> = front.iter().chain(back).take(max_bytes).copied().collect();
+        assert_eq!(
+            bytes,
+            generate_bytes(self.delivered_byte_count, bytes.len())
+        );
+        self.receiver
+            .record_delivered(bytes.len(), self.spare_memory, self.now);
+        self.delivered_byte_count += bytes.len();
+        self.unconfirmed_byte_count += bytes.len() as u64;
+        if self.receiver.take_end() {
+            assert!(self.is_end_pushed);
+            assert_eq!(self.delivered_byte_count, self.pushed_byte_count);
+            self.delivered_end_count += 1;
+            self.unconfirmed_byte_count += 1;
+        }
+    }
+
+    fn check_invariants(&self) {
+        let delivered_offset = (self.delivered_byte_count + self.delivered_end_count) as u64;
+        let acknowledged_offset = self.sender.get_acknowledged_offset();
+        assert!(acknowledged_offset <= delivered_offset - self.unconfirmed_byte_count);
+        let unacknowledged_bytes = self
+            .pushed_byte_count
+            .saturating_sub(acknowledged_offset as usize);
+        assert_eq!(self.sender.get_buffered_bytes(), unacknowledged_bytes);
+        if self.spare_memory == 0 {
+            assert!(self.receiver.get_undelivered_bytes() <= WINDOW as usize);
+        }
+    }
+
+    /// Ends the stream and runs it without faults until the sender has its last acknowledgement.
+    fn finish_stream(&mut self) {
+        let round_trip = [
+            Operation::PushEnd,
+            Operation::Send {
+                payload_size: 2000,
+                cell_count: 8,
+            },
+            Operation::Receive { cell_count: 8 },
+            Operation::Deliver(usize::MAX),
+            Operation::Confirm(u64::MAX),
+            Operation::SendAcknowledgement,
+            Operation::ReceiveAcknowledgement,
+            Operation::ReceiveAcknowledgement,
+        ];
+        for operation in round_trip.iter().cycle().take(10_000) {
+            self.apply_operation(operation);
+            if self.sender.is_finished() {
+                return;
+            }
+        }
+        panic!(
+            "the stream is deadlocked at offset {}",
+            self.delivered_byte_count
+        );
+    }
+}
+
+fn generate_operation() -> impl Strategy<Value = Operation> {
+    prop_oneof![
+        20 => prop_oneof![1..10usize, 1..6000usize].prop_map(Operation::Push),
+        1 => Just(Operation::PushEnd),
+        30 => (select(&[24, 448, 2000][..]), 1..6usize)
+            .prop_map(|(payload_size, cell_count)| Operation::Send { payload_size, cell_count }),
+        30 => (1..6usize).prop_map(|cell_count| Operation::Receive { cell_count }),
+        30 => (0..8000usize).prop_map(Operation::Deliver),
+        20 => (0..8000u64).prop_map(Operation::Confirm),
+        20 => Just(Operation::SendAcknowledgement),
+        25 => Just(Operation::ReceiveAcknowledgement),
+        8 => Just(Operation::Idle),
+        8 => Just(Operation::Resume),
+    ]
+}
+
+proptest! {
+    #![proptest_config(crate::create_config())]
+
+    #[test]
+    fn bytes_and_the_end_arrive_in_order_exactly_once(
+        spare_memory in select(&[0, 1 << 20][..]),
+        operations in vec(generate_operation(), 0..400),
+    ) {
+        let mut model = Model::new(spare_memory);
+        operations.iter().for_each(|operation| model.apply_operation(operation));
+        model.finish_stream();
+        prop_assert_eq!(model.delivered_byte_count, model.pushed_byte_count);
+        prop_assert_eq!(model.delivered_end_count, 1);
+
+        model.apply_operation(&Operation::Idle);
+        prop_assert_eq!(model.sender.get_allocated_bytes() + model.receiver.get_allocated_bytes(), 0);
+        prop_assert!(model.receiver.handle_data(b"late").is_err());
+        prop_assert!(model.receiver.handle_end().is_err());
+    }
+
+    #[test]
+    fn offsets_outside_the_unacknowledged_range_are_rejected(
+        operations in vec(generate_operation(), 0..100),
+        distance in prop_oneof![Just(1), 1..u64::MAX / 2],
+    ) {
+        let mut model = Model::new(0);
+        operations.iter().for_each(|operation| model.apply_operation(operation));
+        let sender = &mut model.sender;
+        let below = sender.get_acknowledged_offset().checked_sub(distance);
+        for received_offset in below.into_iter().chain([sender.get_sent_offset() + distance]) {
+            let resume_point = ResumePoint { received_offset, credit: WINDOW };
+            prop_assert!(sender.handle_acknowledgement(received_offset, 0).is_err());
+            prop_assert!(sender.rewind_to(resume_point).is_err());
+        }
+        prop_assert!(model.receiver.handle_data(&[0; WINDOW as usize + 1]).is_err());
+    }
+}

@@ -1,0 +1,263 @@
+//! Seeded property tests of the priority order, on a simulated uplink in virtual time.
+//!
+//! `PROPTEST_RNG_SEED` and `PROPTEST_CASES` select other or more cases than the fixed default.
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use finchway_scheduler::{
+    SchedulerKind, Urgency,
+    priority::{Backlog, FlowId, Scheduler},
+};
+use proptest::{
+    collection::vec,
+    prelude::*,
+    sample::select,
+    test_runner::{Config, RngSeed},
+};
+
+const CELL_SIZE: usize = 512;
+const WRITE_SIZE: usize = 4096;
+const STEP: Duration = Duration::from_millis(20);
+/// More cells than any test sends.
+const ENDLESS_CELL_COUNT: usize = 1 << 22;
+/// The uplink rate for which a relay admits one circuit.
+const RATE_PER_CIRCUIT: u64 = 2560;
+
+struct Flow {
+    id: FlowId,
+    socket: usize,
+    queued_cell_count: usize,
+    sent_cell_count: usize,
+    waiting_since: Instant,
+    longest_wait: Duration,
+}
+
+/// Drives a scheduler in the same way as the write path.
+struct Uplink {
+    scheduler: Scheduler<usize>,
+    flows: BTreeMap<usize, Flow>,
+    socket_count: usize,
+    rate: u64,
+    now: Instant,
+}
+
+impl Uplink {
+    fn new(kind: SchedulerKind, rate: u64, socket_count: usize) -> Self {
+        let now = Instant::now();
+        Self {
+            scheduler: Scheduler::new(kind, now),
+            flows: BTreeMap::new(),
+            socket_count,
+            rate,
+            now,
+        }
+    }
+
+    /// Creates the flow if it is absent. Squaring spreads flows unevenly over the sockets.
+    fn enqueue_cells(&mut self, index: usize, cell_count: usize) {
+        let socket = index * index % self.socket_count;
+        let flow = self.flows.entry(index).or_insert_with(|| Flow {
+            id: self.scheduler.add_flow(socket, index),
+            socket,
+            queued_cell_count: 0,
+            sent_cell_count: 0,
+            waiting_since: self.now,
+            longest_wait: Duration::ZERO,
+        });
+        if flow.queued_cell_count == 0 {
+            flow.waiting_since = self.now;
+        }
+        flow.queued_cell_count += cell_count;
+        self.scheduler
+            .record_arrival(flow.id, cell_count * CELL_SIZE, false, self.now);
+        self.scheduler.mark_ready(flow.id, self.now);
+    }
+
+    /// Returns false if no socket is ready. Panics if the scheduler selects a flow without cells.
+    fn write_once(&mut self) -> bool {
+        self.scheduler.promote_overdue_flows(self.rate, self.now);
+        let Some((socket, urgency)) = self.scheduler.select_socket() else {
+            return false;
+        };
+        let mut length = 0;
+        while length < WRITE_SIZE
+            && let Some((index, quantum)) = self.scheduler.select_flow(socket, urgency, self.rate)
+        {
+            let flow = self
+                .flows
+                .get_mut(&index)
+                .expect("a removed flow is not selected");
+            assert_eq!(flow.socket, socket);
+            let cell_count = quantum
+                .min(WRITE_SIZE - length)
+                .div_ceil(CELL_SIZE)
+                .min(flow.queued_cell_count);
+            assert!(
+                cell_count > 0,
+                "flow {index} was selected without a cell to send"
+            );
+            flow.queued_cell_count -= cell_count;
+            flow.sent_cell_count += cell_count;
+            flow.longest_wait = flow.longest_wait.max(self.now - flow.waiting_since);
+            flow.waiting_since = self.now;
+            let backlog = if flow.queued_cell_count == 0 {
+                Backlog::Empty
+            } else {
+                Backlog::Ready
+            };
+            self.scheduler
+                .record_service(flow.id, cell_count * CELL_SIZE, backlog, self.now);
+            length += cell_count * CELL_SIZE;
+        }
+        assert!(length > 0, "socket {socket} was selected without a flow");
+        self.now += Duration::from_secs_f64(length as f64 / self.rate as f64);
+        true
+    }
+
+    /// Runs for `duration`, with a cell every [`STEP`] for each flow of `typing_indexes`.
+    fn run_for(&mut self, duration: Duration, typing_indexes: Range<usize>) {
+        let started_at = self.now;
+        for step in 1..=duration.div_duration_f32(STEP) as u32 {
+            typing_indexes
+                .clone()
+                .for_each(|index| self.enqueue_cells(index, 1));
+            let step_end = started_at + STEP * step;
+            while self.now < step_end && self.write_once() {}
+            self.now = self.now.max(step_end);
+        }
+    }
+
+    /// Includes waits that have not ended.
+    fn find_longest_wait(&self, indexes: Range<usize>) -> Duration {
+        let waits = self
+            .flows
+            .range(indexes)
+            .map(|(_, flow)| match flow.queued_cell_count {
+                0 => flow.longest_wait,
+                _ => flow.longest_wait.max(self.now - flow.waiting_since),
+            });
+        waits.max().unwrap_or_default()
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Operation {
+    Enqueue { index: usize, cell_count: usize },
+    Remove { index: usize },
+    Block(usize, Urgency),
+    Unblock(usize),
+    Write,
+    Advance(Duration),
+}
+
+fn generate_operation() -> impl Strategy<Value = Operation> {
+    let urgency = select(&[Urgency::Interactive, Urgency::Floor, Urgency::Bulk][..]);
+    prop_oneof![
+        4 => (0..12usize, prop_oneof![1..4usize, 1..100usize])
+            .prop_map(|(index, cell_count)| Operation::Enqueue { index, cell_count }),
+        1 => (0..12usize).prop_map(|index| Operation::Remove { index }),
+        1 => (0..5usize, urgency).prop_map(|(socket, urgency)| Operation::Block(socket, urgency)),
+        1 => (0..5usize).prop_map(Operation::Unblock),
+        8 => Just(Operation::Write),
+        1 => (0..1000u64).prop_map(|count| Operation::Advance(Duration::from_millis(count))),
+    ]
+}
+
+/// 5 to 50 Mbit/s.
+fn generate_rate() -> impl Strategy<Value = u64> {
+    625_000..6_250_000u64
+}
+
+proptest! {
+    #![proptest_config(Config {
+        cases: 64,
+        rng_seed: RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..Config::default()
+    })]
+
+    #[test]
+    fn every_queued_cell_is_served_exactly_once(
+        kind in select(&[SchedulerKind::Paced, SchedulerKind::Kist, SchedulerKind::Fifo][..]),
+        operations in vec(generate_operation(), 1..2000),
+    ) {
+        let mut uplink = Uplink::new(kind, 1_000_000, 5);
+        let mut blocked_urgencies = [None; 5];
+        for operation in operations {
+            match operation {
+                Operation::Enqueue { index, cell_count } => uplink.enqueue_cells(index, cell_count),
+                Operation::Remove { index } => {
+                    if let Some(flow) = uplink.flows.remove(&index) {
+                        uplink.scheduler.remove_flow(flow.id);
+                    }
+                }
+                Operation::Block(socket, urgency) => {
+                    uplink.scheduler.block_socket(socket, urgency);
+                    blocked_urgencies[socket] = Some(urgency);
+                }
+                Operation::Unblock(socket) => {
+                    uplink.scheduler.unblock_socket(socket);
+                    blocked_urgencies[socket] = None;
+                }
+                Operation::Write => _ = uplink.write_once(),
+                Operation::Advance(duration) => uplink.now += duration,
+            }
+            match uplink.scheduler.select_socket() {
+                Some((socket, urgency)) => {
+                    prop_assert!(blocked_urgencies[socket].is_none_or(|blocked| urgency < blocked));
+                }
+                None => {
+                    let mut waiting = uplink.flows.values().filter(|flow| flow.queued_cell_count > 0);
+                    prop_assert!(waiting.all(|flow| blocked_urgencies[flow.socket].is_some()));
+                }
+            }
+        }
+        (0..5).for_each(|socket| uplink.scheduler.unblock_socket(socket));
+        while uplink.write_once() {}
+        prop_assert!(uplink.flows.values().all(|flow| flow.queued_cell_count == 0));
+        prop_assert_eq!(uplink.scheduler.get_next_timeout(uplink.rate), None, "a stale entry remains");
+    }
+
+    /// Typing flows take up to 60% of the uplink, and all other admitted circuits wake at once.
+    #[test]
+    fn no_admitted_flow_waits_for_a_second(
+        rate in generate_rate(),
+        socket_count in 1..300usize,
+        typing_percent in 0..=60usize,
+        cell_counts in vec(prop_oneof![1..=32usize, 33..400usize, Just(ENDLESS_CELL_COUNT)], 1..4),
+    ) {
+        let mut uplink = Uplink::new(SchedulerKind::Paced, rate, socket_count);
+        let flow_count = (rate / RATE_PER_CIRCUIT) as usize;
+        let typing_count = flow_count / 10 * typing_percent / 100;
+        for (index, &cell_count) in (typing_count..flow_count).zip(cell_counts.iter().cycle()) {
+            uplink.enqueue_cells(index, cell_count);
+        }
+        uplink.run_for(Duration::from_secs(6), 0..typing_count);
+        let longest_wait = uplink.find_longest_wait(0..flow_count);
+        prop_assert!(longest_wait < Duration::from_secs(1), "{longest_wait:?}");
+    }
+
+    #[test]
+    fn typing_overtakes_bulk_and_bulk_shares_the_rest_equally(
+        rate in generate_rate(),
+        socket_count in 1..300usize,
+        typing_count in 1..10usize,
+        bulk_count in 2..200usize,
+    ) {
+        let mut uplink = Uplink::new(SchedulerKind::Paced, rate, socket_count);
+        let bulk_indexes = typing_count..typing_count + bulk_count;
+        bulk_indexes.clone().for_each(|index| uplink.enqueue_cells(index, ENDLESS_CELL_COUNT));
+        uplink.run_for(Duration::from_secs(10), 0..typing_count);
+
+        let bytes_ahead = uplink.find_longest_wait(0..typing_count).as_secs_f64() * rate as f64;
+        prop_assert!(bytes_ahead <= (typing_count * CELL_SIZE) as f64, "{bytes_ahead} bytes");
+        let counts = || uplink.flows.range(bulk_indexes.clone()).map(|(_, flow)| flow.sent_cell_count);
+        let sum_of_squares: usize = counts().map(|count| count * count).sum();
+        let jain_index = counts().sum::<usize>().pow(2) as f64 / (bulk_count * sum_of_squares) as f64;
+        prop_assert!(jain_index >= 0.95, "Jain index {jain_index}");
+    }
+}
