@@ -102,14 +102,14 @@ fn compare_schedulers(
         };
         let node_directory = tempfile::TempDir::with_prefix("finchway-demo-")?;
         let records = experiment.execute(&create_network()?, node_directory.path())?;
-        for check in check_correctness(&records)
+        let report = Report::new(&experiment, &records)?;
+        for check in check_correctness(&records, report.history.as_ref())
             .iter()
             .filter(|check| !check.passed)
         {
             tracing::error!("the check `{}` failed: {}", check.name, check.detail);
             exit_code = ExitCode::FAILURE;
         }
-        let report = Report::new(&experiment, &records)?;
         let latency = &report.latency["chat"].completion;
         rows.push([
             scheduler.to_string(),

@@ -13,7 +13,7 @@ use crate::records::{DelayLineRecords, Records};
 use crate::scenario::Scenario;
 use crate::system::{self, System};
 use crate::timeline::{Clock, Timeline};
-use crate::{load, monitor};
+use crate::{fault, history, load, monitor};
 
 const MAX_LOAD_THREADS: usize = 4;
 
@@ -36,8 +36,7 @@ impl Experiment {
             network.hosts.len(),
             self.format_variant()
         );
-        let mut daemons =
-            system::start_daemons(self.system, self.scheduler, network, node_directory)?;
+        let mut daemons = system::start_daemons(self, network, node_directory)?;
         let processes: Vec<_> = daemons
             .iter()
             .filter_map(|daemon| Some((daemon.host, daemon.node.get_pid()?)))
@@ -64,23 +63,25 @@ impl Experiment {
             let processes = scope
                 .spawn(|| monitor::measure_processes(&processes, clock, timeline.loaded.clone()));
             let delay_line = scope.spawn(|| self.control_network(network, &timeline, clock));
-            anyhow::Ok(Records {
-                workloads: runtime.block_on(load::generate_load(
+            let workloads = scope.spawn(|| {
+                runtime.block_on(load::generate_load(
                     &self.scenario,
                     network,
                     clock,
                     self.seed,
-                ))?,
+                ))
+            });
+            let faults = fault::inject_faults(self, network, &mut daemons, clock)?;
+            anyhow::Ok(Records {
+                workloads: join_thread(workloads)?,
                 queues: join_thread(queues)?,
                 processes: join_thread(processes),
                 delay_line: join_thread(delay_line)?,
-                ..Records::default()
+                ..faults
             })
         })?;
-        let failures = daemons
-            .iter_mut()
-            .filter_map(|daemon| daemon.node.check_running().err());
-        records.daemon_failures = failures.map(|error| error.to_string()).collect();
+        fault::record_unexpected_exits(&mut daemons, &mut records);
+        records.histories = history::collect_histories(&daemons, clock)?;
         Ok(records)
     }
 

@@ -6,6 +6,8 @@
 
 mod demo;
 pub mod experiment;
+pub mod fault;
+pub mod history;
 pub mod load;
 pub mod monitor;
 pub mod network;

@@ -108,9 +108,10 @@ fn start_flows(
     let mut handles = Vec::new();
     for index in 0..workload.count {
         let source = Arc::clone(sources[index % sources.len()]);
-        let destination =
-            destinations[index % destinations.len()].get_socket_address(Port::LoadServer);
-        let flow = Flow::new(Arc::clone(recorder), index, source, destination, seed);
+        let destination = destinations[index % destinations.len()];
+        let address = destination.get_socket_address(Port::LoadServer);
+        let mut flow = Flow::new(Arc::clone(recorder), index, source, address, seed);
+        flow.endpoint_hostname = destination.node.get_endpoint_hostname();
         if has_bare_path && index < MAX_BARE_FLOWS_PER_WORKLOAD {
             let mut bare_flow = flow.clone();
             bare_flow.destination = bare_path::start_forwarders(&flow, network, tasks)?;

@@ -5,6 +5,7 @@
 //! ```
 
 mod delay_line;
+mod fault;
 mod host;
 mod namespace;
 mod shaping;

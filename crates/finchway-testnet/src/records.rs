@@ -4,9 +4,16 @@
 //! records of several machines can be combined.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+use crate::fault::FaultRecord;
+use crate::history::NodeHistory;
+
+/// Shorter gaps are not listed in [`WorkloadRecords::gaps`].
+pub const MIN_RECORDED_GAP: Duration = Duration::from_millis(200);
 
 /// The width of one element of [`WorkloadRecords::bytes_per_interval`].
 pub const GOODPUT_INTERVAL: Duration = Duration::from_millis(500);
@@ -19,9 +26,11 @@ pub struct Records {
     pub delay_line: DelayLineRecords,
     /// The exit status and last log lines of each daemon that exited unexpectedly.
     pub daemon_failures: Vec<String>,
+    pub faults: Vec<FaultRecord>,
+    pub histories: BTreeMap<String, NodeHistory>,
 }
 
-#[derive(Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct WorkloadRecords {
     /// Every scheduled exchange or fetch, including those on the bare path.
     pub exchanges: Vec<Exchange>,
@@ -33,6 +42,24 @@ pub struct WorkloadRecords {
     pub corrupt_stream_count: u64,
     /// The number of failed streams by error message.
     pub errors: BTreeMap<String, u64>,
+    pub gaps: Vec<Gap>,
+    pub connections: Vec<ProxyConnection>,
+}
+
+/// A period in which the receiver of a bulk flow got no byte.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Gap {
+    pub flow_index: usize,
+    pub period: Range<Duration>,
+}
+
+/// Links a flow to the stream that a client's history records for the same port.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct ProxyConnection {
+    pub flow_index: usize,
+    pub node: String,
+    pub port: u16,
+    pub time: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]

@@ -21,6 +21,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 
 use crate::experiment::Experiment;
+use crate::history::HistoryReport;
 use crate::records::Records;
 use crate::timeline::Timeline;
 pub use bulk::BulkReport;
@@ -46,6 +47,8 @@ pub struct Report {
     pub queues: BTreeMap<String, QueueReport>,
     pub roles: BTreeMap<String, RoleReport>,
     pub changes: Vec<ChangeReport>,
+    /// Absent for Tor, and with `skip_history`.
+    pub history: Option<HistoryReport>,
     pub emulation: EmulationReport,
     pub experiment: Experiment,
 }
@@ -54,10 +57,14 @@ impl Report {
     pub fn new(experiment: &Experiment, records: &Records) -> Result<Self> {
         let scenario = &experiment.scenario;
         let timeline = Timeline::new(&scenario.phases);
+        let history = HistoryReport::new(records);
         let (mut latency, mut bulk) = (BTreeMap::new(), BTreeMap::new());
         for workload in &scenario.workloads {
-            let (name, workload_records) =
-                (workload.name.clone(), &records.workloads[&workload.name]);
+            let name = workload.name.clone();
+            let undisrupted_records = history
+                .as_ref()
+                .and_then(|history| history.undisrupted_workloads.get(&name));
+            let workload_records = undisrupted_records.unwrap_or(&records.workloads[&name]);
             if workload.kind.is_bulk() {
                 bulk.insert(name, BulkReport::new(workload, workload_records, &timeline));
             } else {
@@ -78,6 +85,7 @@ impl Report {
             experiment: experiment.clone(),
             latency,
             bulk,
+            history,
         };
         report.checks = check::run_checks(&report, records)?;
         report.passed = report.checks.iter().all(|check| check.passed);

@@ -1,5 +1,6 @@
 //! The scenario file: topology, shaping, traffic, timed changes and targets.
 
+mod fault;
 mod node;
 mod validation;
 mod workload;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use finchway_config::{ConfigError, ConfigFile, Rate, TimeSpan};
 use serde::{Deserialize, Serialize};
 
+pub use fault::{Fault, FaultKind, RandomFaults};
 pub use node::{Node, NodeGroup, NodeKind, Role};
 pub use workload::{Bounds, Workload, WorkloadKind};
 
@@ -31,6 +33,10 @@ pub struct Scenario {
     pub nodes: Vec<NodeGroup>,
     pub workloads: Vec<Workload>,
     pub changes: Vec<Change>,
+    pub faults: Vec<Fault>,
+    pub random_faults: Vec<RandomFaults>,
+    /// Turns off the history checker, whose cell digests would count in a measurement of CPU time.
+    pub skip_history: bool,
     /// Bounds on report values, keyed by their dotted path in `report.json`.
     pub targets: BTreeMap<String, Target>,
 }

@@ -7,10 +7,10 @@ use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use finchway_scheduler::SchedulerKind;
+use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::experiment::Experiment;
 use crate::network::{Host, Network};
 use crate::node::Node;
 use crate::scenario::{NodeKind, Role};
@@ -40,17 +40,19 @@ pub struct Daemon<'a> {
 
 /// Starts a daemon for every node except servers, and waits until all clients are ready.
 pub fn start_daemons<'a>(
-    system: System,
-    scheduler: SchedulerKind,
+    experiment: &Experiment,
     network: &'a Network,
     directory: &Path,
 ) -> Result<Vec<Daemon<'a>>> {
+    let system = experiment.system;
     let mut daemons = Vec::new();
     for host in &network.hosts {
         let kind = match host.node.group.kind {
             NodeKind::Authority => finchway_config::NodeKind::Directory,
             NodeKind::Relay => finchway_config::NodeKind::Relay,
             NodeKind::Client => finchway_config::NodeKind::Client,
+            NodeKind::Endpoint if system == System::Finchway => finchway_config::NodeKind::Endpoint,
+            NodeKind::Endpoint => bail!("{system} has no endpoints, but {} is one", host.node.name),
             NodeKind::Server => continue,
         };
         daemons.push(Daemon {
@@ -59,7 +61,7 @@ pub fn start_daemons<'a>(
         });
     }
     match system {
-        System::Finchway => finchway::start_network(&mut daemons, scheduler)?,
+        System::Finchway => finchway::start_network(&mut daemons, experiment)?,
         System::Tor | System::TorTuned => tor::start_network(&mut daemons, system)?,
     }
     Ok(daemons)

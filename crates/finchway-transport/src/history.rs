@@ -88,6 +88,8 @@ pub enum Event {
     Stream {
         stream: u64,
         is_client: bool,
+        /// At a client: the source port of the application's connection.
+        application_port: Option<u16>,
         change: StreamChange,
         offsets: StreamOffsets,
     },

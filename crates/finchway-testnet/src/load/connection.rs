@@ -5,9 +5,10 @@ use std::net::SocketAddr;
 use anyhow::Result;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio_socks::TargetAddr;
 use tokio_socks::tcp::Socks5Stream;
 
-use crate::network::{Host, Port};
+use crate::network::Host;
 
 /// Without this bound each endless sender pins up to 4 MiB of the machine's TCP memory.
 const MAX_UNSENT_BYTES: u32 = 128 * 1024;
@@ -23,13 +24,12 @@ pub async fn connect_directly(host: &Host, destination: SocketAddr) -> Result<Tc
     Ok(create_socket(host)?.connect(destination).await?)
 }
 
-/// Connects through `host`'s SOCKS proxy. Different `isolation_key`s get different circuits.
+/// Sends a SOCKS request on `proxy`. Different `isolation_key`s get different circuits.
 pub async fn connect_through_proxy(
-    host: &Host,
-    destination: SocketAddr,
+    proxy: TcpStream,
+    destination: TargetAddr<'_>,
     isolation_key: &str,
 ) -> Result<TcpStream> {
-    let proxy = connect_directly(host, host.get_socket_address(Port::Socks)).await?;
     let stream =
         Socks5Stream::connect_with_password_and_socket(proxy, destination, isolation_key, "-");
     Ok(stream.await?.into_inner())

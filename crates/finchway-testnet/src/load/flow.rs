@@ -9,11 +9,13 @@ use anyhow::Result;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use tokio::net::TcpStream;
+use tokio_socks::TargetAddr;
 
 use super::connection::{connect_directly, connect_through_proxy};
 use super::recorder::Recorder;
 use super::request::Request;
-use crate::network::Host;
+use crate::network::{Host, Port};
+use crate::records::ProxyConnection;
 
 /// One of a workload's `count` flows.
 #[derive(Clone)]
@@ -21,6 +23,8 @@ pub struct Flow {
     pub index: usize,
     pub source: Arc<Host>,
     pub destination: SocketAddr,
+    /// Replaces `destination` in SOCKS requests.
+    pub endpoint_hostname: Option<String>,
     pub is_direct: bool,
     pub recorder: Arc<Recorder>,
     rng: Xoshiro256PlusPlus,
@@ -49,6 +53,7 @@ impl Flow {
             index,
             source,
             destination,
+            endpoint_hostname: None,
             is_direct: recorder.workload.direct,
             recorder,
             rng,
@@ -66,7 +71,23 @@ impl Flow {
             .as_ref()
             .unwrap_or(&workload.name);
         let isolation_key = format!("{owner}.{}.{circuit_index}", self.index);
-        connect_through_proxy(&self.source, self.destination, &isolation_key).await
+        let proxy =
+            connect_directly(&self.source, self.source.get_socket_address(Port::Socks)).await?;
+        self.recorder
+            .records
+            .lock()
+            .connections
+            .push(ProxyConnection {
+                flow_index: self.index,
+                node: self.source.node.name.clone(),
+                port: proxy.local_addr()?.port(),
+                time: self.recorder.clock.now(),
+            });
+        let destination = match &self.endpoint_hostname {
+            Some(hostname) => TargetAddr::Domain(hostname.into(), self.destination.port()),
+            None => TargetAddr::Ip(self.destination),
+        };
+        connect_through_proxy(proxy, destination, &isolation_key).await
     }
 
     pub fn generate_request(&mut self) -> Request {

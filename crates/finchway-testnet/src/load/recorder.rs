@@ -6,7 +6,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use super::payload::CorruptPayload;
-use crate::records::{Exchange, ExchangeTiming, GOODPUT_INTERVAL, Transfer, WorkloadRecords};
+use crate::records::{
+    Exchange, ExchangeTiming, GOODPUT_INTERVAL, Gap, MIN_RECORDED_GAP, Transfer, WorkloadRecords,
+};
 use crate::scenario::Workload;
 use crate::timeline::{Clock, Timeline};
 
@@ -93,10 +95,14 @@ impl TransferMeter<'_> {
     fn end_gap(&mut self, now: Duration) {
         let previous_time = self.gap_start_time;
         self.restart_gap(now);
-        self.transfer.longest_gap = self
-            .transfer
-            .longest_gap
-            .max(self.gap_start_time - previous_time);
+        let duration = self.gap_start_time - previous_time;
+        self.transfer.longest_gap = self.transfer.longest_gap.max(duration);
+        if duration >= MIN_RECORDED_GAP {
+            self.recorder.records.lock().gaps.push(Gap {
+                flow_index: self.transfer.flow_index,
+                period: previous_time..self.gap_start_time,
+            });
+        }
     }
 }
 

@@ -1,8 +1,10 @@
 //! The destination of every flow: verifies requests and sends the responses that they describe.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 
 use super::payload::CorruptPayload;
@@ -15,13 +17,16 @@ pub async fn serve_connections(
     recorders: Arc<[Arc<Recorder>]>,
     tasks: Tasks,
 ) -> Result<()> {
+    let first_seeds = Arc::new(Mutex::default());
     loop {
         let (stream, _) = listener.accept().await?;
+        let first_seeds = Arc::clone(&first_seeds);
         let recorders = Arc::clone(&recorders);
         tasks.spawn(async move {
             // A corrupt first header identifies no workload, and is attributed to the first one.
             let mut workload_index = 0;
-            let result = serve_requests(stream, &recorders, &mut workload_index).await;
+            let result =
+                serve_requests(stream, &recorders, &first_seeds, &mut workload_index).await;
             // The client reports every other failure of the stream.
             if result
                 .as_ref()
@@ -34,17 +39,27 @@ pub async fn serve_connections(
     }
 }
 
+/// `first_seeds` identifies the first request of every stream, which a repeated open would replay.
 async fn serve_requests(
     mut stream: TcpStream,
     recorders: &[Arc<Recorder>],
+    first_seeds: &Mutex<HashSet<u64>>,
     workload_index: &mut usize,
 ) -> Result<()> {
     let (mut reader, mut writer) = stream.split();
+    let mut is_first_request = true;
     while let Some(request) = Request::receive_header(&mut reader).await? {
         let recorder = recorders
             .get(request.workload_index)
             .ok_or(CorruptPayload)?;
         *workload_index = request.workload_index;
+        // A flow on the bare path draws the same seeds as its counterpart.
+        if std::mem::take(&mut is_first_request)
+            && recorder.clock.now() >= recorder.timeline.idle.start
+            && !first_seeds.lock().insert(request.seed)
+        {
+            recorder.record_result(Err(anyhow!("a request reached its destination twice")));
+        }
         let is_upload = request.request_bytes == ENDLESS;
         let mut meter = is_upload.then(|| recorder.start_transfer(request.flow_index));
         let record_progress = |byte_count| {

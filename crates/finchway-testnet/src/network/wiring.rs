@@ -108,7 +108,7 @@ fn format_veth_pair(device: &str, peer: &str) -> String {
 /// Returns the commands that bring `device` up and add `route` through it.
 ///
 /// The kernel can reject an `onlink` gateway in a namespace whose loopback interface is down.
-fn format_route(device: &str, route: &str) -> String {
+pub fn format_route(device: &str, route: &str) -> String {
     format!(
         "link set dev lo up\n\
          link set dev {device} addrgenmode none\n\

@@ -8,13 +8,44 @@ use serde_json::Value;
 
 use super::Report;
 use super::table::format_number;
+use crate::history::HistoryReport;
 use crate::records::Records;
-use crate::scenario::{Scenario, Target, WorkloadKind};
+use crate::scenario::{Target, WorkloadKind};
 
 /// The bound of promise P3.
 pub const MAX_ADDED_LATENCY_MS: f64 = 50.0;
 /// The bound of promise P4.
 const MAX_PROGRESS_GAP_MS: f64 = 1000.0;
+
+const HISTORY_LIMITS: [(&str, f64); 7] = [
+    ("history.teardown.max_ms", 5000.0),
+    ("history.recovery_after_kill.max_ms", 1000.0),
+    ("history.recovery_after_timeout.max_ms", 5000.0),
+    ("history.false_teardown_count", 0.0),
+    ("history.write_wait.max_ms", MAX_PROGRESS_GAP_MS),
+    ("history.admission_delay.max_ms", 1000.0),
+    ("history.refusal_delay_p99_ms", 10.0),
+];
+
+/// The promise that a target belongs to, by a part of its path.
+const PROMISE_LABELS: [(&str, &str); 7] = [
+    ("history.teardown", "P2: "),
+    ("history.recovery", "P2: "),
+    (".added_p99_ms", "P3: "),
+    (".longest_gap_ms", "P4: "),
+    ("history.write_wait", "P4: "),
+    ("history.admission_delay", "P5: "),
+    ("history.refusal_delay", "P5: "),
+];
+
+/// How a reset appears to a reader, to a writer, and in a SOCKS reply. An end of file is none.
+const RESET_MESSAGES: [&str; 3] = [
+    "Connection reset",
+    "Broken pipe",
+    "General SOCKS server failure",
+];
+
+const MAX_LISTED_VIOLATIONS: usize = 10;
 
 /// Beyond these bounds the run was short of CPU, and its figures describe the machine.
 const EMULATION_LIMITS: [(&str, f64); 3] = [
@@ -33,7 +64,11 @@ pub struct Check {
 impl Check {
     /// Creates a check that passes if `violations` is empty.
     pub fn from_violations(name: &str, violations: impl IntoIterator<Item = String>) -> Self {
-        let violations = Vec::from_iter(violations);
+        let mut violations = Vec::from_iter(violations);
+        if violations.len() > MAX_LISTED_VIOLATIONS {
+            let omitted_count = violations.drain(MAX_LISTED_VIOLATIONS..).len();
+            violations.push(format!("and {omitted_count} more"));
+        }
         Self {
             name: name.to_owned(),
             passed: violations.is_empty(),
@@ -43,18 +78,16 @@ impl Check {
 }
 
 /// Returns the checks that do not depend on timing.
-pub fn check_correctness(records: &Records) -> Vec<Check> {
-    let workloads = records.workloads.iter();
-    let corruptions = workloads
-        .clone()
+pub fn check_correctness(records: &Records, history: Option<&HistoryReport>) -> Vec<Check> {
+    let corruptions = records
+        .workloads
+        .iter()
         .filter(|(_, workload)| workload.corrupt_stream_count > 0);
-    let errors = workloads.flat_map(|(name, workload)| {
-        workload
-            .errors
-            .iter()
-            .map(move |(error, count)| format!("{count} of {name}: {error}"))
-    });
-    vec![
+    let errors = list_stream_errors(
+        records,
+        history.map_or(0, |history| history.lost_stream_count),
+    );
+    let mut checks = vec![
         Check::from_violations(
             "every received byte is correct",
             corruptions.map(|(name, workload)| {
@@ -63,13 +96,47 @@ pub fn check_correctness(records: &Records) -> Vec<Check> {
         ),
         Check::from_violations("no stream fails", errors),
         Check::from_violations("no daemon exits", records.daemon_failures.iter().cloned()),
-    ]
+    ];
+    if let Some(HistoryReport { integrity, .. }) = history {
+        checks.extend([
+            Check::from_violations(
+                "P1: cells arrive in order, once and unaltered",
+                integrity.cell_violations.clone(),
+            ),
+            Check::from_violations(
+                "P2: no acknowledged byte is lost or repeated",
+                integrity.stream_violations.clone(),
+            ),
+        ]);
+    }
+    checks
+}
+
+/// Returns the errors that the applications saw, except for one reset per lost stream.
+fn list_stream_errors(records: &Records, mut lost_stream_count: u64) -> Vec<String> {
+    let mut errors = Vec::new();
+    for (name, workload) in &records.workloads {
+        for (error, &count) in &workload.errors {
+            let is_reset = RESET_MESSAGES.iter().any(|message| error.contains(message));
+            let expected_count = if is_reset {
+                count.min(lost_stream_count)
+            } else {
+                0
+            };
+            lost_stream_count -= expected_count;
+            errors.extend(
+                (count > expected_count)
+                    .then(|| format!("{} of {name}: {error}", count - expected_count)),
+            );
+        }
+    }
+    errors
 }
 
 pub(super) fn run_checks(report: &Report, records: &Records) -> Result<Vec<Check>> {
-    let mut checks = check_correctness(records);
+    let mut checks = check_correctness(records, report.history.as_ref());
     let values = serde_json::to_value(report)?;
-    let targets = list_targets(&report.experiment.scenario);
+    let targets = list_targets(report);
     checks.extend(
         targets
             .iter()
@@ -79,7 +146,9 @@ pub(super) fn run_checks(report: &Report, records: &Records) -> Result<Vec<Check
 }
 
 /// Returns the default targets, overridden and extended by the scenario's.
-fn list_targets(scenario: &Scenario) -> BTreeMap<String, Target> {
+fn list_targets(report: &Report) -> BTreeMap<String, Target> {
+    let scenario = &report.experiment.scenario;
+    let history_limits = report.history.iter().flat_map(|_| HISTORY_LIMITS);
     let relayed_workloads = scenario
         .workloads
         .iter()
@@ -96,7 +165,11 @@ fn list_targets(scenario: &Scenario) -> BTreeMap<String, Target> {
         )),
     });
     promises
-        .chain(EMULATION_LIMITS.map(|(path, max)| (path.to_owned(), max)))
+        .chain(
+            history_limits
+                .chain(EMULATION_LIMITS)
+                .map(|(path, max)| (path.to_owned(), max)),
+        )
         .map(|(path, max)| {
             (
                 path,
@@ -126,8 +199,12 @@ fn check_target(path: &str, target: &Target, values: &Value) -> Option<Check> {
     let divisor = divisor_path
         .map(|path| format!(" / {path}"))
         .unwrap_or_default();
+    let label = PROMISE_LABELS
+        .iter()
+        .find(|(part, _)| path.contains(part))
+        .map_or("", |(_, label)| label);
     Some(Check {
-        name: format!("{path}{divisor} {bounds}"),
+        name: format!("{label}{path}{divisor} {bounds}"),
         passed: value.as_ref().is_ok_and(|value| range.contains(value)),
         detail: value.map_or_else(|error| error, format_number),
     })

@@ -84,6 +84,7 @@ fn render_queues(report: &Report, records: &Records, timeline: &Timeline) -> Res
             (render_queue_bars(report, &names))
             (table::tabulate_queues(report))
             (table::tabulate_changes(report))
+            (table::tabulate_faults(report))
             .grid {
                 @for &name in &names {
                     (plot::plot_link_rates(name, &records.queues[name], timeline)?)

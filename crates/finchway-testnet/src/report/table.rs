@@ -57,6 +57,7 @@ pub(super) fn format_summary(report: &Report) -> String {
         tabulate_bulk,
         tabulate_queues,
         tabulate_changes,
+        tabulate_faults,
         tabulate_roles,
     ];
     let mut summary = tables.map(|tabulate| tabulate(report).to_string()).concat();
@@ -178,6 +179,34 @@ pub(super) fn tabulate_changes(report: &Report) -> Table {
         ]
     });
     Table::new(["Change", "Latency recovers, s", "90% use, s"], rows)
+}
+
+pub(super) fn tabulate_faults(report: &Report) -> Table {
+    let impacts = report
+        .history
+        .iter()
+        .flat_map(|history| &history.faults.impacts);
+    let rows = impacts.map(|(name, impact)| {
+        [
+            name.replace('_', " of "),
+            impact.fault_count.to_string(),
+            impact.stream_count.to_string(),
+            format_number(impact.teardown_ms.max),
+            format_number(impact.recovery_ms.p50),
+            format_number(impact.recovery_ms.max),
+        ]
+    });
+    Table::new(
+        [
+            "Fault",
+            "Count",
+            "Streams hit",
+            "Teardown max, ms",
+            "Recovery p50, ms",
+            "Recovery max, ms",
+        ],
+        rows,
+    )
 }
 
 pub(super) fn tabulate_roles(report: &Report) -> Table {

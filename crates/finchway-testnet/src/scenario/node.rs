@@ -83,6 +83,8 @@ pub enum NodeKind {
     Authority,
     Relay,
     Client,
+    /// A server whose streams terminate at a `finchway endpoint` on the same host.
+    Endpoint,
     /// A host without a daemon, used as a destination or as the source of a plain TCP flow.
     Server,
 }
@@ -114,6 +116,11 @@ impl Node {
     /// Returns whether `selector` is the name of this node or of its group.
     pub fn matches(&self, selector: &str) -> bool {
         self.name == selector || self.group.name == selector
+    }
+
+    /// Returns the name under which clients reach this node, if it is an endpoint.
+    pub fn get_endpoint_hostname(&self) -> Option<String> {
+        (self.group.kind == NodeKind::Endpoint).then(|| format!("{}.finch", self.name))
     }
 
     /// Returns the node's address in the range that starts at `network_address`.

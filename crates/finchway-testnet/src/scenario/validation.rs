@@ -8,7 +8,8 @@ use std::time::Duration;
 use finchway_config::{Rate, Size, TimeSpan};
 
 use super::{
-    Bounds, Change, Node, NodeGroup, NodeKind, Role, SCENARIO_VERSION, Scenario, Workload,
+    Bounds, Change, Fault, FaultKind, Node, NodeGroup, NodeKind, RandomFaults, Role,
+    SCENARIO_VERSION, Scenario, Workload,
 };
 
 /// The dotted path of the offending key, and the cause.
@@ -56,6 +57,12 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), Rejection> {
     )?;
     validate_each("workloads", &scenario.workloads, |workload| {
         validate_workload(workload, scenario, &nodes)
+    })?;
+    validate_each("faults", &scenario.faults, |fault| {
+        validate_fault(fault, scenario, &nodes)
+    })?;
+    validate_each("random_faults", &scenario.random_faults, |rules| {
+        validate_random_faults(rules, &nodes)
     })?;
     validate_each("changes", &scenario.changes, |change| {
         validate_change(change, &nodes)
@@ -191,6 +198,81 @@ fn validate_change(change: &Change, nodes: &[Node]) -> Result<(), Rejection> {
         )?;
     }
     require_range("loss_percent", change.loss_percent, LOSS_PERCENT_RANGE)
+}
+
+fn validate_fault(fault: &Fault, scenario: &Scenario, nodes: &[Node]) -> Result<(), Rejection> {
+    validate_fault_target("node", &fault.node, fault.kind, nodes)?;
+    require(
+        (fault.kind == FaultKind::CutLink) == fault.peer.is_some(),
+        "kind",
+        "cut-link requires `peer`, and other kinds take none",
+    )?;
+    require(
+        fault
+            .peer
+            .iter()
+            .all(|peer| nodes.iter().any(|node| &node.name == peer)),
+        "peer",
+        "expected the name of a single node",
+    )?;
+    let mut conflicts = scenario
+        .faults
+        .iter()
+        .filter(|other| !std::ptr::eq(*other, fault) && other.has_ended_process_at(fault.at));
+    require(
+        !fault.kind.ends_process()
+            || !conflicts.any(|other| {
+                nodes
+                    .iter()
+                    .any(|node| node.matches(&fault.node) && node.matches(&other.node))
+            }),
+        "at",
+        "another fault has already ended the process at this time",
+    )
+}
+
+fn validate_random_faults(rules: &RandomFaults, nodes: &[Node]) -> Result<(), Rejection> {
+    require(
+        !rules.kinds.is_empty(),
+        "kinds",
+        "expected at least one kind",
+    )?;
+    require(
+        !rules.nodes.is_empty(),
+        "nodes",
+        "expected at least one node",
+    )?;
+    require_bounds("interval", rules.interval, MIN_INTERVAL)?;
+    require_bounds("duration", rules.duration, MIN_INTERVAL)?;
+    require_range(
+        "max_concurrent",
+        Some(rules.max_concurrent),
+        NODE_COUNT_RANGE,
+    )?;
+    rules.nodes.iter().try_for_each(|selector| {
+        rules
+            .kinds
+            .iter()
+            .try_for_each(|&kind| validate_fault_target("nodes", selector, kind, nodes))
+    })
+}
+
+fn validate_fault_target(
+    key: &str,
+    selector: &str,
+    kind: FaultKind,
+    nodes: &[Node],
+) -> Result<(), Rejection> {
+    let node_kind = find_node(key, selector, nodes)?.group.kind;
+    let is_applicable = match kind {
+        FaultKind::ChangeAddress => node_kind == NodeKind::Client,
+        _ => node_kind != NodeKind::Server,
+    };
+    require(
+        is_applicable,
+        key,
+        format_args!("{kind} does not apply to the {node_kind} {selector:?}"),
+    )
 }
 
 /// Validates every table of the array `array_key`, and prefixes a rejected key with its table.

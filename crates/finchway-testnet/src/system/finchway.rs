@@ -5,24 +5,33 @@ use finchway_scheduler::SchedulerKind;
 use serde_json::json;
 
 use super::{Daemon, list_allowed_relays, select_daemons};
+use crate::experiment::Experiment;
+use crate::history::HISTORY_FILE_NAME;
 use crate::network::Port;
 use crate::scenario::{NodeKind, Role};
 
-pub(super) fn start_network(daemons: &mut [Daemon], scheduler: SchedulerKind) -> Result<()> {
+pub(super) fn start_network(daemons: &mut [Daemon], experiment: &Experiment) -> Result<()> {
     let authorities: Vec<_> = select_daemons(daemons, NodeKind::Authority)
         .map(|Daemon { host, node }| {
             json!({ "address": host.get_socket_address(Port::Directory), "identity": node.identity })
         })
         .collect();
+    announce_endpoints(daemons);
     for index in 0..daemons.len() {
         daemons[index].node.set_key("authorities", &authorities);
+        if !experiment.scenario.skip_history && daemons[index].get_kind() != NodeKind::Authority {
+            daemons[index]
+                .node
+                .set_key("history_file", HISTORY_FILE_NAME);
+        }
         restrict_path(daemons, index);
-        configure_daemon(&mut daemons[index], scheduler);
+        configure_daemon(&mut daemons[index], experiment.scheduler);
     }
     let relay_count = select_daemons(daemons, NodeKind::Relay).count();
     // Daemons may start in any order, but this one avoids waiting for their retry timers.
     for (kind, expected_relay_count) in [
         (NodeKind::Authority, 0),
+        (NodeKind::Endpoint, 0),
         (NodeKind::Relay, relay_count),
         (NodeKind::Client, relay_count),
     ] {
@@ -32,6 +41,21 @@ pub(super) fn start_network(daemons: &mut [Daemon], scheduler: SchedulerKind) ->
         }
     }
     Ok(())
+}
+
+fn announce_endpoints(daemons: &mut [Daemon]) {
+    let endpoints: Vec<_> = select_daemons(daemons, NodeKind::Endpoint)
+        .map(|Daemon { host, node }| {
+            json!({
+                "hostname": host.node.get_endpoint_hostname(),
+                "address": host.get_socket_address(Port::Relay),
+                "identity": node.identity,
+            })
+        })
+        .collect();
+    for client in select_daemons(daemons, NodeKind::Client) {
+        client.node.set_key("endpoints", &endpoints);
+    }
 }
 
 fn restrict_path(daemons: &mut [Daemon], client_index: usize) {
@@ -63,6 +87,12 @@ fn configure_daemon(Daemon { host, node }: &mut Daemon, scheduler: SchedulerKind
         }
         NodeKind::Client => {
             node.set_key("socks_listen", host.get_socket_address(Port::Socks))
+                .set_key("scheduler", scheduler);
+        }
+        NodeKind::Endpoint => {
+            node.set_key("listen", host.get_socket_address(Port::Relay))
+                .set_key("forward", host.get_socket_address(Port::LoadServer))
+                .set_key("authorized_clients", ["*"])
                 .set_key("scheduler", scheduler);
         }
         NodeKind::Server => {}

@@ -99,9 +99,11 @@ impl StreamState {
                 received: self.receiver.get_received_offset(),
                 delivered: self.receiver.get_delivered_offset(),
             };
+            let application = self.connection.as_ref().filter(|_| is_client);
             Event::Stream {
                 stream: derive_stream_name(token),
                 is_client,
+                application_port: application.and_then(Connection::get_peer_port),
                 change,
                 offsets,
             }

@@ -88,6 +88,10 @@ impl Connection {
         self.registration?.1
     }
 
+    pub fn get_peer_port(&self) -> Option<u16> {
+        Some(self.socket.peer_addr().ok()?.port())
+    }
+
     /// Returns the written bytes, and the FIN, that the peer's TCP has not acknowledged.
     pub fn read_unconfirmed_bytes(&self) -> u64 {
         read_unacknowledged_bytes(&self.socket).map_or(u64::MAX, |byte_count| byte_count as u64)

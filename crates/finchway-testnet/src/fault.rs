@@ -1,0 +1,37 @@
+//! Faults: the schedule of a run, and its application to processes and to the network.
+
+mod injector;
+mod schedule;
+
+use std::{ops::Range, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    injector::{inject_faults, record_unexpected_exits},
+    schedule::build_schedule,
+};
+use crate::scenario::FaultKind;
+
+/// The end of a fault that lasts for the rest of the run. Small enough to be added to.
+pub const NEVER: Duration = Duration::from_secs(u32::MAX as u64);
+
+/// One fault on one node, as scheduled or as it was applied.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+pub struct FaultRecord {
+    pub kind: FaultKind,
+    pub node: String,
+    pub peer: Option<String>,
+    pub period: Range<Duration>,
+}
+
+impl FaultRecord {
+    pub fn overlaps_period(&self, period: &Range<Duration>) -> bool {
+        do_periods_overlap(&self.period, period)
+    }
+}
+
+/// Periods that only touch overlap too, so an empty period denotes an instant.
+pub fn do_periods_overlap(first: &Range<Duration>, second: &Range<Duration>) -> bool {
+    first.start <= second.end && second.start <= first.end
+}

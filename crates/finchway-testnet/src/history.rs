@@ -1,0 +1,70 @@
+//! The history checker: tests the promises against what the nodes and the load recorded.
+//!
+//! `summary` condenses each node's `history_file` on the machine that ran it. `topology` joins the
+//! summaries into circuits, and `disruption` finds the streams that each fault hit. `integrity`
+//! then checks cells and acknowledged bytes, and `timing` measures teardown, recovery and refusal.
+
+mod disruption;
+mod integrity;
+mod summary;
+mod timing;
+mod topology;
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use self::{
+    disruption::Disruptions,
+    integrity::IntegrityReport,
+    timing::{FaultTiming, LinkTiming},
+    topology::Topology,
+};
+pub use self::{
+    summary::{HISTORY_FILE_NAME, NodeHistory, collect_histories},
+    timing::ImpactReport,
+};
+use crate::records::{Records, WorkloadRecords};
+
+/// The `history` object of `report.json`.
+#[derive(Debug, Serialize)]
+pub struct HistoryReport {
+    pub fault_count: usize,
+    /// Streams whose exit, endpoint or client a fault ended. They are expected to be reset.
+    pub lost_stream_count: u64,
+    /// Exchanges that `latency` leaves out because a fault had hit their stream.
+    pub disrupted_exchange_count: usize,
+    #[serde(flatten)]
+    pub integrity: IntegrityReport,
+    #[serde(flatten)]
+    pub faults: FaultTiming,
+    #[serde(flatten)]
+    pub links: LinkTiming,
+    /// For each workload that a fault hit, its records without the periods of disruption.
+    #[serde(skip)]
+    pub undisrupted_workloads: BTreeMap<String, WorkloadRecords>,
+}
+
+impl HistoryReport {
+    /// Returns `None` if no node has recorded its history.
+    pub fn new(records: &Records) -> Option<Self> {
+        if records.histories.is_empty() {
+            return None;
+        }
+        let topology = Topology::new(records);
+        let disruptions = Disruptions::find(&topology, records);
+        let undisrupted_workloads = disruptions.exclude_from_workloads(records);
+        let count_excluded = |(name, workload): (&String, &WorkloadRecords)| {
+            records.workloads[name].exchanges.len() - workload.exchanges.len()
+        };
+        Some(Self {
+            fault_count: records.faults.len(),
+            lost_stream_count: disruptions.count_lost_streams(),
+            disrupted_exchange_count: undisrupted_workloads.iter().map(count_excluded).sum(),
+            integrity: IntegrityReport::new(&topology, records),
+            faults: FaultTiming::new(&disruptions, &records.faults),
+            links: LinkTiming::new(&topology),
+            undisrupted_workloads,
+        })
+    }
+}

@@ -1,0 +1,360 @@
+//! Finds the stream ends whose circuit a fault hit, and what happened to each afterwards.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    ops::Range,
+    time::Duration,
+};
+
+use finchway_protocol::stream::RESUME_WINDOW;
+use finchway_transport::history::StreamChange;
+
+use super::{
+    summary::{Change, StreamRecord},
+    topology::{Topology, get_effect_end},
+};
+use crate::{
+    fault::{FaultRecord, NEVER, do_periods_overlap},
+    records::{Exchange, MIN_RECORDED_GAP, Records, WorkloadRecords},
+    scenario::FaultKind,
+};
+
+/// The bound of promise P2.
+pub const MAX_TEARDOWN_DELAY: Duration = Duration::from_secs(5);
+
+/// After a recovery, the exchanges that queued up in the application take this long to clear.
+const BACKLOG_TIME: Duration = Duration::from_millis(500);
+
+/// A workload's name and the index of one of its flows.
+type FlowName<'a> = (&'a str, usize);
+
+/// The effect of one fault on one end of one stream.
+pub struct Disruption<'a> {
+    pub fault: &'a FaultRecord,
+    /// Where the fault is on the circuit: 0 is the client, 1 the guard.
+    pub position: usize,
+    pub node: &'a str,
+    pub stream: &'a StreamRecord,
+    /// No other path avoids the fault, because it is at the client or the far end.
+    pub is_at_stream_end: bool,
+    /// Until this end left the circuit. `None` if the fault requires no teardown there.
+    pub teardown_delay: Option<Duration>,
+    /// At a client that left the circuit: when its application got data again, or the reset.
+    pub recovery_time: Option<Duration>,
+    flow: Option<FlowName<'a>>,
+}
+
+pub struct Disruptions<'a>(pub Vec<Disruption<'a>>);
+
+/// One stay of a stream end on a circuit.
+struct Attachment<'a> {
+    node: &'a str,
+    stream: &'a StreamRecord,
+    /// From the client to the far end.
+    path: Vec<&'a str>,
+    period: Range<Duration>,
+    /// The change that ended the stay, and all later ones.
+    later_changes: &'a [Change],
+    history_end_time: Duration,
+    faults: Vec<(usize, &'a FaultRecord)>,
+}
+
+impl<'a> Disruptions<'a> {
+    pub fn find(topology: &Topology<'a>, records: &'a Records) -> Self {
+        let load = LoadIndex::new(records);
+        let mut disruptions = Vec::new();
+        for (node, history) in &records.histories {
+            for stream in &history.streams {
+                for index in 0..stream.changes.len() {
+                    if let Some(attachment) =
+                        Attachment::new(topology, node, stream, index, history.end_time)
+                    {
+                        disruptions.extend(attachment.faults.iter().map(|&(position, fault)| {
+                            attachment.assess_fault(position, fault, &load)
+                        }));
+                    }
+                }
+            }
+        }
+        Self(disruptions)
+    }
+
+    pub fn count_lost_streams(&self) -> u64 {
+        let lost = self
+            .0
+            .iter()
+            .filter(|disruption| disruption.stream.is_client && disruption.is_fatal());
+        lost.map(|disruption| disruption.stream.name)
+            .collect::<HashSet<_>>()
+            .len() as u64
+    }
+
+    /// Removes from each flow's records the periods in which a fault on its own circuit delayed it.
+    pub fn exclude_from_workloads(&self, records: &Records) -> BTreeMap<String, WorkloadRecords> {
+        let mut periods: BTreeMap<&str, HashMap<usize, Vec<Range<Duration>>>> = BTreeMap::new();
+        for disruption in &self.0 {
+            if let Some((workload, flow_index)) = disruption.flow {
+                periods
+                    .entry(workload)
+                    .or_default()
+                    .entry(flow_index)
+                    .or_default()
+                    .push(disruption.get_period());
+            }
+        }
+        let workloads = periods.into_iter().map(|(name, periods)| {
+            (
+                name.to_owned(),
+                exclude_periods(&records.workloads[name], &periods),
+            )
+        });
+        workloads.collect()
+    }
+}
+
+impl Disruption<'_> {
+    fn is_fatal(&self) -> bool {
+        let duration = self.fault.period.end - self.fault.period.start;
+        self.is_at_stream_end && (self.fault.kind.ends_process() || duration >= RESUME_WINDOW)
+    }
+
+    fn get_period(&self) -> Range<Duration> {
+        let end = if self.is_fatal() {
+            NEVER
+        } else {
+            self.recovery_time.unwrap_or(get_effect_end(self.fault))
+        };
+        self.fault.period.start..end + BACKLOG_TIME
+    }
+}
+
+impl<'a> Attachment<'a> {
+    /// Returns `None` unless the change at `index` attaches the stream.
+    fn new(
+        topology: &Topology<'a>,
+        node: &'a str,
+        stream: &'a StreamRecord,
+        index: usize,
+        history_end_time: Duration,
+    ) -> Option<Self> {
+        let Change {
+            time,
+            kind: StreamChange::Attached { channel, .. },
+            ..
+        } = stream.changes[index]
+        else {
+            return None;
+        };
+        let later_changes = match &stream.changes[index + 1..] {
+            [
+                Change {
+                    kind: StreamChange::Opened,
+                    ..
+                },
+                changes @ ..,
+            ]
+            | changes => changes,
+        };
+        let period = time..later_changes
+            .first()
+            .map_or(history_end_time, |change| change.time);
+        let mut path = topology.trace_path(channel, stream.is_client);
+        if !stream.is_client {
+            path.reverse();
+        }
+        // A fault that precedes the attachment counts if it had already broken the circuit.
+        let circuit_start_time = topology.get_start_time(channel, stream.is_client)?;
+        let exposure = circuit_start_time.max(time.saturating_sub(MAX_TEARDOWN_DELAY))..period.end;
+        let mut faults = topology.list_faults_on_path(&path);
+        faults.retain(|(_, fault)| fault.overlaps_period(&exposure));
+        // A process that was killed has recorded no end of the stay.
+        let exits = faults
+            .iter()
+            .filter(|(_, fault)| fault.node == node && fault.kind.ends_process());
+        let exit_time = exits
+            .map(|(_, fault)| fault.period.start)
+            .min()
+            .unwrap_or(NEVER);
+        faults.retain(|(_, fault)| fault.period.start <= exit_time);
+        Some(Self {
+            node,
+            stream,
+            path,
+            period,
+            later_changes,
+            history_end_time,
+            faults,
+        })
+    }
+
+    fn assess_fault(
+        &self,
+        position: usize,
+        fault: &'a FaultRecord,
+        load: &LoadIndex<'a>,
+    ) -> Disruption<'a> {
+        let flow = load.find_flow(self.node, self.stream);
+        let is_far_end = position >= 3 && position + 1 == self.path.len();
+        Disruption {
+            fault,
+            position,
+            node: self.node,
+            stream: self.stream,
+            is_at_stream_end: fault.peer.is_none()
+                && fault.kind != FaultKind::ChangeAddress
+                && (position == 0 || is_far_end),
+            teardown_delay: self.measure_teardown(fault),
+            recovery_time: self.find_recovery_time(|time| {
+                flow.map_or(time, |flow| load.find_end_of_wait(flow, time))
+            }),
+            flow,
+        }
+    }
+
+    /// A later fault on the same circuit can swallow the teardown, so the delay counts from the last.
+    fn measure_teardown(&self, fault: &FaultRecord) -> Option<Duration> {
+        let breaks_circuit = match fault.kind {
+            FaultKind::Terminate => false,
+            FaultKind::ChangeAddress => true,
+            kind => {
+                kind.ends_process() || fault.period.end - fault.period.start >= MAX_TEARDOWN_DELAY
+            }
+        };
+        let faults = self.faults.iter().map(|(_, fault)| fault);
+        let is_observer_stopped = faults.clone().any(|fault| {
+            fault.node == self.node && (fault.kind.ends_process() || fault.kind == FaultKind::Pause)
+        });
+        let start_times = faults
+            .map(|other| other.period.start)
+            .filter(|time| *time <= fault.period.start + MAX_TEARDOWN_DELAY);
+        let delay = self.period.end.saturating_sub(start_times.max()?);
+        (breaks_circuit && !is_observer_stopped).then_some(delay)
+    }
+
+    /// Returns when a client that left the circuit had resumed or closed the stream.
+    fn find_recovery_time(
+        &self,
+        find_next_byte: impl Fn(Duration) -> Duration,
+    ) -> Option<Duration> {
+        self.later_changes
+            .first()
+            .filter(|change| self.stream.is_client && !change.is_final())?;
+        let outcome = self
+            .later_changes
+            .iter()
+            .find(|change| change.kind == StreamChange::Opened || change.is_final());
+        Some(match outcome {
+            Some(change) if change.is_final() => change.time,
+            Some(change) => find_next_byte(change.time),
+            None => self.history_end_time,
+        })
+    }
+}
+
+/// What the applications saw.
+#[derive(Default)]
+struct LoadIndex<'a> {
+    /// By client node and source port: when each connection to the proxy was made, and by whom.
+    connections: HashMap<(&'a str, u16), Vec<(Duration, FlowName<'a>)>>,
+    /// The periods in which each flow waited for data.
+    waits: HashMap<FlowName<'a>, Vec<Range<Duration>>>,
+}
+
+impl<'a> LoadIndex<'a> {
+    fn new(records: &'a Records) -> Self {
+        let mut index = Self::default();
+        for (name, workload) in &records.workloads {
+            for connection in &workload.connections {
+                let key = (connection.node.as_str(), connection.port);
+                index
+                    .connections
+                    .entry(key)
+                    .or_default()
+                    .push((connection.time, (name, connection.flow_index)));
+            }
+            let exchange_waits = workload.exchanges.iter().filter_map(|exchange| {
+                exchange.timing.map(|timing| {
+                    (
+                        exchange.flow_index,
+                        timing.start_time..timing.first_byte_time,
+                    )
+                })
+            });
+            let gaps = workload
+                .gaps
+                .iter()
+                .map(|gap| (gap.flow_index, gap.period.clone()));
+            for (flow_index, wait) in exchange_waits.chain(gaps) {
+                index
+                    .waits
+                    .entry((name, flow_index))
+                    .or_default()
+                    .push(wait);
+            }
+        }
+        index
+    }
+
+    fn find_flow(&self, node: &'a str, stream: &StreamRecord) -> Option<FlowName<'a>> {
+        let connections = self.connections.get(&(node, stream.application_port?))?;
+        let stream_time = stream.changes.first()?.time;
+        connections
+            .iter()
+            .min_by_key(|(time, _)| time.abs_diff(stream_time))
+            .map(|(_, flow)| *flow)
+    }
+
+    /// Returns when the application that was waiting at `time` got its next byte.
+    fn find_end_of_wait(&self, flow: FlowName<'a>, time: Duration) -> Duration {
+        let waits = self.waits.get(&flow).into_iter().flatten();
+        waits
+            .filter(|wait| wait.contains(&time))
+            .map(|wait| wait.end)
+            .min()
+            .unwrap_or(time)
+    }
+}
+
+fn exclude_periods(
+    workload: &WorkloadRecords,
+    periods: &HashMap<usize, Vec<Range<Duration>>>,
+) -> WorkloadRecords {
+    let is_disrupted = |flow_index: usize, period: &Range<Duration>| {
+        periods
+            .get(&flow_index)
+            .into_iter()
+            .flatten()
+            .any(|disrupted| do_periods_overlap(disrupted, period))
+    };
+    let mut workload = workload.clone();
+    workload.exchanges.retain(
+        |&Exchange {
+             flow_index,
+             scheduled_time,
+             timing,
+             ..
+         }| {
+            !is_disrupted(
+                flow_index,
+                &(scheduled_time..timing.map_or(NEVER, |timing| timing.end_time)),
+            )
+        },
+    );
+    workload
+        .gaps
+        .retain(|gap| !is_disrupted(gap.flow_index, &gap.period));
+    let mut longest_gaps = HashMap::new();
+    for gap in &workload.gaps {
+        let longest_gap = longest_gaps
+            .entry(gap.flow_index)
+            .or_insert(MIN_RECORDED_GAP);
+        *longest_gap = (gap.period.end - gap.period.start).max(*longest_gap);
+    }
+    for transfer in &mut workload.transfers {
+        let bound = longest_gaps
+            .get(&transfer.flow_index)
+            .unwrap_or(&MIN_RECORDED_GAP);
+        transfer.longest_gap = transfer.longest_gap.min(*bound);
+    }
+    workload
+}

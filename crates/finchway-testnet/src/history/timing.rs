@@ -1,0 +1,256 @@
+//! The measurements that the promises bound: teardown, recovery, write waits and refusals.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    ops::Range,
+    time::Duration,
+};
+
+use finchway_protocol::reason::TeardownReason;
+use serde::Serialize;
+
+use super::{
+    disruption::{Disruption, Disruptions, MAX_TEARDOWN_DELAY},
+    summary::Answer,
+    topology::{ChannelEnd, Topology},
+};
+use crate::{
+    fault::FaultRecord,
+    report::statistics::{Distribution, to_milliseconds},
+    scenario::FaultKind,
+};
+
+const POSITION_NAMES: [&str; 5] = ["client", "guard", "middle", "exit", "endpoint"];
+
+/// A pause of 2 s must tear nothing down. The margin covers the injector's own delay.
+const TOLERATED_PAUSE: Duration = Duration::from_millis(2050);
+
+/// What the faults did to the streams that they hit.
+#[derive(Debug, Default, Serialize)]
+pub struct FaultTiming {
+    pub teardown: WorstCase,
+    /// Recovery is bounded only if another path exists and no other fault interferes.
+    pub recovery_after_kill: WorstCase,
+    pub recovery_after_timeout: WorstCase,
+    pub recovery_among_other_faults: WorstCase,
+    /// By fault kind and position, as in `pause_middle`.
+    pub impacts: BTreeMap<String, ImpactReport>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ImpactReport {
+    pub fault_count: usize,
+    pub stream_count: usize,
+    /// At both ends.
+    pub teardown_ms: Distribution,
+    /// Until the application gets data again, or the reset of a lost stream.
+    pub recovery_ms: Distribution,
+}
+
+/// What happened on links while no fault affected them.
+#[derive(Debug, Default, Serialize)]
+pub struct LinkTiming {
+    /// Links that were declared dead or closed under their circuits.
+    pub false_teardown_count: usize,
+    pub write_wait: WorstCase,
+    /// From a circuit request to its acceptance.
+    pub admission_delay: WorstCase,
+    pub refusal_count: usize,
+    /// From a circuit request to its refusal, less the link's round trip.
+    pub refusal_delay_p99_ms: f64,
+}
+
+/// The longest of some durations, which is 0 if there are none.
+#[derive(Debug, Default, Serialize)]
+pub struct WorstCase {
+    pub max_ms: f64,
+    /// Locates the case in the history files.
+    pub context: Option<String>,
+}
+
+impl WorstCase {
+    fn record_sample(&mut self, duration: Duration, describe_context: impl FnOnce() -> String) {
+        if to_milliseconds(duration) > self.max_ms {
+            *self = Self {
+                max_ms: to_milliseconds(duration),
+                context: Some(describe_context()),
+            };
+        }
+    }
+}
+
+impl FaultTiming {
+    pub fn new(disruptions: &Disruptions, faults: &[FaultRecord]) -> Self {
+        let mut timing = Self::default();
+        let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for disruption in &disruptions.0 {
+            timing.record_disruption(disruption, faults);
+            let position = match disruption.position {
+                1.. if disruption.is_at_stream_end => "far-end",
+                position => POSITION_NAMES[position],
+            };
+            groups
+                .entry(format!("{}_{position}", disruption.fault.kind))
+                .or_default()
+                .push(disruption);
+        }
+        timing.impacts = groups
+            .into_iter()
+            .map(|(name, group)| (name, ImpactReport::new(&group)))
+            .collect();
+        timing.impacts.retain(|_, impact| impact.stream_count > 0);
+        timing
+    }
+
+    fn record_disruption(&mut self, disruption: &Disruption, faults: &[FaultRecord]) {
+        let Disruption {
+            fault,
+            node,
+            stream,
+            ..
+        } = *disruption;
+        let start_time = fault.period.start;
+        let describe_context = || {
+            format!(
+                "stream {} at {node}, after {} of {} at {start_time:.3?}",
+                stream.name, fault.kind, fault.node
+            )
+        };
+        if let Some(delay) = disruption.teardown_delay {
+            self.teardown.record_sample(delay, describe_context);
+        }
+        let Some(recovery_time) = disruption
+            .recovery_time
+            .filter(|_| !disruption.is_at_stream_end)
+        else {
+            return;
+        };
+        // The window has a fixed end, so that a slow recovery cannot be excused by the next fault.
+        let window = start_time.saturating_sub(Duration::from_secs(1))
+            ..recovery_time.min(start_time + MAX_TEARDOWN_DELAY);
+        let worst_case = if faults
+            .iter()
+            .any(|other| other != fault && other.overlaps_period(&window))
+        {
+            &mut self.recovery_among_other_faults
+        } else if fault.kind.ends_process() {
+            &mut self.recovery_after_kill
+        } else {
+            &mut self.recovery_after_timeout
+        };
+        worst_case.record_sample(recovery_time.saturating_sub(start_time), describe_context);
+    }
+}
+
+impl ImpactReport {
+    fn new(disruptions: &[&Disruption]) -> Self {
+        let faults: HashSet<_> = disruptions
+            .iter()
+            .map(|disruption| std::ptr::from_ref(disruption.fault))
+            .collect();
+        let recovery_delays = disruptions.iter().filter_map(|disruption| {
+            Some(
+                disruption
+                    .recovery_time?
+                    .saturating_sub(disruption.fault.period.start),
+            )
+        });
+        Self {
+            fault_count: faults.len(),
+            stream_count: disruptions
+                .iter()
+                .filter(|disruption| disruption.stream.is_client)
+                .count(),
+            teardown_ms: disruptions
+                .iter()
+                .filter_map(|disruption| disruption.teardown_delay)
+                .map(to_milliseconds)
+                .collect(),
+            recovery_ms: recovery_delays.map(to_milliseconds).collect(),
+        }
+    }
+}
+
+impl LinkTiming {
+    pub fn new(topology: &Topology) -> Self {
+        let mut timing = Self::default();
+        let (mut refusal_delays, mut failed_links) = (Vec::new(), HashSet::new());
+        for end @ ChannelEnd { node, record } in topology.iter_channel_ends() {
+            let is_undisturbed = |period: &Range<Duration>| {
+                topology
+                    .list_faults_on_link(record.name.link, period)
+                    .is_empty()
+            };
+            let describe_context =
+                |time: Duration| format!("{:?} at {node}, at {time:.3?}", record.name);
+            for wait in record.waits.iter().filter(|wait| is_undisturbed(wait)) {
+                timing
+                    .write_wait
+                    .record_sample(wait.end - wait.start, || describe_context(wait.start));
+            }
+            match record.answer.filter(|_| record.is_outbound) {
+                Some(Answer::Created { time }) if is_undisturbed(&(record.start_time..time)) => {
+                    timing
+                        .admission_delay
+                        .record_sample(time - record.start_time, || {
+                            describe_context(record.start_time)
+                        });
+                }
+                // Times before the start of the run are recorded as zero.
+                Some(Answer::Refused {
+                    time,
+                    link_round_trip,
+                }) if !time.is_zero() && is_undisturbed(&(record.start_time..time)) => {
+                    refusal_delays.push(to_milliseconds(
+                        (time - record.start_time).saturating_sub(link_round_trip),
+                    ));
+                }
+                _ => {}
+            }
+            if is_false_teardown(topology, end) {
+                failed_links.insert(record.name.link);
+            }
+        }
+        Self {
+            false_teardown_count: failed_links.len(),
+            refusal_count: refusal_delays.len(),
+            refusal_delay_p99_ms: Distribution::from_iter(refusal_delays).p99.max(0.0),
+            ..timing
+        }
+    }
+}
+
+/// A relay records a link's failure for both channels of a circuit. The neighbour on the intact
+/// link has received a teardown, which tells the two apart.
+fn is_false_teardown<'a>(topology: &Topology<'a>, end: ChannelEnd<'a>) -> bool {
+    let is_link_failure = |reason| {
+        matches!(
+            reason,
+            TeardownReason::LinkClosed | TeardownReason::LinkTimeout
+        )
+    };
+    let Some(teardown) = end
+        .record
+        .teardown
+        .filter(|teardown| is_link_failure(teardown.reason))
+    else {
+        return false;
+    };
+    let opposite_teardown = topology
+        .get_opposite_end(end)
+        .and_then(|opposite| opposite.record.teardown);
+    let mut faults = [end.record.name]
+        .into_iter()
+        .chain(end.record.joined_channel)
+        .flat_map(|channel| {
+            topology.list_faults_on_link(
+                channel.link,
+                &(topology.get_link_start_time(channel.link)..teardown.time),
+            )
+        });
+    opposite_teardown.is_none_or(|opposite| is_link_failure(opposite.reason))
+        && faults.all(|fault| {
+            fault.kind == FaultKind::Pause
+                && fault.period.end - fault.period.start <= TOLERATED_PAUSE
+        })
+}

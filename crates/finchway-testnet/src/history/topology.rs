@@ -1,0 +1,153 @@
+//! Joins the nodes' histories: who is at the other end of a channel, and which faults hit a link.
+
+use std::{collections::HashMap, ops::Range, time::Duration};
+
+use finchway_transport::history::ChannelName;
+
+use super::summary::ChannelRecord;
+use crate::{fault::FaultRecord, records::Records};
+
+pub struct Topology<'a> {
+    /// Keyed by name and [`ChannelRecord::is_outbound`].
+    channels: HashMap<(ChannelName, bool), ChannelEnd<'a>>,
+    links: HashMap<u64, LinkEnds<'a>>,
+    faults_by_node: HashMap<&'a str, Vec<&'a FaultRecord>>,
+    faults: &'a [FaultRecord],
+}
+
+#[derive(Clone, Copy)]
+pub struct ChannelEnd<'a> {
+    pub node: &'a str,
+    pub record: &'a ChannelRecord,
+}
+
+struct LinkEnds<'a> {
+    /// One node is missing if it was killed or paused before it had written a record of the link.
+    nodes: Vec<&'a str>,
+    start_time: Duration,
+}
+
+impl<'a> Topology<'a> {
+    pub fn new(records: &'a Records) -> Self {
+        let (mut channels, mut links) = (HashMap::new(), HashMap::new());
+        for (node, history) in &records.histories {
+            for record in &history.channels {
+                channels.insert(
+                    (record.name, record.is_outbound),
+                    ChannelEnd { node, record },
+                );
+                let link = links.entry(record.name.link).or_insert(LinkEnds {
+                    nodes: Vec::new(),
+                    start_time: record.start_time,
+                });
+                link.start_time = link.start_time.min(record.start_time);
+                if !link.nodes.contains(&node.as_str()) {
+                    link.nodes.push(node);
+                }
+            }
+        }
+        let mut faults_by_node: HashMap<_, Vec<_>> = HashMap::new();
+        for fault in &records.faults {
+            faults_by_node
+                .entry(fault.node.as_str())
+                .or_default()
+                .push(fault);
+        }
+        Self {
+            channels,
+            links,
+            faults_by_node,
+            faults: &records.faults,
+        }
+    }
+
+    pub fn iter_channel_ends(&self) -> impl Iterator<Item = ChannelEnd<'a>> {
+        self.channels.values().copied()
+    }
+
+    pub fn get_opposite_end(&self, end: ChannelEnd<'a>) -> Option<ChannelEnd<'a>> {
+        self.channels
+            .get(&(end.record.name, !end.record.is_outbound))
+            .copied()
+    }
+
+    /// Returns the nodes of the circuit that has `channel` at one of its ends, starting at that end.
+    pub fn trace_path(&self, channel: ChannelName, is_from_client: bool) -> Vec<&'a str> {
+        let get_end = |name| self.channels.get(&(name, is_from_client)).copied();
+        let ends = std::iter::successors(get_end(channel), |end| {
+            get_end(self.get_opposite_end(*end)?.record.joined_channel?)
+        });
+        let neighbors = ends.filter_map(|end| {
+            self.links[&end.record.name.link]
+                .nodes
+                .iter()
+                .copied()
+                .find(|node| *node != end.node)
+        });
+        get_end(channel)
+            .map(|end| end.node)
+            .into_iter()
+            .chain(neighbors)
+            .collect()
+    }
+
+    pub fn get_start_time(&self, channel: ChannelName, is_outbound: bool) -> Option<Duration> {
+        Some(
+            self.channels
+                .get(&(channel, is_outbound))?
+                .record
+                .start_time,
+        )
+    }
+
+    /// Returns the faults, at any time, of the nodes of `path` and of the links between them.
+    pub fn list_faults_on_path(&self, path: &[&str]) -> Vec<(usize, &'a FaultRecord)> {
+        let mut faults = Vec::new();
+        for (position, node) in path.iter().enumerate() {
+            let neighbors = &path[position.saturating_sub(1)..path.len().min(position + 2)];
+            let is_on_path = |fault: &&FaultRecord| {
+                fault
+                    .peer
+                    .as_deref()
+                    .is_none_or(|peer| neighbors.contains(&peer))
+            };
+            let node_faults = self.faults_by_node.get(node).into_iter().flatten().copied();
+            faults.extend(
+                node_faults
+                    .filter(is_on_path)
+                    .map(|fault| (position, fault)),
+            );
+        }
+        faults
+    }
+
+    /// Returns the faults that may have affected `link` during `period`.
+    pub fn list_faults_on_link(&self, link: u64, period: &Range<Duration>) -> Vec<&'a FaultRecord> {
+        let mut faults: Vec<_> = match &self.links[&link].nodes[..] {
+            nodes @ [_, _] => self
+                .list_faults_on_path(nodes)
+                .into_iter()
+                .map(|(_, fault)| fault)
+                .collect(),
+            _ => self.faults.iter().collect(),
+        };
+        faults.retain(|fault| {
+            fault.period.start <= period.end && period.start <= get_effect_end(fault)
+        });
+        faults
+    }
+
+    pub fn get_link_start_time(&self, link: u64) -> Duration {
+        self.links[&link].start_time
+    }
+}
+
+/// Returns when a link that survives `fault` carries data again at the latest. TCP doubles its
+/// retransmission timeout, so it can stay silent after a cut for as long as the cut lasted.
+pub fn get_effect_end(fault: &FaultRecord) -> Duration {
+    const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(300);
+    const MAX_SURVIVED_DURATION: Duration = Duration::from_secs(4);
+
+    let duration = fault.period.end - fault.period.start;
+    fault.period.end + duration.min(MAX_SURVIVED_DURATION) + MIN_RETRANSMISSION_TIMEOUT
+}

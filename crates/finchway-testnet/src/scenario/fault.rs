@@ -1,0 +1,80 @@
+//! The `[[faults]]` and `[[random_faults]]` tables of a scenario.
+
+use finchway_config::TimeSpan;
+use serde::{Deserialize, Serialize};
+
+use super::Bounds;
+
+/// One fault on every node that `node` selects.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    /// Offset from the start of the loaded phase.
+    pub at: TimeSpan,
+    pub kind: FaultKind,
+    pub node: String,
+    /// For `cut-link`: the node at the other end.
+    pub peer: Option<String>,
+    /// Absent means until the end of the run.
+    pub duration: Option<TimeSpan>,
+}
+
+/// Faults that are drawn from the run's seed throughout the loaded phase.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct RandomFaults {
+    pub kinds: Vec<FaultKind>,
+    /// Selects the candidates. A `cut-link` separates two of different groups, if there are any.
+    pub nodes: Vec<String>,
+    /// The time between the starts of consecutive faults, unless `max_concurrent` are active.
+    pub interval: Bounds<TimeSpan>,
+    pub duration: Bounds<TimeSpan>,
+    pub max_concurrent: usize,
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize, strum::Display,
+)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum FaultKind {
+    /// SIGKILL, then a restart.
+    Kill,
+    /// SIGKILL, then a restart with the data directory as it was at the start of the run.
+    KillOldData,
+    /// SIGKILL, then a restart with an empty data directory, and so with a new identity.
+    KillEmptyData,
+    /// SIGTERM, then SIGKILL if the process is still draining, and a restart.
+    Terminate,
+    /// SIGSTOP, then SIGCONT.
+    Pause,
+    /// The node's router silently drops its packets in both directions.
+    Cut,
+    CutInbound,
+    CutOutbound,
+    /// Drops only the packets between the node and its `peer`.
+    CutLink,
+    /// New connections use another source address, and the old one is cut for good.
+    ChangeAddress,
+}
+
+impl Fault {
+    pub(super) fn has_ended_process_at(&self, time: TimeSpan) -> bool {
+        let elapsed = time.as_duration().checked_sub(self.at.as_duration());
+        self.kind.ends_process()
+            && elapsed.is_some_and(|elapsed| {
+                self.duration
+                    .is_none_or(|duration| elapsed < duration.as_duration())
+            })
+    }
+}
+
+impl FaultKind {
+    /// Returns whether the process exits. Its peers then learn of the fault without a timeout.
+    pub fn ends_process(self) -> bool {
+        matches!(
+            self,
+            Self::Kill | Self::KillOldData | Self::KillEmptyData | Self::Terminate
+        )
+    }
+}
