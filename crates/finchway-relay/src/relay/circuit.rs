@@ -52,7 +52,13 @@ impl RelayState {
                         handshake,
                     };
                     // Boxed, so that the task of a circuit that ends here stays small.
-                    match Box::pin(self.create_next_hop(address, identity, request, holder)).await {
+                    let create = Box::pin(self.create_next_hop(address, identity, request, holder));
+                    let result = tokio::select! {
+                        result = create => result,
+                        // A client sends nothing until it has the answer, so no request may queue up.
+                        _ = circuit.receive_event() => return circuit.close(),
+                    };
+                    match result {
                         Ok((next, reply)) => return circuit.forward_to(next, reply),
                         Err(failure) => circuit.send_message(ControlMessage::ExtendFailed(failure)),
                     }
@@ -80,8 +86,7 @@ impl RelayState {
         let (next_hop, address) = permitted_hop.ok_or(ExtendFailure::NotPermitted)?;
         // The peer may have just closed an idle link, or restarted. A new link settles which.
         for _ in 0..2 {
-            let open_link = || Box::pin(self.open_link(next_hop, address, circuit));
-            let link = self.links.get_or_open(next_hop, open_link).await?;
+            let link = self.get_or_open_link(next_hop, address, circuit).await?;
             match timeout(CREATE_TIMEOUT, link.request_circuit(request.clone())).await {
                 Ok(Ok(created)) => return Ok(created),
                 Ok(Err(BuildError::Failed(failure))) => return Err(failure),

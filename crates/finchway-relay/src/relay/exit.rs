@@ -62,3 +62,23 @@ impl Exit {
         connect_any(allowed_addresses, crate::server::connect_destination).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_default_policy_rejects_advertised_and_listed_addresses() {
+        let [advertised, listed, other] = [1, 2, 3].map(|host| IpAddr::from([192, 0, 2, host]));
+        let exit = Exit {
+            policy: ExitPolicy::default(),
+            resolver: Resolver::from_system().unwrap(),
+            own_addresses: OwnAddresses::new(vec![advertised]).unwrap(),
+        };
+        let mapped_advertised = "::ffff:192.0.2.1".parse().unwrap();
+        let decisions = [advertised, mapped_advertised, listed, other]
+            .map(|address| exit.allows_address((address, 443).into(), &[listed]));
+        assert_eq!(decisions, [false, false, false, true]);
+        assert!(exit.own_addresses.contains([127, 0, 0, 1].into()));
+    }
+}

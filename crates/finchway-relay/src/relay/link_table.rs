@@ -10,7 +10,7 @@ use std::{
 use finchway_protocol::{identity::Identity, reason::ExtendFailure};
 use finchway_transport::Link;
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::SetOnce;
 
 /// Two links that open within this time of each other are a simultaneous open. A later one means
 /// that the peer has lost the first, as after a reboot.
@@ -25,16 +25,16 @@ pub enum NextHop {
 }
 
 /// One attempt to open a link. All circuits that wait for it share the result.
-struct Entry {
+pub struct Entry {
     created_at: Instant,
-    link: OnceCell<Result<Link, ExtendFailure>>,
+    pub link: SetOnce<Result<Link, ExtendFailure>>,
 }
 
 impl Entry {
     fn new(link: Option<Link>) -> Arc<Self> {
         Arc::new(Self {
             created_at: Instant::now(),
-            link: OnceCell::new_with(link.map(Ok)),
+            link: SetOnce::new_with(link.map(Ok)),
         })
     }
 
@@ -49,16 +49,23 @@ impl Entry {
 pub struct LinkTable(Mutex<HashMap<NextHop, Arc<Entry>>>);
 
 impl LinkTable {
-    /// Returns the link to `next_hop`, and runs `open_link` if none is open or being opened.
-    pub async fn get_or_open<F: Future<Output = Result<Link, ExtendFailure>>>(
+    /// Returns the entry of `next_hop`. For a new one, calls `start_opening`, which sets its link later.
+    pub fn get_or_insert(
         &self,
         next_hop: NextHop,
-        open_link: impl FnOnce() -> F,
-    ) -> Result<Link, ExtendFailure> {
-        let entry = self.replace_unless(next_hop, None, Entry::is_open_or_opening);
-        let result = entry.link.get_or_init(open_link).await.clone();
-        self.remove_closed(next_hop);
-        result
+        start_opening: impl FnOnce(Arc<Entry>),
+    ) -> Arc<Entry> {
+        let mut entries = self.0.lock();
+        if let Some(entry) = entries
+            .get(&next_hop)
+            .filter(|entry| entry.is_open_or_opening())
+        {
+            return entry.clone();
+        }
+        let entry = Entry::new(None);
+        entries.insert(next_hop, entry.clone());
+        start_opening(entry.clone());
+        entry
     }
 
     /// Uses a link that the relay `peer` opened for circuits in the other direction too.
@@ -66,11 +73,13 @@ impl LinkTable {
     /// After a simultaneous open, both relays keep the link that the lower identity opened, and
     /// the other link closes once it is idle.
     pub fn insert_incoming(&self, own_identity: Identity, peer: Identity, link: Link) {
-        self.replace_unless(NextHop::Relay(peer), Some(link), |entry| {
-            own_identity < peer
-                && entry.created_at.elapsed() < SIMULTANEOUS_OPEN_WINDOW
-                && entry.is_open_or_opening()
+        let mut entries = self.0.lock();
+        let is_simultaneous = entries.get(&NextHop::Relay(peer)).is_some_and(|entry| {
+            entry.created_at.elapsed() < SIMULTANEOUS_OPEN_WINDOW && entry.is_open_or_opening()
         });
+        if !is_simultaneous || peer < own_identity {
+            entries.insert(NextHop::Relay(peer), Entry::new(Some(link)));
+        }
     }
 
     pub fn remove_closed(&self, next_hop: NextHop) {
@@ -81,18 +90,5 @@ impl LinkTable {
         {
             entries.remove(&next_hop);
         }
-    }
-
-    fn replace_unless(
-        &self,
-        next_hop: NextHop,
-        link: Option<Link>,
-        is_kept: impl Fn(&Entry) -> bool,
-    ) -> Arc<Entry> {
-        let mut entries = self.0.lock();
-        if !entries.get(&next_hop).is_some_and(|entry| is_kept(entry)) {
-            entries.insert(next_hop, Entry::new(link));
-        }
-        entries[&next_hop].clone()
     }
 }

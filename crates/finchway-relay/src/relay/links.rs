@@ -43,8 +43,30 @@ impl RelayState {
         self.watch_link(link, identity.map(NextHop::Relay));
     }
 
-    /// Opens a link to `next_hop` at `address` on behalf of `circuit`.
-    pub async fn open_link(
+    /// Returns the link to `next_hop`, and opens one at `address` on behalf of `circuit` if needed.
+    ///
+    /// Opening is a task of its own, because other circuits may wait for it after this one closes.
+    pub async fn get_or_open_link(
+        self: &Arc<Self>,
+        next_hop: NextHop,
+        address: SocketAddr,
+        circuit: Holder,
+    ) -> Result<Link, ExtendFailure> {
+        let entry = self.links.get_or_insert(next_hop, |entry| {
+            let state = self.clone();
+            self.server.tasks.spawn_handshake(async move {
+                let result = state.open_link(next_hop, address, circuit).await;
+                entry.link.set(result.clone()).ok();
+                match result {
+                    Ok(link) => state.watch_link(link, Some(next_hop)),
+                    Err(_) => state.links.remove_closed(next_hop),
+                }
+            });
+        });
+        entry.link.wait().await.clone()
+    }
+
+    async fn open_link(
         self: &Arc<Self>,
         next_hop: NextHop,
         address: SocketAddr,
@@ -75,9 +97,7 @@ impl RelayState {
             holder: Holder::from_address(address.ip()),
         };
         let link = add_link(self, stream, peer, descriptor).await;
-        let link = link.map_err(|_| ExtendFailure::Unreachable)?;
-        self.watch_link(link.clone(), Some(next_hop));
-        Ok(link)
+        link.map_err(|_| ExtendFailure::Unreachable)
     }
 
     /// Closes `link` when the quota runs out, and removes it from the table once it is closed.

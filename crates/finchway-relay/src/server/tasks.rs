@@ -19,7 +19,7 @@ impl Tasks {
         let handshake_runtime = Builder::new_multi_thread()
             .worker_threads(handshake_thread_count.max(1))
             .thread_name("handshake")
-            .enable_time()
+            .enable_all()
             .build()?;
         Ok(Self {
             control_runtime: Handle::current(),

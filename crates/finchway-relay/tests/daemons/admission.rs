@@ -1,0 +1,87 @@
+//! An overloaded relay names its reason, and the circuits that it has admitted keep working.
+
+use finchway_protocol::reason::{ExtendFailure, RefusalReason};
+use finchway_relay::RelaySettings;
+use finchway_transport::Circuit;
+
+use crate::support::{Network, extend_circuit, get_failure, wait_until};
+
+/// Builds circuits of `hop_count` hops for one client until a relay refuses one.
+async fn build_until_refused(network: &Network, hop_count: usize) -> (Vec<Circuit>, ExtendFailure) {
+    let (link, guard) = (
+        network.connect_to_guard().await,
+        network.relays[0].get_record(),
+    );
+    let build_circuit = async || {
+        let mut circuit = link.build_circuit(guard.identity, &guard.onion_key).await?;
+        for relay in &network.relays[1..hop_count] {
+            extend_circuit(&mut circuit, &relay.get_record()).await?;
+        }
+        Ok(circuit)
+    };
+    let mut circuits = Vec::new();
+    loop {
+        match build_circuit().await {
+            Ok(circuit) if circuits.len() < 1000 => circuits.push(circuit),
+            result => return (circuits, get_failure(result)),
+        }
+    }
+}
+
+/// Fills the middle under `limit`, and returns how many circuits it admitted.
+async fn check_capacity_limit(reason: RefusalReason, limit: fn(&mut RelaySettings)) -> usize {
+    let mut network = Network::start().await;
+    let circuit = network.build_circuit(3).await;
+    let mut stream = network
+        .client
+        .open_stream(&circuit, network.echo_address)
+        .await
+        .unwrap();
+    network.relays[1].reload_with(limit);
+
+    let (circuits, failure) = build_until_refused(&network, 2).await;
+    let get_reported_reason = || network.relays[1].get_status().admission.refusal_reason;
+    assert_eq!(failure, ExtendFailure::Refused(reason));
+    stream.check_echo(5000).await;
+
+    circuits.iter().for_each(Circuit::close);
+    wait_until(|| get_reported_reason().is_none()).await;
+    network.build_circuit(3).await;
+    circuits.len() + 1
+}
+
+#[tokio::test]
+async fn max_circuits_is_a_ceiling() {
+    let limit = |settings: &mut RelaySettings| settings.max_circuits = Some(12);
+    assert_eq!(
+        check_capacity_limit(RefusalReason::MaxCircuits, limit).await,
+        12
+    );
+}
+
+#[tokio::test]
+async fn the_uplink_limits_circuits() {
+    let limit = |settings: &mut RelaySettings| settings.data_path.bandwidth_rate = Some(128_000);
+    assert_eq!(
+        check_capacity_limit(RefusalReason::Bandwidth, limit).await,
+        50
+    );
+}
+
+#[tokio::test]
+async fn memory_limits_circuits() {
+    let limit = |settings: &mut RelaySettings| settings.data_path.max_queue_memory = 1 << 20;
+    assert!((100..256).contains(&check_capacity_limit(RefusalReason::Memory, limit).await));
+}
+
+#[tokio::test]
+async fn a_greedy_client_leaves_room_for_the_next() {
+    let mut network = Network::start().await;
+    for relay in &mut network.relays {
+        relay.reload_with(|settings| settings.max_circuits = Some(64));
+    }
+    let (first_circuits, failure) = build_until_refused(&network, 3).await;
+    assert_eq!(failure, ExtendFailure::Refused(RefusalReason::PeerShare));
+    let (second_circuits, _) = build_until_refused(&network, 3).await;
+    assert_eq!([first_circuits.len(), second_circuits.len()], [56, 7]);
+}

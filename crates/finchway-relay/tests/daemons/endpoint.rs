@@ -1,0 +1,177 @@
+//! An endpoint serves only its clients, and its streams outlive the exit.
+
+use std::sync::Arc;
+
+use finchway_directory::{ExitPolicy, RelayRecord};
+use finchway_protocol::{
+    handshake::{AUTHENTICATION_CONTEXT, OnionPublicKey},
+    identity::IdentityKey,
+    message::ControlMessage,
+    reason::{ExtendFailure, ResetReason},
+};
+use finchway_relay::{AuthorizedClients, DEFAULT_SHUTDOWN_TIMEOUT, Endpoint, EndpointSettings};
+use finchway_storage::DataDirectory;
+use finchway_transport::Circuit;
+use prometheus_client::registry::Registry;
+
+use crate::support::{
+    Network, TestStream, extend_circuit, get_failure, reserve_address, run_with_timeout, wait_until,
+};
+
+struct Fixture {
+    network: Network,
+    endpoint: Endpoint,
+    settings: EndpointSettings,
+    /// The endpoint's address and keys.
+    record: RelayRecord,
+    client_key: IdentityKey,
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let (network, client_key) = (Network::start().await, IdentityKey::generate());
+        let data_directory =
+            DataDirectory::open(network.directory.path().join("endpoint")).unwrap();
+        let identity = data_directory
+            .load_or_create_identity_key()
+            .unwrap()
+            .get_identity();
+        let (_reservation, address) = reserve_address();
+        let settings = EndpointSettings {
+            listen: vec![address],
+            forward: network.echo_address,
+            authorized_clients: AuthorizedClients::Listed([client_key.get_identity()].into()),
+            max_circuits: None,
+            shutdown_timeout: DEFAULT_SHUTDOWN_TIMEOUT,
+            testing_network: true,
+            data_path: Default::default(),
+        };
+        let record = RelayRecord {
+            identity,
+            addresses: vec![address],
+            onion_key: OnionPublicKey::from_identity(&identity).unwrap(),
+            ..(*network.relays[2].get_record()).clone()
+        };
+        let registry = &mut Registry::default();
+        let endpoint = Endpoint::start(settings.clone(), Arc::new(data_directory), registry)
+            .await
+            .unwrap();
+        Self {
+            network,
+            endpoint,
+            settings,
+            record,
+            client_key,
+        }
+    }
+
+    /// Returns a circuit to the endpoint, and the unsent message that authenticates `key` on it.
+    async fn build_circuit(&self, key: &IdentityKey) -> (Circuit, ControlMessage) {
+        let mut circuit = self.network.build_circuit(3).await;
+        let transcript_hash = extend_circuit(&mut circuit, &self.record).await.unwrap();
+        let signature = key.sign_message(AUTHENTICATION_CONTEXT, &transcript_hash);
+        (
+            circuit,
+            ControlMessage::Authenticate {
+                identity: key.get_identity(),
+                signature,
+            },
+        )
+    }
+
+    async fn build_authenticated_circuit(&self, key: &IdentityKey) -> Circuit {
+        let (circuit, message) = self.build_circuit(key).await;
+        circuit.send_message(message);
+        circuit
+    }
+
+    async fn open_stream(&self, circuit: &Circuit) -> Result<TestStream, ResetReason> {
+        self.network
+            .client
+            .open_stream_to_host(circuit, "service.finch", 22)
+            .await
+    }
+}
+
+#[tokio::test]
+async fn only_authorized_clients_open_streams() {
+    let fixture = Fixture::start().await;
+    let (anonymous, proof) = fixture.build_circuit(&fixture.client_key).await;
+    let stranger = fixture
+        .build_authenticated_circuit(&IdentityKey::generate())
+        .await;
+    for circuit in [&anonymous, &stranger] {
+        assert_eq!(
+            fixture.open_stream(circuit).await.err(),
+            Some(ResetReason::NotPermitted)
+        );
+    }
+    let (replayer, _) = fixture.build_circuit(&fixture.client_key).await;
+    replayer.send_message(proof);
+    assert_eq!(
+        fixture.open_stream(&replayer).await.err(),
+        Some(ResetReason::ConnectionReset)
+    );
+    assert_eq!(
+        run_with_timeout(replayer.wait_closed()).await.position,
+        Some(3)
+    );
+
+    let settings = EndpointSettings {
+        authorized_clients: AuthorizedClients::Everyone,
+        ..fixture.settings.clone()
+    };
+    fixture.endpoint.reload(settings).unwrap();
+    fixture
+        .open_stream(&anonymous)
+        .await
+        .unwrap()
+        .check_echo(5000)
+        .await;
+}
+
+#[tokio::test]
+async fn a_stream_survives_a_crash_of_the_exit() {
+    let mut fixture = Fixture::start().await;
+    let circuit = fixture
+        .build_authenticated_circuit(&fixture.client_key)
+        .await;
+    let mut stream = fixture.open_stream(&circuit).await.unwrap();
+    stream.check_echo(100_000).await;
+
+    let exit = &mut fixture.network.relays[2];
+    exit.stop_daemon().await;
+    run_with_timeout(circuit.wait_closed()).await;
+    exit.start_daemon().await;
+    wait_until(|| exit.get_status().publisher.directory.relay_count == 3).await;
+    let circuit = fixture
+        .build_authenticated_circuit(&fixture.client_key)
+        .await;
+    stream.attach_to(&circuit).await.unwrap();
+    stream.check_echo(100_000).await;
+}
+
+#[tokio::test]
+async fn the_exit_checks_the_address_and_identity_of_an_endpoint() {
+    let mut fixture = Fixture::start().await;
+    let mut circuit = fixture.network.build_circuit(3).await;
+    let (_reservation, closed_address) = reserve_address();
+    for record in [
+        RelayRecord {
+            addresses: vec![closed_address],
+            ..fixture.record.clone()
+        },
+        RelayRecord {
+            identity: fixture.client_key.get_identity(),
+            ..fixture.record.clone()
+        },
+    ] {
+        assert_eq!(
+            get_failure(extend_circuit(&mut circuit, &record).await),
+            ExtendFailure::NotListening
+        );
+    }
+    fixture.network.relays[2].reload_with(|settings| settings.exit_policy = ExitPolicy::default());
+    let result = extend_circuit(&mut circuit, &fixture.record).await;
+    assert_eq!(get_failure(result), ExtendFailure::NotPermitted);
+}

@@ -1,0 +1,174 @@
+//! Start, reload, restart, shutdown and the monthly quota.
+
+use std::{fs, time::Duration};
+
+use finchway_protocol::reason::{ExtendFailure, RefusalReason, ResetReason};
+use finchway_relay::Relay;
+use prometheus_client::registry::Registry;
+
+use crate::support::{
+    Network, TestRelay, extend_circuit, get_failure, run_with_timeout, wait_until,
+};
+
+#[tokio::test]
+async fn a_failed_start_or_reload_names_its_cause_and_changes_nothing() {
+    let network = Network::start().await;
+    let guard = &network.relays[0];
+    let get_start_error = async || {
+        let (settings, registry) = (guard.settings.clone(), &mut Registry::default());
+        Relay::start(settings, guard.data_directory.clone(), registry)
+            .await
+            .err()
+            .unwrap()
+            .to_string()
+    };
+    assert!(
+        get_start_error()
+            .await
+            .contains("the program that uses the port")
+    );
+    fs::write(guard.data_directory.get_path().join("quota.json"), "{").unwrap();
+    assert!(get_start_error().await.contains("quota.json"));
+
+    let mut settings = guard.settings.clone();
+    settings.max_circuits = Some(0);
+    settings.advertised_addresses.push(settings.listen[0]);
+    let error = guard.get_daemon().reload(settings).unwrap_err();
+    assert!(
+        error.to_string().contains("advertised_addresses"),
+        "{error}"
+    );
+    network.check_recovery().await;
+}
+
+#[tokio::test]
+async fn a_stream_resumes_through_a_restarted_middle() {
+    let mut network = Network::start().await;
+    let [_, middle, exit] = network.relays.each_ref().map(TestRelay::get_record);
+    let circuit = network.build_circuit(3).await;
+    let mut stream = network
+        .client
+        .open_stream(&circuit, network.echo_address)
+        .await
+        .unwrap();
+    network.relays[1].stop_daemon().await;
+    assert_eq!(
+        run_with_timeout(circuit.wait_closed()).await.position,
+        Some(0)
+    );
+
+    let mut circuit = network.build_circuit(1).await;
+    assert_eq!(
+        get_failure(extend_circuit(&mut circuit, &middle).await),
+        ExtendFailure::Unreachable
+    );
+    network.relays[1].start_daemon().await;
+    wait_until(|| {
+        network.relays[1]
+            .get_status()
+            .publisher
+            .directory
+            .relay_count
+            == 3
+    })
+    .await;
+    for relay in [middle, exit] {
+        extend_circuit(&mut circuit, &relay).await.unwrap();
+    }
+    stream.attach_to(&circuit).await.unwrap();
+    stream.check_echo(5000).await;
+}
+
+#[tokio::test]
+async fn a_draining_middle_relays_until_its_circuits_have_moved() {
+    let network = Network::start().await;
+    let middle = &network.relays[1];
+    let circuit = network.build_circuit(3).await;
+    let mut stream = network
+        .client
+        .open_stream(&circuit, network.echo_address)
+        .await
+        .unwrap();
+    let use_relay = async {
+        assert_eq!(circuit.wait_draining().await, Some(1));
+        assert!(!middle.get_daemon().is_ready());
+        let result =
+            extend_circuit(&mut network.build_circuit(1).await, &middle.get_record()).await;
+        assert_eq!(
+            get_failure(result),
+            ExtendFailure::Refused(RefusalReason::ShuttingDown)
+        );
+        stream.check_echo(5000).await;
+    };
+    run_during_shutdown(middle, use_relay).await;
+    circuit.close();
+    run_with_timeout(middle.get_daemon().shut_down()).await;
+}
+
+#[tokio::test]
+async fn a_draining_exit_resumes_streams_and_opens_none_until_its_timeout() {
+    let mut network = Network::start().await;
+    let circuit = network.build_circuit(3).await;
+    let mut stream = network
+        .client
+        .open_stream(&circuit, network.echo_address)
+        .await
+        .unwrap();
+    wait_until(|| network.relays[2].get_status().data_path.stream_count == 1).await;
+    let use_relay = async {
+        assert_eq!(circuit.wait_draining().await, Some(2));
+        circuit.close();
+        let circuit = network.build_circuit(3).await;
+        stream.attach_to(&circuit).await.unwrap();
+        stream.check_echo(5000).await;
+        let result = network
+            .client
+            .open_stream(&circuit, network.echo_address)
+            .await;
+        assert_eq!(result.err(), Some(ResetReason::Overloaded));
+    };
+    run_during_shutdown(&network.relays[2], use_relay).await;
+    network.relays[2].reload_with(|settings| settings.shutdown_timeout = Duration::from_millis(50));
+    run_with_timeout(network.relays[2].get_daemon().shut_down()).await;
+}
+
+async fn run_during_shutdown(relay: &TestRelay, future: impl Future<Output = ()>) {
+    tokio::select! {
+        () = relay.get_daemon().shut_down() => panic!("the relay shut down while it was in use"),
+        () = run_with_timeout(future) => {}
+    }
+}
+
+#[tokio::test]
+async fn the_quota_closes_links_and_survives_a_crash() {
+    const QUOTA: u64 = 1_000_000;
+    let mut network = Network::start().await;
+    let record = network.relays[1].get_record();
+    let circuit = network.build_circuit(3).await;
+    let mut stream = network
+        .client
+        .open_stream(&circuit, network.echo_address)
+        .await
+        .unwrap();
+    // The middle receives and sends each byte in both directions.
+    stream.check_echo(QUOTA as usize / 4).await;
+    network.relays[1].reload_with(|settings| settings.monthly_quota = Some(QUOTA));
+    run_with_timeout(circuit.wait_closed()).await;
+
+    let mut circuit = network.build_circuit(1).await;
+    let middle = &mut network.relays[1];
+    wait_until(|| middle.data_directory.get_path().join("quota.json").exists()).await;
+    middle.stop_daemon().await;
+    middle.start_daemon().await;
+    assert!((QUOTA..2 * QUOTA).contains(&middle.get_status().quota.unwrap().used_bytes));
+    let result = extend_circuit(&mut circuit, &record).await;
+    assert_eq!(
+        get_failure(result),
+        ExtendFailure::Refused(RefusalReason::Quota)
+    );
+    wait_until(|| !middle.get_status().publisher.is_listed).await;
+
+    middle.reload_with(|settings| settings.monthly_quota = Some(10 * QUOTA));
+    wait_until(|| middle.get_daemon().is_ready()).await;
+    extend_circuit(&mut circuit, &record).await.unwrap();
+}

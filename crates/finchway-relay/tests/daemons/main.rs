@@ -1,0 +1,8 @@
+//! Runs real relays and endpoints on loopback, against correct and misbehaving peers.
+
+mod admission;
+mod endpoint;
+mod life_cycle;
+mod misbehaviour;
+mod routing;
+mod support;

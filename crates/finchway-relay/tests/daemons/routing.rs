@@ -1,0 +1,171 @@
+//! Who may use a relay in which position, and where a circuit or stream may go from there.
+
+use finchway_directory::{ExitPolicy, RelayRecord, Roles};
+use finchway_protocol::{
+    frame::CreateRequest,
+    handshake::Initiator,
+    identity::IdentityKey,
+    reason::{ExtendFailure, RefusalReason, ResetReason},
+};
+use finchway_storage::load_or_create_identity_key;
+use finchway_transport::BuildError;
+use tokio::task::JoinSet;
+
+use crate::support::{Network, extend_circuit, get_failure, reserve_address, wait_until};
+
+#[tokio::test]
+async fn a_position_needs_the_role_and_a_listed_previous_hop() {
+    let network = Network::start().await;
+    let unlisted_key =
+        load_or_create_identity_key(&network.directory.path().join("unlisted")).unwrap();
+    for (role_position, relay) in (0..).zip(&network.relays) {
+        let record = relay.get_record();
+        let listed_key = &network.relays[usize::from(role_position + 1) % 3].key;
+        for (key, is_listed) in [
+            (None, false),
+            (Some(&unlisted_key), false),
+            (Some(listed_key), true),
+        ] {
+            let link = network.client.open_link(relay, key).await;
+            for position in 0..4 {
+                let (_, handshake) =
+                    Initiator::start(&record.identity, &record.onion_key, position).unwrap();
+                let result = link
+                    .request_circuit(CreateRequest {
+                        position,
+                        handshake,
+                    })
+                    .await;
+                if position == role_position && (position == 0 || is_listed) {
+                    result.unwrap();
+                } else {
+                    assert_eq!(
+                        get_failure(result),
+                        ExtendFailure::Refused(RefusalReason::Role)
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_circuit_extends_only_to_another_listed_relay_at_its_listed_address() {
+    let network = Network::start().await;
+    let [guard, middle, exit] = network
+        .relays
+        .each_ref()
+        .map(|relay| (*relay.get_record()).clone());
+    let unlisted = RelayRecord {
+        identity: IdentityKey::generate().get_identity(),
+        ..middle.clone()
+    };
+    let wrong_key = RelayRecord {
+        onion_key: guard.onion_key,
+        ..middle.clone()
+    };
+    let mut circuit = network.build_circuit(1).await;
+    for (record, expected) in [
+        (&unlisted, ExtendFailure::NotPermitted),
+        (&guard, ExtendFailure::NotPermitted),
+        (&exit, ExtendFailure::Refused(RefusalReason::Role)),
+        (&wrong_key, ExtendFailure::Refused(RefusalReason::Handshake)),
+    ] {
+        assert_eq!(
+            get_failure(extend_circuit(&mut circuit, record).await),
+            expected
+        );
+    }
+    let (_reservation, closed_address) = reserve_address();
+    extend_circuit(
+        &mut circuit,
+        &RelayRecord {
+            addresses: vec![closed_address],
+            ..middle
+        },
+    )
+    .await
+    .unwrap();
+
+    for _ in 0..16 {
+        assert_eq!(
+            get_failure(extend_circuit(&mut circuit, &unlisted).await),
+            ExtendFailure::NotPermitted
+        );
+    }
+    assert!(matches!(
+        extend_circuit(&mut circuit, &exit).await,
+        Err(BuildError::Closed(_))
+    ));
+}
+
+#[tokio::test]
+async fn two_relays_share_one_link_in_both_directions() {
+    let mut network = Network::start().await;
+    for relay in &mut network.relays[..2] {
+        relay.reload_with(|settings| settings.roles = Roles::default());
+    }
+    let mut circuits = Vec::new();
+    for [first, second] in [[0, 1], [1, 0]].map(|pair| pair.map(|index| &network.relays[index])) {
+        let link = network.client.open_link(first, None).await;
+        let builds = (0..10).map(|_| {
+            let (link, first, second) = (link.clone(), first.get_record(), second.get_record());
+            async move {
+                let mut circuit = link
+                    .build_circuit(first.identity, &first.onion_key)
+                    .await
+                    .unwrap();
+                extend_circuit(&mut circuit, &second).await.unwrap();
+                circuit
+            }
+        });
+        circuits.extend(builds.collect::<JoinSet<_>>().join_all().await);
+    }
+    for relay in &network.relays[..2] {
+        wait_until(|| relay.get_status().data_path.circuit_count == 20).await;
+        assert_eq!(
+            relay.get_status().data_path.link_count,
+            2,
+            "the client's link and one more"
+        );
+    }
+}
+
+#[tokio::test]
+async fn the_exit_reports_why_a_stream_cannot_open() {
+    let mut network = Network::start().await;
+    let circuit = network.build_circuit(3).await;
+    let echo_port = network.echo_address.port();
+    let (_reservation, closed_address) = reserve_address();
+    let overlong_label = "a".repeat(64);
+    for (host, port, expected) in [
+        ("localhost", echo_port, None),
+        ("LOCALHOST.", echo_port, None),
+        ("::ffff:127.0.0.1", echo_port, None),
+        (
+            "localhost",
+            closed_address.port(),
+            Some(ResetReason::ConnectionRefused),
+        ),
+        (
+            &overlong_label,
+            echo_port,
+            Some(ResetReason::HostUnreachable),
+        ),
+    ] {
+        let result = network
+            .client
+            .open_stream_to_host(&circuit, host, port)
+            .await;
+        assert_eq!(result.err(), expected, "{host}");
+    }
+
+    network.relays[2].reload_with(|settings| settings.exit_policy = ExitPolicy::default());
+    for host in ["127.0.0.1", "::ffff:127.0.0.1", "localhost"] {
+        let result = network
+            .client
+            .open_stream_to_host(&circuit, host, echo_port)
+            .await;
+        assert_eq!(result.err(), Some(ResetReason::NotPermitted), "{host}");
+    }
+}
