@@ -6,9 +6,9 @@
 use std::{collections::HashMap, io, sync::Arc, time::Duration};
 
 use finchway_directory::RelayRecord;
-use finchway_protocol::identity::Identity;
+use finchway_protocol::{identity::Identity, reason::TeardownReason};
 use finchway_transport::{Link, tls::Service};
-use futures_util::future::select_ok;
+use futures_util::{FutureExt, future::select_ok};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
@@ -22,6 +22,7 @@ use crate::{
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
+const RECONNECT_MARGIN: Duration = Duration::from_millis(60);
 /// The head start of each of a guard's addresses over the next (RFC 8305).
 const ADDRESS_DELAY: Duration = Duration::from_millis(150);
 /// While other guards work, the probe interval grows with the downtime up to this.
@@ -38,7 +39,10 @@ struct Connection {
 #[derive(Clone)]
 enum ConnectionState {
     Connecting,
-    Established(Link),
+    Established {
+        link: Link,
+        connect_duration: Duration,
+    },
     Down,
 }
 
@@ -60,9 +64,24 @@ impl Connection {
     fn get_state(&self) -> GuardState {
         match &*self.state.borrow() {
             ConnectionState::Connecting => GuardState::Connecting,
-            ConnectionState::Established(link) if link.is_closed() => GuardState::Unused,
-            ConnectionState::Established(_) => GuardState::Connected,
+            ConnectionState::Established { link, .. } if link.is_closed() => GuardState::Unused,
+            ConnectionState::Established { .. } => GuardState::Connected,
             ConnectionState::Down => GuardState::Down,
+        }
+    }
+
+    /// After a heartbeat timeout the guard is probably paused or cut off, and most of the time for a
+    /// resume has passed. But the client's address may have changed instead, so the guard keeps its
+    /// rank if it answers about as fast as it did before.
+    fn get_reconnect_timeout(&self) -> Option<Duration> {
+        match &*self.state.borrow() {
+            ConnectionState::Established {
+                link,
+                connect_duration,
+            } if link.wait_closed().now_or_never() == Some(TeardownReason::LinkTimeout) => {
+                Some(2 * *connect_duration + RECONNECT_MARGIN)
+            }
+            _ => None,
         }
     }
 }
@@ -78,7 +97,7 @@ impl CircuitManager {
             .wait_for(|state| !matches!(state, ConnectionState::Connecting))
             .await;
         match &*state.ok()? {
-            ConnectionState::Established(link) => Some(link.clone()),
+            ConnectionState::Established { link, .. } => Some(link.clone()),
             _ => None,
         }
     }
@@ -89,10 +108,16 @@ impl CircuitManager {
     ) -> watch::Receiver<ConnectionState> {
         let links = &mut self.state.lock().guard_links;
         if links.get_state(&guard.identity) == GuardState::Unused {
+            let reconnect_timeout = links
+                .0
+                .get(&guard.identity)
+                .and_then(Connection::get_reconnect_timeout);
             let (sender, state) = watch::channel(ConnectionState::Connecting);
-            let task = self
-                .tasks
-                .spawn_task(self.clone().establish_link(guard.clone(), sender));
+            let task = self.tasks.spawn_task(self.clone().establish_link(
+                guard.clone(),
+                reconnect_timeout,
+                sender,
+            ));
             links.0.insert(
                 guard.identity,
                 Connection {
@@ -108,6 +133,7 @@ impl CircuitManager {
     async fn establish_link(
         self: Arc<Self>,
         mut guard: Arc<RelayRecord>,
+        reconnect_timeout: Option<Duration>,
         state: watch::Sender<ConnectionState>,
     ) {
         let (identity, start_time) = (guard.identity, Instant::now());
@@ -119,8 +145,10 @@ impl CircuitManager {
                 tracing::info!("a guard is down: {cause}");
             }
         };
+        let stall_timeout = self.state.lock().stall_timer.get_timeout();
+        let stall_timeout = stall_timeout.min(reconnect_timeout.unwrap_or(Duration::MAX));
         for retry_count in 0.. {
-            let stall_timeout = self.state.lock().stall_timer.get_timeout();
+            let attempt_time = Instant::now();
             let report_stall =
                 || report_down(&format_args!("no answer within {stall_timeout:.1?}"));
             match detect_stall(stall_timeout, self.connect_guard(&guard), report_stall).await {
@@ -128,7 +156,10 @@ impl CircuitManager {
                     if matches!(*state.borrow(), ConnectionState::Down) {
                         self.handle_guard_recovery(identity, start_time);
                     }
-                    state.send_replace(ConnectionState::Established(link));
+                    state.send_replace(ConnectionState::Established {
+                        link,
+                        connect_duration: attempt_time.elapsed(),
+                    });
                     self.recovery.notify_waiters();
                     return;
                 }

@@ -162,11 +162,12 @@ impl<'a> Attachment<'a> {
         if !stream.is_client {
             path.reverse();
         }
-        // A fault that precedes the attachment counts if it had already broken the circuit.
-        let circuit_start_time = topology.get_start_time(channel, stream.is_client)?;
-        let exposure = circuit_start_time.max(time.saturating_sub(MAX_TEARDOWN_DELAY))..period.end;
+        // A fault that precedes the attachment counts if the circuit had not yet recovered from it.
+        let circuit_period = topology.get_start_time(channel, stream.is_client)?..period.end;
         let mut faults = topology.list_faults_on_path(&path);
-        faults.retain(|(_, fault)| fault.overlaps_period(&exposure));
+        faults.retain(|(_, fault)| {
+            fault.overlaps_period(&circuit_period) && time <= get_effect_end(fault)
+        });
         // A process that was killed has recorded no end of the stay.
         let exits = faults
             .iter()
@@ -217,7 +218,12 @@ impl<'a> Attachment<'a> {
             FaultKind::Terminate => false,
             FaultKind::ChangeAddress => true,
             kind => {
-                kind.ends_process() || fault.period.end - fault.period.start >= MAX_TEARDOWN_DELAY
+                kind.ends_process()
+                    || fault.period.end
+                        >= self
+                            .period
+                            .start
+                            .max(fault.period.start + MAX_TEARDOWN_DELAY)
             }
         };
         let faults = self.faults.iter().map(|(_, fault)| fault);

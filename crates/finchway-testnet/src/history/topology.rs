@@ -5,7 +5,11 @@ use std::{collections::HashMap, ops::Range, time::Duration};
 use finchway_transport::history::ChannelName;
 
 use super::summary::ChannelRecord;
-use crate::{fault::FaultRecord, records::Records};
+use crate::{
+    fault::{FaultRecord, NEVER},
+    records::Records,
+    scenario::FaultKind,
+};
 
 pub struct Topology<'a> {
     /// Keyed by name and [`ChannelRecord::is_outbound`].
@@ -148,6 +152,9 @@ pub fn get_effect_end(fault: &FaultRecord) -> Duration {
     const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(300);
     const MAX_SURVIVED_DURATION: Duration = Duration::from_secs(4);
 
-    let duration = fault.period.end - fault.period.start;
+    let duration = match fault.kind {
+        FaultKind::ChangeAddress => NEVER,
+        _ => fault.period.end - fault.period.start,
+    };
     fault.period.end + duration.min(MAX_SURVIVED_DURATION) + MIN_RETRANSMISSION_TIMEOUT
 }
