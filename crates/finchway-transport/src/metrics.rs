@@ -89,7 +89,7 @@ impl DelayHistogram {
         let bounds = DELAY_BUCKET_MICROSECONDS.map(|bound| bound as f64 / 1e6);
         bounds
             .into_iter()
-            .chain([f64::MAX])
+            .chain([f64::INFINITY])
             .zip(self.counts)
             .collect()
     }
