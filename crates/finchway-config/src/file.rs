@@ -113,14 +113,17 @@ impl ConfigFile {
         self.path.with_file_name("").join(path)
     }
 
-    /// A syntax error has no key, so the message quotes the line instead.
+    /// A syntax error has no key, so this takes it from the line. The value may be a secret.
     fn convert_syntax_error(&self, error: &toml::de::Error) -> ConfigError {
         let offset = error.span().map(|span| span.start);
-        let mut converted = self.create_error(offset, None, error.message().to_owned());
-        if let Some(line) = converted.line.and_then(|n| self.text.lines().nth(n - 1)) {
-            let line = line.trim().replace(char::is_control, " ");
-            converted.cause = format!("invalid TOML in `{line:.100}`: {}", converted.cause);
-        }
+        let mut converted =
+            self.create_error(offset, None, format!("invalid TOML: {}", error.message()));
+        let line = converted
+            .line
+            .and_then(|number| self.text.lines().nth(number - 1));
+        let assignment = line.and_then(|line| line.split_once('='));
+        converted.key =
+            assignment.map(|(key, _)| format!("{:.60}", key.trim().replace(char::is_control, " ")));
         converted
     }
 
@@ -202,7 +205,7 @@ mod tests {
             ),
             (
                 b"\nrate = 50 Mbps",
-                "FILE:2: invalid TOML in `rate = 50 Mbps`",
+                "FILE:2: rate: invalid TOML: string values must be quoted",
             ),
             (b"\n# caf\xe9", "FILE:2: invalid UTF-8"),
             (b"", "FILE: missing field `rate`"),
