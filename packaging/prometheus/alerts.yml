@@ -1,0 +1,73 @@
+# Example alerts for daemons that Prometheus scrapes as job "finchway".
+# After a change, run `promtool test rules alerts.test.yml`.
+groups:
+  - name: finchway-promises
+    rules:
+      - alert: FinchwayProtocolViolations
+        expr: increase(finchway_circuit_teardowns_total{reason="protocol_violation"}[15m]) > 10
+        labels: { severity: warning, promise: P1 }
+        annotations:
+          summary: Circuits are closed because of altered, repeated or malformed cells.
+
+      - alert: FinchwayLinkTimeouts
+        expr: rate(finchway_circuit_teardowns_total{reason="link_timeout"}[5m]) > 1
+        for: 15m
+        labels: { severity: warning, promise: P2 }
+        annotations:
+          summary: Links keep timing out, so streams must resume. Check this host's connectivity.
+
+      - alert: FinchwayInteractiveDelay
+        expr: >
+          histogram_quantile(0.99, sum by (job, instance, le)
+            (rate(finchway_queue_delay_seconds_bucket{class="interactive"}[5m]))) > 0.05
+        for: 5m
+        labels: { severity: critical, promise: P3 }
+        annotations:
+          summary: The p99 queueing delay of low-rate circuits exceeds 50 ms.
+
+      - alert: FinchwayKernelQueue
+        expr: finchway_kernel_unsent_bytes / (finchway_uplink_estimate_bytes_per_second > 0) > 0.05
+        for: 10m
+        labels: { severity: warning, promise: P3 }
+        annotations:
+          summary: Kernel send buffers hold over 50 ms of the uplink, beyond the scheduler's control.
+
+      - alert: FinchwayBulkDelay
+        expr: >
+          histogram_quantile(0.99, sum by (job, instance, le)
+            (rate(finchway_queue_delay_seconds_bucket{class="bulk"}[5m]))) >= 5
+        for: 15m
+        labels: { severity: warning, promise: P4 }
+        annotations:
+          summary: Over 1% of bulk cells wait for 5 s or more, so circuits barely make progress.
+
+      - alert: FinchwayQueueMemoryExhausted
+        expr: increase(finchway_circuit_teardowns_total{reason="memory_limit"}[15m]) > 0
+        labels: { severity: critical, promise: P4 }
+        annotations:
+          summary: Admitted circuits were closed to stay within max_queue_memory.
+
+      - alert: FinchwayOverCapacity
+        expr: >
+          rate(finchway_circuits_refused_total{
+            reason!~"handshake|peer_share|quota|role|shutting_down"}[5m]) > 0.1
+        for: 15m
+        labels: { severity: warning, promise: P5 }
+        annotations:
+          summary: "The relay keeps refusing circuits: {{ $labels.reason }}."
+
+  - name: finchway-health
+    rules:
+      - alert: FinchwayDown
+        expr: up{job="finchway"} == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: The daemon does not answer on metrics_listen.
+
+      - alert: FinchwayDirectoryStale
+        expr: finchway_directory_fresh_lists == 0
+        for: 20m
+        labels: { severity: warning }
+        annotations:
+          summary: No relay list is current. Check the clock and the authorities.
