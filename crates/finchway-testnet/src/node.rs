@@ -1,5 +1,7 @@
 //! One daemon of a test network: its key, its configuration file and its process.
 
+mod port;
+
 use std::{
     env,
     ffi::OsString,
@@ -20,6 +22,8 @@ use nix::{
     unistd::Pid,
 };
 use serde::Serialize;
+
+pub use self::port::ReservedPort;
 
 /// A daemon that finds this environment variable has the kernel kill it when its parent thread
 /// exits, so that a test network leaves no process behind even after SIGKILL.

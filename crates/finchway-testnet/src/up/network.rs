@@ -1,20 +1,14 @@
 //! Configures and starts the nodes of a loopback network.
 
-use std::{
-    fs,
-    net::{Ipv4Addr, SocketAddr},
-    path::Path,
-    time::Duration,
-};
+use std::{fs, net::SocketAddr, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use finchway_config::NodeKind;
 use nix::sys::signal::Signal;
 use serde_json::json;
-use socket2::{Domain, Socket, Type};
 
 use super::{Manifest, ManifestEntry, UpArguments};
-use crate::node::{Node, stop_nodes};
+use crate::node::{Node, ReservedPort, stop_nodes};
 
 const ROLES: [&str; 3] = ["guard", "middle", "exit"];
 const LOOPBACK_EXIT_POLICY: [&str; 3] = ["accept 127.0.0.0/8:*", "accept [::1]:*", "reject *:*"];
@@ -28,7 +22,7 @@ pub struct Network {
     members: Vec<Member>,
     /// The first `ready_count` members have been seen ready.
     ready_count: usize,
-    port_reservations: Vec<Socket>,
+    port_reservations: Vec<ReservedPort>,
 }
 
 struct Member {
@@ -180,23 +174,9 @@ impl Network {
         members.map(|member| &member.entry)
     }
 
-    /// Binds a free port without listening on it.
-    ///
-    /// A daemon can still bind it with `SO_REUSEADDR`, but the kernel never picks it for another
-    /// socket, so it stays available for a node that is starting or restarting.
     fn reserve_port(&mut self) -> Result<SocketAddr> {
-        let socket =
-            Socket::new(Domain::IPV4, Type::STREAM, None).context("cannot open a socket")?;
-        socket
-            .bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into())
-            .context("cannot bind a loopback port")?;
-        socket.set_reuse_address(true)?;
-        let address = socket
-            .local_addr()?
-            .as_socket()
-            .expect("an IPv4 socket has an IP address");
-        self.port_reservations.push(socket);
-        Ok(address)
+        let port = ReservedPort::reserve().context("cannot reserve a loopback port")?;
+        Ok(self.port_reservations.push_mut(port).address)
     }
 }
 

@@ -1,0 +1,87 @@
+//! IPv6, dual stack and an advertised address that differs from the listening one.
+
+use std::{
+    io,
+    net::{Shutdown, TcpListener, TcpStream},
+    thread,
+};
+
+use crate::support::*;
+
+/// Restarts a relay of a minimal network, and asserts that paths then use `expected_address`.
+fn move_relay(
+    testnet: &Testnet,
+    name: &str,
+    changes: &str,
+    expected_address: &str,
+) -> BackgroundProcess {
+    let relay = testnet.get_node(name);
+    edit_config(relay, changes);
+    let process = restart_relay(relay);
+    let port = start_echo_server().port();
+    wait_until("a path has the new address", || {
+        let output = testnet
+            .create_connect_command("127.0.0.1", port)
+            .output()
+            .unwrap();
+        output.status.success()
+            && fetch_status(testnet.get_node("client0"))
+                .to_string()
+                .contains(expected_address)
+    });
+    process
+}
+
+#[test]
+fn path_crosses_an_ipv6_guard_a_dual_stack_middle_and_an_ipv4_exit() {
+    if TcpListener::bind("[::1]:0").is_err() {
+        return eprintln!("skipped: this host has no IPv6 loopback address");
+    }
+    let testnet = Testnet::start_minimal();
+    let [guard_port, middle_port] =
+        ["guard0", "middle0"].map(|name| testnet.get_node(name).address.unwrap().port());
+    let middle = testnet.get_node("middle0");
+    edit_config(
+        middle,
+        &format!("listen = ['127.0.0.1:{middle_port}', '[::1]:{middle_port}']"),
+    );
+    let _middle = restart_relay(middle);
+    let guard_address = format!("[::1]:{guard_port}");
+    let _guard = move_relay(
+        &testnet,
+        "guard0",
+        &format!("listen = '{guard_address}'"),
+        &guard_address,
+    );
+
+    let url = format!("http://{}/payload", start_http_server("::1"));
+    assert_is_payload(&testnet.create_curl_command("socks5h", &url).read_output());
+}
+
+#[test]
+fn relay_behind_a_forwarded_port_is_reached_at_its_advertised_address() {
+    let testnet = Testnet::start_minimal();
+    let internal_address = testnet.get_node("middle0").address.unwrap();
+    let external_address = start_tcp_server(move |outside| {
+        if let Ok(inside) = TcpStream::connect(internal_address) {
+            thread::scope(|scope| {
+                scope.spawn(|| forward_bytes(&inside, &outside));
+                forward_bytes(&outside, &inside);
+            });
+        }
+    })
+    .to_string();
+    let changes = format!("advertised_addresses = '{external_address}'");
+    let _middle = move_relay(&testnet, "middle0", &changes, &external_address);
+    assert_echoes(
+        &testnet.open_stream(start_echo_server()),
+        &PAYLOAD[..1 << 20],
+    );
+}
+
+fn forward_bytes(mut source: &TcpStream, mut sink: &TcpStream) {
+    let _ = sink
+        .set_nodelay(true)
+        .and_then(|()| io::copy(&mut source, &mut sink));
+    let _ = sink.shutdown(Shutdown::Both);
+}

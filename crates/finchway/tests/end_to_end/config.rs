@@ -1,0 +1,132 @@
+//! `finchway check-config` accepts files as people write them, or names file, line, key and cause.
+
+use std::{fs, process::Command};
+
+use tempfile::TempDir;
+
+use crate::support::*;
+
+const IDENTITY: &str = "d75a980182b10ab7d54bfed3c964073a0ee172f3daa62325af021a68f707511a";
+
+fn format_authorities() -> String {
+    format!("authorities = [{{ address = '192.0.2.1:9030', identity = '{IDENTITY}' }}]\n")
+}
+
+/// `extra_line` is line 4.
+fn format_relay_config(extra_line: &str) -> String {
+    format!(
+        "data_directory = 'data'\nlisten = '0.0.0.0:9001'\n{}{extra_line}\n",
+        format_authorities()
+    )
+}
+
+fn create_check_command(directory: &TempDir, kind: &str, text: &str) -> Command {
+    fs::write(directory.path().join("node.toml"), text).unwrap();
+    let mut command = create_command(FINCHWAY);
+    command
+        .current_dir(directory)
+        .args(["check-config", kind, "node.toml"]);
+    command
+}
+
+#[test]
+fn equivalent_files_have_the_same_effective_settings() {
+    let directory = TempDir::new().unwrap();
+    let check_text = |text: &str| create_check_command(&directory, "relay", text).read_text();
+    let clean_text = format_relay_config("bandwidth_rate = '48 Mbit/s'");
+    let expected = check_text(&clean_text);
+    assert_contains(&expected, "bandwidth_rate = \"48 Mbit/s\"\n");
+    assert_contains(&expected, "roles = [\"guard\", \"middle\"]\n");
+
+    for variant in [
+        format!("\u{feff}{}", clean_text.replace('\n', "\r\n")),
+        clean_text.replace(IDENTITY, &IDENTITY.to_uppercase()),
+        format_relay_config("bandwidth_rate = '48Mbps'"),
+        format_relay_config("\tbandwidth_rate=\"6 MB/s\"  # comment"),
+        expected.clone(),
+    ] {
+        assert_eq!(check_text(&variant), expected);
+    }
+    assert!(!directory.path().join("data").exists());
+}
+
+#[test]
+fn errors_name_file_line_key_and_cause() {
+    let directory = TempDir::new().unwrap();
+    for (line, expected_message) in [
+        (
+            "bandwith_rate = '5 Mbps'",
+            "bandwith_rate: unknown key; did you mean `bandwidth_rate`?",
+        ),
+        (
+            "bandwidth_rate = 50",
+            "bandwidth_rate: invalid type: integer `50`, expected a rate such",
+        ),
+        (
+            "bandwidth_rate = '0 Mbps'",
+            "bandwidth_rate: expected at least",
+        ),
+        (
+            "bandwidth_rate = 50 Mbps",
+            "bandwidth_rate: invalid TOML: string values must be quoted",
+        ),
+        (
+            "roles = ['guard', 'bridge']",
+            "roles[1]: unknown variant `bridge`",
+        ),
+        ("exit_policy = ['allow everything']", "exit_policy[0]: "),
+        (
+            "metrics_listen = 9035",
+            "metrics_listen: invalid type: integer `9035`, expected an IP",
+        ),
+        ("worker_threads = 0", "worker_threads: expected 1 to"),
+        (
+            "history_file = 'history'",
+            "history_file: requires testing_network = true",
+        ),
+    ] {
+        let message =
+            create_check_command(&directory, "relay", &format_relay_config(line)).read_error(2);
+        assert_contains(&message, &format!("node.toml:4: {expected_message}"));
+    }
+}
+
+#[test]
+fn family_secret_is_never_printed() {
+    let directory = TempDir::new().unwrap();
+    for value in [
+        "'private-0123456789abcdef'",
+        "private-0123456789abcdef",
+        "'private'",
+    ] {
+        let text = format_relay_config(&format!("family_secret = {value}"));
+        let output = create_check_command(&directory, "relay", &text)
+            .output()
+            .unwrap();
+        let output = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert_contains(&output, "family_secret");
+        assert!(!output.contains("private"), "{output}");
+    }
+}
+
+#[test]
+fn packaged_files_are_valid_with_every_example_enabled() {
+    let directory = TempDir::new().unwrap();
+    for kind in ["relay", "client", "directory", "endpoint"] {
+        let text = fs::read_to_string(get_packaging_path(&format!("config/{kind}.toml"))).unwrap();
+        // An example has no space after its `#`.
+        let lines = text
+            .lines()
+            .filter(|line| !line.starts_with("# "))
+            .map(|line| line.trim_start_matches('#'));
+        let text = lines
+            .collect::<Vec<_>>()
+            .join("\n")
+            .replace("IDENTITY", IDENTITY)
+            .replace("SECRET", IDENTITY);
+        assert_contains(
+            &create_check_command(&directory, kind, &text).read_text(),
+            &format!("/var/lib/finchway/{kind}"),
+        );
+    }
+}

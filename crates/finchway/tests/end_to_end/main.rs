@@ -1,0 +1,11 @@
+//! Drives the `finchway` binary from outside, with real daemons and real applications on loopback.
+
+mod addresses;
+mod applications;
+mod config;
+mod connect;
+mod observability;
+mod signals;
+mod startup_errors;
+mod support;
+mod testnet_up;

@@ -1,0 +1,116 @@
+//! Status, metrics and logs show what an operator needs, and nothing about users.
+
+use std::fs;
+
+use crate::support::*;
+
+#[test]
+fn status_describes_every_kind_of_daemon() {
+    let server = start_echo_server();
+    let testnet = Testnet::start_with_endpoint(server);
+    let stream = testnet.open_stream(server);
+    assert_echoes(&stream, b"open");
+
+    for (name, expected_text) in [
+        (
+            "authority0",
+            "3 relays; current lists from 1 of 1 authorities",
+        ),
+        ("exit0", "exit; listed with weight"),
+        ("client0", "streams 1"),
+        ("service", &server.to_string()),
+    ] {
+        assert_contains(
+            &create_status_command(&testnet.get_node(name).config).read_text(),
+            expected_text,
+        );
+    }
+    let client_status = fetch_status(testnet.get_node("client0"));
+    for (index, relay) in testnet.manifest.relays.iter().enumerate() {
+        assert_eq!(
+            client_status["client"]["circuits"][0]["path"][index]["identity"],
+            relay.identity.to_string()
+        );
+    }
+}
+
+#[test]
+fn metrics_have_their_documented_names() {
+    let testnet = Testnet::start_minimal();
+    assert_echoes(&testnet.open_stream(start_echo_server()), &PAYLOAD);
+    let fetch_metrics =
+        || finchway_metrics::fetch_metrics(testnet.get_node("middle0").metrics_address).unwrap();
+    wait_until("both directions are counted", || {
+        fetch_metrics().sum_samples("finchway_relayed_bytes_total") >= 2.0 * PAYLOAD.len() as f64
+    });
+
+    let metrics = fetch_metrics();
+    for series in [
+        "circuits_open",
+        "links_open",
+        r#"queue_delay_seconds_bucket{class="interactive",le="0.05"}"#,
+        r#"queue_delay_seconds_bucket{class="bulk",le="0.05"}"#,
+        r#"circuits_refused_total{reason="max_circuits"}"#,
+        r#"circuit_teardowns_total{reason="link_timeout"}"#,
+        "tcp_info_reads_total",
+        "socket_writes_total",
+        "uplink_estimate_bytes_per_second",
+        "queue_memory_bytes",
+        "kernel_unsent_bytes",
+        "stream_resumes_total",
+    ] {
+        assert!(
+            metrics.0.contains_key(&format!("finchway_{series}")),
+            "{series} in {metrics:#?}"
+        );
+    }
+}
+
+#[test]
+fn logs_and_status_name_no_destination_credential_or_key() {
+    // No node uses this loopback address, so any mention of it is the destination.
+    let server = start_http_server("127.0.0.99");
+    let testnet = Testnet::start_minimal();
+    for (host, expected_success) in [
+        ("127.0.0.99", true),
+        ("localhost", false),
+        ("private-name.finch", false),
+    ] {
+        for proxy_scheme in ["socks5h", "http"] {
+            let mut command = testnet
+                .create_curl_command(proxy_scheme, &format!("http://{host}:{}/", server.port()));
+            let output = command
+                .args(["--proxy-user", "private-user:private-password"])
+                .output()
+                .unwrap();
+            assert_eq!(output.status.success(), expected_success);
+        }
+    }
+
+    for node in testnet.list_nodes() {
+        let key_file = fs::read_to_string(node.config.with_file_name("data/identity.key")).unwrap();
+        let key = key_file.split('"').max_by_key(|field| field.len()).unwrap();
+        let output = read_log(node) + &fetch_status(node).to_string();
+        for secret in ["127.0.0.99", "localhost", "private-", key] {
+            assert!(!output.contains(secret), "{} reveals {secret}", node.name);
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs promtool; .ci/run installs it and runs this test"]
+fn promtool_accepts_the_metrics_and_the_alerts() {
+    let testnet = Testnet::start_with_endpoint(start_echo_server());
+    for node in testnet.list_nodes() {
+        let script = format!(
+            "set -o pipefail; curl -sSf {}/metrics | promtool check metrics",
+            node.metrics_address
+        );
+        create_command("bash").args(["-c", &script]).read_output();
+    }
+    let mut command = create_command("promtool");
+    command
+        .args(["test", "rules"])
+        .arg(get_packaging_path("prometheus/alerts.test.yml"))
+        .read_output();
+}

@@ -1,0 +1,131 @@
+//! SIGHUP and SIGTERM break no stream.
+
+use std::{
+    io::{ErrorKind, Read},
+    sync::mpsc::{self, TryRecvError},
+    thread,
+};
+
+use finchway_testnet::up::ManifestEntry;
+use rustix::process::Signal;
+
+use crate::support::*;
+
+fn reload_config(node: &ManifestEntry, changes: &str, expected_message: &str) {
+    edit_config(node, changes);
+    let log_length = read_log(node).len();
+    send_signal(node.pid, Signal::HUP);
+    wait_until(expected_message, || {
+        read_log(node)[log_length..].contains(expected_message)
+    });
+}
+
+fn count_resumes(testnet: &Testnet) -> f64 {
+    let metrics = finchway_metrics::fetch_metrics(testnet.get_node("client0").metrics_address);
+    metrics
+        .unwrap()
+        .sum_samples("finchway_stream_resumes_total")
+}
+
+#[test]
+fn reload_applies_a_valid_file_and_ignores_an_invalid_one() {
+    let testnet = Testnet::start_minimal();
+    let (allowed_server, rejected_server) = (start_echo_server(), start_echo_server());
+    let stream = testnet.open_stream(allowed_server);
+    for node in testnet.list_nodes() {
+        reload_config(node, "", "reloaded the configuration");
+    }
+
+    let exit = testnet.get_node("exit0");
+    let open_policy = "exit_policy = ['accept 127.0.0.1:*']";
+    for (changes, expected_message) in [
+        (
+            format!("exit_policy = ['accept {allowed_server}']"),
+            "reloaded the configuration",
+        ),
+        (
+            format!("{open_policy}\nscheduler = 'fifo'"),
+            "scheduler: changing this key requires a restart",
+        ),
+        (
+            format!("{open_policy}\nbandwidth_rate = 50"),
+            "keeping the previous configuration",
+        ),
+    ] {
+        reload_config(exit, &changes, expected_message);
+        let message = testnet
+            .create_connect_command("127.0.0.1", rejected_server.port())
+            .read_error(1);
+        assert_contains(&message, "exit policy");
+        assert_echoes(&stream, b"still open");
+    }
+    assert_eq!(count_resumes(&testnet), 0.0);
+}
+
+#[test]
+fn rolling_restart_of_guards_and_middles_breaks_no_stream() {
+    let testnet = Testnet::start(&["--bandwidth-rate=20 Mbit/s"]);
+    let server = start_echo_server();
+    // Declared outside the scope, so that the relays outlive the streams.
+    let mut restarted_relays = Vec::new();
+    thread::scope(|scope| {
+        let _stop_senders = [100, 1 << 20, 1 << 20].map(|message_length| {
+            let (stop_sender, stop_receiver) = mpsc::channel::<()>();
+            let stream = testnet.open_stream(server);
+            let mut messages = PAYLOAD.chunks(message_length).cycle();
+            scope.spawn(move || {
+                while stop_receiver.try_recv() == Err(TryRecvError::Empty) {
+                    assert_echoes(&stream, messages.next().unwrap());
+                }
+                assert_echoes(&stream, b"still open");
+            });
+            stop_sender
+        });
+        let relays = testnet
+            .manifest
+            .relays
+            .iter()
+            .filter(|relay| relay.role.as_deref() != Some("exit"));
+        restarted_relays.extend(relays.map(restart_relay));
+    });
+    wait_until("every stream has moved", || count_resumes(&testnet) >= 3.0);
+}
+
+#[test]
+fn exit_drains_until_its_last_stream_ends() {
+    let testnet = Testnet::start_minimal();
+    let exit = testnet.get_node("exit0");
+    reload_config(
+        exit,
+        "shutdown_timeout = '10 min'",
+        "reloaded the configuration",
+    );
+    let stream = testnet.open_stream(start_echo_server());
+
+    send_signal(exit.pid, Signal::TERM);
+    wait_until("the exit drains", || {
+        !finchway_metrics::is_ready(exit.metrics_address)
+    });
+    assert_echoes(&stream, &PAYLOAD);
+    drop(stream);
+    wait_until("the exit exits", || !is_running(exit.pid));
+}
+
+#[test]
+fn exit_resets_its_streams_at_the_shutdown_timeout() {
+    let testnet = Testnet::start_minimal();
+    let exit = testnet.get_node("exit0");
+    reload_config(
+        exit,
+        "shutdown_timeout = '1 s'",
+        "reloaded the configuration",
+    );
+    let mut stream = testnet.open_stream(start_echo_server());
+    assert_echoes(&stream, b"open");
+
+    send_signal(exit.pid, Signal::TERM);
+    assert_eq!(
+        stream.read(&mut [0]).unwrap_err().kind(),
+        ErrorKind::ConnectionReset
+    );
+}

@@ -1,0 +1,145 @@
+//! A daemon that cannot start says why, and changes nothing.
+
+use std::{fs, os::unix::net::UnixDatagram, path::PathBuf, process::Command};
+
+use rustix::process::Signal;
+use tempfile::TempDir;
+
+use crate::support::*;
+
+/// The files of a relay whose only authority is not running.
+struct RelayFiles {
+    config_path: PathBuf,
+    data_directory: PathBuf,
+    listen_port: ReservedPort,
+    metrics_port: ReservedPort,
+    _authority_port: ReservedPort,
+    _directory: TempDir,
+}
+
+impl RelayFiles {
+    fn create() -> Self {
+        let directory = TempDir::new().unwrap();
+        let [listen_port, metrics_port, authority_port] =
+            [(); 3].map(|()| ReservedPort::reserve().unwrap());
+        // Longer than a Unix socket address.
+        let data_name = "d".repeat(120);
+        let config = format!(
+            "data_directory = '{data_name}'\ntesting_network = true\nmonthly_quota = '1 TB'\n\
+             listen = '{}'\nmetrics_listen = '{}'\nauthorities = [{{ address = '{}', identity = '{}' }}]",
+            listen_port.address,
+            metrics_port.address,
+            authority_port.address,
+            "a".repeat(64),
+        );
+        let config_path = directory.path().join("relay.toml");
+        fs::write(&config_path, config).unwrap();
+        Self {
+            config_path,
+            data_directory: directory.path().join(data_name),
+            listen_port,
+            metrics_port,
+            _authority_port: authority_port,
+            _directory: directory,
+        }
+    }
+
+    /// Starts the relay after the shell commands in `setup`, and expects exit status 1.
+    fn read_startup_error(&self, setup: &str) -> String {
+        let script = format!("{setup}\nexec \"$0\" relay --config \"$1\"");
+        create_command("sh")
+            .args(["-c", &script, FINCHWAY])
+            .arg(&self.config_path)
+            .read_error(1)
+    }
+
+    /// Starts the relay as systemd does, and waits for its notification.
+    fn start_service(&self) -> BackgroundProcess {
+        let socket_path = self.config_path.with_file_name("notify");
+        let socket = UnixDatagram::bind(&socket_path).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        let mut command = Command::new(FINCHWAY);
+        command
+            .env("NOTIFY_SOCKET", socket_path)
+            .args(["relay", "--config"]);
+        let process = BackgroundProcess::spawn(command.arg(&self.config_path));
+        let mut message = [0; 7];
+        socket.recv(&mut message).unwrap();
+        assert_eq!(&message, b"READY=1");
+        process
+    }
+
+    fn create_keygen_command(&self) -> Command {
+        let mut command = create_command(FINCHWAY);
+        command
+            .args(["keygen", "--data-directory"])
+            .arg(&self.data_directory);
+        command
+    }
+}
+
+#[test]
+fn relay_starts_before_its_authority_and_excludes_a_second_daemon() {
+    let files = RelayFiles::create();
+    let identity = files.create_keygen_command().read_text();
+    let mut process = files.start_service();
+    assert_contains(&files.read_startup_error(""), "another");
+
+    assert!(!finchway_metrics::is_ready(files.metrics_port.address));
+    let status = create_status_command(&files.config_path).read_text();
+    for expected_text in [&identity, "not ready", "Publication error"] {
+        assert_contains(&status, expected_text);
+    }
+    assert_eq!(files.create_keygen_command().read_text(), identity);
+
+    assert!(process.stop(Signal::TERM).success());
+    assert_contains(
+        &create_status_command(&files.config_path).read_error(1),
+        "no daemon is running",
+    );
+}
+
+#[test]
+fn port_in_use_is_named() {
+    let files = RelayFiles::create();
+    for address in [files.listen_port.address, files.metrics_port.address] {
+        let _listener = std::net::TcpListener::bind(address).unwrap();
+        let message = files.read_startup_error("");
+        assert_contains(&message, &format!("cannot listen on {address}"));
+        assert_contains(&message, "in use");
+    }
+}
+
+#[test]
+fn low_descriptor_limit_is_named() {
+    assert_contains(
+        &RelayFiles::create().read_startup_error("ulimit -n 40"),
+        "descriptor limit of 40",
+    );
+}
+
+#[test]
+fn damaged_file_is_named_and_kept() {
+    for file_name in ["identity.key", "quota.json"] {
+        let files = RelayFiles::create();
+        files.create_keygen_command().read_output();
+        let path = files.data_directory.join(file_name);
+        for content in ["", "{\"version\": 1, \"sta"] {
+            fs::write(&path, content).unwrap();
+            assert_contains(&files.read_startup_error(""), file_name);
+            assert_eq!(fs::read_to_string(&path).unwrap(), content);
+        }
+    }
+}
+
+#[test]
+fn failed_write_leaves_no_partial_key() {
+    let files = RelayFiles::create();
+    // Like a full disk, a file size limit of zero lets a file be created but not written.
+    assert_contains(
+        &files.read_startup_error("trap '' XFSZ; ulimit -f 0"),
+        "identity.key",
+    );
+    assert!(!files.data_directory.join("identity.key").exists());
+    files.start_service();
+}

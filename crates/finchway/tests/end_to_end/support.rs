@@ -1,0 +1,51 @@
+//! Fixtures: processes, a test network and destination servers.
+
+mod process;
+mod servers;
+mod testnet;
+
+use std::{
+    path::PathBuf,
+    sync::LazyLock,
+    thread,
+    time::{Duration, Instant},
+};
+
+pub use finchway_testnet::node::ReservedPort;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+pub use self::{process::*, servers::*, testnet::*};
+
+/// Only bounds a failing test, so it is generous enough for an overloaded machine.
+pub const TIMEOUT: Duration = Duration::from_secs(90);
+
+pub static PAYLOAD: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let mut payload = vec![0; 16 << 20];
+    StdRng::seed_from_u64(1).fill(&mut payload[..]);
+    payload
+});
+
+#[track_caller]
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(
+            Instant::now() < deadline,
+            "timed out waiting until {description}"
+        );
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Unlike `assert_eq!`, this does not print megabytes.
+#[track_caller]
+pub fn assert_is_payload(bytes: &[u8]) {
+    assert_eq!(bytes.len(), PAYLOAD.len());
+    assert!(bytes == *PAYLOAD, "the bytes differ from the payload");
+}
+
+pub fn get_packaging_path(relative_path: &str) -> PathBuf {
+    [env!("CARGO_MANIFEST_DIR"), "../../packaging", relative_path]
+        .iter()
+        .collect()
+}

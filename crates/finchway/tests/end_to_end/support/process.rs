@@ -1,0 +1,136 @@
+//! Runs commands with a timeout, and leaves no process behind.
+
+use std::{
+    ffi::OsStr,
+    fs,
+    path::Path,
+    process::{Child, Command, ExitStatus},
+};
+
+use finchway_testnet::node::EXIT_WITH_PARENT_VARIABLE;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::NamedTempFile;
+
+use super::{TIMEOUT, wait_until};
+
+pub const FINCHWAY: &str = env!("CARGO_BIN_EXE_finchway");
+
+/// Creates a command that is killed after [`TIMEOUT`] and sees no proxy variables.
+pub fn create_command(program: impl AsRef<OsStr>) -> Command {
+    let mut command = Command::new("timeout");
+    command.arg(TIMEOUT.as_secs().to_string()).arg(program);
+    command
+        .env_clear()
+        .envs(std::env::vars_os().filter(|(name, _)| name == "PATH"));
+    command
+}
+
+pub trait CommandExt {
+    /// Asserts exit status 0 and returns standard output.
+    fn read_output(&mut self) -> Vec<u8>;
+
+    /// Asserts `expected_status` and returns standard error.
+    fn read_error(&mut self, expected_status: i32) -> String;
+
+    #[track_caller]
+    fn read_text(&mut self) -> String {
+        String::from_utf8(self.read_output()).unwrap()
+    }
+}
+
+impl CommandExt for Command {
+    #[track_caller]
+    fn read_output(&mut self) -> Vec<u8> {
+        run_to_completion(self, 0).0
+    }
+
+    #[track_caller]
+    fn read_error(&mut self, expected_status: i32) -> String {
+        run_to_completion(self, expected_status).1
+    }
+}
+
+#[track_caller]
+fn run_to_completion(command: &mut Command, expected_status: i32) -> (Vec<u8>, String) {
+    let output = command.output().unwrap();
+    let errors = String::from_utf8_lossy(&output.stderr).into_owned();
+    assert_eq!(
+        output.status.code(),
+        Some(expected_status),
+        "{command:?}\n{errors}"
+    );
+    (output.stdout, errors)
+}
+
+#[track_caller]
+pub fn assert_contains(text: &str, expected: &str) {
+    assert!(text.contains(expected), "expected {expected:?} in:\n{text}");
+}
+
+pub fn send_signal(pid: u32, signal: Signal) {
+    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
+/// A zombie counts as exited, because a container's first process may never reap an orphan.
+pub fn is_running(pid: u32) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| {
+        let is_last_thread = status.contains("Threads:\t1\n");
+        !(is_last_thread && status.contains("(zombie)"))
+    })
+}
+
+/// A `finchway` process in the background. Dropping it kills it.
+pub struct BackgroundProcess {
+    child: Child,
+    log_file: NamedTempFile,
+}
+
+impl BackgroundProcess {
+    pub fn spawn(command: &mut Command) -> Self {
+        let log_file = NamedTempFile::new().unwrap();
+        let clone_log = || log_file.as_file().try_clone().unwrap();
+        command
+            .env(EXIT_WITH_PARENT_VARIABLE, "1")
+            .env("FINCHWAY_LOG_LEVEL", "debug");
+        let child = command
+            .stdout(clone_log())
+            .stderr(clone_log())
+            .spawn()
+            .unwrap();
+        Self { child, log_file }
+    }
+
+    pub fn start_daemon(kind: &str, config_path: &Path) -> Self {
+        Self::spawn(
+            Command::new(FINCHWAY)
+                .args([kind, "--config"])
+                .arg(config_path),
+        )
+    }
+
+    pub fn read_log(&self) -> String {
+        fs::read_to_string(&self.log_file).unwrap()
+    }
+
+    #[track_caller]
+    pub fn assert_running(&self) {
+        assert!(
+            is_running(self.child.id()),
+            "the process exited:\n{}",
+            self.read_log()
+        );
+    }
+
+    pub fn stop(&mut self, signal: Signal) -> ExitStatus {
+        send_signal(self.child.id(), signal);
+        wait_until("the process exits", || !is_running(self.child.id()));
+        self.child.wait().unwrap()
+    }
+}
+
+impl Drop for BackgroundProcess {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}

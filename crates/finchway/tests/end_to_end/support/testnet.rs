@@ -1,0 +1,170 @@
+//! A network that `finchway testnet up` runs for one test.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    net::{SocketAddr, TcpStream},
+    path::Path,
+    process::Command,
+};
+
+use finchway_testnet::up::{Manifest, ManifestEntry};
+use tempfile::TempDir;
+
+use super::{
+    BackgroundProcess, CommandExt, FINCHWAY, TIMEOUT, assert_contains, create_command, wait_until,
+};
+
+pub struct Testnet {
+    pub process: BackgroundProcess,
+    pub manifest: Manifest,
+    pub directory: TempDir,
+}
+
+impl Testnet {
+    /// Starts one guard, one middle and one exit, in that order.
+    pub fn start_minimal() -> Self {
+        Self::start(&["--relays=3"])
+    }
+
+    /// Starts a minimal network in which `service.finch` leads to `service_address`.
+    pub fn start_with_endpoint(service_address: SocketAddr) -> Self {
+        Self::start(&[
+            "--relays=3",
+            &format!("--endpoint=service={service_address}"),
+        ])
+    }
+
+    pub fn start(arguments: &[&str]) -> Self {
+        let directory = TempDir::new().unwrap();
+        let mut command = Command::new(FINCHWAY);
+        command
+            .args(["testnet", "up", "--output-directory"])
+            .arg(directory.path());
+        let process = BackgroundProcess::spawn(command.args(arguments));
+        let manifest_path = directory.path().join(Manifest::FILE_NAME);
+        wait_until("the network is ready", || {
+            process.assert_running();
+            manifest_path.exists()
+        });
+        let manifest = serde_json::from_slice(&fs::read(manifest_path).unwrap()).unwrap();
+        Self {
+            process,
+            manifest,
+            directory,
+        }
+    }
+
+    pub fn list_nodes(&self) -> impl Iterator<Item = &ManifestEntry> {
+        let Manifest {
+            authorities,
+            relays,
+            clients,
+            endpoints,
+            ..
+        } = &self.manifest;
+        [authorities, relays, clients, endpoints]
+            .into_iter()
+            .flatten()
+    }
+
+    pub fn get_node(&self, name: &str) -> &ManifestEntry {
+        self.list_nodes().find(|node| node.name == name).unwrap()
+    }
+
+    pub fn get_proxy_address(&self) -> SocketAddr {
+        self.manifest.clients[0].socks_address.unwrap()
+    }
+
+    pub fn create_curl_command(&self, proxy_scheme: &str, url: &str) -> Command {
+        let proxy = format!("{proxy_scheme}://{}", self.get_proxy_address());
+        let mut command = create_command("curl");
+        command.args([
+            "--disable",
+            "--silent",
+            "--show-error",
+            "--fail",
+            "--proxytunnel",
+            "--proxy",
+            &proxy,
+            url,
+        ]);
+        command
+    }
+
+    pub fn create_connect_command(&self, host: &str, port: u16) -> Command {
+        let mut command = create_command(FINCHWAY);
+        command.args([
+            "connect",
+            "--socks",
+            &self.get_proxy_address().to_string(),
+            host,
+            &port.to_string(),
+        ]);
+        command
+    }
+
+    /// Opens a stream with HTTP CONNECT.
+    pub fn open_stream(&self, destination: SocketAddr) -> TcpStream {
+        let mut stream = TcpStream::connect(self.get_proxy_address()).unwrap();
+        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+        stream.set_write_timeout(Some(TIMEOUT)).unwrap();
+        write!(stream, "CONNECT {destination} HTTP/1.1\r\n\r\n").unwrap();
+        let mut response = String::new();
+        while !response.ends_with("\r\n\r\n") {
+            let mut byte = [0];
+            stream.read_exact(&mut byte).unwrap();
+            response.push(byte[0].into());
+        }
+        assert_contains(&response, " 200 ");
+        stream
+    }
+}
+
+impl Drop for Testnet {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for node in self.list_nodes() {
+                eprintln!("--- {}\n{}", node.name, read_log(node));
+            }
+        }
+    }
+}
+
+pub fn read_log(node: &ManifestEntry) -> String {
+    fs::read_to_string(node.config.with_file_name("log")).unwrap()
+}
+
+pub fn create_status_command(config_path: &Path) -> Command {
+    let mut command = create_command(FINCHWAY);
+    command.args(["status", "--config"]).arg(config_path);
+    command
+}
+
+pub fn fetch_status(node: &ManifestEntry) -> serde_json::Value {
+    serde_json::from_slice(
+        &create_status_command(&node.config)
+            .arg("--json")
+            .read_output(),
+    )
+    .unwrap()
+}
+
+/// Adds or replaces the keys in `changes`, which is TOML.
+pub fn edit_config(node: &ManifestEntry, changes: &str) {
+    let mut config: toml::Table = finchway_config::load_file(&node.config).unwrap();
+    config.extend(changes.parse::<toml::Table>().unwrap());
+    fs::write(&node.config, config.to_string()).unwrap();
+}
+
+/// Stops a relay with SIGTERM, starts it again and waits until it is listed.
+pub fn restart_relay(relay: &ManifestEntry) -> BackgroundProcess {
+    super::send_signal(relay.pid, rustix::process::Signal::TERM);
+    wait_until("the relay exits", || !super::is_running(relay.pid));
+    let process = BackgroundProcess::start_daemon("relay", &relay.config);
+    wait_until("the relay is listed", || {
+        process.assert_running();
+        finchway_metrics::is_ready(relay.metrics_address)
+    });
+    process
+}
