@@ -32,15 +32,10 @@ pub fn attach_node(
 ) -> Result<Attachment> {
     let link = match link_owner {
         Some(owner) => Arc::clone(&owner.link),
-        None => Arc::new(create_access_link(core, node)?),
+        None => Arc::new(create_access_link(core, node, scenario)?),
     };
     let namespace = Namespace::create()?;
-    let offload = if scenario.segmentation_offload {
-        ""
-    } else {
-        "gso_max_segs 1"
-    };
-    let peer = format!("eth0 {offload} netns {}", namespace.get_path());
+    let peer = format!("eth0 netns {}", namespace.get_path());
     let address = address.to_string();
     let mut router_commands = String::new();
     if let Some(owner) = link_owner {
@@ -82,11 +77,18 @@ pub fn format_delay_line_commands(bypass_devices: impl Iterator<Item = String>) 
     commands + "rule add priority 2000 lookup 100\n"
 }
 
-fn create_access_link(core: &Namespace, node: &Node) -> Result<AccessLink> {
+/// The router, not the host, splits large segments into packets. The host's TCP therefore sizes and
+/// defers segments as it does on real hardware, which affects how its congestion window grows.
+fn create_access_link(core: &Namespace, node: &Node, scenario: &Scenario) -> Result<AccessLink> {
     let router = Namespace::create()?;
     router.enable_forwarding()?;
     let core_device = format_device_name(node);
-    let peer = format!("{UPLINK_DEVICE} netns {}", router.get_path());
+    let offload = if scenario.segmentation_offload {
+        ""
+    } else {
+        "gso_max_segs 1"
+    };
+    let peer = format!("{UPLINK_DEVICE} {offload} netns {}", router.get_path());
     core.run_batch("ip", &format_veth_pair(&core_device, &peer))?;
     Ok(AccessLink {
         router,
