@@ -39,6 +39,7 @@ print_totals() {
         curl -s --noproxy '*' "127.0.0.1:${metrics_ports[$name]}/metrics" | sed -n 's/^finchway_directory_/, /p' | tr -d '\n'
         echo
     done
+    cat /proc/[0-9]*/stat 2> /dev/null | awk '/directory_load/ { sum += $14 + $15 } END { print "  load processes: CPU", sum / 100, "s" }' || true
 }
 
 authorities=() authorities_toml=

@@ -49,6 +49,8 @@ pub enum Response {
         update: Update,
         /// Serves only to explain a skewed clock; no decision depends on it.
         server_time: UnixTime,
+        /// The size of the network, which an authority knows before there is a list.
+        relay_count: usize,
     },
     /// An authority sends a new client to caches for its first download.
     Referral {

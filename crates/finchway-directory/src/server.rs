@@ -1,6 +1,7 @@
 //! The serving end of the directory protocol, which authorities and relays share.
 
 mod admission;
+mod encoder;
 mod throttle;
 
 use std::{io, net::IpAddr, sync::Arc, time::Duration};
@@ -8,22 +9,26 @@ use std::{io, net::IpAddr, sync::Arc, time::Duration};
 use finchway_protocol::identity::Identity;
 use finchway_transport::tls::TlsStream;
 use socket2::SockRef;
-use tokio::{sync::Semaphore, time::sleep};
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
 
-use self::throttle::{MAX_CHUNK_SIZE, Throttle};
 pub use self::{
     admission::ConnectionLimiter,
     throttle::{DEFAULT_CAPACITY, Uplink},
 };
+use self::{
+    encoder::Encoder,
+    throttle::{MAX_CHUNK_SIZE, Throttle},
+};
 use crate::{
     message::{
-        EXCHANGE_TIMEOUT, REFERRAL_CACHE_COUNT, Request, Response, encode_message, limit_time,
-        read_request, write_bytes,
+        EXCHANGE_TIMEOUT, IO_TIMEOUT, REFERRAL_CACHE_COUNT, Request, Response, encode_message,
+        limit_time, read_request, write_bytes,
     },
-    run_blocking,
     store::ListStore,
-    time::get_unix_time,
-    update::{KnownLists, Update},
+    update::KnownLists,
 };
 
 /// A download needs two requests if its diff does not apply.
@@ -56,7 +61,9 @@ pub struct Server {
     /// Set on a relay, whose uplink belongs to its circuits.
     throttle: Option<Throttle>,
     large_responses: Semaphore,
-    encoders: Semaphore,
+    /// How long a request waits for one of `large_responses` before it is refused.
+    queue_timeout: Duration,
+    encoder: Encoder,
 }
 
 impl Server {
@@ -65,7 +72,8 @@ impl Server {
             store,
             throttle: None,
             large_responses: Semaphore::new(128),
-            encoders: Semaphore::new(4),
+            queue_timeout: IO_TIMEOUT / 2,
+            encoder: Encoder::new(4),
         }
     }
 
@@ -75,7 +83,8 @@ impl Server {
             store,
             throttle: Some(Throttle::new(uplink)),
             large_responses: Semaphore::new(1),
-            encoders: Semaphore::new(1),
+            queue_timeout: Duration::ZERO,
+            encoder: Encoder::new(1),
         }
     }
 
@@ -134,28 +143,15 @@ impl Server {
     }
 
     async fn send_lists(&self, stream: &mut TlsStream, known: KnownLists) -> io::Result<()> {
-        let lists = self.store.get_lists();
-        let is_large = known.count_changes(&lists) > MAX_SMALL_RESPONSE_SLOTS;
-        let Ok(_permit) = is_large
-            .then(|| self.large_responses.try_acquire())
-            .transpose()
-        else {
+        let is_large = known.count_changes(&self.store.get_lists()) > MAX_SMALL_RESPONSE_SLOTS;
+        let permit = self.large_responses.acquire_many(is_large.into());
+        let Ok(_permit) = timeout(self.queue_timeout, permit).await else {
             let reason = "the server is busy with other downloads".to_owned();
             return self
                 .send_message(stream, &encode_message(&Response::Refused { reason }))
                 .await;
         };
-        let message = {
-            let _permit = self.encoders.acquire().await;
-            run_blocking(move || {
-                let update = Update::new(&lists, &known);
-                encode_message(&Response::Lists {
-                    update,
-                    server_time: get_unix_time(),
-                })
-            })
-            .await
-        };
+        let message = self.encoder.encode_response(&self.store, known).await;
         let result = self.send_message(stream, &message).await;
         if is_large && result.is_err() {
             sleep(ABORTED_RESPONSE_PENALTY).await;

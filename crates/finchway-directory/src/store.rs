@@ -4,7 +4,13 @@ mod download;
 mod persistence;
 mod status;
 
-use std::sync::Arc;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use finchway_protocol::identity::Identity;
 use finchway_storage::DataDirectory;
@@ -15,7 +21,7 @@ pub use self::{download::Download, status::DirectoryStatus};
 use self::{persistence::ListFile, status::Metrics};
 use crate::{
     DirectoryError, DirectorySettings, NetworkView,
-    list::{SignedList, find_list},
+    list::{MAX_RELAYS, SignedList, find_list},
     run_blocking,
     time::{UnixTime, get_unix_time},
     update::{DiffError, KnownLists, Update},
@@ -35,6 +41,8 @@ pub struct ListStore {
     /// readers of `lists` never wait for verification.
     view_sources: Mutex<Vec<[u8; 32]>>,
     view: watch::Sender<Arc<NetworkView>>,
+    /// An unverified size of the network, which only sets the request rate while the view is empty.
+    reported_relay_count: AtomicUsize,
     clock_warning: Mutex<Option<String>>,
     file: Option<ListFile>,
 }
@@ -54,6 +62,7 @@ impl ListStore {
             own_identity,
             lists: Mutex::default(),
             view_sources: Mutex::default(),
+            reported_relay_count: AtomicUsize::new(0),
             clock_warning: Mutex::default(),
             file: data_directory.map(ListFile::new),
         };
@@ -89,10 +98,22 @@ impl ListStore {
         self.view.subscribe()
     }
 
-    pub fn get_update_interval(&self) -> std::time::Duration {
+    pub fn report_relay_count(&self, relay_count: usize) {
+        self.reported_relay_count
+            .store(relay_count.min(MAX_RELAYS), Ordering::Relaxed);
+    }
+
+    pub fn estimate_relay_count(&self) -> usize {
+        match self.get_view().get_relay_count() {
+            0 => self.reported_relay_count.load(Ordering::Relaxed),
+            relay_count => relay_count,
+        }
+    }
+
+    pub fn get_update_interval(&self) -> Duration {
         self.settings
             .get_timing()
-            .get_update_interval(self.get_view().get_relay_count())
+            .get_update_interval(self.estimate_relay_count())
     }
 
     /// Returns whether `list` is as recent as a live authority and an honest cache would make it.

@@ -22,6 +22,9 @@ use crate::{
 
 /// Refresh requests raise a node's download rate by at most this factor.
 const MAX_REFRESH_SPEEDUP: u32 = 4;
+/// The same for a node that is not ready yet. Its rate then falls back to the regular one.
+const MAX_RETRY_SPEEDUP: u32 = 16;
+const RETRY_BACKOFF_FACTOR: f64 = 1.25;
 
 /// A handle to the task that downloads lists. Any number of clients in one process can share it,
 /// and the task ends when the last clone is dropped.
@@ -124,10 +127,12 @@ async fn follow_lists(state: Arc<SubscriberState>) {
 
         let interval = state.store.get_update_interval();
         let delay = if result.is_ok() && state.is_satisfied() {
-            retry_delay = timing.min_retry_delay.max(interval / 32);
+            retry_delay = timing.min_retry_delay;
             interval
         } else {
-            retry_delay = retry_delay.mul_f64(1.25).clamp(interval / 32, interval);
+            retry_delay = retry_delay
+                .mul_f64(RETRY_BACKOFF_FACTOR)
+                .clamp(interval / MAX_RETRY_SPEEDUP, interval);
             retry_delay
         };
         let delay = add_jitter(delay);

@@ -66,6 +66,8 @@ impl RequestHandler for AuthorityState {
         test_relay(self, &record)
             .await
             .map_err(|error| io::Error::other(format!("the reachability test failed: {error}")))?;
+        self.store
+            .report_relay_count(self.table.lock().get_relay_count());
         Ok(Response::Accepted)
     }
 }

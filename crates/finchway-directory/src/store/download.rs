@@ -58,7 +58,14 @@ impl ListStore {
                 Response::Lists {
                     update,
                     server_time,
-                } => (update, server_time),
+                    relay_count,
+                } => {
+                    // An authority has its own count.
+                    if self.own_identity.is_none() {
+                        self.report_relay_count(relay_count);
+                    }
+                    (update, server_time)
+                }
                 Response::Referral {
                     relay_count,
                     caches,

@@ -26,6 +26,7 @@ async fn serve_fixed_lists(
         while let Ok(Request::GetLists { known, .. }) = read_request(&mut accepted.stream).await {
             let response = Response::Lists {
                 update: Update::new(&lists, &known),
+                relay_count: 0,
                 server_time,
             };
             let _ = write_bytes(&mut accepted.stream, &encode_message(&response)).await;
