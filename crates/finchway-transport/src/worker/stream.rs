@@ -248,20 +248,24 @@ impl Worker {
             .expect("the circuit ends here");
         multiplexer.streams.insert(id, key);
         let stream = &mut self.streams[key];
+        let is_awaiting_resume_point = matches!(stream.side, Side::Client(_)) && stream.epoch > 0;
         stream.attachment = Some(Attachment {
             channel,
             id,
             first_message: Some(first_message),
-            is_awaiting_resume_point: matches!(stream.side, Side::Client(_)) && stream.epoch > 0,
+            is_awaiting_resume_point,
             is_ready: false,
         });
         let channel = &self.channels[channel];
-        self.scheduler.record_arrival(
-            channel.flow,
-            stream.sender.get_unsent_bytes(),
-            false,
-            self.now,
-        );
+        // A resume request is a single cell, and must not wait as bulk behind its own backlog.
+        if !is_awaiting_resume_point {
+            self.scheduler.record_arrival(
+                channel.flow,
+                stream.sender.get_unsent_bytes(),
+                false,
+                self.now,
+            );
+        }
         let change = StreamChange::Attached {
             channel: channel.name,
             epoch: stream.epoch,

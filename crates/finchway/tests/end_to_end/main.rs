@@ -2,8 +2,10 @@
 
 mod addresses;
 mod applications;
+mod circuits;
 mod config;
 mod connect;
+mod faults;
 mod observability;
 mod signals;
 mod startup_errors;

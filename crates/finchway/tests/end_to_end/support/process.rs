@@ -108,6 +108,10 @@ impl BackgroundProcess {
         )
     }
 
+    pub fn get_pid(&self) -> u32 {
+        self.child.id()
+    }
+
     pub fn read_log(&self) -> String {
         fs::read_to_string(&self.log_file).unwrap()
     }

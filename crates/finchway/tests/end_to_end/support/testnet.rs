@@ -8,6 +8,7 @@ use std::{
     process::Command,
 };
 
+use finchway_client::{CircuitStatus, ClientStatus};
 use finchway_testnet::up::{Manifest, ManifestEntry};
 use tempfile::TempDir;
 
@@ -74,6 +75,17 @@ impl Testnet {
 
     pub fn get_proxy_address(&self) -> SocketAddr {
         self.manifest.clients[0].socks_address.unwrap()
+    }
+
+    pub fn fetch_client_status(&self) -> ClientStatus {
+        serde_json::from_value(fetch_status(&self.manifest.clients[0])["client"].take()).unwrap()
+    }
+
+    /// Returns the first client's circuits that carry a stream, oldest first.
+    pub fn list_used_circuits(&self) -> Vec<CircuitStatus> {
+        let mut circuits = self.fetch_client_status().circuits;
+        circuits.retain(|circuit| circuit.stream_count > 0);
+        circuits
     }
 
     pub fn create_curl_command(&self, proxy_scheme: &str, url: &str) -> Command {

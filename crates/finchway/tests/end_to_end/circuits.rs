@@ -1,0 +1,110 @@
+//! Which streams share a circuit, and which relays the client chooses.
+
+use std::{
+    io::{Read, Write},
+    net::{SocketAddr, TcpStream},
+    thread,
+};
+
+use finchway_client::CircuitState;
+use finchway_testnet::up::ManifestEntry;
+use rustix::process::Signal;
+
+use crate::support::*;
+
+fn open_stream_as(testnet: &Testnet, username: u8, destination: SocketAddr) -> TcpStream {
+    let mut stream = TcpStream::connect(testnet.get_proxy_address()).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let request = [
+        &[5, 1, 2, 1, 1, username, 0, 5, 1, 0, 1, 127, 0, 0, 1][..],
+        &destination.port().to_be_bytes(),
+    ];
+    stream.write_all(&request.concat()).unwrap();
+    let mut replies = [0; 14];
+    stream.read_exact(&mut replies).unwrap();
+    assert_eq!(replies[..6], [5, 2, 1, 0, 5, 0]);
+    stream
+}
+
+fn list_stream_counts(testnet: &Testnet) -> Vec<usize> {
+    let mut counts: Vec<_> = testnet
+        .list_used_circuits()
+        .iter()
+        .map(|circuit| circuit.stream_count)
+        .collect();
+    counts.sort_unstable();
+    counts
+}
+
+fn count_circuits_through(testnet: &Testnet, relay: &ManifestEntry) -> usize {
+    let hops = testnet
+        .list_used_circuits()
+        .into_iter()
+        .flat_map(|circuit| circuit.path);
+    hops.filter(|hop| Some(hop.address) == relay.address)
+        .count()
+}
+
+#[test]
+fn only_streams_with_equal_credentials_and_destination_share_a_circuit() {
+    let (testnet, server) = (Testnet::start_minimal(), start_echo_server());
+    let _burst = thread::scope(|scope| {
+        let threads = [(); 8].map(|()| scope.spawn(|| open_stream_as(&testnet, 1, server)));
+        threads.map(|thread| thread.join().unwrap())
+    });
+    let _other_user = open_stream_as(&testnet, 2, server);
+    let _other_port = open_stream_as(&testnet, 1, start_echo_server());
+    assert_eq!(list_stream_counts(&testnet), [1, 1, 8]);
+}
+
+#[test]
+fn sustained_bulk_moves_to_its_own_circuit() {
+    let (testnet, server) = (
+        Testnet::start(&["--relays=6", "--bandwidth-rate=10Mbit/s"]),
+        start_echo_server(),
+    );
+    let [interactive, bulk] = [(); 2].map(|()| testnet.open_stream(server));
+    wait_until("the streams are separated", || {
+        assert_echoes(&bulk, &PAYLOAD[..1 << 20]);
+        list_stream_counts(&testnet) == [1, 1]
+    });
+    let circuits = testnet.list_used_circuits();
+    assert_eq!(
+        [circuits[0].state, circuits[1].state],
+        [CircuitState::Active, CircuitState::Bulk]
+    );
+    assert_eq!(circuits[0].path[2], circuits[1].path[2]);
+    assert_echoes(&interactive, b"still open");
+}
+
+#[test]
+fn refused_circuits_go_to_another_relay() {
+    let (testnet, server) = (Testnet::start(&["--relays=6"]), start_echo_server());
+    let full_relay = testnet.get_node("middle0");
+    edit_config(full_relay, "max_circuits = 3");
+    let _process = restart_relay(full_relay);
+    let streams: Vec<_> = (0..40)
+        .map(|username| open_stream_as(&testnet, username, server))
+        .collect();
+    streams
+        .iter()
+        .for_each(|stream| assert_echoes(stream, b"admitted"));
+    assert!(count_circuits_through(&testnet, full_relay) <= 3);
+}
+
+#[test]
+fn client_returns_to_its_guard_after_an_outage() {
+    let (testnet, server) = (Testnet::start(&["--relays=6"]), start_echo_server());
+    let guard_identity = testnet.fetch_client_status().guards[0].identity;
+    let is_guard = |relay: &&ManifestEntry| relay.identity == guard_identity;
+    let guard = testnet.manifest.relays.iter().find(is_guard).unwrap();
+    send_signal(guard.pid, Signal::KILL);
+    wait_until("the guard exits", || !is_running(guard.pid));
+    assert_echoes(&testnet.open_stream(server), b"through the second guard");
+
+    let _process = BackgroundProcess::start_daemon("relay", &guard.config);
+    wait_until("a new stream uses the first guard", || {
+        let _stream = testnet.open_stream(server);
+        count_circuits_through(&testnet, guard) > 0
+    });
+}
