@@ -1,6 +1,7 @@
 //! A misbehaving peer loses its circuit or link, and the relays carry on.
 
 use finchway_protocol::{
+    cell::CellSize,
     frame::{CircuitId, CreateRequest, Frame, MAX_FRAME_SIZE},
     message::{
         ControlMessage, Message, OpenRequest, ResumePoint, StreamId, StreamMessage, StreamToken,
@@ -9,12 +10,13 @@ use finchway_protocol::{
     onion::{Report, SealedReport},
     reason::{RefusalReason, TeardownReason},
 };
+use finchway_transport::frame_stream::FrameStream;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
 };
 
-use crate::support::{CellFault, Direction, Network, RawLink, run_with_timeout};
+use crate::support::{CIRCUIT_ID, CellFault, Direction, Network, open_raw_link, run_with_timeout};
 
 #[tokio::test]
 async fn a_faulty_cell_closes_its_circuit_and_the_stream_resumes_intact() {
@@ -58,7 +60,7 @@ async fn a_faulty_cell_closes_its_circuit_and_the_stream_resumes_intact() {
 }
 
 /// Checks that the relay destroys the circuit, and still answers on the link.
-async fn check_only_circuit_closes(mut link: RawLink) {
+async fn check_only_circuit_closes(mut link: FrameStream) {
     link.find_frame(|frame| matches!(frame, Frame::Destroy { .. }).then_some(()))
         .await
         .unwrap();
@@ -67,11 +69,10 @@ async fn check_only_circuit_closes(mut link: RawLink) {
         position: 200,
         handshake: [0; _],
     };
-    link.send_frame(&Frame::Create {
+    link.queue_frame(&Frame::Create {
         circuit_id,
         request,
-    })
-    .await;
+    });
     let expected = Frame::Refused {
         circuit_id,
         reason: RefusalReason::Role,
@@ -101,7 +102,7 @@ fn create_open(network: &Network, id: u32, host: &str) -> Message<'static> {
 #[tokio::test]
 async fn an_invalid_frame_or_payload_closes_only_its_circuit() {
     let network = Network::start().await;
-    let circuit_id = RawLink::CIRCUIT_ID;
+    let circuit_id = CIRCUIT_ID;
     for position in 0..3 {
         for frame in [
             Frame::ReturnCredit {
@@ -121,20 +122,23 @@ async fn an_invalid_frame_or_payload_closes_only_its_circuit() {
                 report: SealedReport::default(),
             },
         ] {
-            let mut link = RawLink::open(&network, position).await;
-            link.send_frame(&frame).await;
-            check_only_circuit_closes(link).await;
+            let (mut link, _) = open_raw_link(&network, position).await;
+            link.queue_frame(&frame);
+            run_with_timeout(check_only_circuit_closes(link)).await;
         }
         for length in [0, 511, 512, 2048] {
-            let mut link = RawLink::open(&network, position).await;
-            link.send_cell(&vec![0; length]).await;
-            check_only_circuit_closes(link).await;
+            let (mut link, _) = open_raw_link(&network, position).await;
+            link.queue_cell(CIRCUIT_ID, &vec![0; length]);
+            run_with_timeout(check_only_circuit_closes(link)).await;
         }
         let overlong_data = [2, 0, 0, 0xff, 0x7f];
         for payload in [&[0xff; 9][..], &[1, 9], &overlong_data] {
-            let mut link = RawLink::open(&network, position).await;
-            link.send_payload(payload).await;
-            check_only_circuit_closes(link).await;
+            let (mut link, mut onion) = open_raw_link(&network, position).await;
+            let mut cell = payload.to_vec();
+            cell.resize(CellSize::Small.to_bytes(), 0);
+            onion.seal_cell(&mut cell).unwrap();
+            link.queue_cell(CIRCUIT_ID, &cell);
+            run_with_timeout(check_only_circuit_closes(link)).await;
         }
     }
     network.check_recovery().await;
@@ -171,9 +175,9 @@ async fn a_message_that_is_invalid_in_its_state_closes_only_its_circuit() {
         ),
         (2, vec![open(), wrap(StreamMessage::ReturnCredit(u32::MAX))]),
     ] {
-        let mut link = RawLink::open(&network, position).await;
-        link.send_messages(&messages).await;
-        check_only_circuit_closes(link).await;
+        let (mut link, mut onion) = open_raw_link(&network, position).await;
+        link.queue_messages(CIRCUIT_ID, &mut onion, CellSize::Small, &messages);
+        run_with_timeout(check_only_circuit_closes(link)).await;
     }
     network.check_recovery().await;
 }
@@ -199,8 +203,8 @@ async fn a_malformed_frame_closes_only_its_link() {
         reused_identifier,
         even_identifier,
     ] {
-        let mut link = RawLink::open(&network, 0).await;
-        link.send_bytes(&bytes).await;
+        let (mut link, _) = open_raw_link(&network, 0).await;
+        link.stream.write_all(&bytes).await.unwrap();
         // A link that stayed open would carry a heartbeat next.
         assert!(
             link.find_frame(|_| Some(())).await.is_err(),

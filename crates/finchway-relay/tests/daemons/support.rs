@@ -11,7 +11,7 @@ pub use self::{
     client::{TestClient, TestStream, extend_circuit, get_failure},
     interceptor::{CellFault, Direction},
     network::{LOOPBACK, Network, TestRelay, reserve_address},
-    raw_link::RawLink,
+    raw_link::{CIRCUIT_ID, open_raw_link},
 };
 
 /// Reached only by a test that fails.
