@@ -1,8 +1,8 @@
 //! Accounting against `max_queue_memory`.
 //!
 //! Memory is *used* by queues and buffers, and *reserved* by credit above the initial windows.
-//! Windows and buffers grow only while their sum is below 3/4 of the limit; the rest is headroom
-//! for initial windows, which are overcommitted.
+//! Windows and buffers grow only while their sum is below half of the limit; the rest is headroom
+//! for new circuits and for initial windows, which are overcommitted.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -76,7 +76,7 @@ impl MemoryAccount {
     /// Returns how much one window or buffer may grow now: a part of what is free.
     pub fn get_spare_bytes(&self) -> usize {
         let committed = self.own.used + self.own.reserved + self.others.used + self.others.reserved;
-        (self.limit / 4 * 3).saturating_sub(committed) / 4
+        (self.limit / 2).saturating_sub(committed) / 4
     }
 
     /// Returns what this worker must free: nothing below the limit, and above it the worker's

@@ -41,9 +41,9 @@ impl Holder {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shortage {
-    /// Every unit is in use.
+    /// The pool is full, or many holders together have nearly filled it.
     Capacity,
-    /// The remaining units are kept for other holders.
+    /// The holder has most of the used units, and the free ones are kept for others.
     Share,
 }
 
@@ -78,9 +78,15 @@ impl Pool {
             let share = free_count
                 .saturating_mul(SHARE_FACTOR)
                 .clamp(1, max_per_holder);
+            let total = usage.total;
             let held_count = usage.by_holder.entry(holder).or_default();
             if *held_count >= share {
-                return Err(Shortage::Share);
+                let is_dominant = 2 * *held_count > total;
+                return Err(if is_dominant {
+                    Shortage::Share
+                } else {
+                    Shortage::Capacity
+                });
             }
             *held_count += 1;
         }

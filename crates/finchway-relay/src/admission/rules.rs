@@ -17,7 +17,7 @@ const MAX_INTERACTIVE_PERCENT: u64 = 70;
 /// A cell waits for about one event loop iteration to be read and for another to be written.
 const MAX_EVENT_LOOP_LAG: Duration = Duration::from_millis(25);
 
-/// Between the 75% at which windows stop growing and the 100% at which circuits are torn down.
+/// Between the 50% at which windows stop growing and the 100% at which circuits are torn down.
 const CIRCUIT_MEMORY_PERCENT: u64 = 85;
 
 /// The rest is for new connections, so that their circuits get an explicit refusal.
