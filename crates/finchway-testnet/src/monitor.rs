@@ -14,7 +14,7 @@ use crate::network::{Host, Network, Port};
 use crate::records::{HostSample, QueueRecords};
 use crate::timeline::Clock;
 use link::LinkMonitor;
-pub use process::measure_processes;
+pub use process::{measure_processes, read_cpu_time, read_status_value};
 
 const LINK_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A host sample starts a process, so each host gets one for every ten link samples.

@@ -30,7 +30,7 @@ pub fn measure_processes(
     let measure_process = |(index, &(host, pid)): (usize, &(&Host, u32))| {
         let mut records = ProcessRecords {
             cpu_time: final_times[index]?.checked_sub(initial_times[index]?)?,
-            peak_rss_bytes: read_peak_rss_bytes(pid)?,
+            peak_rss_bytes: read_status_value(pid, "VmHWM:")? * 1024,
             metrics: super::fetch_metrics(host).0,
         };
         records
@@ -46,19 +46,14 @@ pub fn measure_processes(
 }
 
 /// Returns the user plus system time of all threads.
-fn read_cpu_time(pid: u32) -> Option<Duration> {
+pub fn read_cpu_time(pid: u32) -> Option<Duration> {
     let clock_id = clock_getcpuclockid(Pid::from_raw(pid as i32)).ok()?;
     clock_id.now().ok().map(Duration::from)
 }
 
-fn read_peak_rss_bytes(pid: u32) -> Option<u64> {
+/// Returns the number after `label` in the process's status file, where sizes are in KiB.
+pub fn read_status_value(pid: u32, label: &str) -> Option<u64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    let kibibytes: u64 = status
-        .split_once("VmHWM:")?
-        .1
-        .split_whitespace()
-        .next()?
-        .parse()
-        .ok()?;
-    Some(kibibytes * 1024)
+    let (_, remainder) = status.split_once(label)?;
+    remainder.split_whitespace().next()?.parse().ok()
 }
