@@ -1,5 +1,6 @@
 //! A relay's part of the directory: its descriptor, its onion keys and its cache of lists.
 
+pub mod bandwidth;
 pub mod onion_keys;
 mod publication;
 
@@ -23,16 +24,17 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, task::JoinSet};
 
-use self::{onion_keys::OnionKeys, publication::maintain_publication};
+use self::{
+    bandwidth::ObservedBandwidth, onion_keys::OnionKeys, publication::maintain_publication,
+};
 use crate::{
     DirectoryError, DirectorySettings, DirectoryStatus, ExitPolicy, FamilySecret, RelayRecord,
     Roles, Subscriber, Uplink,
     descriptor::{Descriptor, SignedDescriptor},
     family::FamilyProof,
-    list::WEIGHT_UNIT,
     message::{Request, Response},
     record::validate_addresses,
-    server::{ConnectionLimiter, DEFAULT_CAPACITY, Peer, RequestHandler, Server},
+    server::{ConnectionLimiter, Peer, RequestHandler, Server},
     store::ListStore,
     time::get_unix_time,
 };
@@ -47,7 +49,7 @@ pub struct DescriptorSettings {
     pub addresses: Vec<SocketAddr>,
     pub roles: Roles,
     pub exit_policy: ExitPolicy,
-    /// In bytes per second. The default is the capacity of the [`Uplink`].
+    /// In bytes per second. The default is the observed capacity of the [`Uplink`].
     pub advertised_bandwidth: Option<u64>,
     pub family_secret: Option<FamilySecret>,
 }
@@ -84,6 +86,7 @@ struct PublisherState {
     is_withdrawn: AtomicBool,
     onion_keys: Mutex<OnionKeys>,
     uplink: Arc<dyn Uplink>,
+    observed_bandwidth: Arc<ObservedBandwidth>,
     store: Arc<ListStore>,
     subscriber: Subscriber,
     server: Server,
@@ -103,15 +106,52 @@ impl Publisher {
     ) -> Result<Self, DirectoryError> {
         settings.validate()?;
         let store = ListStore::open(directory_settings, None, data_directory)?;
+        let subscriber =
+            Subscriber::start_with_store(store.clone(), Some(identity_key.get_identity()));
+        Ok(Self::start_with_store(
+            settings,
+            identity_key,
+            store,
+            subscriber,
+            uplink,
+        ))
+    }
+
+    /// Starts publishing another identity, which shares this one's lists and uplink. One process of
+    /// a test network can so list thousands of relays.
+    pub fn start_sibling(
+        &self,
+        settings: DescriptorSettings,
+        identity_key: &IdentityKey,
+    ) -> Result<Self, DirectoryError> {
+        settings.validate()?;
+        let state = &self.state;
+        Ok(Self::start_with_store(
+            settings,
+            identity_key,
+            state.store.clone(),
+            state.subscriber.clone(),
+            state.uplink.clone(),
+        ))
+    }
+
+    fn start_with_store(
+        settings: DescriptorSettings,
+        identity_key: &IdentityKey,
+        store: Arc<ListStore>,
+        subscriber: Subscriber,
+        uplink: Arc<dyn Uplink>,
+    ) -> Self {
         let state = Arc::new(PublisherState {
             identity_key: IdentityKey::from_seed(identity_key.as_seed()),
+            observed_bandwidth: ObservedBandwidth::start(
+                uplink.clone(),
+                store.get_view().get_weight(&identity_key.get_identity()),
+            ),
             settings: watch::Sender::new(settings),
             is_withdrawn: AtomicBool::new(false),
             onion_keys: Mutex::new(OnionKeys::new(identity_key, get_unix_time())),
-            subscriber: Subscriber::start_with_store(
-                store.clone(),
-                Some(identity_key.get_identity()),
-            ),
+            subscriber,
             server: Server::for_relay(store.clone(), uplink.clone()),
             connection_limiter: ConnectionLimiter::new(
                 MAX_CONNECTIONS,
@@ -123,10 +163,10 @@ impl Publisher {
         });
         let authorities = state.store.settings.get_identities().into_iter();
         let tasks = authorities.map(|authority| maintain_publication(state.clone(), authority));
-        Ok(Self {
+        Self {
             _tasks: Arc::new(tasks.collect()),
             state,
-        })
+        }
     }
 
     /// Returns the keys that the relay accepts in circuit handshakes now, the listed one first.
@@ -183,10 +223,9 @@ impl Publisher {
 
     pub fn get_status(&self) -> PublisherStatus {
         let view = self.state.store.get_view();
-        let entry = view.get_entry(&self.state.identity_key.get_identity());
         PublisherStatus {
             is_listed: self.is_listed(),
-            weight: entry.map(|entry| u64::from(entry.weight) * WEIGHT_UNIT),
+            weight: view.get_weight(&self.state.identity_key.get_identity()),
             publication_errors: self.state.publication_errors.lock().clone(),
             directory: self.state.store.get_status(),
         }
@@ -214,7 +253,7 @@ impl PublisherState {
             .map(|secret| FamilyProof::new(secret, &identity));
         let bandwidth = settings
             .advertised_bandwidth
-            .or_else(|| self.uplink.get_capacity());
+            .unwrap_or_else(|| self.observed_bandwidth.get_claim());
         Descriptor {
             record: RelayRecord {
                 identity,
@@ -228,7 +267,7 @@ impl PublisherState {
                 },
                 family: family_proof.as_ref().map(FamilyProof::get_family_id),
             },
-            bandwidth: bandwidth.unwrap_or(DEFAULT_CAPACITY),
+            bandwidth,
             family_proof,
         }
     }

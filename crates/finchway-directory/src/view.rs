@@ -6,7 +6,7 @@ use finchway_protocol::identity::Identity;
 
 use crate::{
     DirectorySettings, RelayRecord,
-    list::{Entry, SignedList},
+    list::{Entry, SignedList, WEIGHT_UNIT},
     path::PositionWeights,
     roles::Role,
     settings::ServerAddress,
@@ -80,6 +80,12 @@ impl NetworkView {
     /// Returns whether there are at least three relays, and a relay for each position.
     pub fn is_usable(&self) -> bool {
         self.entries.len() >= Role::ALL.len() && self.position_weights.has_every_position()
+    }
+
+    /// Returns the weight of a relay in bytes per second.
+    pub(crate) fn get_weight(&self, identity: &Identity) -> Option<u64> {
+        self.get_entry(identity)
+            .map(|entry| u64::from(entry.weight) * WEIGHT_UNIT)
     }
 
     pub(crate) fn as_entries(&self) -> &[Entry] {

@@ -21,6 +21,11 @@ pub trait Uplink: Send + Sync {
     /// Returns the capacity in bytes per second, or `None` until one is measured or configured.
     fn get_capacity(&self) -> Option<u64>;
 
+    /// Returns the bytes sent since the start. The default suits an emulated relay.
+    fn get_sent_bytes(&self) -> u64 {
+        0
+    }
+
     /// Charges bytes that are written outside the data path to its pacer.
     fn charge_bytes(&self, byte_count: usize);
 }

@@ -32,6 +32,10 @@ impl finchway_directory::Uplink for SharedUplink {
         self.data_path.get_uplink().get_capacity()
     }
 
+    fn get_sent_bytes(&self) -> u64 {
+        self.data_path.get_status().sent_bytes
+    }
+
     fn charge_bytes(&self, byte_count: usize) {
         self.directory_bytes
             .fetch_add(byte_count as u64, Ordering::Relaxed);

@@ -1,0 +1,63 @@
+//! The bandwidth that a relay claims when its operator has set none.
+//!
+//! Only a saturated uplink reveals its capacity. If the others all claimed the default, a saturated
+//! home relay would outweigh an idle gigabit one. So they claim a multiple of their peak rate, which
+//! draws more traffic until they saturate too.
+
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::{Uplink, server::DEFAULT_CAPACITY};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
+const CLAIM_PER_PEAK_RATE: f64 = 2.0;
+const CLAIM_HALF_LIFE: Duration = Duration::from_hours(5 * 24);
+
+pub struct ObservedBandwidth {
+    uplink: Arc<dyn Uplink>,
+    unsaturated_claim: Mutex<f64>,
+}
+
+impl ObservedBandwidth {
+    /// Samples `uplink` until the result is dropped. `listed_weight`, in bytes per second, carries
+    /// the observation across a restart.
+    pub fn start(uplink: Arc<dyn Uplink>, listed_weight: Option<u64>) -> Arc<Self> {
+        let unsaturated_claim = Mutex::new(listed_weight.unwrap_or(0) as f64);
+        let bandwidth = Arc::new(Self {
+            uplink,
+            unsaturated_claim,
+        });
+        tokio::spawn(track_peak_rate(
+            Arc::downgrade(&bandwidth),
+            bandwidth.uplink.get_sent_bytes(),
+        ));
+        bandwidth
+    }
+
+    /// Returns the claim in bytes per second.
+    pub fn get_claim(&self) -> u64 {
+        let unsaturated_claim = DEFAULT_CAPACITY.max(*self.unsaturated_claim.lock() as u64);
+        self.uplink.get_capacity().unwrap_or(unsaturated_claim)
+    }
+}
+
+async fn track_peak_rate(bandwidth: Weak<ObservedBandwidth>, mut previous_bytes: u64) {
+    loop {
+        let start_time = Instant::now();
+        sleep(SAMPLE_INTERVAL).await;
+        let Some(bandwidth) = bandwidth.upgrade() else {
+            return;
+        };
+        let (sent_bytes, elapsed) = (bandwidth.uplink.get_sent_bytes(), start_time.elapsed());
+        let rate = sent_bytes.saturating_sub(previous_bytes) as f64 / elapsed.as_secs_f64();
+        previous_bytes = sent_bytes;
+        let mut claim = bandwidth.unsaturated_claim.lock();
+        let decayed_claim = *claim / elapsed.div_duration_f64(CLAIM_HALF_LIFE).exp2();
+        *claim = decayed_claim.max(CLAIM_PER_PEAK_RATE * rate);
+    }
+}
