@@ -124,6 +124,12 @@ impl ConfigFile {
         let assignment = line.and_then(|line| line.split_once('='));
         converted.key =
             assignment.map(|(key, _)| format!("{:.60}", key.trim().replace(char::is_control, " ")));
+        if let Some(lookalike) = line.and_then(find_lookalike) {
+            converted.cause = format!(
+                "{}; replace the {lookalike} with an ASCII one",
+                converted.cause
+            );
+        }
         converted
     }
 
@@ -140,6 +146,15 @@ impl ConfigFile {
             cause,
         }
     }
+}
+
+/// Names a character that web pages and word processors substitute for TOML syntax.
+fn find_lookalike(line: &str) -> Option<&'static str> {
+    line.chars().find_map(|character| match character {
+        '\u{a0}' | '\u{202f}' => Some("no-break space"),
+        '\u{2018}'..='\u{201f}' => Some("typographic quotation mark"),
+        _ => None,
+    })
 }
 
 fn count_lines(prefix: &[u8]) -> usize {
@@ -226,6 +241,20 @@ mod tests {
         assert_eq!(file.reject_key("nodes[1].delay", "").line, Some(2));
         let message = file.check_keys(&["seed", "node"]).unwrap_err().to_string();
         assert_eq!(message, "FILE:1: nodes: unknown key; did you mean `node`?");
+    }
+
+    #[test]
+    fn names_characters_that_only_look_like_syntax() {
+        for (text, expected) in [
+            ("rate =\u{a0}'1 Mbps'", "no-break space"),
+            (
+                "rate = \u{201c}1 Mbps\u{201d}",
+                "typographic quotation mark",
+            ),
+        ] {
+            let message = load_bytes(text.as_bytes()).unwrap_err();
+            assert!(message.contains(expected), "{message}");
+        }
     }
 
     #[test]
