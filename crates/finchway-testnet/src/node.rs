@@ -22,6 +22,7 @@ use nix::{
     unistd::Pid,
 };
 use serde::Serialize;
+use tracing::subscriber::NoSubscriber;
 
 pub use self::port::ReservedPort;
 
@@ -50,7 +51,10 @@ impl Node {
     /// Creates `output_directory/name` and, unless it already has one, an identity key.
     pub fn create(output_directory: &Path, name: &str, kind: NodeKind) -> Result<Self> {
         let directory = std::path::absolute(output_directory.join(name))?;
-        let key = load_or_create_identity_key(&directory.join("data"))?;
+        // A new key is worth a log line for a daemon, but not for each node of a test network.
+        let key = tracing::subscriber::with_default(NoSubscriber::new(), || {
+            load_or_create_identity_key(&directory.join("data"))
+        })?;
         Ok(Self {
             name: name.to_owned(),
             kind,
