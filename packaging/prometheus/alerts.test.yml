@@ -55,8 +55,12 @@ tests:
         values: 1x30
       - series: up{instance="healthy",job="finchway"}
         values: 1x30
+      - series: finchway_ready{instance="failing"}
+        values: 0x30
+      - series: finchway_ready{instance="healthy"}
+        values: 1x30
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples:
-          - { labels: '{instance="failing"}', value: 9 }
+          - { labels: '{instance="failing"}', value: 10 }

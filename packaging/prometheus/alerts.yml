@@ -71,3 +71,10 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: No relay list is current. Check the clock and the authorities.
+
+      - alert: FinchwayNotReady
+        expr: finchway_ready == 0
+        for: 20m
+        labels: { severity: critical }
+        annotations:
+          summary: The node is out of service. `finchway status` shows the cause.

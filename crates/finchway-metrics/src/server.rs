@@ -10,17 +10,19 @@ use axum::{
 use prometheus_client::{encoding::prometheus_text, registry::Registry};
 use tokio::net::TcpListener;
 
+use crate::Readiness;
+
 const TEXT_FORMAT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 pub async fn serve_metrics(
     listener: TcpListener,
     registry: Arc<Registry>,
-    is_ready: impl Fn() -> bool + Clone + Send + Sync + 'static,
+    readiness: Readiness,
 ) -> io::Result<()> {
     let handle_metrics =
         move || async move { ([(CONTENT_TYPE, TEXT_FORMAT)], encode_registry(&registry)) };
     let handle_ready = move || async move {
-        if is_ready() {
+        if readiness.is_ready() {
             (StatusCode::OK, "ready\n")
         } else {
             (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")

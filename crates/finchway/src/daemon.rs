@@ -6,7 +6,7 @@ use std::{io, path::Path, sync::Arc, time::Instant};
 
 use anyhow::{Context, Result};
 use finchway_config::Address;
-use finchway_metrics::{Metrics, serve_metrics};
+use finchway_metrics::{Metrics, Readiness, serve_metrics};
 use finchway_storage::DataDirectory;
 use prometheus_client::registry::Registry;
 use sd_notify::NotifyState;
@@ -122,12 +122,11 @@ async fn start_services<D: Daemon>(
 
     let mut registry = Registry::with_prefix("finchway");
     let daemon = Arc::new(D::start(settings, data_directory.clone(), &mut registry).await?);
+    let probed_daemon = daemon.clone();
+    let readiness = Readiness::register_in(&mut registry, move || probed_daemon.is_ready());
     let registry = Arc::new(registry);
     if let Some(listener) = metrics_listener {
-        let daemon = daemon.clone();
-        tokio::spawn(serve_metrics(listener, registry.clone(), move || {
-            daemon.is_ready()
-        }));
+        tokio::spawn(serve_metrics(listener, registry.clone(), readiness));
     }
 
     let reported_daemon = daemon.clone();

@@ -34,6 +34,17 @@ pub struct StatusReport {
     pub metrics: Metrics,
 }
 
+impl StatusReport {
+    fn get_received_bytes(&self) -> u64 {
+        match &self.details {
+            StatusDetails::Relay(RelayStatus { data_path, .. })
+            | StatusDetails::Client(ClientStatus { data_path, .. })
+            | StatusDetails::Endpoint(EndpointStatus { data_path, .. }) => data_path.received_bytes,
+            StatusDetails::Authority(_) => 0,
+        }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum StatusDetails {

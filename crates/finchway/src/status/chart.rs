@@ -70,7 +70,7 @@ impl ChartHistory {
             self.create_series("uplink estimate", Color::Yellow, |sample| {
                 scale_rate(sample.uplink_estimate)
             }),
-            self.create_series("throughput", Color::Cyan, |sample| {
+            self.create_series("sending", Color::Cyan, |sample| {
                 scale_rate(sample.throughput)
             }),
         ];

@@ -41,6 +41,7 @@ impl Row {
 pub struct Interval {
     seconds: f64,
     increments: Metrics,
+    received_bytes: u64,
 }
 
 impl Interval {
@@ -51,11 +52,15 @@ impl Interval {
             Self {
                 seconds,
                 increments: later.metrics.subtract_earlier(&earlier.metrics),
+                received_bytes: later
+                    .get_received_bytes()
+                    .saturating_sub(earlier.get_received_bytes()),
             }
         } else {
             Self {
                 seconds: later.uptime_seconds,
                 increments: later.metrics.clone(),
+                received_bytes: later.get_received_bytes(),
             }
         }
     }
@@ -64,6 +69,10 @@ impl Interval {
         Rate::from_bytes_per_second(
             (self.increments.sum_samples(RELAYED_BYTES) / self.seconds) as u64,
         )
+    }
+
+    fn compute_receive_rate(&self) -> Rate {
+        Rate::from_bytes_per_second((self.received_bytes as f64 / self.seconds) as u64)
     }
 
     /// Returns the upper bound of a histogram bucket, in seconds.
@@ -206,7 +215,7 @@ fn append_directory_rows(rows: &mut Vec<Row>, directory: &DirectoryStatus) {
     );
 }
 
-fn list_data_path_rows(metrics: &Metrics, interval: &Interval) -> [Row; 9] {
+fn list_data_path_rows(metrics: &Metrics, interval: &Interval) -> [Row; 10] {
     let get_value = |name: &str| metrics.sum_samples(&format!("finchway_{name}")) as u64;
     let [own_bytes, kernel_bytes] = ["queue_memory_bytes", "kernel_unsent_bytes"]
         .map(get_value)
@@ -219,8 +228,12 @@ fn list_data_path_rows(metrics: &Metrics, interval: &Interval) -> [Row; 9] {
     let relayed_bytes = Size(metrics.sum_samples(RELAYED_BYTES) as u64);
     [
         Row::new(
-            "Throughput",
+            "Sending",
             format_throughput(interval.compute_throughput(), get_uplink_estimate(metrics)),
+        ),
+        Row::new(
+            "Receiving",
+            format!("{:.1}", interval.compute_receive_rate()),
         ),
         Row::new("Interactive delay", format_delays(interval, "interactive"))
             .warn_if(is_delay_excessive),

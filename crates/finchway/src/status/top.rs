@@ -111,16 +111,23 @@ impl Screen {
             .padding(Padding::horizontal(1))
             .title(title)
             .title_bottom(Line::from(" q: quit ").right_aligned());
-        let lines: Vec<_> = rows.into_iter().map(format_row).collect();
+        let lines: Vec<_> = rows
+            .into_iter()
+            .map(|row| format_row(row, block.inner(summary_area).width))
+            .collect();
         frame.render_widget(Paragraph::new(lines).block(block), summary_area);
         self.history.draw_charts(frame, chart_area);
         frame.render_widget(Paragraph::new(circuit_lines.join("\n")), circuit_area);
     }
 }
 
-fn format_row(row: Row) -> Line<'static> {
+/// Gives up the alignment before it truncates a long text, such as the identity in 80 columns.
+fn format_row(row: Row, width: u16) -> Line<'static> {
+    let label_width = usize::from(width)
+        .saturating_sub(row.text.len())
+        .clamp(row.label.len() + 1, LABEL_WIDTH);
     let text = Span::from(row.text);
-    format!("{:LABEL_WIDTH$}", row.label).bold() + if row.is_warning { text.red() } else { text }
+    format!("{:label_width$}", row.label).bold() + if row.is_warning { text.red() } else { text }
 }
 
 fn is_quit_key(key: KeyEvent) -> bool {

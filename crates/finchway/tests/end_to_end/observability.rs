@@ -46,6 +46,7 @@ fn metrics_have_their_documented_names() {
 
     let metrics = fetch_metrics();
     for series in [
+        "ready",
         "circuits_open",
         "links_open",
         r#"queue_delay_seconds_bucket{class="interactive",le="0.05"}"#,
