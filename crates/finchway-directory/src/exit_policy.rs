@@ -84,7 +84,7 @@ impl ExitPolicy {
     }
 
     /// Returns whether `port` may be open toward at least one address.
-    pub(crate) fn allows_some_address(&self, port: u16) -> bool {
+    pub fn allows_some_address(&self, port: u16) -> bool {
         self.find_rules(port)
             .find(|rule| rule.is_accept || rule.network.is_none())
             .is_some_and(|rule| rule.is_accept)

@@ -50,6 +50,9 @@ impl Exit {
         target: &Target,
         listed_addresses: &[IpAddr],
     ) -> Result<TcpStream, ResetReason> {
+        if !self.policy.allows_some_address(target.port) {
+            return Err(ResetReason::NotPermitted);
+        }
         let addresses = self.resolver.resolve_host(&target.host).await?;
         let allowed_addresses: Vec<_> = addresses
             .into_iter()

@@ -7,6 +7,10 @@ use std::{
 
 use finchway_transport::DataPath;
 
+/// Providers bill TCP and IP headers too: 52 to 72 bytes for each full segment, and as much for
+/// the acknowledgement of every second one.
+const PAYLOAD_BYTES_PER_HEADER_BYTE: u64 = 14;
+
 pub struct SharedUplink {
     data_path: DataPath,
     directory_bytes: AtomicU64,
@@ -20,10 +24,13 @@ impl SharedUplink {
         }
     }
 
-    /// Returns the bytes that this process has sent and received, without TCP and IP headers.
+    /// Returns the bytes that this process has sent and received.
     pub fn get_traffic_bytes(&self) -> u64 {
         let status = self.data_path.get_status();
-        status.sent_bytes + status.received_bytes + self.directory_bytes.load(Ordering::Relaxed)
+        let payload_bytes = status.sent_bytes
+            + status.received_bytes
+            + self.directory_bytes.load(Ordering::Relaxed);
+        payload_bytes + payload_bytes / PAYLOAD_BYTES_PER_HEADER_BYTE
     }
 }
 

@@ -1,20 +1,33 @@
 //! Listens, and takes incoming connections through their TLS handshake.
 
 use std::{
+    io::{self, ErrorKind},
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     sync::Arc,
+    time::Duration,
 };
 
 use finchway_protocol::identity::IdentityKey;
 use finchway_transport::{
     listener::{accept_connection, bind_listener},
-    tls::Acceptor,
+    tls::{Accepted, Acceptor},
 };
 use itertools::Itertools;
-use tokio::net::TcpListener;
+use rustix::{
+    io::ioctl_fionread,
+    net::{RecvFlags, recv},
+};
+use tokio::{
+    io::Interest,
+    net::{TcpListener, TcpStream},
+    sync::Mutex,
+    time::timeout,
+};
 
 use super::{Hop, tls_backlog::TlsBacklog};
 use crate::{DaemonError, admission::Holder};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Removes duplicates, and `0.0.0.0` where the dual-stack `[::]` has the same port.
 pub fn remove_covered_addresses(addresses: &[SocketAddr]) -> Vec<SocketAddr> {
@@ -48,26 +61,34 @@ pub fn start_accepting(
     listeners: Vec<TcpListener>,
     identity_key: &IdentityKey,
 ) {
-    let acceptor = Acceptor::new(identity_key);
+    let handshaker = Arc::new(Handshaker {
+        acceptor: Acceptor::new(identity_key),
+        backlog: Mutex::new(TlsBacklog::new()),
+    });
     for listener in listeners {
-        let task = accept_connections(hop.clone(), listener, acceptor.clone());
+        let task = accept_connections(hop.clone(), listener, handshaker.clone());
         hop.get_server().tasks.spawn_control(task);
     }
 }
 
-async fn accept_connections(hop: Arc<impl Hop>, listener: TcpListener, acceptor: Acceptor) {
+/// Never waits for the backlog: the kernel's accept queue has no limit per source address.
+async fn accept_connections(
+    hop: Arc<impl Hop>,
+    listener: TcpListener,
+    handshaker: Arc<Handshaker>,
+) {
     let server = hop.get_server();
-    let mut backlog = TlsBacklog::new();
     loop {
         let (socket, address) = accept_connection(&listener).await;
         let address = Holder::from_address(address.ip());
         let Some(descriptor) = server.admission.admit_connection(Some(address)) else {
             continue;
         };
-        let slot = backlog.reserve_slot().await;
-        let (hop, acceptor) = (hop.clone(), acceptor.clone());
+        let (hop, handshaker) = (hop.clone(), handshaker.clone());
         server.tasks.spawn_handshake(async move {
-            if let Some(Ok(connection)) = slot.run_handshake(acceptor.accept(socket)).await {
+            if let Ok(Ok(connection)) =
+                timeout(HANDSHAKE_TIMEOUT, handshaker.accept_tls(socket)).await
+            {
                 let task = hop
                     .clone()
                     .serve_connection(connection, address, descriptor);
@@ -75,4 +96,46 @@ async fn accept_connections(hop: Arc<impl Hop>, listener: TcpListener, acceptor:
             }
         });
     }
+}
+
+struct Handshaker {
+    acceptor: Acceptor,
+    /// Connections wait for this lock in their order of arrival.
+    backlog: Mutex<TlsBacklog>,
+}
+
+impl Handshaker {
+    async fn accept_tls(&self, socket: TcpStream) -> io::Result<Accepted> {
+        wait_for_client_hello(&socket).await?;
+        let slot = self.backlog.lock().await.reserve_slot().await;
+        // Boxed, so that a connection has no memory for TLS until it has a slot.
+        let result = slot
+            .run_handshake(Box::pin(self.acceptor.accept(socket)))
+            .await;
+        result.ok_or(ErrorKind::TimedOut)?
+    }
+}
+
+/// Waits until the kernel holds the first TLS record, so that a silent peer takes no backlog slot.
+async fn wait_for_client_hello(socket: &TcpStream) -> io::Result<()> {
+    const HANDSHAKE_RECORD_TYPE: u8 = 22;
+
+    let check_record = || {
+        let mut header = [0; 5];
+        recv(socket, &mut header[..], RecvFlags::PEEK)?;
+        let [HANDSHAKE_RECORD_TYPE, _, _, length @ ..] = header else {
+            return Err(ErrorKind::InvalidData.into());
+        };
+        if ioctl_fionread(socket)? < header.len() as u64 + u64::from(u16::from_be_bytes(length)) {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        Ok(())
+    };
+    while !socket.ready(Interest::READABLE).await?.is_read_closed() {
+        match socket.try_io(Interest::READABLE, check_record) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            result => return result,
+        }
+    }
+    Err(ErrorKind::UnexpectedEof.into())
 }

@@ -1,10 +1,10 @@
-//! Bounds unfinished TLS handshakes without letting silent connections lock others out.
+//! Bounds unfinished TLS handshakes without letting stalled ones lock others out.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, oneshot},
-    time::{Instant, timeout, timeout_at},
+    time::{Instant, timeout_at},
 };
 
 /// Each can make the TLS library buffer up to 64 KiB.
@@ -13,8 +13,6 @@ const MAX_PENDING_HANDSHAKES: usize = 512;
 /// A handshake takes one round trip. A full backlog evicts only those older than this, so a burst
 /// of real peers waits in the kernel's accept queue and none of them fails.
 const MIN_EVICTION_AGE: Duration = Duration::from_millis(500);
-
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct TlsBacklog {
     slots: Arc<Semaphore>,
@@ -57,11 +55,11 @@ impl TlsBacklog {
 }
 
 impl BacklogSlot {
-    /// Returns `None` if `handshake` is evicted or times out.
+    /// Returns `None` if `handshake` is evicted.
     pub async fn run_handshake<T>(mut self, handshake: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
             output = handshake => Some(output),
-            _ = timeout(HANDSHAKE_TIMEOUT, &mut self.eviction) => None,
+            _ = &mut self.eviction => None,
         }
     }
 }
@@ -83,8 +81,5 @@ mod tests {
         assert_eq!(started_at.elapsed(), MIN_EVICTION_AGE);
         assert!(tasks.pop_front().unwrap().is_finished());
         assert!(tasks.iter().all(|task| !task.is_finished()));
-
-        assert_eq!(tasks.pop_front().unwrap().await.unwrap(), None);
-        assert_eq!(started_at.elapsed(), HANDSHAKE_TIMEOUT);
     }
 }

@@ -3,6 +3,7 @@
 //! `cargo bench --bench overload -- [--guard-cpu N] [CASE]...`
 
 mod flood;
+mod idle;
 mod network;
 mod stall;
 mod statistics;
@@ -29,6 +30,7 @@ struct Arguments {
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 enum Case {
     Handshakes,
+    IdleState,
     MaxCircuits,
     Bandwidth,
     InteractiveLoad,
@@ -68,6 +70,7 @@ async fn main() -> Result<()> {
 async fn run_case(case: Case, network: &Network) -> Result<()> {
     let flood = match case {
         Case::Handshakes => return flood::measure_handshake_rate(network).await,
+        Case::IdleState => return idle::measure_idle_state(network).await,
         Case::WakeSlow => return wake::wake_all_circuits(network, "10 Mbit/s").await,
         Case::WakeFast => return wake::wake_all_circuits(network, "50 Mbit/s").await,
         Case::StoppedReader => return stall::stop_readers(network).await,

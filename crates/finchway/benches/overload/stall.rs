@@ -104,7 +104,7 @@ pub async fn stall_link(network: &Network, stall: LinkStall, circuit_count: u32)
     network.print_memory()
 }
 
-async fn send_heartbeats(link: &mut FrameStream) -> Result<()> {
+pub async fn send_heartbeats(link: &mut FrameStream) -> Result<()> {
     loop {
         link.queue_frame(&Frame::Heartbeat);
         link.flush_frames().await?;
@@ -125,7 +125,7 @@ async fn receive_cells(link: &mut FrameStream) -> Result<()> {
         .context("the link is frozen")??)
 }
 
-async fn build_circuit(
+pub async fn build_circuit(
     network: &Network,
     link: &mut FrameStream,
     circuit_id: CircuitId,
