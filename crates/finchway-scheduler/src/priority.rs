@@ -28,6 +28,9 @@ const ROUND_DURATION: Duration = Duration::from_millis(200);
 /// Tor reconsiders priority after every cell.
 const BASELINE_QUANTUM_BYTES: usize = 2048;
 
+/// The rank of a promoted flow that interactive flows have displaced for too long: first of all.
+const ESCALATED_RANK: Rank = Rank::Deadline(0);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FlowId(usize);
 
@@ -115,15 +118,16 @@ impl<T: Copy> Scheduler<T> {
     /// Queues the flow, or updates its rank after an arrival.
     pub fn mark_ready(&mut self, id: FlowId, now: Instant) {
         let previous = self.flows[id.0].waiting;
-        if previous.is_some_and(|(rank, _)| rank.get_urgency() != Urgency::Interactive) {
+        if previous.is_some_and(|(rank, _)| {
+            rank.get_urgency() != Urgency::Interactive || rank == ESCALATED_RANK
+        }) {
             return;
         }
         let now = self.to_micros(now);
         let rank = self.compute_rank(id, now);
-        if previous.is_none() {
-            self.floor.insert_flow(id, now);
-        }
-        self.set_rank(id, rank, previous.map_or(now, |(_, since)| since));
+        let waiting_since = previous.map_or(now, |(_, since)| since);
+        self.floor.insert_flow(id, waiting_since);
+        self.set_rank(id, rank, waiting_since);
     }
 
     /// Raises flows that have waited too long above all bulk. `rate` is in bytes per second.
@@ -132,21 +136,19 @@ impl<T: Copy> Scheduler<T> {
             return;
         }
         let now = self.to_micros(now);
-        while let Some((id, since)) = self.floor.pop_overdue_flow(rate, now) {
-            let flow = &mut self.flows[id.0];
-            self.floor
-                .charge_promotion(flow.last_service_bytes, rate, now);
-            // Behind every burst that is queued now, and ahead of all that arrive much later.
-            let promoted = Rank::Deadline(now + activity::BURST_DURATION, Urgency::Floor);
-            if flow.waiting.is_some_and(|(rank, _)| promoted < rank) {
-                self.set_rank(id, promoted, since);
+        while let Some((id, since)) = self.floor.pop_overdue_flow(now) {
+            let flow = &self.flows[id.0];
+            if let Some((Rank::VirtualTime(_), _)) = flow.waiting {
+                self.floor
+                    .charge_promotion(flow.last_service_bytes, rate, now);
+                self.set_rank(id, Rank::Floor(now), since);
             }
         }
     }
 
     /// Returns when [`Self::promote_overdue_flows`] next has work.
-    pub fn get_next_timeout(&self, rate: u64) -> Option<Instant> {
-        let due_at = self.floor.get_next_promotion_time(rate)?;
+    pub fn get_next_timeout(&self) -> Option<Instant> {
+        let due_at = self.floor.get_next_promotion_time()?;
         (self.kind == SchedulerKind::Paced).then(|| self.created_at + Duration::from_micros(due_at))
     }
 
@@ -164,7 +166,7 @@ impl<T: Copy> Scheduler<T> {
         let round_bytes = (rate as f64 * ROUND_DURATION.as_secs_f64()) as usize;
         let quantum = match (self.kind, rank.get_urgency()) {
             (SchedulerKind::Paced, Urgency::Floor) => 1,
-            (SchedulerKind::Paced, _) => (round_bytes / self.floor.get_flow_count().max(1)).max(1),
+            (SchedulerKind::Paced, _) => (round_bytes / self.sockets.get_flow_count()).max(1),
             _ => BASELINE_QUANTUM_BYTES,
         };
         let round_end = self.sockets.get_global_time(socket) + activity::compute_full_cost(quantum);
@@ -196,6 +198,11 @@ impl<T: Copy> Scheduler<T> {
             self.floor.insert_flow(id, now);
             self.set_rank(id, rank, now);
         }
+        if let Some((rank @ Rank::Deadline(_), _)) = waiting
+            && rank != ESCALATED_RANK
+        {
+            self.escalate_displaced_flows(self.flows[id.0].socket, byte_count, now);
+        }
     }
 
     /// Skips the socket while its first flow is of `urgency` or less urgent.
@@ -220,6 +227,19 @@ impl<T: Copy> Scheduler<T> {
         self.flows[id.0].activity.is_bulk(self.to_micros(now))
     }
 
+    /// When interactive flows fill the uplink or a socket, promoted flows match them byte for byte.
+    fn escalate_displaced_flows(&mut self, socket: usize, interactive_bytes: usize, now: Micros) {
+        self.floor.record_interactive_service(interactive_bytes);
+        while let Some((promoted_at, id)) = self.sockets.find_displaced_flow(socket)
+            && let Some((_, since)) = self.flows[id.0].waiting
+            && self
+                .floor
+                .take_escalation(now - promoted_at, self.flows[id.0].last_service_bytes)
+        {
+            self.set_rank(id, ESCALATED_RANK, since);
+        }
+    }
+
     fn compute_rank(&self, id: FlowId, now: Micros) -> Rank {
         let flow = &self.flows[id.0];
         match self.kind {
@@ -227,13 +247,9 @@ impl<T: Copy> Scheduler<T> {
                 flow.virtual_finish
                     .max(self.sockets.get_local_time(flow.socket)),
             ),
-            SchedulerKind::Paced => {
-                Rank::Deadline(flow.activity.get_drain_time(), Urgency::Interactive)
-            }
-            SchedulerKind::Kist => {
-                Rank::Deadline(flow.activity.get_decayed_count_key(), Urgency::Bulk)
-            }
-            SchedulerKind::Fifo => Rank::Deadline(now, Urgency::Bulk),
+            SchedulerKind::Paced => Rank::Deadline(flow.activity.get_deadline().max(1)),
+            SchedulerKind::Kist => Rank::Baseline(flow.activity.get_decayed_count_key()),
+            SchedulerKind::Fifo => Rank::Baseline(now),
         }
     }
 

@@ -219,7 +219,7 @@ proptest! {
         (0..5).for_each(|socket| uplink.scheduler.unblock_socket(socket));
         while uplink.write_once() {}
         prop_assert!(uplink.flows.values().all(|flow| flow.queued_cell_count == 0));
-        prop_assert_eq!(uplink.scheduler.get_next_timeout(uplink.rate), None, "a stale entry remains");
+        prop_assert_eq!(uplink.scheduler.get_next_timeout(), None, "a stale entry remains");
     }
 
     /// Typing flows take up to 60% of the uplink, and all other admitted circuits wake at once.

@@ -11,8 +11,9 @@ pub(super) const BURST_DURATION: Micros = 512_000;
 /// A flow stays bulk this long after the last sign of it, so that its class does not oscillate.
 const BULK_HOLD: Micros = 300_000;
 
-/// A queue that has not emptied for this long is standing, whatever its arrival rate.
-const STANDING_DURATION: Micros = 250_000;
+/// A low-rate flow whose queue has not emptied for this long takes turns with others like it,
+/// behind fresh bursts. It does not become bulk: among enough downloads it could never catch up.
+const STANDING_DURATION: Micros = 100_000;
 
 /// A transfer has `2^MAX_COST_SHIFT` times the weight of a long download for this long, which
 /// covers a page load. The weight then halves every `COST_DOUBLING_DURATION`.
@@ -37,6 +38,7 @@ pub(super) struct Activity {
     bulk_until: Micros,
     /// When the queue last became non-empty.
     backlogged_since: Option<Micros>,
+    standing_deadline: Option<Micros>,
     /// The flow was bulk, and its queue has not emptied since.
     has_bulk_backlog: bool,
     /// Recent time in the bulk class, as of `updated_at`.
@@ -64,8 +66,9 @@ impl Activity {
         if is_empty {
             self.backlogged_since = None;
             self.has_bulk_backlog = false;
+            self.standing_deadline = None;
         } else if now >= *self.backlogged_since.get_or_insert(now) + STANDING_DURATION {
-            self.has_bulk_backlog = true;
+            self.standing_deadline = Some(now + BURST_DURATION / 2);
         }
     }
 
@@ -73,8 +76,13 @@ impl Activity {
         self.has_bulk_backlog || now < self.bulk_until
     }
 
-    pub fn get_drain_time(&self) -> Micros {
-        self.drain_time
+    pub fn get_deadline(&self) -> Micros {
+        // Later arrivals must not postpone the oldest byte for ever.
+        let latest = self
+            .backlogged_since
+            .map_or(Micros::MAX, |since| since + BURST_DURATION);
+        self.standing_deadline
+            .unwrap_or(self.drain_time.min(latest))
     }
 
     /// Returns the virtual time that `byte_count` bytes of this flow consume.

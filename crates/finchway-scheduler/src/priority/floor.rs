@@ -5,8 +5,10 @@ use std::collections::BTreeSet;
 use super::{FlowId, Micros};
 
 /// Three hops in a row may each hold a circuit this long, and it still moves once a second.
-const MIN_WAIT: Micros = 250_000;
-const MAX_WAIT: Micros = 600_000;
+const PROMOTION_WAIT: Micros = 250_000;
+
+/// This long after its promotion, a flow may pass interactive flows too.
+const ESCALATION_WAIT: Micros = 100_000;
 
 /// A promoted flow sends one cell.
 const MIN_PROMOTION_BYTES: usize = 512;
@@ -14,7 +16,7 @@ const MAX_PROMOTION_BYTES: usize = 2048;
 
 /// The largest share of the rate that promoted flows take, in percent. Promotions are spaced to
 /// match, so flows that became overdue together do not form one burst.
-const MAX_SHARE_PERCENT: u64 = 80;
+const MAX_SHARE_PERCENT: u64 = 60;
 
 /// Promotions that a late timer may catch up on.
 const MAX_CATCH_UP: Micros = 4_000;
@@ -24,6 +26,8 @@ pub(super) struct ProgressFloor {
     /// Ready flows that are not promoted, longest wait first.
     flows: BTreeSet<(Micros, FlowId)>,
     next_promotion_at: Micros,
+    /// Interactive bytes that no escalated flow has matched yet.
+    escalation_credit: usize,
 }
 
 impl ProgressFloor {
@@ -35,22 +39,13 @@ impl ProgressFloor {
         self.flows.remove(&(waiting_since, id));
     }
 
-    pub fn get_flow_count(&self) -> usize {
-        self.flows.len()
-    }
-
-    /// The permitted wait grows with the number of flows, to keep the floor's share near half.
-    pub fn get_next_promotion_time(&self, rate: u64) -> Option<Micros> {
+    pub fn get_next_promotion_time(&self) -> Option<Micros> {
         let (waiting_since, _) = self.flows.first()?;
-        let wait = 2 * compute_duration(self.flows.len() * MAX_PROMOTION_BYTES, rate);
-        Some(
-            self.next_promotion_at
-                .max(waiting_since + wait.clamp(MIN_WAIT, MAX_WAIT)),
-        )
+        Some(self.next_promotion_at.max(waiting_since + PROMOTION_WAIT))
     }
 
-    pub fn pop_overdue_flow(&mut self, rate: u64, now: Micros) -> Option<(FlowId, Micros)> {
-        if now < self.get_next_promotion_time(rate)? {
+    pub fn pop_overdue_flow(&mut self, now: Micros) -> Option<(FlowId, Micros)> {
+        if now < self.get_next_promotion_time()? {
             return None;
         }
         self.flows
@@ -60,12 +55,27 @@ impl ProgressFloor {
 
     /// Delays the next promotion by the cell that the flow is expected to send.
     pub fn charge_promotion(&mut self, last_service_bytes: usize, rate: u64, now: Micros) {
-        let byte_count = last_service_bytes.clamp(MIN_PROMOTION_BYTES, MAX_PROMOTION_BYTES);
+        let floor_rate = (rate / 100 * MAX_SHARE_PERCENT).max(1);
         self.next_promotion_at = self.next_promotion_at.max(now.saturating_sub(MAX_CATCH_UP))
-            + compute_duration(byte_count, rate) * 100 / MAX_SHARE_PERCENT;
+            + predict_cell_bytes(last_service_bytes) as u64 * 1_000_000 / floor_rate;
+    }
+
+    /// Less than one cell of credit carries over, so escalated flows never form a burst.
+    pub fn record_interactive_service(&mut self, byte_count: usize) {
+        self.escalation_credit = self.escalation_credit.min(MAX_PROMOTION_BYTES) + byte_count;
+    }
+
+    /// Returns whether a promoted flow may pass the interactive flows, and charges it if so.
+    pub fn take_escalation(&mut self, wait: Micros, last_service_bytes: usize) -> bool {
+        let byte_count = predict_cell_bytes(last_service_bytes);
+        let is_due = wait >= ESCALATION_WAIT && self.escalation_credit >= byte_count;
+        if is_due {
+            self.escalation_credit -= byte_count;
+        }
+        is_due
     }
 }
 
-fn compute_duration(byte_count: usize, rate: u64) -> Micros {
-    byte_count as u64 * 1_000_000 / rate.max(1)
+fn predict_cell_bytes(last_service_bytes: usize) -> usize {
+    last_service_bytes.clamp(MIN_PROMOTION_BYTES, MAX_PROMOTION_BYTES)
 }

@@ -6,23 +6,28 @@
 
 use std::collections::BTreeSet;
 
-use super::FlowId;
+use super::{FlowId, Micros};
 use crate::Urgency;
 
 /// A lower rank is served first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Rank {
-    /// Interactive and promoted flows, and every flow of a baseline scheduler.
-    Deadline(u64, Urgency),
-    /// Bulk flows.
+    /// Low-rate flows, by the time at which their recent traffic is paid off.
+    Deadline(Micros),
+    /// Overdue bulk flows, by the time of their promotion.
+    Floor(Micros),
+    /// Every flow of a baseline scheduler.
+    Baseline(u64),
+    /// Other bulk flows.
     VirtualTime(u64),
 }
 
 impl Rank {
     pub fn get_urgency(self) -> Urgency {
         match self {
-            Self::Deadline(_, urgency) => urgency,
-            Self::VirtualTime(_) => Urgency::Bulk,
+            Self::Deadline(_) => Urgency::Interactive,
+            Self::Floor(_) => Urgency::Floor,
+            Self::Baseline(_) | Self::VirtualTime(_) => Urgency::Bulk,
         }
     }
 }
@@ -32,7 +37,10 @@ pub(super) struct SocketQueues {
     queues: Vec<SocketQueue>,
     /// Sockets whose first flow is not blocked, ranked in global virtual time.
     ready_sockets: BTreeSet<(Rank, usize)>,
+    /// Sockets that hold a promoted flow and are not blocked for it.
+    floor_sockets: BTreeSet<(Rank, usize)>,
     virtual_time: u64,
+    flow_count: usize,
 }
 
 #[derive(Debug, Default)]
@@ -43,6 +51,17 @@ struct SocketQueue {
     blocked_urgency: Option<Urgency>,
     /// The socket's entry in `ready_sockets`.
     global_rank: Option<Rank>,
+    /// The socket's entry in `floor_sockets`.
+    floor_rank: Option<Rank>,
+}
+
+impl SocketQueue {
+    fn find_promoted_flow(&self) -> Option<(Micros, FlowId)> {
+        match self.flows.range((Rank::Floor(0), FlowId(0))..).next()? {
+            &(Rank::Floor(promoted_at), id) => Some((promoted_at, id)),
+            _ => None,
+        }
+    }
 }
 
 impl SocketQueues {
@@ -57,6 +76,7 @@ impl SocketQueues {
         if let Some(rank) = from {
             flows.remove(&(rank, id));
         }
+        self.flow_count = self.flow_count + usize::from(to.is_some()) - usize::from(from.is_some());
         flows.extend(to.map(|rank| (rank, id)));
         self.update_global_rank(socket);
     }
@@ -78,8 +98,22 @@ impl SocketQueues {
         Some((socket, rank.get_urgency()))
     }
 
+    pub fn get_flow_count(&self) -> usize {
+        self.flow_count
+    }
+
     pub fn get_first_flow(&self, socket: usize) -> Option<(Rank, FlowId)> {
         self.queues[socket].flows.first().copied()
+    }
+
+    /// Returns the first promoted flow, with the time of its promotion, that could be written if it
+    /// were not for interactive flows: one on `socket` or on an unblocked socket.
+    pub fn find_displaced_flow(&self, socket: usize) -> Option<(Micros, FlowId)> {
+        let other_socket = self.floor_sockets.first().map(|&(_, socket)| socket);
+        let sockets = other_socket.into_iter().chain([socket]);
+        sockets
+            .filter_map(|socket| self.queues[socket].find_promoted_flow())
+            .min()
     }
 
     /// Returns the global virtual time on the socket's scale.
@@ -107,6 +141,10 @@ impl SocketQueues {
                 .blocked_urgency
                 .is_none_or(|blocked| rank.get_urgency() < blocked)
         };
+        let floor_rank = queue
+            .find_promoted_flow()
+            .map(|(promoted_at, _)| Rank::Floor(promoted_at))
+            .filter(is_unblocked);
         let mut global_rank = first_rank.filter(is_unblocked);
         if let Some(Rank::VirtualTime(start)) = &mut global_rank {
             queue.virtual_offset = queue
@@ -114,13 +152,32 @@ impl SocketQueues {
                 .max(self.virtual_time.saturating_sub(*start));
             *start += queue.virtual_offset;
         }
-        if queue.global_rank != global_rank {
-            if let Some(rank) = queue.global_rank {
-                self.ready_sockets.remove(&(rank, socket));
-            }
-            self.ready_sockets
-                .extend(global_rank.map(|rank| (rank, socket)));
-            queue.global_rank = global_rank;
+        replace_entry(
+            &mut self.ready_sockets,
+            socket,
+            &mut queue.global_rank,
+            global_rank,
+        );
+        replace_entry(
+            &mut self.floor_sockets,
+            socket,
+            &mut queue.floor_rank,
+            floor_rank,
+        );
+    }
+}
+
+fn replace_entry(
+    sockets: &mut BTreeSet<(Rank, usize)>,
+    socket: usize,
+    rank: &mut Option<Rank>,
+    new_rank: Option<Rank>,
+) {
+    if *rank != new_rank {
+        if let Some(rank) = *rank {
+            sockets.remove(&(rank, socket));
         }
+        sockets.extend(new_rank.map(|rank| (rank, socket)));
+        *rank = new_rank;
     }
 }

@@ -21,7 +21,7 @@ pub enum StreamEvent {
     /// resume window. If `is_pinned`, it has opened or sent data, and only a circuit to the same
     /// far end will do.
     Detached { is_pinned: bool },
-    /// The stream has kept its circuit in the bulk class for most of a second. Sent at most once
+    /// The stream has kept its circuit in the bulk class for half a second. Sent at most once
     /// per attachment.
     SustainedBulk,
     /// The last event. After an error, dropping the handle resets the application's connection.

@@ -29,7 +29,7 @@ use crate::{
 
 /// A stream is sustained bulk once it has moved this much, for this long, in bulk cells.
 const SUSTAINED_BULK_BYTES: usize = 48 * 1024;
-const SUSTAINED_BULK_DURATION: Duration = Duration::from_millis(700);
+const SUSTAINED_BULK_DURATION: Duration = Duration::from_millis(350);
 
 /// A gap of this length between bulk cells starts the count again.
 const BULK_GAP: Duration = Duration::from_millis(500);

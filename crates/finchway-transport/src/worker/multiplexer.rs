@@ -27,9 +27,9 @@ use crate::{CircuitEvent, MAX_STREAMS_PER_CIRCUIT, handle::CircuitNotifier, tabl
 const LINGER_DURATION: Duration = Duration::from_secs(3);
 
 /// With a smaller quantum, or a longer wait for credit, a circuit would send fewer than about
-/// three large cells a second. It sends small ones, so that it still moves several times a second.
-const MIN_LARGE_CELL_QUANTUM: usize = 1024;
-const MAX_LARGE_CELL_CREDIT_WAIT: Duration = Duration::from_secs(2);
+/// five large cells a second. It sends small ones, so that it still moves several times a second.
+const MIN_LARGE_CELL_QUANTUM: usize = CellSize::Large.to_bytes();
+const MAX_LARGE_CELL_CREDIT_WAIT: Duration = Duration::from_millis(1200);
 
 const SMALL_CELLS_PER_LARGE_CELL: usize = CellSize::Large.to_bytes() / CellSize::Small.to_bytes();
 

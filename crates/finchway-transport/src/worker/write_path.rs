@@ -47,7 +47,7 @@ impl Worker {
             self.sockets
                 .get_first_retry_timer()
                 .map(|(retry_at, _)| retry_at),
-            self.scheduler.get_next_timeout(self.gate.get_rate()),
+            self.scheduler.get_next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
     }
