@@ -25,6 +25,9 @@ type Micros = u64;
 /// floor's wait, so the floor acts only when priority withholds service.
 const ROUND_DURATION: Duration = Duration::from_millis(200);
 
+/// How far behind the first interactive flow another may be, and still share a write.
+const MAX_DEADLINE_ADVANCE: Micros = 100_000;
+
 /// Tor reconsiders priority after every cell.
 const BASELINE_QUANTUM_BYTES: usize = 2048;
 
@@ -159,7 +162,8 @@ impl<T: Copy> Scheduler<T> {
 
     /// Returns the flow that should come next in a write of `urgency`, and its quantum in bytes.
     ///
-    /// A bulk flow may share the write up to one round before its turn, which saves a system call.
+    /// A flow may share the write shortly before its turn, a bulk flow up to one round before it,
+    /// which saves a system call.
     pub fn select_flow(&self, socket: usize, urgency: Urgency, rate: u64) -> Option<(T, usize)> {
         let (rank, id) = self.sockets.get_first_flow(socket)?;
         let flow = &self.flows[id.0];
@@ -169,9 +173,20 @@ impl<T: Copy> Scheduler<T> {
             (SchedulerKind::Paced, _) => (round_bytes / self.sockets.get_flow_count()).max(1),
             _ => BASELINE_QUANTUM_BYTES,
         };
-        let round_end = self.sockets.get_global_time(socket) + activity::compute_full_cost(quantum);
-        (rank.get_urgency() <= urgency && rank <= Rank::VirtualTime(round_end))
-            .then_some((flow.owner, quantum))
+        let is_due = match rank {
+            Rank::Deadline(deadline) => {
+                deadline
+                    <= self
+                        .sockets
+                        .get_first_deadline()
+                        .saturating_add(MAX_DEADLINE_ADVANCE)
+            }
+            Rank::VirtualTime(start) => {
+                start <= self.sockets.get_global_time(socket) + activity::compute_full_cost(quantum)
+            }
+            Rank::Floor(_) | Rank::Baseline(_) => true,
+        };
+        (is_due && rank.get_urgency() <= urgency).then_some((flow.owner, quantum))
     }
 
     /// Charges the flow for `byte_count` bytes.

@@ -98,6 +98,13 @@ impl SocketQueues {
         Some((socket, rank.get_urgency()))
     }
 
+    pub fn get_first_deadline(&self) -> Micros {
+        match self.ready_sockets.first() {
+            Some(&(Rank::Deadline(deadline), _)) => deadline,
+            _ => Micros::MAX,
+        }
+    }
+
     pub fn get_flow_count(&self) -> usize {
         self.flow_count
     }
