@@ -1,7 +1,7 @@
 //! The end of a circuit: packs its streams into cells, and dispatches the messages it receives.
 //!
 //! Stream data stays in its resend buffer until the scheduler releases a cell, so a circuit has no
-//! queue of its own here and its streams take turns cell by cell.
+//! queue of its own here and its streams take short turns.
 
 use std::{
     collections::VecDeque,
@@ -31,6 +31,11 @@ const LINGER_DURATION: Duration = Duration::from_secs(3);
 const MIN_LARGE_CELL_QUANTUM: usize = CellSize::Large.to_bytes();
 const MAX_LARGE_CELL_CREDIT_WAIT: Duration = Duration::from_millis(1200);
 
+/// On a fast circuit a stream's turn lasts several cells, about a millisecond, so that the other end
+/// needs one socket write for them.
+const MAX_TURN_BYTES: usize = 16 * 1024;
+const TURNS_PER_QUANTUM: usize = 200;
+
 const SMALL_CELLS_PER_LARGE_CELL: usize = CellSize::Large.to_bytes() / CellSize::Small.to_bytes();
 
 pub(super) struct Multiplexer {
@@ -38,6 +43,8 @@ pub(super) struct Multiplexer {
     pub streams: HashMap<StreamId, Key>,
     /// Streams with something to send, in round-robin order.
     pub ready_streams: VecDeque<Key>,
+    /// Cell bytes that the first ready stream has filled in its current turn.
+    turn_bytes: usize,
     resets: VecDeque<(StreamId, ResetReason)>,
     /// Used by the client only, like `far_end`.
     pub next_stream_id: u32,
@@ -55,6 +62,7 @@ impl Multiplexer {
             notifier,
             streams: HashMap::default(),
             ready_streams: VecDeque::new(),
+            turn_bytes: 0,
             resets: VecDeque::new(),
             next_stream_id: 0,
             far_end: None,
@@ -72,6 +80,19 @@ impl Multiplexer {
         self.streams.is_empty()
             && now - self.last_used_at >= LINGER_DURATION
             && self.notifier.is_handle_dropped()
+    }
+
+    /// Moves `stream` back to the front if it filled the last cell alone and its turn is not over.
+    fn extend_turn(&mut self, stream: Option<Key>, size: CellSize, quantum: usize) {
+        self.turn_bytes += size.to_bytes();
+        if stream.is_some()
+            && self.ready_streams.back() == stream.as_ref()
+            && self.turn_bytes < MAX_TURN_BYTES.min(quantum / TURNS_PER_QUANTUM)
+        {
+            self.ready_streams.rotate_right(1);
+        } else {
+            self.turn_bytes = 0;
+        }
     }
 
     /// Checks that a stream may be attached as `id`.
@@ -146,6 +167,7 @@ impl Worker {
         {
             multiplexer.resets.pop_front();
         }
+        let first_stream = multiplexer.ready_streams.front().copied();
         for _ in 0..multiplexer.ready_streams.len() {
             if writer.is_full() {
                 break;
@@ -157,6 +179,8 @@ impl Worker {
                 self.write_stream_messages(stream, &mut writer, is_bulk);
             }
         }
+        self.get_multiplexer(key)?
+            .extend_turn(first_stream, size, quantum);
         (writer.get_length() > 0).then_some(cell)
     }
 
