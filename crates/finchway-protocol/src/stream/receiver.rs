@@ -18,8 +18,8 @@ const ACKNOWLEDGEMENT_BYTES: u64 = 256 * 1024;
 
 /// The receiving direction of a stream.
 ///
-/// A byte is *received* from the circuit, *delivered* to the local socket, and *acknowledged* once
-/// the caller confirms that it has left that socket.
+/// A byte is *received* from the circuit and later *delivered* to the local socket. Credit follows
+/// delivery, and so do acknowledgements unless [`Self::acknowledge_on_receipt`] is called.
 #[derive(Debug)]
 pub struct StreamReceiver {
     /// Received bytes that are not yet delivered.
@@ -27,9 +27,10 @@ pub struct StreamReceiver {
     received_offset: u64,
     delivered_offset: u64,
     acknowledged_offset: u64,
-    /// `delivered_offset` when the last acknowledgement was written.
+    /// The acknowledgeable offset when the last acknowledgement was written.
     reported_offset: u64,
     is_ended: bool,
+    acknowledges_on_receipt: bool,
     window: ReceiveWindow,
     /// Credit that `window` has granted and no message has carried yet.
     unsent_credit: u32,
@@ -44,9 +45,16 @@ impl StreamReceiver {
             acknowledged_offset: 0,
             reported_offset: 0,
             is_ended: false,
+            acknowledges_on_receipt: false,
             window: ReceiveWindow::new(initial_window, now),
             unsent_credit: 0,
         }
+    }
+
+    /// Acknowledges undelivered data too, so that a stopped reader holds none of the peer's memory.
+    /// The end of the stream is still acknowledged only once it is delivered.
+    pub fn acknowledge_on_receipt(&mut self) {
+        self.acknowledges_on_receipt = true;
     }
 
     pub fn handle_data(&mut self, data: &[u8]) -> Result<(), ProtocolError> {
@@ -95,7 +103,7 @@ impl StreamReceiver {
     /// Returns whether an acknowledgement is worth a cell of its own now. Other acknowledgements
     /// wait for data to share a cell with, or for the caller's timer.
     pub fn is_acknowledgement_due(&self) -> bool {
-        let unreported_bytes = self.delivered_offset - self.reported_offset;
+        let unreported_bytes = self.get_acknowledgeable_offset() - self.reported_offset;
         self.unsent_credit > 0
             || unreported_bytes >= ACKNOWLEDGEMENT_BYTES
             || (unreported_bytes > 0 && self.is_end_delivered())
@@ -103,23 +111,24 @@ impl StreamReceiver {
 
     /// Returns whether an acknowledgement should join a cell that is sent anyway.
     pub fn has_unreported_progress(&self) -> bool {
-        self.delivered_offset > self.reported_offset || self.unsent_credit > 0
+        self.get_acknowledgeable_offset() > self.reported_offset || self.unsent_credit > 0
     }
 
-    /// Appends an acknowledgement, if it has news, of all delivered bytes but `unconfirmed_bytes`.
+    /// Appends an acknowledgement, if it has news, of all acknowledgeable bytes but `unconfirmed_bytes`.
     pub fn write_acknowledgement(
         &mut self,
         id: StreamId,
         unconfirmed_bytes: u64,
         writer: &mut PayloadWriter<'_>,
     ) {
-        let offset = self.delivered_offset - unconfirmed_bytes.min(self.get_unacknowledged_bytes());
+        let offset = self.get_acknowledgeable_offset()
+            - unconfirmed_bytes.min(self.get_unacknowledged_bytes());
         let credit = self.unsent_credit;
         let has_news = offset > self.acknowledged_offset || credit > 0;
         let message = Message::Stream(id, StreamMessage::Acknowledge { offset, credit });
         if !has_news || writer.append_message(&message) {
             self.acknowledged_offset = offset;
-            self.reported_offset = self.delivered_offset;
+            self.reported_offset = self.get_acknowledgeable_offset();
             self.unsent_credit = 0;
         }
     }
@@ -146,9 +155,9 @@ impl StreamReceiver {
         self.buffer.len()
     }
 
-    /// Returns the delivered bytes, and the end, that no acknowledgement on this circuit covers.
+    /// Returns the acknowledgeable offsets that no acknowledgement on this circuit covers.
     pub fn get_unacknowledged_bytes(&self) -> u64 {
-        self.delivered_offset - self.acknowledged_offset
+        self.get_acknowledgeable_offset() - self.acknowledged_offset
     }
 
     pub fn get_allocated_bytes(&self) -> usize {
@@ -177,6 +186,10 @@ impl StreamReceiver {
 
     pub fn is_end_delivered(&self) -> bool {
         self.is_ended && self.delivered_offset == self.received_offset
+    }
+
+    fn get_acknowledgeable_offset(&self) -> u64 {
+        self.delivered_offset + u64::from(self.acknowledges_on_receipt) * self.buffer.len() as u64
     }
 
     fn check_open(&self) -> Result<(), ProtocolError> {

@@ -71,12 +71,16 @@ impl StreamState {
             Side::Client(_) => (UPLOAD_WINDOW, DOWNLOAD_WINDOW),
             Side::Far(_) => (DOWNLOAD_WINDOW, UPLOAD_WINDOW),
         };
+        let mut receiver = StreamReceiver::new(receive_window, now);
+        if let Side::Client(_) = side {
+            receiver.acknowledge_on_receipt();
+        }
         Box::new(Self {
             locator,
             epoch: 0,
             side,
             sender: StreamSender::new(send_window, now),
-            receiver: StreamReceiver::new(receive_window, now),
+            receiver,
             connection: None,
             attachment: None,
             detached_since: Some(now),
