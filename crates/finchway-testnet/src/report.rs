@@ -3,6 +3,7 @@
 mod bulk;
 mod change;
 mod check;
+mod comparison;
 mod html;
 mod latency;
 mod plot;
@@ -27,6 +28,7 @@ use crate::timeline::Timeline;
 pub use bulk::BulkReport;
 use change::ChangeReport;
 pub use check::{Check, check_correctness};
+pub use comparison::{PlotArguments, print_latency_plot};
 pub use latency::LatencyReport;
 use queue::QueueReport;
 use resource::{EmulationReport, RoleReport};

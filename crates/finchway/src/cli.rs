@@ -16,7 +16,9 @@ use finchway_directory::Authority;
 use finchway_relay::{Endpoint, Relay};
 use finchway_storage::load_or_create_identity_key;
 use finchway_testnet::{
-    DemoArguments, RandomArguments, RunArguments, print_random_scenario, run_demo, run_scenario,
+    DemoArguments, RandomArguments, RunArguments, print_random_scenario,
+    report::{PlotArguments, print_latency_plot},
+    run_demo, run_scenario,
     up::{UpArguments, run_local_network},
 };
 use tracing::level_filters::LevelFilter;
@@ -114,6 +116,8 @@ pub enum TestnetCommand {
     Run(RunArguments),
     /// Print a scenario with a randomly drawn topology and load
     Random(RandomArguments),
+    /// Print an SVG chart that compares the loaded latency of several runs
+    Plot(PlotArguments),
 }
 
 #[derive(Debug, Args)]
@@ -144,6 +148,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Testnet(TestnetCommand::Up(arguments)) => run_local_network(&arguments)?,
         Command::Testnet(TestnetCommand::Run(arguments)) => return run_scenario(arguments),
         Command::Testnet(TestnetCommand::Random(arguments)) => print_random_scenario(arguments)?,
+        Command::Testnet(TestnetCommand::Plot(arguments)) => print_latency_plot(&arguments)?,
         Command::GenerateAssets { output_directory } => generate_assets(&output_directory)
             .with_context(|| format!("cannot write to {}", output_directory.display()))?,
     }

@@ -1,5 +1,6 @@
 //! The report's line charts.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -21,12 +22,17 @@ const COLORS: [RGBColor; 6] = [
     RGBColor(230, 159, 0),
     RGBColor(86, 180, 233),
 ];
-const MAX_CDF_POINTS: usize = 1000;
+const CHART_WIDTH: u32 = 540;
+const CHART_HEIGHT: u32 = 260;
+const LEGEND_ROW_HEIGHT: u32 = 18;
+const LEGEND_COLUMN_COUNT: usize = 2;
+const FONT: (&str, u32) = ("sans-serif", 15);
+const MAX_CDF_POINTS: usize = 500;
 const LINK_SAMPLES_PER_POINT: usize = 4;
 const TIME_LABEL: &str = "seconds from the start of the loaded phase";
 
 /// A label and its points.
-type Series = (String, Vec<(f64, f64)>);
+pub type Series = (String, Vec<(f64, f64)>);
 
 pub fn plot_latency_cdf(
     name: &str,
@@ -38,24 +44,30 @@ pub fn plot_latency_cdf(
         ("loaded", &timeline.loaded),
         ("bare path", &timeline.bare),
     ];
-    let series = phases.map(|(label, period)| {
-        let samples = sort_samples(select_exchanges(records, period).map(get_completion_ms));
-        let ranks = (1..=samples.len())
-            .rev()
-            .step_by(samples.len() / MAX_CDF_POINTS + 1);
-        let points = ranks.map(|rank| {
-            (
-                samples[rank - 1],
-                100.0 * rank as f64 / samples.len() as f64,
-            )
-        });
-        (label.to_owned(), points.collect())
-    });
+    let series =
+        phases.map(|(label, period)| (label.to_owned(), compute_latency_cdf(records, period)));
     draw_chart(
         &format!("{name}: latency CDF"),
         ["ms", "% of exchanges"],
         series.into(),
     )
+}
+
+/// The curve ends below 100% if exchanges failed.
+pub fn compute_latency_cdf(records: &WorkloadRecords, period: &Range<Duration>) -> Vec<(f64, f64)> {
+    let samples = sort_samples(select_exchanges(records, period).map(get_completion_ms));
+    let finite_count = samples.partition_point(|sample| sample.is_finite());
+    let ranks = (1..=finite_count)
+        .rev()
+        .step_by(samples.len() / MAX_CDF_POINTS + 1);
+    ranks
+        .map(|rank| {
+            (
+                samples[rank - 1],
+                100.0 * rank as f64 / samples.len() as f64,
+            )
+        })
+        .collect()
 }
 
 pub fn plot_latency_history(
@@ -168,25 +180,30 @@ fn draw_chart(title: &str, axis_labels: [&str; 2], mut series: Vec<Series>) -> R
             figure {
                 figcaption { (title) }
                 (PreEscaped(draw_svg(axis_labels, &series)?))
-                ul.legend {
-                    @for ((label, _), RGBColor(red, green, blue)) in series.iter().zip(COLORS.iter().cycle()) {
-                        li style={ "--color: rgb(" (red) " " (green) " " (blue) ")" } { (label) }
-                    }
-                }
             }
         }
     })
 }
 
-fn draw_svg([x_label, y_label]: [&str; 2], series: &[Series]) -> Result<String> {
+pub fn draw_svg([x_label, y_label]: [&str; 2], series: &[Series]) -> Result<String> {
     let (mut min_x, mut max_x, mut max_y) = (f64::MAX, f64::MIN, 1.0_f64);
     for &(x, y) in series.iter().flat_map(|(_, points)| points) {
         (min_x, max_x, max_y) = (min_x.min(x), max_x.max(x), max_y.max(y));
     }
     let mut svg = String::new();
     {
-        let area = SVGBackend::with_string(&mut svg, (540, 260)).into_drawing_area();
-        let mut chart = ChartBuilder::on(&area)
+        let row_count = series.len().div_ceil(LEGEND_COLUMN_COUNT);
+        let size = (
+            CHART_WIDTH,
+            CHART_HEIGHT + LEGEND_ROW_HEIGHT * row_count as u32,
+        );
+        let area = SVGBackend::with_string(&mut svg, size).into_drawing_area();
+        area.fill(&WHITE)?;
+        let (chart_area, legend_area) = area.split_vertically(CHART_HEIGHT);
+        let legend_cells = legend_area
+            .margin(0, 0, 64, 0)
+            .split_evenly((row_count, LEGEND_COLUMN_COUNT));
+        let mut chart = ChartBuilder::on(&chart_area)
             .margin(10)
             .x_label_area_size(38)
             .y_label_area_size(54)
@@ -204,7 +221,11 @@ fn draw_svg([x_label, y_label]: [&str; 2], series: &[Series]) -> Result<String> 
             .x_desc(x_label)
             .y_desc(y_label)
             .draw()?;
-        for ((_, points), color) in series.iter().zip(COLORS.iter().cycle()) {
+        for (((label, points), color), cell) in
+            series.iter().zip(COLORS.iter().cycle()).zip(legend_cells)
+        {
+            cell.draw(&Rectangle::new([(0, 3), (10, 13)], color.filled()))?;
+            cell.draw_text(label, &FONT.into(), (16, 3))?;
             chart.draw_series(LineSeries::new(
                 points.iter().copied(),
                 color.stroke_width(2),

@@ -10,4 +10,5 @@ mod observability;
 mod signals;
 mod startup_errors;
 mod support;
+mod testnet_run;
 mod testnet_up;

@@ -1,0 +1,104 @@
+//! `testnet run`, `testnet plot` and `demo`. Every bound holds however slow the machine is.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::support::*;
+
+const SCENARIO: &str = r#"
+version = 1
+description = "<script>text</script>"
+phases = { bare = "1 s", idle = "1 s", warm_up = "1 s", loaded = "3 s", drain = "30 s" }
+nodes = [
+  { name = "authority", kind = "authority" },
+  { name = "guard", roles = ["guard"], delay = "10 ms" },
+  { name = "middle", roles = ["middle"], uplink = "10 Mbit/s" },
+  { name = "exit", roles = ["exit"], share_link_with = "guard0" },
+  { name = "client", kind = "client" },
+  { name = "server", kind = "server" },
+]
+workloads = [
+  { name = "chat", kind = "interactive", interval = ["100 ms", "100 ms"] },
+  { name = "page", kind = "fetch", request_count = 4, connection_count = 2 },
+  { name = "download", kind = "download", count = 2 },
+  { name = "upload", kind = "upload" },
+  { name = "churn", kind = "churn" },
+]
+changes = [{ at = "1 s", node = "middle", uplink = "5 Mbit/s" }]
+targets = { "latency.chat.idle_ms.p50" = { max = 39 } }
+"#;
+
+#[test]
+fn run_applies_shaping_and_reports_a_missed_target() {
+    let directory = TempDir::new().unwrap();
+    fs::write(directory.path().join("scenario.toml"), SCENARIO).unwrap();
+    let run_testnet = |arguments: [&str; 3]| {
+        let mut command = create_command(FINCHWAY);
+        command
+            .current_dir(&directory)
+            .arg("testnet")
+            .args(arguments)
+            .output()
+            .unwrap()
+    };
+    let output = run_testnet(["run", "scenario.toml", "--output-directory=."]);
+    let errors = String::from_utf8_lossy(&output.stderr);
+    if errors.contains("cannot create a user namespace") {
+        return eprintln!("skipped: {errors}");
+    }
+    let read_file = |name| fs::read_to_string(directory.path().join(name)).expect(&errors);
+    let report: Value = serde_json::from_str(&read_file("report.json")).unwrap();
+
+    let chat = &report["latency"]["chat"];
+    assert!(chat["bare_ms"]["p50"].as_f64() > Some(39.0), "{chat}");
+    assert_eq!(chat["loaded_ms"]["sample_count"], 30);
+    assert!(report["latency"]["page"]["loaded_ms"]["max"].as_f64() > Some(80.0));
+    let goodputs = ["download", "upload"].map(|name| {
+        report["bulk"][name]["goodput_mbit_per_second"]
+            .as_f64()
+            .unwrap()
+    });
+    assert!(
+        goodputs
+            .iter()
+            .all(|goodput| (0.001..10.0).contains(goodput)),
+        "{goodputs:?}"
+    );
+
+    let summary = String::from_utf8(output.stdout).unwrap();
+    assert!(
+        summary.contains("FAILED latency.chat.idle_ms.p50 <= 39"),
+        "{summary}"
+    );
+    let is_untimed_failure = |line: &str| line.starts_with("FAILED") && !line.contains("<=");
+    assert!(!summary.lines().any(is_untimed_failure), "{summary}");
+    assert_eq!(output.status.code(), Some(1));
+
+    let page = read_file("report.html");
+    assert!(page.contains("<svg") && page.contains("&lt;script&gt;") && !page.contains("<script"));
+    assert!(
+        run_testnet(["plot", "--workload=chat", "."])
+            .stdout
+            .starts_with(b"<svg")
+    );
+}
+
+#[test]
+fn demo_runs_with_an_empty_search_path() {
+    let output = Command::new(FINCHWAY)
+        .arg("demo")
+        .env("PATH", "/nonexistent")
+        .output()
+        .unwrap();
+    let summary = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success(), "{output:?}");
+    let row = summary
+        .lines()
+        .rfind(|line| line.starts_with("paced"))
+        .expect(&summary);
+    let goodput: f64 = row.split_whitespace().last().unwrap().parse().unwrap();
+    assert!((0.001..30.0).contains(&goodput), "{summary}");
+}
