@@ -23,6 +23,7 @@ use super::{FlowOwner, SocketOwner, Worker, teardown::Origin};
 use crate::{
     CircuitAcceptor, Link, Pacing,
     table::Key,
+    tcp_info::{read_receive_idle_time, read_unacknowledged_bytes},
     tls_session::{TlsSession, allow_would_block},
 };
 
@@ -63,6 +64,8 @@ pub(super) struct LinkState {
     pub control_flow: FlowId,
     pub last_written_at: Instant,
     last_received_at: Instant,
+    /// When the link last went from no circuit to one. The peer owed no heartbeats until then.
+    activated_at: Instant,
     last_used_at: Instant,
     peak_channel_count: usize,
     partial_frame: Vec<u8>,
@@ -76,12 +79,27 @@ pub(super) struct LinkState {
 impl LinkState {
     pub fn insert_channel(&mut self, circuit_id: CircuitId, key: Key, now: Instant) {
         if self.channels.is_empty() {
-            // The peer owed no heartbeats until now.
-            self.last_received_at = now;
+            self.activated_at = now;
         }
         self.last_used_at = now;
         self.channels.insert(circuit_id, key);
         self.peak_channel_count = self.peak_channel_count.max(self.channels.len());
+    }
+
+    /// Once a heartbeat is overdue this asks the kernel, because `last_received_at` is wrong in
+    /// either direction if this process was paused: input may be unread, or may have been read late.
+    fn is_peer_silent(&self, now: Instant) -> bool {
+        now - self.last_received_at >= HEARTBEAT_TIMEOUT / 2
+            && now - self.activated_at >= HEARTBEAT_TIMEOUT
+            && read_receive_idle_time(&self.session.socket).unwrap_or(Duration::MAX)
+                >= HEARTBEAT_TIMEOUT
+    }
+
+    /// Returns whether the peer may have missed the teardown of the link's last circuits.
+    fn has_undelivered_teardowns(&self, now: Instant) -> bool {
+        now - self.last_used_at < HEARTBEAT_TIMEOUT
+            && self.is_peer_silent(now)
+            && !matches!(read_unacknowledged_bytes(&self.session.socket), Ok(0))
     }
 
     fn check_control_backlog(&self) -> Result<(), ProtocolError> {
@@ -122,6 +140,7 @@ impl Worker {
             control_flow: self.scheduler.add_flow(socket_index, FlowOwner::Socket),
             last_written_at: self.now,
             last_received_at: self.now,
+            activated_at: self.now,
             last_used_at: self.now,
             peak_channel_count: 0,
             partial_frame: Vec::new(),
@@ -202,27 +221,21 @@ impl Worker {
             });
             if now - link.last_used_at >= timeout {
                 self.close_link(key, TeardownReason::Finished);
+            } else if link.has_undelivered_teardowns(now) {
+                // Across a one-way cut the reset still arrives, and the peer's own timeout may be far off.
+                self.close_link(key, TeardownReason::LinkTimeout);
             }
             return;
         }
         link.last_used_at = now;
-        let last_received_at = link.last_received_at;
+        if link.is_peer_silent(now) {
+            return self.close_link(key, TeardownReason::LinkTimeout);
+        }
         if now - link.last_written_at >= HEARTBEAT_INTERVAL && link.control_bytes.is_empty() {
             link.control_bytes.shrink_to(MAX_CONTROL_FRAME_SIZE);
             link.partial_frame.shrink_to_fit();
             self.statistics.heartbeat_count += 1;
             self.send_control_frame(key, &Frame::Heartbeat);
-        }
-        if now - last_received_at >= HEARTBEAT_TIMEOUT {
-            // This process may be the one that was paused.
-            self.read_link(key);
-            if self
-                .links
-                .get(key)
-                .is_some_and(|link| link.last_received_at == last_received_at)
-            {
-                self.close_link(key, TeardownReason::LinkTimeout);
-            }
         }
     }
 
