@@ -14,6 +14,8 @@ impl TaskGroup {
         &self,
         task: impl Future<Output = ()> + Send + 'static,
     ) -> tokio::task::JoinHandle<Option<()>> {
+        // Each async wrapper would otherwise reserve space for another copy of `task`.
+        let task = Box::pin(task);
         self.tracker
             .spawn(self.cancellation.clone().run_until_cancelled_owned(task))
     }

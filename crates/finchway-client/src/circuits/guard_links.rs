@@ -129,7 +129,7 @@ impl CircuitManager {
         links.0[&guard.identity].state.clone()
     }
 
-    /// Connects until it succeeds or the guard leaves the directory.
+    /// Connects until it succeeds.
     async fn establish_link(
         self: Arc<Self>,
         mut guard: Arc<RelayRecord>,
@@ -168,12 +168,21 @@ impl CircuitManager {
             sleep(compute_backoff(retry_count)).await;
             let probe_interval = (start_time.elapsed() / 16).min(MAX_PROBE_INTERVAL);
             let _ = timeout(probe_interval, self.guard_demand.notified()).await;
-            match self.services.subscriber.get_view().get_relay(&identity) {
-                Some(record) => guard = record.clone(),
-                None => break,
-            }
+            guard = self.wait_until_listed(identity).await;
         }
-        self.state.lock().guard_links.0.remove(&identity);
+    }
+
+    /// No path includes an unlisted guard, so it counts as down even if it is reachable.
+    async fn wait_until_listed(&self, guard: Identity) -> Arc<RelayRecord> {
+        let mut view = self.services.subscriber.watch_view();
+        loop {
+            if let Some(record) = view.borrow_and_update().get_relay(&guard) {
+                return record.clone();
+            }
+            view.changed()
+                .await
+                .expect("the subscriber outlives the client");
+        }
     }
 
     async fn connect_guard(&self, guard: &RelayRecord) -> io::Result<Link> {
