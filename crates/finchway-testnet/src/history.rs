@@ -7,6 +7,8 @@
 mod disruption;
 mod integrity;
 mod summary;
+#[cfg(test)]
+mod tests;
 mod timing;
 mod topology;
 

@@ -252,6 +252,15 @@ impl<'a> Attachment<'a> {
         Some(match outcome {
             Some(change) if change.is_final() => change.time,
             Some(change) => find_next_byte(change.time),
+            // A stream that has not opened yet continues under a new name if it changes its exit.
+            None if self
+                .stream
+                .changes
+                .iter()
+                .all(|change| change.kind != StreamChange::Opened) =>
+            {
+                return None;
+            }
             None => self.history_end_time,
         })
     }

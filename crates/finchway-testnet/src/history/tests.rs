@@ -1,0 +1,260 @@
+//! The checker passes the recording of a correct run, and fails it after a violation of any promise
+//! is written into it. In the run, `middle0` is paused from 4 s to 10 s and `full0` refuses circuits.
+
+use std::{fs, path::PathBuf, time::Duration};
+
+use finchway_transport::history::{Direction, Event, Record, StreamChange};
+
+use super::NodeHistory;
+use crate::{
+    experiment::Experiment,
+    fault::FaultRecord,
+    records::{Exchange, ExchangeTiming, ProxyConnection, Records, WorkloadRecords},
+    report::Report,
+    scenario::{FaultKind, Scenario},
+};
+
+const START_UNIX_TIME: Duration = Duration::from_micros(1_799_379_402_820_526);
+const NODE_NAMES: [&str; 6] = ["client0", "guard0", "middle0", "middle1", "full0", "exit0"];
+
+fn get_recording_path(file_name: &str) -> PathBuf {
+    [
+        env!("CARGO_MANIFEST_DIR"),
+        "src/history/recording",
+        file_name,
+    ]
+    .iter()
+    .collect()
+}
+
+/// Reads the recording, and applies `edit_record` to each record of `edited_node`.
+fn load_edited_records(edited_node: &str, edit_record: impl Fn(&mut Record)) -> Records {
+    let mut records = Records::default();
+    for node in NODE_NAMES {
+        let text = fs::read_to_string(get_recording_path(&format!("{node}.jsonl"))).unwrap();
+        let lines = text.lines().map(|line| {
+            let mut record = serde_json::from_str(line).unwrap();
+            if node == edited_node {
+                edit_record(&mut record);
+            }
+            serde_json::to_string(&record).unwrap() + "\n"
+        });
+        let history = NodeHistory::read(
+            String::from_iter(lines).as_bytes(),
+            START_UNIX_TIME,
+            Duration::from_secs(11),
+        );
+        records.histories.insert(node.to_owned(), history.unwrap());
+    }
+    let period = Duration::from_secs(4)..Duration::from_secs(10);
+    records.faults.push(FaultRecord {
+        kind: FaultKind::Pause,
+        node: "middle0".to_owned(),
+        peer: None,
+        period,
+    });
+    records
+        .workloads
+        .insert("chat".to_owned(), WorkloadRecords::default());
+    add_exchange(&mut records, 2, 70);
+    add_exchange(&mut records, 3, 70);
+    records
+}
+
+fn load_records() -> Records {
+    load_edited_records("", |_| {})
+}
+
+fn add_exchange(records: &mut Records, start_seconds: u64, latency_ms: u64) {
+    let start_time = Duration::from_secs(start_seconds);
+    let end_time = start_time + Duration::from_millis(latency_ms);
+    let timing = Some(ExchangeTiming {
+        start_time,
+        first_byte_time: end_time,
+        end_time,
+    });
+    get_workload(records).exchanges.push(Exchange {
+        flow_index: 0,
+        scheduled_time: start_time,
+        timing,
+    });
+}
+
+fn get_workload(records: &mut Records) -> &mut WorkloadRecords {
+    records.workloads.get_mut("chat").unwrap()
+}
+
+/// Asserts that exactly the checks whose names start with `expected_prefixes` fail.
+#[track_caller]
+fn assert_failures(records: &Records, expected_prefixes: &[&str]) -> Report {
+    let scenario = Scenario::load(&get_recording_path("scenario.toml")).unwrap();
+    let report = Report::new(
+        &Experiment {
+            scenario,
+            ..Experiment::default()
+        },
+        records,
+    )
+    .unwrap();
+    let failures: Vec<_> = report.checks.iter().filter(|check| !check.passed).collect();
+    assert_eq!(failures.len(), expected_prefixes.len(), "{failures:#?}");
+    for prefix in expected_prefixes {
+        assert!(
+            failures.iter().any(|check| check.name.starts_with(prefix)),
+            "{failures:#?}"
+        );
+    }
+    report
+}
+
+#[test]
+fn correct_run_passes_and_exercises_every_check() {
+    let history = assert_failures(&load_records(), &[]).history.unwrap();
+    assert!(
+        history.integrity.verified_cell_count > 0 && history.integrity.verified_resume_count > 0
+    );
+    assert!(history.faults.teardown.max_ms > 3000.0 && history.links.refusal_count > 0);
+}
+
+#[test]
+fn altered_cells_violate_p1() {
+    let records = load_edited_records("exit0", |record| {
+        if let Event::Cells {
+            direction: Direction::Received,
+            count: 4..,
+            digest,
+            ..
+        } = &mut record.event
+        {
+            *digest ^= 1;
+        }
+    });
+    assert_failures(&records, &["P1"]);
+}
+
+#[test]
+fn acknowledged_bytes_that_were_not_delivered_violate_p2() {
+    let records = load_edited_records("exit0", |record| {
+        if let Event::Stream { offsets, .. } = &mut record.event {
+            offsets.delivered = offsets.delivered.saturating_sub(1);
+        }
+    });
+    assert_failures(&records, &["P2: no acknowledged byte"]);
+}
+
+#[test]
+fn request_that_two_far_ends_deliver_violates_p2() {
+    let mut records = load_records();
+    records
+        .histories
+        .get_mut("exit0")
+        .unwrap()
+        .streams
+        .extend_from_within(..1);
+    assert_failures(&records, &["P2: no acknowledged byte"]);
+}
+
+#[test]
+fn late_teardown_at_either_end_violates_p2() {
+    let delay_records = |record: &mut Record| {
+        if Duration::from_micros(record.time_us) > START_UNIX_TIME + Duration::from_secs(7) {
+            record.time_us += 1_500_000;
+        }
+    };
+    assert_failures(
+        &load_edited_records("exit0", delay_records),
+        &["P2: history.teardown"],
+    );
+    assert_failures(
+        &load_edited_records("client0", delay_records),
+        &["P2: history.teardown", "P2: history.recovery_after_timeout"],
+    );
+}
+
+#[test]
+fn slow_exchange_violates_p3_unless_a_fault_had_hit_its_own_stream() {
+    for (start_seconds, is_on_paused_middle, expected) in [
+        (5, false, &["P3"][..]),
+        (5, true, &[]),
+        (3, true, &["P3"]),
+        (10, true, &["P3"]),
+    ] {
+        let mut records = load_records();
+        let mut streams = records.histories["client0"].streams.iter();
+        let stream = streams.find(|stream| {
+            stream
+                .changes
+                .iter()
+                .any(|change| change.kind == StreamChange::Detached)
+        });
+        let port = if is_on_paused_middle {
+            stream.unwrap().application_port.unwrap()
+        } else {
+            0
+        };
+        get_workload(&mut records)
+            .connections
+            .push(ProxyConnection {
+                flow_index: 0,
+                node: "client0".to_owned(),
+                port,
+                time: Duration::ZERO,
+            });
+        add_exchange(&mut records, start_seconds, 130);
+        assert_failures(&records, expected);
+    }
+}
+
+#[test]
+fn starved_channel_violates_p4() {
+    let records = load_edited_records("middle1", |record| {
+        if let Event::Cells {
+            channel, count: 4, ..
+        } = record.event
+        {
+            record.event = Event::Waited {
+                channel,
+                wait_us: 1_100_000,
+            };
+        }
+    });
+    assert_failures(&records, &["P4: history.write_wait"]);
+}
+
+#[test]
+fn queued_refusal_violates_p5() {
+    let records = load_edited_records("guard0", |record| {
+        if let Event::Refused { .. } = record.event {
+            record.time_us += 15_000;
+        }
+    });
+    assert_failures(&records, &["P5: history.refusal_delay"]);
+}
+
+#[test]
+fn teardown_without_a_fault_is_reported() {
+    let mut records = load_records();
+    records.faults.clear();
+    assert_failures(&records, &["history.false_teardown_count"]);
+}
+
+#[test]
+fn reset_is_a_failure_unless_the_far_end_was_lost() {
+    let mut records = load_records();
+    get_workload(&mut records)
+        .errors
+        .insert("Connection reset by peer".to_owned(), 1);
+    assert_failures(&records, &["no stream fails"]);
+}
+
+#[test]
+fn partial_records_of_a_killed_process_are_skipped_and_other_versions_rejected() {
+    let read_history = |version: u32| {
+        let text = format!(
+            "{{\"time_us\":1,\"ev{{\"time_us\":2,\"event\":\"started\",\"format_version\":{version}}}\n{{\"time_us\":3,\"ev"
+        );
+        NodeHistory::read(text.as_bytes(), Duration::ZERO, Duration::ZERO)
+    };
+    assert!(read_history(1).is_ok());
+    assert!(read_history(2).is_err());
+}
