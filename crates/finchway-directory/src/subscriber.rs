@@ -73,6 +73,10 @@ impl Subscriber {
         }
     }
 
+    pub(crate) fn is_owned_by(&self, identity: Identity) -> bool {
+        self.state.relay_identity == Some(identity)
+    }
+
     pub fn get_view(&self) -> Arc<NetworkView> {
         self.state.store.get_view()
     }

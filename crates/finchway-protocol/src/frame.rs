@@ -2,6 +2,8 @@
 //!
 //! The encoding is postcard's, so the order of variants and fields is part of the wire format.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -14,6 +16,9 @@ use crate::{
 
 /// The largest frame: a large cell with its type, circuit identifier, flag and length.
 pub const MAX_FRAME_SIZE: usize = CellSize::Large.to_bytes() + 9;
+
+/// A link with circuits sends a heartbeat after this long without a write.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(1500);
 
 /// Names a circuit on one link.
 ///

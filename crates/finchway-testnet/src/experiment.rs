@@ -9,8 +9,8 @@ use finchway_scheduler::SchedulerKind;
 use serde::{Deserialize, Serialize};
 
 use crate::network::Network;
-use crate::records::{DelayLineRecords, Records};
-use crate::scenario::Scenario;
+use crate::records::{CapacityRecords, DelayLineRecords, Records};
+use crate::scenario::{NodeKind, Scenario};
 use crate::system::{self, System};
 use crate::timeline::{Clock, Timeline};
 use crate::{fault, history, load, monitor};
@@ -37,22 +37,25 @@ impl Experiment {
             self.format_variant()
         );
         let mut daemons = system::start_daemons(self, network, node_directory)?;
+        let timeline = Timeline::new(&self.scenario.phases);
+        let peers = load::Peers::start(network, &mut daemons, &timeline)?;
         let processes: Vec<_> = daemons
             .iter()
             .filter_map(|daemon| Some((daemon.host, daemon.node.get_pid()?)))
             .collect();
+        let loaded_relay = processes
+            .iter()
+            .find(|(host, _)| peers.is_some() && host.node.group.kind == NodeKind::Relay);
+        let mut thread_count = thread::available_parallelism()?.get().div_ceil(2);
+        if peers.is_none() {
+            thread_count = thread_count.min(MAX_LOAD_THREADS);
+        }
         let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(
-                thread::available_parallelism()?
-                    .get()
-                    .div_ceil(2)
-                    .min(MAX_LOAD_THREADS),
-            )
+            .worker_threads(thread_count)
             .thread_name("load")
             .enable_all()
             .build()?;
 
-        let timeline = Timeline::new(&self.scenario.phases);
         tracing::info!("measuring for {:.0?}", timeline.loaded.end);
         let clock = Clock {
             start: Instant::now(),
@@ -63,10 +66,15 @@ impl Experiment {
             let processes = scope
                 .spawn(|| monitor::measure_processes(&processes, clock, timeline.loaded.clone()));
             let delay_line = scope.spawn(|| self.control_network(network, &timeline, clock));
+            let relay_samples = loaded_relay.map(|&(host, pid)| {
+                let end_time = timeline.loaded.end;
+                scope.spawn(move || monitor::sample_relay(host, pid, clock, end_time))
+            });
             let workloads = scope.spawn(|| {
                 runtime.block_on(load::generate_load(
                     &self.scenario,
                     network,
+                    peers.as_ref(),
                     clock,
                     self.seed,
                 ))
@@ -77,6 +85,13 @@ impl Experiment {
                 queues: join_thread(queues)?,
                 processes: join_thread(processes),
                 delay_line: join_thread(delay_line)?,
+                capacity: CapacityRecords {
+                    samples: relay_samples.map(join_thread).unwrap_or_default(),
+                    teardowns: peers
+                        .as_deref()
+                        .map(load::Peers::take_teardowns)
+                        .unwrap_or_default(),
+                },
                 ..faults
             })
         })?;

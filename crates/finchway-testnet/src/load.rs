@@ -6,9 +6,11 @@ pub mod connection;
 mod flow;
 mod latency;
 pub mod payload;
+mod peers;
 mod recorder;
 mod request;
 mod server;
+mod stream;
 mod tasks;
 
 use std::collections::BTreeMap;
@@ -23,6 +25,7 @@ use crate::records::WorkloadRecords;
 use crate::scenario::{Scenario, WorkloadKind};
 use crate::timeline::{Clock, Timeline};
 use flow::Flow;
+pub use peers::Peers;
 use recorder::Recorder;
 use tasks::Tasks;
 
@@ -33,6 +36,7 @@ const MAX_BARE_FLOWS_PER_WORKLOAD: usize = 100;
 pub async fn generate_load(
     scenario: &Scenario,
     network: &Network,
+    peers: Option<&Arc<Peers>>,
     clock: Clock,
     seed: u64,
 ) -> Result<BTreeMap<String, WorkloadRecords>> {
@@ -52,9 +56,12 @@ pub async fn generate_load(
         .collect();
     let tasks = Tasks::default();
     start_servers(network, &recorders, &tasks)?;
+    if let Some(peers) = peers {
+        peers.connect_links(clock, &tasks);
+    }
     let mut latency_flows = Vec::new();
     for recorder in recorders.iter() {
-        let flows = start_flows(recorder, network, seed, &tasks)?;
+        let flows = start_flows(recorder, network, peers, seed, &tasks)?;
         if !recorder.workload.kind.is_bulk() {
             latency_flows.extend(flows);
         }
@@ -96,6 +103,7 @@ fn start_servers(network: &Network, recorders: &Arc<[Arc<Recorder>]>, tasks: &Ta
 fn start_flows(
     recorder: &Arc<Recorder>,
     network: &Network,
+    peers: Option<&Arc<Peers>>,
     seed: u64,
     tasks: &Tasks,
 ) -> Result<Vec<JoinHandle<()>>> {
@@ -112,6 +120,7 @@ fn start_flows(
         let address = destination.get_socket_address(Port::LoadServer);
         let mut flow = Flow::new(Arc::clone(recorder), index, source, address, seed);
         flow.endpoint_hostname = destination.node.get_endpoint_hostname();
+        flow.peers = flow.source.node.group.peers.and(peers).cloned();
         if has_bare_path && index < MAX_BARE_FLOWS_PER_WORKLOAD {
             let mut bare_flow = flow.clone();
             bare_flow.destination = bare_path::start_forwarders(&flow, network, tasks)?;
@@ -147,6 +156,9 @@ async fn run_flow(flow: Flow, recorder: &Recorder) -> Result<()> {
     let traffic = async {
         match workload.kind {
             WorkloadKind::Interactive => latency::run_interactive_flow(flow, period).await?,
+            WorkloadKind::Idle => {
+                latency::run_interactive_flow(flow, period.end..period.end).await?
+            }
             WorkloadKind::Fetch => latency::run_fetch_flow(flow, period).await,
             WorkloadKind::Download => bulk::run_download(flow, period.start).await?,
             WorkloadKind::Upload => bulk::run_upload(flow, period.start).await?,

@@ -2,6 +2,7 @@
 
 mod link;
 mod process;
+mod relay;
 
 use std::collections::BTreeMap;
 use std::thread;
@@ -15,6 +16,7 @@ use crate::records::{HostSample, QueueRecords};
 use crate::timeline::Clock;
 use link::LinkMonitor;
 pub use process::{measure_processes, read_cpu_time, read_status_value};
+pub use relay::sample_relay;
 
 const LINK_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A host sample starts a process, so each host gets one for every ten link samples.

@@ -28,6 +28,8 @@ pub struct Records {
     pub daemon_failures: Vec<String>,
     pub faults: Vec<FaultRecord>,
     pub histories: BTreeMap<String, NodeHistory>,
+    /// Empty without emulated peers.
+    pub capacity: CapacityRecords,
 }
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -126,6 +128,34 @@ pub struct DelayLineRecords {
     pub lateness: Lateness,
     /// Packets lost to overload, as opposed to the scenario's `loss_percent`.
     pub drop_count: u64,
+}
+
+/// Observations of the relay that emulated peers put under load.
+#[derive(Debug, Default, Deserialize, Serialize)]
+pub struct CapacityRecords {
+    pub samples: Vec<RelaySample>,
+    pub teardowns: TeardownRecords,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct RelaySample {
+    pub time: Duration,
+    pub cpu_time: Duration,
+    pub rss_bytes: u64,
+    pub thread_count: u64,
+    pub link_count: f64,
+    pub circuit_count: f64,
+    pub relayed_bytes: f64,
+    pub write_count: f64,
+    pub tcp_info_read_count: f64,
+    pub heartbeat_count: f64,
+}
+
+/// The circuits that crossed a paused peer, and when their other ends received a teardown.
+#[derive(Debug, Default, Deserialize, Serialize)]
+pub struct TeardownRecords {
+    pub expected_count: usize,
+    pub times: Vec<Duration>,
 }
 
 /// A histogram of how late packets were released.

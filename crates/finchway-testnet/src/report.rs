@@ -1,6 +1,7 @@
 //! Computes a run's results from its records, and writes them as JSON, HTML and text.
 
 mod bulk;
+mod capacity;
 mod change;
 mod check;
 mod comparison;
@@ -24,8 +25,10 @@ use serde::Serialize;
 use crate::experiment::Experiment;
 use crate::history::HistoryReport;
 use crate::records::Records;
+use crate::scenario::WorkloadKind;
 use crate::timeline::Timeline;
 pub use bulk::BulkReport;
+use capacity::CapacityReport;
 use change::ChangeReport;
 pub use check::{Check, check_correctness};
 pub use comparison::{PlotArguments, print_latency_plot};
@@ -51,6 +54,8 @@ pub struct Report {
     pub changes: Vec<ChangeReport>,
     /// Absent for Tor, and with `skip_history`.
     pub history: Option<HistoryReport>,
+    /// Present with emulated peers.
+    pub capacity: Option<CapacityReport>,
     pub emulation: EmulationReport,
     pub experiment: Experiment,
 }
@@ -69,7 +74,7 @@ impl Report {
             let workload_records = undisrupted_records.unwrap_or(&records.workloads[&name]);
             if workload.kind.is_bulk() {
                 bulk.insert(name, BulkReport::new(workload, workload_records, &timeline));
-            } else {
+            } else if workload.kind != WorkloadKind::Idle {
                 latency.insert(name, LatencyReport::new(workload_records, &timeline));
             }
         }
@@ -83,6 +88,7 @@ impl Report {
                 .collect(),
             roles: resource::summarize_roles(scenario, records, &bulk),
             changes: change::summarize_changes(scenario, records, &latency),
+            capacity: CapacityReport::new(&records.capacity, scenario),
             emulation: EmulationReport::new(records),
             experiment: experiment.clone(),
             latency,

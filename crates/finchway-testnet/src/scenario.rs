@@ -79,6 +79,8 @@ pub enum CongestionControl {
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Phases {
+    /// Flows open their connections, so that no exchange waits for a handshake.
+    pub setup: TimeSpan,
     /// Interactive traffic crosses the same hosts through plain TCP forwarders.
     pub bare: TimeSpan,
     /// Only the workloads that measure latency run.
@@ -93,9 +95,10 @@ pub struct Phases {
 
 impl Default for Phases {
     fn default() -> Self {
-        let [bare, idle, warm_up, loaded, drain] =
-            [5, 10, 10, 30, 10].map(|seconds| TimeSpan(Duration::from_secs(seconds)));
+        let [setup, bare, idle, warm_up, loaded, drain] =
+            [1, 5, 10, 10, 30, 10].map(|seconds| TimeSpan(Duration::from_secs(seconds)));
         Self {
+            setup,
             bare,
             idle,
             warm_up,

@@ -53,6 +53,12 @@ pub fn start_daemons<'a>(
             NodeKind::Client => finchway_config::NodeKind::Client,
             NodeKind::Endpoint if system == System::Finchway => finchway_config::NodeKind::Endpoint,
             NodeKind::Endpoint => bail!("{system} has no endpoints, but {} is one", host.node.name),
+            NodeKind::Server if host.node.group.peers.is_some() && system != System::Finchway => {
+                bail!(
+                    "the peers on {} do not implement the protocol of {system}",
+                    host.node.name
+                )
+            }
             NodeKind::Server => continue,
         };
         daemons.push(Daemon {
@@ -76,8 +82,17 @@ impl Daemon<'_> {
         self.host.node.group.kind
     }
 
+    /// Waits until this Finchway daemon is ready and knows `relay_count` relays.
+    pub fn wait_until_ready(&mut self, relay_count: usize) -> Result<()> {
+        self.wait_until("ready", |daemon| finchway::is_ready(daemon, relay_count))
+    }
+
     /// Polls `condition`. `description` completes the sentence "NAME is not ...".
-    fn wait_until(&mut self, description: &str, condition: impl Fn(&Self) -> bool) -> Result<()> {
+    pub fn wait_until(
+        &mut self,
+        description: &str,
+        condition: impl Fn(&Self) -> bool,
+    ) -> Result<()> {
         let deadline = Instant::now() + STARTUP_TIMEOUT;
         while !condition(self) {
             self.node.check_running()?;

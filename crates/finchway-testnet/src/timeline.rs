@@ -7,9 +7,6 @@ use finchway_config::TimeSpan;
 
 use crate::scenario::{Phases, Workload};
 
-/// Precedes the first phase, so that no exchange on the bare path waits for a TCP handshake.
-const CONNECTION_SETUP_TIME: Duration = Duration::from_secs(1);
-
 #[derive(Clone, Debug)]
 pub struct Timeline {
     pub bare: Range<Duration>,
@@ -21,7 +18,7 @@ pub struct Timeline {
 
 impl Timeline {
     pub fn new(phases: &Phases) -> Self {
-        let mut end = CONNECTION_SETUP_TIME;
+        let mut end = phases.setup.as_duration();
         let mut append_phase = |length: TimeSpan| {
             let start = end;
             end += length.as_duration();

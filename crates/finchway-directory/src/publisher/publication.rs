@@ -87,14 +87,20 @@ fn record_result(state: &PublisherState, authority: Identity, result: io::Result
     match result.map_err(|error| error.to_string()) {
         Ok(()) => {
             errors.remove(&authority);
-            tracing::info!(
-                "authority {authority:.8} has accepted the {}",
-                if state.is_withdrawn() {
-                    "withdrawal"
-                } else {
-                    "descriptor"
-                }
-            );
+            // A process with thousands of siblings reports only on its first identity.
+            if state
+                .subscriber
+                .is_owned_by(state.identity_key.get_identity())
+            {
+                tracing::info!(
+                    "authority {authority:.8} has accepted the {}",
+                    if state.is_withdrawn() {
+                        "withdrawal"
+                    } else {
+                        "descriptor"
+                    }
+                );
+            }
             state.subscriber.request_refresh();
         }
         Err(error) if errors.get(&authority) == Some(&error) => {}

@@ -16,11 +16,11 @@ pub async fn run_download(mut flow: Flow, start_time: Duration) -> Result<()> {
     let clock = flow.recorder.clock;
     let mut meter = flow.recorder.start_transfer(flow.index);
     let mut stream = flow.connect(0).await?;
-    let (reader, mut writer) = stream.split();
+    let (mut reader, mut writer) = stream.split();
     clock.sleep_until(start_time).await;
-    request.send(&mut writer).await?;
-    request
-        .receive_response(&reader, |byte_count| {
+    writer.send_request(&request).await?;
+    reader
+        .receive_response(&request, |byte_count| {
             meter.record_progress(byte_count, clock.now())
         })
         .await
@@ -34,7 +34,7 @@ pub async fn run_upload(mut flow: Flow, start_time: Duration) -> Result<()> {
     };
     let mut stream = flow.connect(0).await?;
     flow.recorder.clock.sleep_until(start_time).await;
-    request.send(&mut stream.split().1).await
+    stream.split().1.send_request(&request).await
 }
 
 pub async fn run_churn(mut flow: Flow, start_time: Duration) -> Result<()> {
@@ -45,12 +45,12 @@ pub async fn run_churn(mut flow: Flow, start_time: Duration) -> Result<()> {
     for circuit_index in 0.. {
         let request = flow.generate_request();
         let mut stream = flow.connect(circuit_index).await?;
-        let (reader, mut writer) = stream.split();
+        let (mut reader, mut writer) = stream.split();
         // The progress promise applies to open circuits, so circuit construction is not a gap.
         meter.restart_gap(clock.now());
-        request.send(&mut writer).await?;
-        request
-            .receive_response(&reader, |byte_count| {
+        writer.send_request(&request).await?;
+        reader
+            .receive_response(&request, |byte_count| {
                 meter.record_progress(byte_count, clock.now())
             })
             .await?;

@@ -8,12 +8,13 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use tokio::net::TcpStream;
 use tokio_socks::TargetAddr;
 
 use super::connection::{connect_directly, connect_through_proxy};
+use super::peers::Peers;
 use super::recorder::Recorder;
 use super::request::Request;
+use super::stream::Stream;
 use crate::network::{Host, Port};
 use crate::records::ProxyConnection;
 
@@ -26,6 +27,8 @@ pub struct Flow {
     /// Replaces `destination` in SOCKS requests.
     pub endpoint_hostname: Option<String>,
     pub is_direct: bool,
+    /// Present if `source` has emulated peers instead of a client.
+    pub peers: Option<Arc<Peers>>,
     pub recorder: Arc<Recorder>,
     rng: Xoshiro256PlusPlus,
 }
@@ -55,15 +58,23 @@ impl Flow {
             destination,
             endpoint_hostname: None,
             is_direct: recorder.workload.direct,
+            peers: None,
             recorder,
             rng,
         }
     }
 
     /// Opens a stream. Streams of one flow share a circuit if their `circuit_index` is equal.
-    pub async fn connect(&self, circuit_index: usize) -> Result<TcpStream> {
+    pub async fn connect(&self, circuit_index: usize) -> Result<Stream> {
         if self.is_direct {
-            return connect_directly(&self.source, self.destination).await;
+            return connect_directly(&self.source, self.destination)
+                .await
+                .map(Stream::Tcp);
+        }
+        if let Some(peers) = &self.peers {
+            let seed = self.rng.clone().random::<u64>() ^ circuit_index as u64;
+            let (receiver, sender) = Box::pin(peers.open_circuit(self, seed)).await?;
+            return Ok(Stream::Emulated(receiver, sender));
         }
         let workload = &self.recorder.workload;
         let owner = workload
@@ -87,7 +98,9 @@ impl Flow {
             Some(hostname) => TargetAddr::Domain(hostname.into(), self.destination.port()),
             None => TargetAddr::Ip(self.destination),
         };
-        connect_through_proxy(proxy, destination, &isolation_key).await
+        connect_through_proxy(proxy, destination, &isolation_key)
+            .await
+            .map(Stream::Tcp)
     }
 
     pub fn generate_request(&mut self) -> Request {
@@ -105,7 +118,11 @@ impl Flow {
     /// reduce the number of samples.
     pub fn schedule_exchanges(&mut self, period: Range<Duration>) -> Vec<ScheduledExchange> {
         let interval = self.recorder.workload.interval;
-        let mut time = period.start + interval.sample(&mut self.rng).mul_f64(self.rng.random());
+        let spread = match self.recorder.workload.start_spread {
+            Some(spread) => spread.as_duration(),
+            None => interval.sample(&mut self.rng),
+        };
+        let mut time = period.start + spread.mul_f64(self.rng.random());
         let mut schedule = Vec::new();
         while time < period.end {
             let index = self.recorder.register_exchange(self.index, time);

@@ -5,38 +5,39 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::{join_all, try_join_all};
-use tokio::net::tcp::ReadHalf;
 use tokio::sync::mpsc;
 
 use super::flow::{Flow, ScheduledExchange};
 use super::request::Request;
+use super::stream::Reader;
 use crate::timeline::Clock;
 
 /// Opens one stream at once, and sends pipelined requests on it throughout `period`.
 pub async fn run_interactive_flow(mut flow: Flow, period: Range<Duration>) -> Result<()> {
-    let schedule = flow.schedule_exchanges(period);
+    let schedule = flow.schedule_exchanges(period.clone());
     let recorder = flow.recorder.clone();
     let clock = recorder.clock;
     let mut stream = flow.connect(0).await?;
-    let (reader, mut writer) = stream.split();
+    let (mut reader, mut writer) = stream.split();
     let (outstanding_sender, mut outstanding_receiver) = mpsc::unbounded_channel();
     let send_requests = async move {
         for exchange in schedule {
             clock.sleep_until(exchange.time).await;
             let request = flow.generate_request();
             outstanding_sender.send((exchange.index, clock.now(), request))?;
-            request.send(&mut writer).await?;
+            writer.send_request(&request).await?;
         }
         anyhow::Ok(())
     };
     let receive_responses = async {
         while let Some((exchange_index, start_time, request)) = outstanding_receiver.recv().await {
-            let first_byte_time = receive_timed_response(&request, &reader, clock).await?;
+            let first_byte_time = receive_timed_response(&request, &mut reader, clock).await?;
             recorder.complete_exchange(exchange_index, start_time, first_byte_time);
         }
         Ok(())
     };
     tokio::try_join!(send_requests, receive_responses)?;
+    clock.sleep_until(period.end).await;
     Ok(())
 }
 
@@ -66,16 +67,16 @@ async fn run_fetch(flow: &Flow, exchange: ScheduledExchange, requests: &[Request
     let start_time = clock.now();
     let connections = (0..connection_count).map(|connection_index| async move {
         let mut stream = flow.connect(exchange.index).await?;
-        let (reader, mut writer) = stream.split();
+        let (mut reader, mut writer) = stream.split();
         let mut first_byte_time = Duration::MAX;
         for request in requests
             .iter()
             .skip(connection_index)
             .step_by(connection_count)
         {
-            request.send(&mut writer).await?;
+            writer.send_request(request).await?;
             first_byte_time =
-                first_byte_time.min(receive_timed_response(request, &reader, clock).await?);
+                first_byte_time.min(receive_timed_response(request, &mut reader, clock).await?);
         }
         anyhow::Ok(first_byte_time)
     });
@@ -91,12 +92,12 @@ async fn run_fetch(flow: &Flow, exchange: ScheduledExchange, requests: &[Request
 /// Receives the whole response, and returns the time at which its first byte arrived.
 async fn receive_timed_response(
     request: &Request,
-    reader: &ReadHalf<'_>,
+    reader: &mut Reader<'_>,
     clock: Clock,
 ) -> Result<Duration> {
     let mut first_byte_time = Duration::MAX;
-    request
-        .receive_response(reader, |_| {
+    reader
+        .receive_response(request, |_| {
             first_byte_time = first_byte_time.min(clock.now())
         })
         .await?;

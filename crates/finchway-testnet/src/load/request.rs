@@ -37,25 +37,30 @@ pub struct Request {
 impl Request {
     /// Sends the header and the request body, in one segment if they fit.
     pub async fn send(&self, writer: &mut WriteHalf<'_>) -> Result<()> {
+        let [(seed, byte_count), _] = self.describe_bodies();
         send_payload(
             writer,
             self.encode_header().as_flattened(),
-            self.seed,
-            self.get_body_bytes(),
+            seed,
+            byte_count,
         )
         .await
     }
 
     /// Reads a header. Returns `None` if the stream ends before its first byte.
     pub async fn receive_header(reader: &mut ReadHalf<'_>) -> Result<Option<Self>> {
-        let mut header = [[0; size_of::<u64>()]; HEADER_WORD_COUNT];
-        let received_length = reader.read(header.as_flattened_mut()).await?;
+        let mut header = [0; HEADER_BYTES];
+        let received_length = reader.read(&mut header).await?;
         if received_length == 0 {
             return Ok(None);
         }
-        reader
-            .read_exact(&mut header.as_flattened_mut()[received_length..])
-            .await?;
+        reader.read_exact(&mut header[received_length..]).await?;
+        Self::decode_header(&header).map(Some)
+    }
+
+    pub fn decode_header(bytes: &[u8]) -> Result<Self> {
+        ensure!(bytes.len() == HEADER_BYTES, CorruptPayload);
+        let header = std::array::from_fn(|index| bytes.as_chunks().0[index]);
         let [
             workload_index,
             flow_index,
@@ -72,7 +77,7 @@ impl Request {
             response_bytes,
         };
         ensure!(request.encode_header() == header, CorruptPayload);
-        Ok(Some(request))
+        Ok(request)
     }
 
     /// Verifies the request body, and calls `on_progress` with the length of each verified chunk.
@@ -81,11 +86,13 @@ impl Request {
         reader: &ReadHalf<'_>,
         on_progress: impl FnMut(usize),
     ) -> Result<()> {
-        receive_payload(reader, self.seed, self.get_body_bytes(), on_progress).await
+        let [(seed, byte_count), _] = self.describe_bodies();
+        receive_payload(reader, seed, byte_count, on_progress).await
     }
 
     pub async fn send_response(&self, writer: &mut WriteHalf<'_>) -> Result<()> {
-        send_payload(writer, &[], !self.seed, self.response_bytes).await
+        let [_, (seed, byte_count)] = self.describe_bodies();
+        send_payload(writer, &[], seed, byte_count).await
     }
 
     /// Verifies the response, and calls `on_progress` with the length of each verified chunk.
@@ -94,14 +101,17 @@ impl Request {
         reader: &ReadHalf<'_>,
         on_progress: impl FnMut(usize),
     ) -> Result<()> {
-        receive_payload(reader, !self.seed, self.response_bytes, on_progress).await
+        let [_, (seed, byte_count)] = self.describe_bodies();
+        receive_payload(reader, seed, byte_count, on_progress).await
     }
 
-    fn get_body_bytes(&self) -> u64 {
-        self.request_bytes.saturating_sub(HEADER_BYTES as u64)
+    /// Returns the seed and the length of the request body, and those of the response body.
+    pub fn describe_bodies(&self) -> [(u64, u64); 2] {
+        let body_bytes = self.request_bytes.saturating_sub(HEADER_BYTES as u64);
+        [(self.seed, body_bytes), (!self.seed, self.response_bytes)]
     }
 
-    fn encode_header(&self) -> [[u8; size_of::<u64>()]; HEADER_WORD_COUNT] {
+    pub fn encode_header(&self) -> [[u8; size_of::<u64>()]; HEADER_WORD_COUNT] {
         let mut words = [
             self.workload_index as u64,
             self.flow_index as u64,

@@ -55,10 +55,19 @@ pub fn attach_node(
     )?;
     core.run_batch("ip", &format_route(&link.core_device, &address))?;
 
+    // Emulated peers do not prioritize, so a full congestion window would delay their requests.
+    let initial_window = if node.group.peers.is_some() {
+        "initcwnd 200"
+    } else {
+        ""
+    };
     let host_commands = format!("address add {address}/32 dev eth0\n")
         + &format_route(
             "eth0",
-            &format!("default congctl {}", scenario.congestion_control),
+            &format!(
+                "default {initial_window} congctl {}",
+                scenario.congestion_control
+            ),
         );
     namespace.run_batch("ip", &host_commands)?;
     Ok(Attachment { namespace, link })

@@ -32,6 +32,8 @@ pub fn render_page(report: &Report, records: &Records) -> Result<String> {
                 .grid {
                     div { (table::tabulate_bulk(report)) (table::tabulate_roles(report)) }
                     (plot::plot_goodput(records, &timeline)?)
+                    (super::capacity::tabulate_capacity(report))
+                    (plot::plot_relay_memory(records, &timeline)?)
                 }
                 (render_queues(report, records, &timeline)?)
                 h2 { "Checks" }

@@ -155,6 +155,21 @@ pub fn plot_fifo_delay(name: &str, records: &QueueRecords, timeline: &Timeline) 
     draw_chart(&format!("{name}: FIFO delay"), [TIME_LABEL, "ms"], series)
 }
 
+pub fn plot_relay_memory(records: &Records, timeline: &Timeline) -> Result<Markup> {
+    let samples = records.capacity.samples.iter();
+    let points = samples.map(|sample| {
+        (
+            convert_time(sample.time, timeline),
+            super::capacity::get_rss_mib(sample),
+        )
+    });
+    draw_chart(
+        "Relay memory",
+        [TIME_LABEL, "MiB"],
+        vec![("RSS".to_owned(), points.collect())],
+    )
+}
+
 fn map_directions(
     records: &QueueRecords,
     compute_points: impl Fn(&[LinkSample]) -> Vec<(f64, f64)>,

@@ -59,6 +59,7 @@ pub(super) fn format_summary(report: &Report) -> String {
         tabulate_changes,
         tabulate_faults,
         tabulate_roles,
+        super::capacity::tabulate_capacity,
     ];
     let mut summary = tables.map(|tabulate| tabulate(report).to_string()).concat();
     let (passed, failed): (Vec<_>, Vec<_>) = report.checks.iter().partition(|check| check.passed);

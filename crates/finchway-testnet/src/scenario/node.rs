@@ -34,6 +34,20 @@ pub struct NodeGroup {
     pub exits: Vec<String>,
     /// Additional keys for the Finchway daemon's configuration file.
     pub settings: toml::Table,
+    /// For a host without a daemon: emulated neighbours of the scenario's only relay.
+    pub peers: Option<PeerSettings>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct PeerSettings {
+    /// Each peer has one link to the relay.
+    pub count: usize,
+    /// The peers are clients, and not listed relays.
+    #[serde(default)]
+    pub anonymous: bool,
+    /// The offset from the start of the loaded phase at which the peers stop reading and writing.
+    pub pause_at: Option<TimeSpan>,
 }
 
 impl Default for NodeGroup {
@@ -54,6 +68,7 @@ impl Default for NodeGroup {
             middles: Vec::new(),
             exits: Vec::new(),
             settings: toml::Table::new(),
+            peers: None,
         }
     }
 }

@@ -9,7 +9,7 @@ use finchway_config::{Rate, Size, TimeSpan};
 
 use super::{
     Bounds, Change, Fault, FaultKind, Node, NodeGroup, NodeKind, RandomFaults, Role,
-    SCENARIO_VERSION, Scenario, Workload,
+    SCENARIO_VERSION, Scenario, Workload, WorkloadKind,
 };
 
 /// The dotted path of the offending key, and the cause.
@@ -17,6 +17,8 @@ type Rejection = (String, String);
 
 const NODE_COUNT_RANGE: RangeInclusive<usize> = 1..=100_000;
 const FLOW_COUNT_RANGE: RangeInclusive<usize> = 1..=1_000_000;
+/// A listed peer has a port of its own.
+const PEER_COUNT_RANGE: RangeInclusive<usize> = 1..=10_000;
 const RATE_RANGE: RangeInclusive<Rate> =
     Rate::from_bits_per_second(8_000)..=Rate::from_bits_per_second(100_000_000_000);
 const LOSS_PERCENT_RANGE: RangeInclusive<f64> = 0.0..=100.0;
@@ -64,6 +66,9 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), Rejection> {
     validate_each("random_faults", &scenario.random_faults, |rules| {
         validate_random_faults(rules, &nodes)
     })?;
+    validate_each("nodes", &scenario.nodes, |group| {
+        validate_peers(group, scenario, &nodes)
+    })?;
     validate_each("changes", &scenario.changes, |change| {
         validate_change(change, &nodes)
     })?;
@@ -108,6 +113,58 @@ fn validate_shared_link(group: &NodeGroup, nodes: &[Node]) -> Result<(), Rejecti
     )
 }
 
+fn validate_peers(group: &NodeGroup, scenario: &Scenario, nodes: &[Node]) -> Result<(), Rejection> {
+    let Some(peers) = group.peers else {
+        return Ok(());
+    };
+    require_range("peers.count", Some(peers.count), PEER_COUNT_RANGE)?;
+    require(
+        group.kind == NodeKind::Server,
+        "peers",
+        "expected `kind = \"server\"`",
+    )?;
+    let relays = nodes
+        .iter()
+        .filter(|node| node.group.kind == NodeKind::Relay);
+    require(
+        relays.count() == 1,
+        "peers",
+        "expected exactly one relay in the scenario",
+    )?;
+    let mut all_peers = scenario.nodes.iter().filter_map(|group| group.peers);
+    require(
+        all_peers.any(|peers| !peers.anonymous),
+        "peers",
+        "expected some peers that are not anonymous",
+    )?;
+    require(
+        scenario.skip_history,
+        "peers",
+        "peers record no history; set `skip_history = true`",
+    )
+}
+
+/// Peers extend their circuits to listed peers, and listed peers also exit to a server.
+fn validate_peer_workload(
+    workload: &Workload,
+    source: &Node,
+    destination: &Node,
+) -> Result<(), Rejection> {
+    let Some(peers) = source.group.peers else {
+        return Ok(());
+    };
+    require(
+        workload.kind != WorkloadKind::Upload,
+        "kind",
+        "peers do not upload",
+    )?;
+    require(
+        !destination.group.peers.unwrap_or(peers).anonymous,
+        "to",
+        "expected a node with peers that are not anonymous",
+    )
+}
+
 fn validate_path(group: &NodeGroup, nodes: &[Node]) -> Result<(), Rejection> {
     for role in Role::PATH {
         let key = format!("{role}s");
@@ -148,10 +205,11 @@ fn validate_workload(
     require_bounds("request_size", workload.request_size, Size(0))?;
     require_bounds("response_size", workload.response_size, Size(1))?;
     require_bounds("interval", workload.interval, MIN_INTERVAL)?;
-    find_node("to", &workload.to, nodes)?;
+    let destination = find_node("to", &workload.to, nodes)?;
     let source = find_node("from", &workload.from, nodes)?;
+    validate_peer_workload(workload, source, destination)?;
     require(
-        workload.direct || source.group.kind == NodeKind::Client,
+        workload.direct || source.group.kind == NodeKind::Client || source.group.peers.is_some(),
         "from",
         format_args!(
             "{:?} is not a client, which requires `direct = true`",

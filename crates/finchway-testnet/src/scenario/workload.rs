@@ -29,6 +29,8 @@ pub struct Workload {
     pub response_size: Bounds<Size>,
     /// The time between the starts of consecutive exchanges or fetches of one flow.
     pub interval: Bounds<TimeSpan>,
+    /// The time within which all flows start their first exchange or fetch. Default: one interval.
+    pub start_spread: Option<TimeSpan>,
     /// The requests of one fetch, and the parallel connections that carry them.
     pub request_count: usize,
     pub connection_count: usize,
@@ -52,6 +54,7 @@ impl Default for Workload {
                 TimeSpan(Duration::from_millis(200)),
                 TimeSpan(Duration::from_secs(1)),
             ),
+            start_spread: None,
             request_count: 1,
             connection_count: 1,
         }
@@ -71,6 +74,8 @@ pub enum WorkloadKind {
     Upload,
     /// Back-to-back transfers, each on a new circuit.
     Churn,
+    /// One open stream without traffic.
+    Idle,
 }
 
 impl WorkloadKind {

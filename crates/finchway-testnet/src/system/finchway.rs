@@ -37,7 +37,7 @@ pub(super) fn start_network(daemons: &mut [Daemon], experiment: &Experiment) -> 
     ] {
         select_daemons(daemons, kind).try_for_each(Daemon::start)?;
         for daemon in select_daemons(daemons, kind) {
-            daemon.wait_until("ready", |daemon| is_ready(daemon, expected_relay_count))?;
+            daemon.wait_until_ready(expected_relay_count)?;
         }
     }
     Ok(())
@@ -107,7 +107,7 @@ fn configure_daemon(Daemon { host, node }: &mut Daemon, scheduler: SchedulerKind
 }
 
 /// An authority has nothing to list until relays start, so it only has to be listening.
-fn is_ready(daemon: &Daemon, expected_relay_count: usize) -> bool {
+pub(super) fn is_ready(daemon: &Daemon, expected_relay_count: usize) -> bool {
     let address = daemon.host.get_socket_address(Port::Metrics);
     let result = daemon.host.enter(|| {
         let relay_count =

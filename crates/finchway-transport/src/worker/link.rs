@@ -10,7 +10,7 @@ use std::{
 
 use finchway_protocol::{
     ProtocolError,
-    frame::{CircuitId, Frame},
+    frame::{CircuitId, Frame, HEARTBEAT_INTERVAL},
     reason::TeardownReason,
 };
 use finchway_scheduler::priority::{FlowId, LOW_RATE_BYTES_PER_SECOND};
@@ -26,9 +26,6 @@ use crate::{
     tcp_info::{read_receive_idle_time, read_unacknowledged_bytes},
     tls_session::{TlsSession, allow_would_block},
 };
-
-/// A link with circuits sends a heartbeat after this long without a write.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(1500);
 
 /// A link with circuits is dead after this long without a frame. It tolerates a 2 s pause of the
 /// peer, and leaves most of a second for the teardown to reach both ends within 5 s.

@@ -1,0 +1,410 @@
+//! The two ends of an emulated circuit, which carry the load protocol in stream messages.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail, ensure};
+use finchway_directory::RelayRecord;
+use finchway_protocol::cell::{Cell, CellSize};
+use finchway_protocol::frame::{CircuitId, CreateRequest, Frame};
+use finchway_protocol::handshake::Initiator;
+use finchway_protocol::message::{
+    ControlMessage, Message, OpenRequest, PayloadWriter, ResumePoint, StreamId, StreamMessage,
+    StreamToken, Target,
+};
+use finchway_protocol::onion::{Onion, ReportKind, TAG_SIZE};
+use finchway_protocol::reason::ResetReason;
+use finchway_protocol::stream::{DOWNLOAD_WINDOW, StreamReceiver};
+use tokio::sync::{mpsc, oneshot, watch};
+
+use super::link::Command;
+use crate::load::payload::{CorruptPayload, Payload};
+use crate::load::request::{ENDLESS, Request};
+
+const STREAM_ID: StreamId = StreamId(0);
+/// The tags of three hops.
+const CELL_OVERHEAD: usize = 3 * TAG_SIZE;
+/// A client acknowledges this many bytes without waiting for its timer.
+const ACKNOWLEDGEMENT_THRESHOLD: u64 = 48 * 1024;
+
+/// A flow's handle for sending requests. Dropping it closes the circuit.
+pub struct RequestSender {
+    link: mpsc::UnboundedSender<Command>,
+    circuit_id: CircuitId,
+}
+
+/// A flow's view of the response bytes that its link has verified.
+pub struct ResponseReceiver {
+    progress: watch::Receiver<Progress>,
+    failure: oneshot::Receiver<anyhow::Error>,
+    reported_bytes: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    circuit_id: Option<CircuitId>,
+    is_open: bool,
+    verified_bytes: u64,
+}
+
+impl RequestSender {
+    pub fn send_request(&self, request: Request) -> Result<()> {
+        send_command(&self.link, Command::Send(self.circuit_id, request))
+    }
+}
+
+impl Drop for RequestSender {
+    fn drop(&mut self) {
+        // A closed link has no circuits.
+        let _ = self.link.send(Command::Close(self.circuit_id));
+    }
+}
+
+impl ResponseReceiver {
+    /// Waits for the next `byte_count` bytes, and calls `on_progress` as they arrive.
+    pub async fn receive_bytes(
+        &mut self,
+        byte_count: u64,
+        mut on_progress: impl FnMut(usize),
+    ) -> Result<()> {
+        let end_offset = self.reported_bytes.saturating_add(byte_count);
+        while self.reported_bytes < end_offset {
+            let start_offset = self.reported_bytes;
+            let progress = self
+                .wait_until(|progress| progress.verified_bytes > start_offset)
+                .await?;
+            self.reported_bytes = progress.verified_bytes.min(end_offset);
+            on_progress((self.reported_bytes - start_offset) as usize);
+        }
+        Ok(())
+    }
+
+    async fn wait_until(&mut self, condition: impl FnMut(&Progress) -> bool) -> Result<Progress> {
+        let progress = self
+            .progress
+            .wait_for(condition)
+            .await
+            .map(|progress| *progress);
+        match progress {
+            Ok(progress) => Ok(progress),
+            Err(_) => Err((&mut self.failure).await.context("the link is closed")?),
+        }
+    }
+}
+
+pub struct ClientEnd {
+    position: u8,
+    initiator: Option<Initiator>,
+    onion: Onion,
+    /// The extend or open, and later the reset.
+    next_message: Option<Message<'static>>,
+    will_fail: bool,
+    /// Decides when acknowledgements are due, as in a real client.
+    receiver: StreamReceiver,
+    is_acknowledgement_due: bool,
+    progress: watch::Sender<Progress>,
+    failure: Option<oneshot::Sender<anyhow::Error>>,
+}
+
+impl ClientEnd {
+    /// Creates a circuit to `relay` on `link`, sends `first_message`, and waits for its answer.
+    pub async fn open(
+        link: &mpsc::UnboundedSender<Command>,
+        relay: &RelayRecord,
+        position: u8,
+        first_message: Message<'static>,
+        will_fail: bool,
+    ) -> Result<(ResponseReceiver, RequestSender)> {
+        let (initiator, handshake) = Initiator::start(&relay.identity, &relay.onion_key, position)?;
+        let (progress_sender, progress) = watch::channel(Progress::default());
+        let (failure_sender, failure) = oneshot::channel();
+        let client = Box::new(Self {
+            position,
+            initiator: Some(initiator),
+            onion: Onion::default(),
+            next_message: Some(first_message),
+            will_fail,
+            receiver: StreamReceiver::new(DOWNLOAD_WINDOW, Instant::now()),
+            is_acknowledgement_due: false,
+            progress: progress_sender,
+            failure: Some(failure_sender),
+        });
+        send_command(
+            link,
+            Command::Create(
+                CreateRequest {
+                    position,
+                    handshake,
+                },
+                client,
+            ),
+        )?;
+        let mut receiver = ResponseReceiver {
+            progress,
+            failure,
+            reported_bytes: 0,
+        };
+        let progress = receiver.wait_until(|progress| progress.is_open).await?;
+        let sender = RequestSender {
+            link: link.clone(),
+            circuit_id: progress
+                .circuit_id
+                .context("a cell preceded the handshake")?,
+        };
+        Ok((receiver, sender))
+    }
+
+    fn record_verified(&mut self, data: &[u8], now: Instant) -> Result<()> {
+        self.receiver.handle_data(data)?;
+        self.receiver.record_delivered(data.len(), usize::MAX, now);
+        self.is_acknowledgement_due |= self.receiver.is_acknowledgement_due()
+            || self.receiver.get_unacknowledged_bytes() >= ACKNOWLEDGEMENT_THRESHOLD;
+        self.progress
+            .send_modify(|progress| progress.verified_bytes += data.len() as u64);
+        Ok(())
+    }
+}
+
+/// The remainder of a request's or a response's body.
+struct Body {
+    payload: Payload,
+    remaining_bytes: u64,
+}
+
+pub struct CircuitEnd {
+    /// Absent at the destination's end, where the relay has already removed its layer.
+    client: Option<Box<ClientEnd>>,
+    /// The circuit crosses a peer that will pause.
+    pub will_fail: bool,
+    /// Each body with its request header, until that is sent.
+    outgoing: VecDeque<(Option<Request>, Body)>,
+    incoming: VecDeque<Body>,
+}
+
+impl CircuitEnd {
+    pub fn for_destination(will_fail: bool) -> Self {
+        Self {
+            client: None,
+            will_fail,
+            outgoing: VecDeque::new(),
+            incoming: VecDeque::new(),
+        }
+    }
+
+    pub fn for_client(client: Box<ClientEnd>) -> Self {
+        let end = Self::for_destination(client.will_fail);
+        Self {
+            client: Some(client),
+            ..end
+        }
+    }
+
+    pub fn push_request(&mut self, request: Request) {
+        let [request_body, response_body] = split_bodies(&request);
+        self.outgoing.push_back((Some(request), request_body));
+        self.incoming.push_back(response_body);
+    }
+
+    pub fn request_acknowledgement(&mut self) {
+        if let Some(client) = &mut self.client {
+            client.is_acknowledgement_due = client.receiver.has_unreported_progress();
+        }
+    }
+
+    /// Without a reset, an exit would keep the stream for the resume window.
+    pub fn reset_stream(&mut self) {
+        if let Some(client) = &mut self.client {
+            let reset = StreamMessage::Reset(ResetReason::ConnectionReset);
+            client.next_message = Some(Message::Stream(STREAM_ID, reset));
+        }
+    }
+
+    /// A failure at the destination's end reaches the client as a teardown.
+    pub fn report_failure(&mut self, error: anyhow::Error) {
+        if let Some(sender) = self
+            .client
+            .as_mut()
+            .and_then(|client| client.failure.take())
+        {
+            let _ = sender.send(error);
+        }
+    }
+
+    pub fn has_messages(&self) -> bool {
+        let client = self.client.as_ref();
+        !self.outgoing.is_empty()
+            || client.is_some_and(|client| {
+                client.next_message.is_some() || client.is_acknowledgement_due
+            })
+    }
+
+    pub fn is_bulk(&self) -> bool {
+        self.get_next_body_bytes() > ENDLESS / 2
+    }
+
+    /// Handles the answer to a create request, or a teardown.
+    pub fn handle_frame(&mut self, frame: Frame<'_>) -> Result<()> {
+        let client = self
+            .client
+            .as_mut()
+            .context("the client closed the circuit")?;
+        match (frame, client.initiator.take()) {
+            (Frame::Created { circuit_id, reply }, Some(initiator)) => {
+                let mut keys = initiator.finish(&reply)?;
+                // With the directions exchanged, a hop's layer is the client's layer for that hop.
+                std::mem::swap(&mut keys.forward, &mut keys.backward);
+                client.onion = Onion::for_hop(client.position, &keys);
+                client
+                    .progress
+                    .send_modify(|progress| progress.circuit_id = Some(circuit_id));
+                Ok(())
+            }
+            (Frame::Refused { reason, .. }, _) => bail!("the relay refused the circuit: {reason}"),
+            (Frame::Destroy { report, .. }, _) => {
+                let report = client.onion.open_report(ReportKind::Teardown, report);
+                bail!("the circuit was torn down: {}", report.reason)
+            }
+            (frame, _) => bail!("unexpected frame {frame:?}"),
+        }
+    }
+
+    pub fn handle_cell(&mut self, bytes: &[u8], now: Instant) -> Result<()> {
+        let mut cell = Cell::copy_from(bytes)?;
+        let mut payload = match &mut self.client {
+            Some(client) => client.onion.open_cell(&mut cell)?,
+            None => &cell,
+        };
+        while let Some(message) = Message::decode(&mut payload)? {
+            match (message, &mut self.client) {
+                (Message::Stream(_, StreamMessage::Data(data)), _) => {
+                    self.handle_data(data, now)?
+                }
+                // The emulated destination keeps no resend buffer to release.
+                (_, None) => {}
+                (
+                    Message::Control(ControlMessage::Extended(_))
+                    | Message::Stream(_, StreamMessage::Opened(_)),
+                    Some(client),
+                ) => client
+                    .progress
+                    .send_modify(|progress| progress.is_open = true),
+                (Message::Stream(_, StreamMessage::ReturnCredit(byte_count)), Some(client)) => {
+                    client.receiver.handle_returned_credit(byte_count)?;
+                }
+                (Message::Stream(_, StreamMessage::Acknowledge { .. }), _) => {}
+                (message, _) => bail!("the relay answered {message:?}"),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the next cell, sealed at a client, or `None` if there is nothing to send.
+    pub fn build_cell(&mut self) -> Result<Option<Cell>> {
+        if !self.has_messages() {
+            return Ok(None);
+        }
+        let small_payload_bytes = (CellSize::Small.to_bytes() - CELL_OVERHEAD) as u64;
+        let is_large = self.get_next_body_bytes() > 3 * small_payload_bytes;
+        let size = if is_large {
+            CellSize::Large
+        } else {
+            CellSize::Small
+        };
+        let mut cell = Cell::zeroed(size);
+        let mut writer = PayloadWriter::new(&mut cell[..size.to_bytes() - CELL_OVERHEAD]);
+        if let Some(client) = &mut self.client {
+            client.is_acknowledgement_due = false;
+            client
+                .receiver
+                .write_acknowledgement(STREAM_ID, 0, &mut writer);
+            client
+                .next_message
+                .take_if(|message| writer.append_message(message));
+        }
+        if let Some((request, body)) = self.outgoing.front_mut() {
+            if let Some(request) = request.take() {
+                append_data(&mut writer, request.encode_header().as_flattened());
+            }
+            let length = body
+                .remaining_bytes
+                .min(writer.get_data_capacity(STREAM_ID) as u64);
+            if length > 0 {
+                append_data(&mut writer, body.payload.take_chunk(length as usize));
+            }
+            body.remaining_bytes -= length;
+            self.outgoing
+                .pop_front_if(|(_, body)| body.remaining_bytes == 0);
+        }
+        if let Some(client) = &mut self.client {
+            client.onion.seal_cell(&mut cell)?;
+        }
+        Ok(Some(cell))
+    }
+
+    fn get_next_body_bytes(&self) -> u64 {
+        self.outgoing
+            .front()
+            .map_or(0, |(_, body)| body.remaining_bytes)
+    }
+
+    fn handle_data(&mut self, data: &[u8], now: Instant) -> Result<()> {
+        let mut remainder = data;
+        while let Some(body) = self.incoming.front_mut()
+            && !remainder.is_empty()
+        {
+            let chunk;
+            (chunk, remainder) =
+                remainder.split_at(body.remaining_bytes.min(remainder.len() as u64) as usize);
+            body.payload.verify_chunk(chunk)?;
+            body.remaining_bytes -= chunk.len() as u64;
+            self.incoming.pop_front_if(|body| body.remaining_bytes == 0);
+        }
+        if let Some(client) = &mut self.client {
+            ensure!(remainder.is_empty(), CorruptPayload);
+            client.record_verified(data, now)?;
+        } else if !remainder.is_empty() {
+            // A header is always a message of its own.
+            let [request_body, response_body] = split_bodies(&Request::decode_header(remainder)?);
+            self.incoming.push_back(request_body);
+            self.outgoing.push_back((None, response_body));
+        }
+        Ok(())
+    }
+}
+
+/// Returns the message that makes an exit connect to `destination`.
+pub fn create_open(destination: SocketAddr) -> Message<'static> {
+    let request = OpenRequest {
+        token: StreamToken(rand::random()),
+        epoch: 0,
+        resume_point: ResumePoint {
+            received_offset: 0,
+            credit: DOWNLOAD_WINDOW,
+        },
+        target: Some(Target {
+            host: destination.ip().to_string(),
+            port: destination.port(),
+        }),
+        data_age_ms: 0,
+    };
+    Message::Stream(STREAM_ID, StreamMessage::Open(request))
+}
+
+fn split_bodies(request: &Request) -> [Body; 2] {
+    request
+        .describe_bodies()
+        .map(|(seed, remaining_bytes)| Body {
+            payload: Payload::new(seed),
+            remaining_bytes,
+        })
+}
+
+fn append_data(writer: &mut PayloadWriter<'_>, data: &[u8]) {
+    let is_appended = writer.append_message(&Message::Stream(STREAM_ID, StreamMessage::Data(data)));
+    assert!(is_appended, "{} bytes of data fit the cell", data.len());
+}
+
+fn send_command(link: &mpsc::UnboundedSender<Command>, command: Command) -> Result<()> {
+    link.send(command).ok().context("the link is closed")
+}

@@ -1,0 +1,336 @@
+//! One peer's link to the relay: frames, credit and heartbeats.
+
+use std::collections::VecDeque;
+use std::os::fd::AsFd;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use finchway_protocol::cell::CellSize;
+use finchway_protocol::credit::{CIRCUIT_WINDOW, ReceiveWindow, SendCredit};
+use finchway_protocol::frame::{
+    CircuitId, CreateRequest, Frame, HEARTBEAT_INTERVAL, MAX_FRAME_SIZE,
+};
+use finchway_protocol::handshake::REPLY_SIZE;
+use finchway_transport::tcp_info::read_tcp_info;
+use finchway_transport::tls::TlsStream;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
+use tokio::sync::mpsc;
+
+use super::circuit::{CircuitEnd, ClientEnd};
+use crate::load::request::Request;
+use crate::records::TeardownRecords;
+use crate::timeline::Clock;
+
+/// The most that a new request or response waits behind.
+const MAX_WRITE_BYTES: usize = 128 * 1024;
+const QUANTUM_BYTES: usize = 64 * 1024;
+/// The data path adds the same time to a link's RTT to size its windows.
+const CREDIT_LOOP_DELAY: Duration = Duration::from_millis(5);
+/// How long a client holds back a small stream acknowledgement.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(2);
+
+pub enum Command {
+    Create(CreateRequest, Box<ClientEnd>),
+    Send(CircuitId, Request),
+    Close(CircuitId),
+}
+
+pub struct PeerLink<'a> {
+    stream: TlsStream,
+    commands: mpsc::UnboundedReceiver<Command>,
+    clock: Clock,
+    teardowns: &'a Mutex<TeardownRecords>,
+    channels: HashMap<CircuitId, Channel>,
+    next_circuit_id: u32,
+    /// Channels that may have something to send, with those that are not bulk in front.
+    ready_channels: VecDeque<CircuitId>,
+    acknowledgement_timers: VecDeque<(Instant, CircuitId)>,
+    output: Output,
+    round_trip: Duration,
+    now: Instant,
+}
+
+struct Channel {
+    end: CircuitEnd,
+    credit: SendCredit,
+    window: ReceiveWindow,
+    is_ready: bool,
+    has_acknowledgement_timer: bool,
+}
+
+/// Encoded frames. `bytes` never shrinks, so that it is initialized only once.
+#[derive(Default)]
+struct Output {
+    bytes: Vec<u8>,
+    length: usize,
+}
+
+impl Output {
+    fn push_frame(&mut self, frame: &Frame<'_>) {
+        let capacity = self.bytes.len().max(self.length + MAX_FRAME_SIZE);
+        self.bytes.resize(capacity, 0);
+        self.length += frame.encode(&mut self.bytes[self.length..]);
+    }
+}
+
+impl Channel {
+    /// Appends one cell to `output`. Returns false without messages or credit.
+    fn send_cell(
+        &mut self,
+        circuit_id: CircuitId,
+        output: &mut Output,
+        now: Instant,
+    ) -> Result<bool> {
+        if self.credit.get_available() < CellSize::Large.to_bytes() {
+            return Ok(false);
+        }
+        let Some(cell) = self.end.build_cell()? else {
+            return Ok(false);
+        };
+        self.credit.record_sent(cell.len(), now);
+        output.push_frame(&Frame::Cell {
+            circuit_id,
+            is_backlogged: self.end.is_bulk(),
+            cell: &cell,
+        });
+        Ok(true)
+    }
+}
+
+impl<'a> PeerLink<'a> {
+    pub fn new(
+        mut stream: TlsStream,
+        commands: mpsc::UnboundedReceiver<Command>,
+        clock: Clock,
+        teardowns: &'a Mutex<TeardownRecords>,
+    ) -> Result<Self> {
+        if let TlsStream::Client(stream) = &mut stream {
+            stream.get_mut().1.set_buffer_limit(None);
+        }
+        let socket = stream.get_ref().0.as_fd().try_clone_to_owned()?;
+        Ok(Self {
+            round_trip: read_tcp_info(&socket.into())?.min_rtt + CREDIT_LOOP_DELAY,
+            stream,
+            commands,
+            clock,
+            teardowns,
+            channels: HashMap::default(),
+            next_circuit_id: 1,
+            ready_channels: VecDeque::new(),
+            acknowledgement_timers: VecDeque::new(),
+            output: Output::default(),
+            now: Instant::now(),
+        })
+    }
+
+    /// Runs until the link fails. A relay always reads its links, so a write cannot deadlock.
+    pub async fn exchange_frames(&mut self) -> Result<()> {
+        let mut input = Vec::new();
+        let mut last_written_at = self.now;
+        let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        loop {
+            let has_output = self.output.length > 0 || !self.ready_channels.is_empty();
+            tokio::select! {
+                biased;
+                Some(command) = self.commands.recv() => self.handle_command(command)?,
+                plaintext = self.stream.fill_buf() => {
+                    let plaintext = plaintext?;
+                    let length = plaintext.len();
+                    ensure!(length > 0, "the relay closed the link");
+                    input.extend_from_slice(plaintext);
+                    self.stream.consume(length);
+                    self.handle_frames(&mut input)?;
+                }
+                () = &mut timer => timer.as_mut().reset(self.run_timers(last_written_at).into()),
+                () = tokio::task::consume_budget(), if has_output => {
+                    if self.write_output().await? {
+                        last_written_at = self.now;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns when to call this again. A later acknowledgement timer cannot be due before that.
+    fn run_timers(&mut self, last_written_at: Instant) -> Instant {
+        self.now = Instant::now();
+        let mut heartbeat_at = last_written_at + HEARTBEAT_INTERVAL;
+        if heartbeat_at <= self.now {
+            self.output.push_frame(&Frame::Heartbeat);
+            heartbeat_at = self.now + HEARTBEAT_INTERVAL;
+        }
+        while let Some((_, id)) = self
+            .acknowledgement_timers
+            .pop_front_if(|(due_at, _)| *due_at <= self.now)
+        {
+            self.update_channel(id, |channel| {
+                channel.has_acknowledgement_timer = false;
+                channel.end.request_acknowledgement();
+                Ok(())
+            });
+        }
+        let acknowledgement_at = self
+            .acknowledgement_timers
+            .front()
+            .map(|&(due_at, _)| due_at);
+        heartbeat_at.min(acknowledgement_at.unwrap_or(self.now + ACKNOWLEDGEMENT_DELAY))
+    }
+
+    /// Returns whether anything was written.
+    async fn write_output(&mut self) -> Result<bool> {
+        self.now = Instant::now();
+        while self.output.length < MAX_WRITE_BYTES
+            && let Some(id) = self.ready_channels.pop_front()
+        {
+            let Some(channel) = self.channels.get_mut(&id) else {
+                continue;
+            };
+            let limit = self.output.length + QUANTUM_BYTES;
+            while channel.is_ready && self.output.length < limit {
+                channel.is_ready = channel.send_cell(id, &mut self.output, self.now)?;
+            }
+            self.ready_channels.extend(channel.is_ready.then_some(id));
+        }
+        let length = std::mem::take(&mut self.output.length);
+        self.stream.write_all(&self.output.bytes[..length]).await?;
+        self.stream.flush().await?;
+        Ok(length > 0)
+    }
+
+    fn handle_command(&mut self, command: Command) -> Result<()> {
+        match command {
+            Command::Create(request, client) => {
+                let circuit_id = CircuitId(self.next_circuit_id);
+                self.next_circuit_id += 2;
+                self.insert_channel(circuit_id, CircuitEnd::for_client(client));
+                self.output.push_frame(&Frame::Create {
+                    circuit_id,
+                    request,
+                });
+            }
+            Command::Send(id, request) => self.update_channel(id, |channel| {
+                channel.end.push_request(request);
+                Ok(())
+            }),
+            Command::Close(circuit_id) => {
+                if let Some(mut channel) = self.channels.remove(&circuit_id) {
+                    channel.end.reset_stream();
+                    channel.send_cell(circuit_id, &mut self.output, self.now)?;
+                    self.send_destroy(circuit_id);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Handles and removes the complete frames of `input`.
+    fn handle_frames(&mut self, input: &mut Vec<u8>) -> Result<()> {
+        self.now = Instant::now();
+        let mut remainder = &input[..];
+        while let Some(frame) = Frame::decode(&mut remainder)? {
+            self.handle_frame(frame)?;
+        }
+        input.drain(..input.len() - remainder.len());
+        Ok(())
+    }
+
+    fn handle_frame(&mut self, frame: Frame<'_>) -> Result<()> {
+        let Some(id) = frame.get_circuit_id() else {
+            return Ok(());
+        };
+        match frame {
+            Frame::Cell { cell, .. } => self
+                .handle_cell(id, cell)
+                .context("the relay exceeded its credit")?,
+            Frame::Create { request, .. } => {
+                self.insert_channel(id, CircuitEnd::for_destination(request.handshake[0] != 0));
+                self.output.push_frame(&Frame::Created {
+                    circuit_id: id,
+                    reply: [0; REPLY_SIZE],
+                });
+            }
+            Frame::Destroy { .. }
+                if self
+                    .channels
+                    .get(&id)
+                    .is_some_and(|channel| channel.end.will_fail) =>
+            {
+                // The channel stays, so that its flow reports no error.
+                self.teardowns.lock().times.push(self.clock.now());
+            }
+            _ => self.update_channel(id, |channel| {
+                match frame {
+                    Frame::Credit { byte_count, .. } => channel.credit.add_grant(byte_count),
+                    Frame::ReturnCredit { byte_count, .. } => {
+                        channel.window.record_returned(byte_count)?
+                    }
+                    _ => channel.end.handle_frame(frame)?,
+                }
+                Ok(())
+            }),
+        }
+        Ok(())
+    }
+
+    fn handle_cell(&mut self, circuit_id: CircuitId, cell: &[u8]) -> Result<()> {
+        let now = self.now;
+        let Some(channel) = self.channels.get_mut(&circuit_id) else {
+            return Ok(());
+        };
+        channel.window.record_received(cell.len())?;
+        channel
+            .window
+            .record_drained(cell.len(), self.round_trip, now);
+        if let Some(byte_count) = channel.window.take_grant(usize::MAX) {
+            self.output.push_frame(&Frame::Credit {
+                circuit_id,
+                byte_count,
+            });
+        }
+        if !std::mem::replace(&mut channel.has_acknowledgement_timer, true) {
+            self.acknowledgement_timers
+                .push_back((now + ACKNOWLEDGEMENT_DELAY, circuit_id));
+        }
+        self.update_channel(circuit_id, |channel| channel.end.handle_cell(cell, now));
+        Ok(())
+    }
+
+    /// Applies `update`, and then schedules the channel, or closes it after an error.
+    fn update_channel(&mut self, id: CircuitId, update: impl FnOnce(&mut Channel) -> Result<()>) {
+        let Some(channel) = self.channels.get_mut(&id) else {
+            return;
+        };
+        if let Err(error) = update(channel) {
+            channel.end.report_failure(error);
+            self.channels.remove(&id);
+            self.send_destroy(id);
+        } else if !channel.is_ready && channel.end.has_messages() {
+            channel.is_ready = true;
+            if channel.end.is_bulk() {
+                self.ready_channels.push_back(id);
+            } else {
+                self.ready_channels.push_front(id);
+            }
+        }
+    }
+
+    fn insert_channel(&mut self, id: CircuitId, end: CircuitEnd) {
+        let channel = Channel {
+            end,
+            credit: SendCredit::new(CIRCUIT_WINDOW, self.now),
+            window: ReceiveWindow::new(CIRCUIT_WINDOW, self.now),
+            is_ready: false,
+            has_acknowledgement_timer: false,
+        };
+        self.channels.insert(id, channel);
+    }
+
+    fn send_destroy(&mut self, circuit_id: CircuitId) {
+        self.output.push_frame(&Frame::Destroy {
+            circuit_id,
+            report: Default::default(),
+        });
+    }
+}
