@@ -22,6 +22,11 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Window bytes per byte drained within one round trip.
 const WINDOW_GAIN: f32 = 3.0;
 
+/// The window also covers the longest recent stall of either link, up to TCP's minimum
+/// retransmission timeout, so that a stall on one hop does not idle the other hops.
+const MAX_STALL: Duration = Duration::from_millis(200);
+const STALL_TIME_CONSTANT: Duration = Duration::from_secs(5);
+
 /// The receiver stops reserving memory for credit that is neither used nor returned in this time,
 /// so that a peer cannot hold the memory budget with idle circuits.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -89,6 +94,8 @@ pub struct ReceiveWindow {
     /// Drained bytes, decayed with the round trip as time constant.
     recently_drained: f32,
     last_drained_at: Instant,
+    /// The longest recent interval between two drains, in seconds.
+    stall_seconds: f32,
 }
 
 impl ReceiveWindow {
@@ -99,6 +106,7 @@ impl ReceiveWindow {
             queued: 0,
             recently_drained: 0.0,
             last_drained_at: now,
+            stall_seconds: 0.0,
         }
     }
 
@@ -123,7 +131,11 @@ impl ReceiveWindow {
     pub fn record_drained(&mut self, byte_count: usize, round_trip: Duration, now: Instant) {
         self.queued = subtract_credit(self.queued, byte_count).expect("the bytes were received");
         let elapsed = now.duration_since(self.last_drained_at);
-        let decay = (-elapsed.div_duration_f32(round_trip.max(Duration::from_micros(1)))).exp();
+        let retained = self.stall_seconds / (1.0 + elapsed.div_duration_f32(STALL_TIME_CONSTANT));
+        self.stall_seconds = retained.max(elapsed.min(MAX_STALL).as_secs_f32());
+        let horizon_seconds =
+            round_trip.max(Duration::from_micros(1)).as_secs_f32() + self.stall_seconds / 2.0;
+        let decay = (-elapsed.as_secs_f32() / horizon_seconds).exp();
         self.recently_drained = self.recently_drained * decay + byte_count as f32;
         self.last_drained_at = now;
     }

@@ -11,8 +11,10 @@ const INITIAL_CAP_BYTES: f64 = 64.0 * 1024.0;
 const MIN_CAP_SEGMENTS: usize = 3;
 /// Shortest interval between two adjustments; otherwise it is one RTT.
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(10);
-/// Share of the tolerated queueing delay that the cap converges to.
-const TARGET_DELAY_RATIO: f64 = 0.6;
+/// The queueing delay that the cap converges to.
+const TARGET_DELAY: Duration = Duration::from_millis(10);
+/// Above this queueing delay the cap is cut at once.
+const TOLERATED_DELAY: Duration = Duration::from_millis(16);
 /// Time for which a queue may outlast cuts of the cap before it counts as another sender's.
 const FOREIGN_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 const SUSPENSION_DURATION: Duration = Duration::from_secs(15);
@@ -73,14 +75,17 @@ impl InFlightCap {
         self.round.peak_in_flight_bytes = self.round.peak_in_flight_bytes.max(in_flight_bytes);
     }
 
-    /// Adjusts the cap toward a queue shorter than `tolerated_delay` if a round has ended.
-    pub fn handle_sample(&mut self, sample: &TcpSample, tolerated_delay: Duration, now: Instant) {
+    /// Adjusts the cap if a round has ended. `shared_delay` is not attributed to this socket.
+    pub fn handle_sample(&mut self, sample: &TcpSample, shared_delay: Duration, now: Instant) {
+        let queue_delay = sample
+            .smoothed_rtt
+            .saturating_sub(sample.min_rtt + shared_delay);
         let min_cap_bytes = (MIN_CAP_SEGMENTS * sample.mss) as f64;
         if now - self.round.started_at >= sample.smoothed_rtt.max(MIN_ROUND_DURATION) {
             // The RTT of a nearly idle socket measures delayed ACKs, not a queue.
             if self.round.peak_in_flight_bytes > 2 * sample.mss {
-                self.update_state(sample, tolerated_delay, now);
-                self.adjust_cap(sample, tolerated_delay);
+                self.update_state(sample, queue_delay, now);
+                self.adjust_cap(sample, queue_delay);
             }
             self.round = Round {
                 started_at: now,
@@ -91,19 +96,17 @@ impl InFlightCap {
         self.cap_bytes = self.cap_bytes.max(min_cap_bytes);
     }
 
-    fn adjust_cap(&mut self, sample: &TcpSample, tolerated_delay: Duration) {
+    fn adjust_cap(&mut self, sample: &TcpSample, queue_delay: Duration) {
         let rtt = sample
             .smoothed_rtt
             .max(Duration::from_micros(1))
             .as_secs_f64();
-        let queue_delay = rtt - sample.min_rtt.as_secs_f64();
-        let target_delay = TARGET_DELAY_RATIO * tolerated_delay.as_secs_f64();
         let peak_bytes = self.round.peak_in_flight_bytes as f64;
-        let relative_error = (target_delay - queue_delay) / rtt;
-        if queue_delay > target_delay / 2.0 {
+        let relative_error = (TARGET_DELAY.as_secs_f64() - queue_delay.as_secs_f64()) / rtt;
+        if queue_delay > TARGET_DELAY / 2 {
             self.clear_round_count = 0;
         }
-        if queue_delay > tolerated_delay.as_secs_f64() {
+        if queue_delay > TOLERATED_DELAY {
             self.cap_bytes = self.cap_bytes.min(peak_bytes * (1.0 + relative_error));
         } else if relative_error < 0.0 || 2.0 * peak_bytes >= self.cap_bytes {
             // Half the error per round, because the RTT shows a change one round late.
@@ -114,12 +117,12 @@ impl InFlightCap {
     }
 
     /// Cutting the cap leaves the delivery rate unchanged if the queue is this socket's own.
-    fn update_state(&mut self, sample: &TcpSample, tolerated_delay: Duration, now: Instant) {
+    fn update_state(&mut self, sample: &TcpSample, queue_delay: Duration, now: Instant) {
         let acked_bytes = sample
             .acked_bytes
             .saturating_sub(self.round.initial_acked_bytes);
         let rate = acked_bytes as f64 / (now - self.round.started_at).as_secs_f64();
-        let is_queued = sample.smoothed_rtt > sample.min_rtt + tolerated_delay;
+        let is_queued = queue_delay > TARGET_DELAY;
         if let State::Suspended { .. } = self.state {
             self.cap_bytes = self.round.peak_in_flight_bytes as f64;
         }
@@ -146,8 +149,6 @@ impl InFlightCap {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    const TOLERATED_DELAY: Duration = Duration::from_millis(13);
 
     /// A window-limited sender behind one FIFO.
     struct Path {
@@ -189,7 +190,7 @@ mod tests {
                 self.sample.acked_bytes += in_flight_bytes as u64;
                 self.cap.record_in_flight(in_flight_bytes);
                 self.cap
-                    .handle_sample(&self.sample, TOLERATED_DELAY, self.now);
+                    .handle_sample(&self.sample, Duration::ZERO, self.now);
                 // The sender learns the RTT of a round during the next round.
                 self.sample.smoothed_rtt = rtt;
             }

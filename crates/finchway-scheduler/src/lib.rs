@@ -1,5 +1,6 @@
 //! Priority, progress floor, write limit, pacer and uplink estimator, without I/O.
 
+mod congestion_control;
 mod estimator;
 mod in_flight_cap;
 mod kind;
@@ -9,6 +10,7 @@ mod probe;
 mod tcp_sample;
 mod write_limit;
 
+pub use congestion_control::{CongestionControl, CongestionControlSelector};
 pub use estimator::{DelaySample, UplinkCounters, UplinkEstimator};
 pub use in_flight_cap::InFlightCap;
 pub use kind::{SchedulerKind, Urgency};

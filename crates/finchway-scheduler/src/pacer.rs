@@ -11,15 +11,15 @@ use crate::Urgency;
 /// that a late wake-up loses no throughput.
 const BUCKET_DEPTH: Duration = Duration::from_millis(2);
 /// Transmission time of one bulk write, and so the longest that it delays an interactive cell.
-const BATCH_DURATION: Duration = Duration::from_millis(1);
+const BATCH_DURATION: Duration = Duration::from_micros(600);
 /// More than one segment, so that the peer acknowledges the write without delay.
 const MIN_BATCH_BYTES: usize = 2048;
 /// Larger writes save no further CPU time.
 const MAX_BATCH_BYTES: usize = 128 * 1024;
 /// Urgent writes may run ahead of the rate by this time plus [`OVERDRAFT_BYTES`].
 const OVERDRAFT_DURATION: Duration = Duration::from_millis(10);
-/// One low-rate burst with its overhead.
-const OVERDRAFT_BYTES: usize = 20 * 1024;
+/// Leaves room for one low-rate burst beyond the floor's overdraft.
+const OVERDRAFT_BYTES: usize = 30 * 1024;
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
 
 /// A token bucket in virtual-scheduling form: its state is the time at which all bytes charged so
@@ -29,8 +29,9 @@ pub struct Pacer {
     epoch: Instant,
     idle_at_nanos: AtomicU64,
     rate: AtomicU64,
+    depth_nanos: AtomicU64,
     charged_bytes: AtomicU64,
-    has_refused: AtomicBool,
+    was_exhausted: AtomicBool,
 }
 
 impl Pacer {
@@ -40,8 +41,9 @@ impl Pacer {
             epoch: now,
             idle_at_nanos: AtomicU64::new(0),
             rate: AtomicU64::new(rate.max(1)),
+            depth_nanos: AtomicU64::new(BUCKET_DEPTH.as_nanos() as u64),
             charged_bytes: AtomicU64::new(0),
-            has_refused: AtomicBool::new(false),
+            was_exhausted: AtomicBool::new(false),
         }
     }
 
@@ -51,6 +53,12 @@ impl Pacer {
 
     pub fn set_rate(&self, rate: u64) {
         self.rate.store(rate.max(1), Relaxed);
+    }
+
+    /// Deepens the bucket by `margin`, for a process whose wake-ups are late.
+    pub fn set_scheduling_margin(&self, margin: Duration) {
+        self.depth_nanos
+            .store((BUCKET_DEPTH + margin).as_nanos() as u64, Relaxed);
     }
 
     /// Returns the total of all charges.
@@ -64,21 +72,22 @@ impl Pacer {
             .clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES)
     }
 
-    /// Returns whether a write has been refused since the previous call.
-    pub fn take_has_refused(&self) -> bool {
-        self.has_refused.swap(false, Relaxed)
+    /// Returns whether a write has found the bucket empty since the previous call.
+    pub fn take_was_exhausted(&self) -> bool {
+        self.was_exhausted.swap(false, Relaxed)
     }
 
     /// Returns the size of the next write, or the time at which to ask again.
     pub fn check_write(&self, urgency: Urgency, now: Instant) -> Result<usize, Instant> {
-        let ready_at_nanos = self
-            .idle_at_nanos
-            .load(Relaxed)
-            .saturating_sub(self.compute_overdraft_nanos(urgency));
-        if ready_at_nanos <= self.convert_to_nanos(now) {
+        let (idle_at_nanos, now_nanos) =
+            (self.idle_at_nanos.load(Relaxed), self.convert_to_nanos(now));
+        if idle_at_nanos > now_nanos {
+            self.was_exhausted.store(true, Relaxed);
+        }
+        let ready_at_nanos = idle_at_nanos.saturating_sub(self.compute_overdraft_nanos(urgency));
+        if ready_at_nanos <= now_nanos {
             return Ok(self.get_batch_bytes());
         }
-        self.has_refused.store(true, Relaxed);
         Err(self.epoch + Duration::from_nanos(ready_at_nanos))
     }
 
@@ -95,7 +104,7 @@ impl Pacer {
             .load(Relaxed)
             .saturating_sub(self.convert_to_nanos(now));
         let free_nanos =
-            (self.compute_overdraft_nanos(Urgency::Interactive) / 2).saturating_sub(debt_nanos);
+            (self.compute_overdraft_nanos(Urgency::Floor) * 3 / 4).saturating_sub(debt_nanos);
         self.charge(
             wire_bytes,
             self.compute_transmission_nanos(wire_bytes).min(free_nanos),
@@ -107,19 +116,21 @@ impl Pacer {
         self.charged_bytes.fetch_add(wire_bytes as u64, Relaxed);
         let earliest_nanos = self
             .convert_to_nanos(now)
-            .saturating_sub(BUCKET_DEPTH.as_nanos() as u64);
+            .saturating_sub(self.depth_nanos.load(Relaxed));
         self.idle_at_nanos.fetch_max(earliest_nanos, Relaxed);
         self.idle_at_nanos.fetch_add(cost_nanos, Relaxed);
     }
 
-    /// The floor may overdraw furthest, so that interactive overload cannot stall bulk circuits.
+    /// Unpaced traffic, the floor and interactive writes may overdraw by increasing amounts, so
+    /// none of them can block a later one.
     fn compute_overdraft_nanos(&self, urgency: Urgency) -> u64 {
-        let overdraft_bytes = match urgency {
-            Urgency::Bulk => return 0,
-            Urgency::Interactive => OVERDRAFT_BYTES,
-            Urgency::Floor => OVERDRAFT_BYTES + MIN_BATCH_BYTES,
-        };
-        OVERDRAFT_DURATION.as_nanos() as u64 + self.compute_transmission_nanos(overdraft_bytes)
+        let max_nanos =
+            OVERDRAFT_DURATION.as_nanos() as u64 + self.compute_transmission_nanos(OVERDRAFT_BYTES);
+        match urgency {
+            Urgency::Bulk => 0,
+            Urgency::Floor => max_nanos / 3,
+            Urgency::Interactive => max_nanos,
+        }
     }
 
     fn compute_transmission_nanos(&self, byte_count: usize) -> u64 {
@@ -164,11 +175,11 @@ mod tests {
         let pacer = Pacer::new(RATE, start);
         let now = start + Duration::from_secs(60);
         assert_eq!(write_until_refused(&pacer, Urgency::Bulk, now), 10_500);
+        assert_eq!(write_until_refused(&pacer, Urgency::Floor, now), 26_500);
         assert_eq!(
             write_until_refused(&pacer, Urgency::Interactive, now),
-            70_000
+            54_000
         );
-        assert_eq!(write_until_refused(&pacer, Urgency::Floor, now), 2500);
     }
 
     #[test]

@@ -124,15 +124,11 @@ impl Probe {
     }
 
     fn compute_result(&self) -> ProbeStatus {
-        if self.result.queue_delay.is_zero() {
-            return ProbeStatus::Complete(self.result);
-        }
-        match self.result.queue_delay.checked_sub(self.ack_delay) {
-            Some(queue_delay) => ProbeStatus::Complete(DelaySample {
-                queue_delay,
-                ..self.result
-            }),
-            None => ProbeStatus::Inconclusive,
+        let delay = self.result.queue_delay;
+        if delay.is_zero() || delay >= self.ack_delay {
+            ProbeStatus::Complete(self.result)
+        } else {
+            ProbeStatus::Inconclusive
         }
     }
 }

@@ -11,6 +11,7 @@ pub const UNSENT_LOW_WATER_BYTES: usize = 2 * MIN_UNSENT_BYTES;
 const MIN_UNSENT_BYTES: usize = 2048;
 /// Transmission time of the bulk bytes that may wait unsent; it covers one late wake-up.
 const UNSENT_DURATION: Duration = Duration::from_millis(1);
+const MAX_REFILL_SEGMENTS: usize = 6;
 /// Upper bound on those bytes, for paths whose RTT is too short to give a meaningful rate.
 const MAX_UNSENT_BYTES: usize = 128 * 1024;
 /// Interactive bytes that may wait unsent behind the bulk bytes: one low-rate burst.
@@ -79,8 +80,12 @@ impl WriteLimit {
     /// Replaces the grants. `in_flight_cap_bytes` is the bound from layer 2.
     pub fn handle_sample(&mut self, sample: &TcpSample, in_flight_cap_bytes: usize, now: Instant) {
         let paced_bytes = (sample.pacing_rate as f64 * UNSENT_DURATION.as_secs_f64()) as usize;
+        // One ACK releases several segments. If fewer are queued, TCP spends its window on short ones.
+        let refill_bytes = (sample.cwnd_segments / 4).min(MAX_REFILL_SEGMENTS) * sample.mss;
         let queue_bytes = sample.compute_free_window_bytes()
-            + paced_bytes.clamp(MIN_UNSENT_BYTES, MAX_UNSENT_BYTES);
+            + paced_bytes
+                .max(refill_bytes)
+                .clamp(MIN_UNSENT_BYTES, MAX_UNSENT_BYTES);
         let free_cap_bytes = in_flight_cap_bytes.saturating_sub(sample.compute_in_flight_bytes());
         self.bulk_bytes = queue_bytes
             .min(free_cap_bytes)

@@ -43,7 +43,7 @@ pub struct WriteGate {
     probed_at: Instant,
     delay_samples: Vec<DelaySample>,
     /// The result of the latest [`Uplink::update_estimate`], and its time.
-    delay_threshold: Option<Duration>,
+    shared_delay: Option<Duration>,
     estimated_at: Instant,
     kist_rounds: KistRounds,
 }
@@ -58,7 +58,7 @@ impl WriteGate {
             next_poll_at: None,
             probed_at: now,
             delay_samples: Vec::new(),
-            delay_threshold: Some(Duration::ZERO),
+            shared_delay: Some(Duration::ZERO),
             estimated_at: now,
             kist_rounds: KistRounds::new(now),
         }
@@ -127,7 +127,9 @@ impl WriteGate {
             if is_probe_due && urgency != Urgency::Interactive {
                 self.start_probe(index, byte_count, now);
             }
-            self.update_estimate(now);
+            if now - self.estimated_at >= PROBE_INTERVAL {
+                self.update_estimate(None, now);
+            }
         }
         self.uplink
             .pacer
@@ -145,9 +147,11 @@ impl WriteGate {
     /// Polls the probes that are due. Call it once per event loop iteration.
     pub fn handle_timeouts(&mut self, now: Instant) {
         self.kist_rounds.finish_iteration();
-        if self.next_poll_at.is_some_and(|poll_at| poll_at <= now) {
+        if let Some(poll_at) = self.next_poll_at
+            && poll_at <= now
+        {
             self.poll_probes(now);
-            self.update_estimate(now);
+            self.update_estimate(Some(now - poll_at), now);
         }
     }
 
@@ -178,7 +182,7 @@ impl WriteGate {
             if socket.sample.unsent_bytes > 0
                 || socket.bytes_since_sample > socket.sample.compute_free_window_bytes()
             {
-                socket.refresh_sample(&self.uplink, self.delay_threshold, now);
+                socket.refresh_sample(&self.uplink, self.shared_delay, now);
                 unsent_bytes += socket.sample.unsent_bytes as u64;
             }
         }
@@ -197,7 +201,7 @@ impl WriteGate {
             .bytes_since_sample
             .clamp(1, self.uplink.pacer.get_batch_bytes());
         if socket.limit.get_granted_bytes(urgency, now) < sufficient_bytes {
-            socket.refresh_sample(&self.uplink, self.delay_threshold, now);
+            socket.refresh_sample(&self.uplink, self.shared_delay, now);
         }
         match socket.limit.get_granted_bytes(urgency, now) {
             0 => Err(socket.limit.schedule_retry(&socket.sample, now)),
@@ -218,7 +222,7 @@ impl WriteGate {
     fn start_probe(&mut self, index: usize, write_bytes: usize, now: Instant) {
         self.probed_at = now;
         let socket = get_socket(&mut self.sockets, index);
-        socket.refresh_sample(&self.uplink, self.delay_threshold, now);
+        socket.refresh_sample(&self.uplink, self.shared_delay, now);
         let Ok(queued_bytes) = read_unacknowledged_bytes(&socket.stream) else {
             return;
         };
@@ -246,7 +250,7 @@ impl WriteGate {
             }
             let socket = get_socket(&mut self.sockets, *index);
             if !socket.limit.get_sample_age(now).is_zero() {
-                socket.refresh_sample(&self.uplink, self.delay_threshold, now);
+                socket.refresh_sample(&self.uplink, self.shared_delay, now);
             }
             let status = probe.handle_sample(&socket.sample, charged_bytes, now);
             if let ProbeStatus::Complete(sample) = status {
@@ -261,13 +265,11 @@ impl WriteGate {
             .min();
     }
 
-    fn update_estimate(&mut self, now: Instant) {
-        if !self.delay_samples.is_empty() || now - self.estimated_at >= PROBE_INTERVAL {
-            self.estimated_at = now;
-            self.delay_threshold = self
-                .uplink
-                .update_estimate(self.delay_samples.drain(..), now);
-        }
+    fn update_estimate(&mut self, poll_lateness: Option<Duration>, now: Instant) {
+        self.estimated_at = now;
+        self.shared_delay =
+            self.uplink
+                .update_estimate(self.delay_samples.drain(..), poll_lateness, now);
     }
 }
 

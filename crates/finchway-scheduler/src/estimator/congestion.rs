@@ -1,43 +1,40 @@
-//! A run of queueing without a quiet interval, and what its shape says about its cause.
+//! Tells another sender's queue from this sender's own by how long it outlasts cuts.
 
 use std::time::{Duration, Instant};
 
+/// Time without a queue cancels time with one at this ratio, so that frequent short queues, as on
+/// an overloaded host, never add up.
+const RECOVERY_RATIO: f64 = 0.7;
+
+/// A run of queueing without a quiet interval.
 #[derive(Debug)]
 pub(super) struct Congestion {
     started_at: Instant,
     queued_at: Instant,
-    /// Since this time the delay has stayed in the narrow range below.
-    constant_since: Instant,
-    min_delay: Duration,
-    max_delay: Duration,
-    pub has_loss: bool,
-    /// The pacing rate before the first cut.
-    pub initial_rate: f64,
+    observed_at: Instant,
+    /// Time with a queue, less the recovery.
+    net_queued_duration: Duration,
 }
 
 impl Congestion {
-    pub fn new(initial_rate: f64, now: Instant) -> Self {
+    pub fn new(now: Instant) -> Self {
         Self {
-            initial_rate,
             started_at: now,
             queued_at: now,
-            constant_since: now,
-            min_delay: Duration::MAX,
-            max_delay: Duration::ZERO,
-            has_loss: false,
+            observed_at: now,
+            net_queued_duration: Duration::ZERO,
         }
     }
 
-    pub fn record_delay(&mut self, queue_delay: Duration, threshold: Duration, now: Instant) {
-        if queue_delay > threshold {
+    pub fn record_observation(&mut self, is_queued: bool, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.observed_at, now);
+        if is_queued {
             self.queued_at = now;
-        }
-        self.min_delay = self.min_delay.min(queue_delay);
-        self.max_delay = self.max_delay.max(queue_delay);
-        if queue_delay <= threshold
-            || self.max_delay - self.min_delay > threshold + self.max_delay / 8
-        {
-            (self.constant_since, self.min_delay, self.max_delay) = (now, queue_delay, queue_delay);
+            self.net_queued_duration += elapsed;
+        } else {
+            self.net_queued_duration = self
+                .net_queued_duration
+                .saturating_sub(elapsed.mul_f64(RECOVERY_RATIO));
         }
     }
 
@@ -48,15 +45,7 @@ impl Congestion {
 
     /// Returns whether cuts have failed for so long that another sender must be filling the queue.
     pub fn is_foreign(&self, rtt: Duration) -> bool {
-        self.get_duration() > Duration::from_secs(2) + 4 * rtt
-    }
-
-    /// Returns the delay if it stayed constant while the rate was cut. A queue behaves like that
-    /// only while it overflows, so without loss the route has become longer.
-    pub fn detect_route_change(&self, rtt: Duration) -> Option<Duration> {
-        let min_duration = Duration::from_millis(600) + 3 * rtt + 4 * self.max_delay;
-        (self.queued_at - self.constant_since > min_duration && !self.has_loss)
-            .then_some(self.min_delay)
+        self.net_queued_duration > Duration::from_millis(1500) + 6 * rtt
     }
 
     pub fn get_duration(&self) -> Duration {

@@ -2,14 +2,20 @@
 
 use std::time::{Duration, Instant};
 
-use super::UplinkCounters;
-
 /// Fewer retransmitted bytes than this in one interval are not significant.
 const MIN_RETRANSMITTED_BYTES: u64 = 12_000;
 /// Loss is excessive above this ratio plus twice the background ratio.
 const EXCESS_LOSS_RATIO: f64 = 0.01;
 const BACKGROUND_GAIN: f64 = 1.0 / 16.0;
 const MAX_BACKGROUND_RATIO: f64 = 0.05;
+
+/// Running totals over all sockets.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct UplinkCounters {
+    /// Bytes charged to the pacer, including retransmissions.
+    pub charged_bytes: u64,
+    pub retransmitted_bytes: u64,
+}
 
 #[derive(Debug)]
 pub(super) struct LossMonitor {

@@ -1,13 +1,24 @@
 //! Layer 3: finds the highest pacing rate that leaves the uplink's FIFO empty.
+//!
+//! `journal/uplink-estimator.md` gives the measurement behind each rule.
 
+mod base_delay;
 mod congestion;
+mod cut;
+mod history;
+mod lateness;
 mod loss;
 mod queue_filter;
 
 use std::time::{Duration, Instant};
 
+use base_delay::BaseDelay;
 use congestion::Congestion;
+use cut::Cut;
+use history::LinkHistory;
+use lateness::TimerLateness;
 use loss::LossMonitor;
+pub use loss::UplinkCounters;
 pub use queue_filter::DelaySample;
 use queue_filter::QueueFilter;
 
@@ -17,12 +28,16 @@ const INITIAL_RATE: f64 = 1_250_000.0;
 const MIN_RATE: f64 = 32_000.0;
 /// 400 Gbit/s.
 const MAX_RATE: f64 = 50e9;
-/// Queueing delay that counts as congestion at the initial rate. It exceeds the pacer's burst.
+
+/// Queueing delay that counts as congestion at the initial rate.
 const BASE_THRESHOLD_SECONDS: f64 = 0.0025;
+/// The threshold falls with the rate, so that of two relays on one link the faster yields first.
+const THRESHOLD_RATE_EXPONENT: f64 = -0.1;
 /// Two packets: a probe is acknowledged only after they have crossed the link.
 const PROBE_BYTES: f64 = 3000.0;
 /// Bound on that allowance. Without it, cuts raise the threshold above another sender's queue.
 const MAX_TRANSMISSION_SECONDS: f64 = 0.02;
+
 /// Share of the measured link rate at which growth restarts.
 const RESTART_RATIO: f64 = 0.95;
 /// Relative growth per second near the measured link rate.
@@ -31,74 +46,66 @@ const BASE_GROWTH: f64 = 0.05;
 const ACCELERATION_DELAY: f64 = 1.4;
 /// Seconds in which the growth doubles from then on.
 const ACCELERATION_PERIOD: f64 = 0.2;
+/// Bound on the relative growth in one RTT plus [`PROBING_DELAY`].
+const MAX_GROWTH_PER_RTT: f64 = 0.2;
+const PROBING_DELAY: Duration = Duration::from_millis(10);
+/// Share of the distance to the confirmed link rate that is regained per loop delay.
+const RECOVERY_GAIN: f64 = 0.1;
+
 /// Time constant of the average that tells whether the pacer limits the traffic.
 const BINDING_TIME_CONSTANT: Duration = Duration::from_millis(100);
 const MIN_BINDING_RATIO: f64 = 0.7;
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(4);
-/// Longer intervals between updates are idle time.
-const MAX_UPDATE_INTERVAL: Duration = Duration::from_millis(20);
+/// An update that is overdue by more than this follows idle time.
+const MAX_UPDATE_LATENESS: Duration = Duration::from_millis(20);
+
 /// Share of the capacity claimed against another sender.
 const COMPETING_SHARE: f64 = 0.5;
 /// The capacity cannot be measured beside another sender, and after this time it is out of date.
-const COMPETING_SHARE_PERIOD: Duration = Duration::from_secs(120);
-/// Share of the capacity below which a steady decline is attributed to another sender.
-const MIN_SHARE: f64 = 0.4;
-const MAX_DECLINE_COUNT: u32 = 4;
-const MIN_ROUTE_CHANGE_INTERVAL: Duration = Duration::from_secs(60);
-/// Loss ratio at which a search has found the limit.
-const SEARCH_LOSS_RATIO: f64 = 0.1;
-/// Below one, so that the queue drains if it was this sender's own.
-const HOLD_DELIVERED_RATIO: f64 = 0.85;
-const HOLD_DURATION: Duration = Duration::from_secs(4);
-const SEARCH_DURATION: Duration = Duration::from_secs(4);
-const SEARCH_GROWTH: f64 = 1.5;
-/// Half-life, in congested time, with which the capacity follows lower measurements.
-const CAPACITY_HALF_LIFE: Duration = Duration::from_secs(30);
-
-/// Running totals over all sockets.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct UplinkCounters {
-    /// Bytes charged to the pacer, including retransmissions.
-    pub charged_bytes: u64,
-    pub retransmitted_bytes: u64,
-}
+const CAPACITY_LIFETIME: Duration = Duration::from_secs(120);
+/// Relative growth per second against another sender while the capacity is unknown.
+const COMPETING_GROWTH: f64 = 1.5;
+const MAX_COMPETING_LOSS_RATIO: f64 = 0.1;
+const COMPETE_DURATION: Duration = Duration::from_secs(3);
+const VERIFY_RATIO: f64 = 0.85;
+/// Longer than [`COMPETE_DURATION`], so that two relays that mistake each other for a greedy flow
+/// verify at the same time.
+const VERIFY_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Phase {
     /// No queue: the rate grows while the pacer limits the traffic.
     Grow { growth_seconds: f64 },
-    /// A queue: the rate stays below the measured drain rate until it is gone.
-    Drain { link_rate: f64 },
-    /// Another sender's queue: yielding would not shorten it, so the rate is constant.
-    Hold { until: Instant },
-    /// Another sender's queue: the rate grows until TCP's own share limits the traffic.
-    Search { until: Instant },
+    /// A queue: the rate stays below the measured link rate until it is gone.
+    Drain(Cut),
+    /// Another sender's queue: yielding would not shorten it, so delay is ignored.
+    Compete {
+        until: Instant,
+        peak_delivered_rate: f64,
+    },
+    /// The rate stays below the delivered rate, which drains the queue if the other sender has left.
+    Verify { since: Instant },
 }
 
 /// A delay-based rate controller for the sum of all sockets. Rates are in bytes per second.
 ///
-/// Call [`update`](Self::update) every few milliseconds while there is traffic, and
+/// Call [`update`](Self::update) when it [is due](Self::is_update_due) while there is traffic, and
 /// [`handle_delay_sample`](Self::handle_delay_sample) for each completed probe.
 #[derive(Debug)]
 pub struct UplinkEstimator {
     rate: f64,
     ceiling: f64,
     phase: Phase,
-    filter: QueueFilter,
-    loss: LossMonitor,
-    /// Share of recent time in which the pacer refused writes.
+    /// Share of recent time in which the pacer was exhausted.
     binding_ratio: f64,
     updated_at: Instant,
+    filter: QueueFilter,
+    base_delay: BaseDelay,
+    queue_delay: Duration,
     congestion: Option<Congestion>,
-    /// Delay of all paths that is not in their `min_rtt` and is not a queue.
-    route_delay: Duration,
-    /// When `route_delay` last rose, and the rate before that.
-    route_change: Option<(Instant, f64)>,
-    /// Consecutive restarts that each measured a lower link rate.
-    decline_count: u32,
-    /// When the rate last restarted, and from which link rate.
-    restart: (Instant, f64),
-    capacity: Option<f64>,
+    history: LinkHistory,
+    loss: LossMonitor,
+    lateness: TimerLateness,
 }
 
 impl UplinkEstimator {
@@ -109,16 +116,15 @@ impl UplinkEstimator {
             phase: Phase::Grow {
                 growth_seconds: f64::INFINITY,
             },
-            filter: QueueFilter::new(),
-            loss: LossMonitor::new(now),
             binding_ratio: 0.0,
             updated_at: now,
+            filter: QueueFilter::new(),
+            base_delay: BaseDelay::default(),
+            queue_delay: Duration::ZERO,
             congestion: None,
-            route_delay: Duration::ZERO,
-            route_change: None,
-            decline_count: 0,
-            restart: (now, 0.0),
-            capacity: None,
+            history: LinkHistory::new(now),
+            loss: LossMonitor::new(now),
+            lateness: TimerLateness::default(),
         }
     }
 
@@ -129,23 +135,24 @@ impl UplinkEstimator {
 
     /// Returns the link rate once two consecutive measurements under full load have agreed.
     pub fn get_capacity(&self) -> Option<u64> {
-        self.capacity.map(|capacity| capacity as u64)
+        self.history.capacity.map(|capacity| capacity as u64)
     }
 
-    /// Returns whether another sender keeps the uplink's FIFO filled.
-    pub fn is_competing(&self) -> bool {
-        matches!(self.phase, Phase::Hold { .. } | Phase::Search { .. })
+    /// Returns the delay above `min_rtt` that is the pacer's concern and no single socket's, or `None`
+    /// while another sender keeps the uplink's FIFO filled.
+    pub fn get_shared_delay(&self) -> Option<Duration> {
+        (!self.is_competing())
+            .then(|| self.base_delay.value + self.compute_threshold().max(self.queue_delay))
     }
 
-    /// Returns the shared queueing delay above which the rate is cut.
-    pub fn get_delay_threshold(&self) -> Duration {
-        let noise_margin = self.filter.compute_noise_margin();
-        let link_rate = self.rate.max(self.capacity.unwrap_or(0.0) / 2.0);
-        let transmission_seconds = (PROBE_BYTES / link_rate).min(MAX_TRANSMISSION_SECONDS);
-        // The threshold falls with the rate, so of two relays on one link the faster one yields first.
-        Duration::from_secs_f64(
-            BASE_THRESHOLD_SECONDS * (INITIAL_RATE / self.rate).powf(0.1) + transmission_seconds,
-        ) + noise_margin
+    /// Returns the extra queue that keeps the link busy while this process waits for a CPU.
+    pub fn get_scheduling_margin(&self) -> Duration {
+        self.lateness.compute_margin()
+    }
+
+    /// Records by how much a probe's poll was late.
+    pub fn record_timer_lateness(&mut self, lateness: Duration) {
+        self.lateness.record_lateness(lateness);
     }
 
     /// Sets the configured upper bound of the rate.
@@ -154,24 +161,18 @@ impl UplinkEstimator {
         self.set_rate(self.rate);
     }
 
-    /// Returns whether a pacer that limits the traffic must have refused a write since the last update.
+    /// Returns whether a pacer that limits the traffic must have been exhausted since the last update.
     pub fn is_update_due(&self, now: Instant) -> bool {
-        now - self.updated_at
-            >= MIN_UPDATE_INTERVAL.max(Duration::from_secs_f64(PROBE_BYTES / self.rate))
+        now - self.updated_at >= self.compute_update_interval()
     }
 
-    /// Grows the rate and checks for loss. `has_refused` tells whether the pacer has refused a
+    /// Grows the rate and checks for loss. `was_exhausted` tells whether the bucket was empty for a
     /// write since the previous call.
-    pub fn update(&mut self, counters: UplinkCounters, has_refused: bool, now: Instant) {
+    pub fn update(&mut self, counters: UplinkCounters, was_exhausted: bool, now: Instant) {
         let elapsed = now - self.updated_at;
-        self.updated_at = self.updated_at.max(now);
-        let max_interval =
-            MAX_UPDATE_INTERVAL + Duration::from_secs_f64(2.0 * PROBE_BYTES / self.rate);
-        let binding_duration = if has_refused {
-            elapsed.min(max_interval)
-        } else {
-            Duration::ZERO
-        };
+        self.updated_at += elapsed;
+        let binding_duration = u32::from(was_exhausted)
+            * elapsed.min(2 * self.compute_update_interval() + MAX_UPDATE_LATENESS);
         let compute_decay =
             |duration: Duration| (-duration.div_duration_f64(BINDING_TIME_CONSTANT)).exp();
         self.binding_ratio =
@@ -180,168 +181,199 @@ impl UplinkEstimator {
 
         let loss_interval = Duration::from_millis(250) + self.filter.mean_rtt;
         let has_excess_loss = self.loss.detect_excess_loss(counters, loss_interval, now);
-        if let Some(congestion) = &mut self.congestion {
-            congestion.has_loss |= has_excess_loss;
-        }
         match self.phase {
-            Phase::Grow { .. } if has_excess_loss && now - self.restart.0 > 2 * loss_interval => {
+            Phase::Grow { .. }
+                if has_excess_loss && now - self.history.measured_at > 2 * loss_interval =>
+            {
                 self.restart_growth(
                     self.loss.delivered_rate.clamp(0.7 * self.rate, self.rate),
                     now,
                 );
             }
-            Phase::Search { until } if self.loss.ratio > SEARCH_LOSS_RATIO || now >= until => {
-                self.set_rate(HOLD_DELIVERED_RATIO * self.loss.delivered_rate);
-                self.phase = Phase::Hold {
-                    until: now + HOLD_DURATION,
-                };
+            Phase::Drain(ref mut cut) if has_excess_loss => {
+                cut.record_overflow(self.loss.delivered_rate);
+                self.base_delay.end_constant_run();
             }
-            Phase::Hold { until } if now >= until => self.start_search(now),
+            Phase::Compete {
+                until,
+                ref mut peak_delivered_rate,
+            } => {
+                *peak_delivered_rate = peak_delivered_rate.max(self.loss.delivered_rate);
+                if self.loss.ratio > MAX_COMPETING_LOSS_RATIO || now >= until {
+                    let rate = VERIFY_RATIO * peak_delivered_rate.min(self.rate);
+                    self.set_rate(rate);
+                    self.phase = Phase::Verify { since: now };
+                }
+            }
+            Phase::Verify { since } if now - since >= VERIFY_DURATION => {
+                self.start_competing(now);
+            }
             _ => {}
         }
     }
 
     pub fn handle_delay_sample(&mut self, sample: DelaySample, now: Instant) {
-        let threshold = self.get_delay_threshold();
+        let threshold = self.compute_threshold();
         let Some(delay) = self.filter.add_sample(sample, threshold, now) else {
             return;
         };
-        self.route_delay = self.route_delay.min(delay);
-        let queue_delay = delay - self.route_delay;
-        self.track_congestion(queue_delay, threshold, now);
+        let rtt = self.filter.mean_rtt;
+        self.queue_delay = self.base_delay.extract_queue_delay(delay);
+        let is_queued = self.queue_delay > threshold;
+        self.congestion
+            .take_if(|congestion| congestion.has_ended(rtt, now));
+        if is_queued || self.congestion.is_some() {
+            self.congestion
+                .get_or_insert(Congestion::new(now))
+                .record_observation(is_queued, now);
+        }
         let is_foreign = self
             .congestion
             .as_ref()
-            .is_some_and(|congestion| congestion.is_foreign(self.filter.mean_rtt));
+            .is_some_and(|congestion| congestion.is_foreign(rtt + self.queue_delay / 2));
         match self.phase {
-            Phase::Hold { .. } | Phase::Search { .. } if self.congestion.is_some() => {}
-            Phase::Hold { .. } | Phase::Search { .. } => {
+            _ if self.is_competing() && self.congestion.is_some() => {}
+            _ if self.is_competing() => {
                 self.phase = Phase::Grow {
                     growth_seconds: ACCELERATION_DELAY,
                 }
             }
-            _ if is_foreign => self.start_search(now),
-            Phase::Drain { link_rate } if queue_delay < threshold.mul_f64(0.75) => {
-                self.restart_growth(link_rate, now)
+            _ if is_foreign => self.start_competing(now),
+            Phase::Drain(cut) if self.queue_delay < threshold.mul_f64(0.75) => {
+                if cut.explains_delay(self.queue_delay, sample.sent_at) {
+                    self.restart_growth(cut.link_rate, now);
+                } else {
+                    self.undo_cut(cut);
+                }
             }
-            _ if queue_delay > threshold && self.congestion.is_some() => {
-                self.drain_queue(queue_delay, threshold)
-            }
+            _ if is_queued => self.drain_queue(delay, threshold, now),
             _ => {}
         }
     }
 
+    fn is_competing(&self) -> bool {
+        matches!(self.phase, Phase::Compete { .. } | Phase::Verify { .. })
+    }
+
+    fn is_binding(&self) -> bool {
+        self.binding_ratio >= MIN_BINDING_RATIO
+    }
+
+    fn compute_update_interval(&self) -> Duration {
+        MIN_UPDATE_INTERVAL.max(Duration::from_secs_f64(PROBE_BYTES / self.rate))
+    }
+
+    /// Returns the shared queueing delay above which the rate is cut.
+    fn compute_threshold(&self) -> Duration {
+        let link_rate = self
+            .rate
+            .max(self.history.capacity.unwrap_or(0.0) * COMPETING_SHARE);
+        let transmission_seconds = (PROBE_BYTES / link_rate).min(MAX_TRANSMISSION_SECONDS);
+        let base_seconds =
+            BASE_THRESHOLD_SECONDS * (self.rate / INITIAL_RATE).powf(THRESHOLD_RATE_EXPONENT);
+        Duration::from_secs_f64(base_seconds + transmission_seconds)
+            + self
+                .filter
+                .compute_noise_margin()
+                .max(self.get_scheduling_margin())
+    }
+
     fn grow_rate(&mut self, binding_seconds: f64) {
-        let is_binding = self.binding_ratio >= MIN_BINDING_RATIO;
-        let claimed_rate = self.compute_claimed_rate();
-        let growth = match &mut self.phase {
-            Phase::Grow { growth_seconds } if is_binding || growth_seconds.is_infinite() => {
-                *growth_seconds += binding_seconds;
-                let doubling_count =
-                    (*growth_seconds - ACCELERATION_DELAY).max(0.0) / ACCELERATION_PERIOD;
-                let max_growth = 0.2 / (self.filter.mean_rtt.as_secs_f64() + 0.01);
-                (BASE_GROWTH * doubling_count.exp2()).min(max_growth)
+        let growth = match self.phase {
+            // Until the first queue, short bursts raise the rate too.
+            Phase::Grow { growth_seconds } if self.is_binding() || growth_seconds.is_infinite() => {
+                self.phase = Phase::Grow {
+                    growth_seconds: growth_seconds + binding_seconds,
+                };
+                self.compute_growth(growth_seconds)
             }
-            Phase::Search { .. } if is_binding && claimed_rate.is_none() => SEARCH_GROWTH,
+            Phase::Compete { .. } if self.is_binding() && self.compute_claimed_rate().is_none() => {
+                COMPETING_GROWTH
+            }
             _ => return,
         };
         self.set_rate(self.rate * (1.0 + growth * binding_seconds));
     }
 
-    fn track_congestion(&mut self, queue_delay: Duration, threshold: Duration, now: Instant) {
-        let rtt = self.filter.mean_rtt;
-        let has_link_to_itself = self.capacity.is_some() && !self.is_competing();
-        self.congestion
-            .take_if(|congestion| congestion.has_ended(rtt, now));
-        if queue_delay > threshold && self.congestion.is_none() {
-            self.congestion = Some(Congestion::new(self.rate, now));
-        }
-        let Some(congestion) = &mut self.congestion else {
+    /// Returns the relative growth per second after `growth_seconds` without a queue.
+    fn compute_growth(&self, growth_seconds: f64) -> f64 {
+        let doubling_count = (growth_seconds - ACCELERATION_DELAY).max(0.0) / ACCELERATION_PERIOD;
+        // A single low measurement may have been a stall, so return quickly to the confirmed rate.
+        let shortfall = (RESTART_RATIO * self.history.confirmed_rate / self.rate - 1.0).min(0.5);
+        let recovery_growth =
+            RECOVERY_GAIN * shortfall / self.filter.compute_loop_delay().as_secs_f64();
+        let max_growth = MAX_GROWTH_PER_RTT / (self.filter.mean_rtt + PROBING_DELAY).as_secs_f64();
+        (BASE_GROWTH * doubling_count.exp2())
+            .max(recovery_growth)
+            .min(max_growth)
+    }
+
+    /// Cuts the rate, until the cut shows that `delay` is not a queue.
+    fn drain_queue(&mut self, delay: Duration, threshold: Duration, now: Instant) {
+        let Some(drain_rate) = self.filter.compute_drain_rate() else {
             return;
         };
-        congestion.record_delay(queue_delay, threshold, now);
-        let is_repeated = self
-            .route_change
-            .is_some_and(|(changed_at, _)| now - changed_at < MIN_ROUTE_CHANGE_INTERVAL);
-        if !is_repeated
-            && has_link_to_itself
-            && let Some(added_delay) = congestion.detect_route_change(rtt)
+        let mut cut = match self.phase {
+            Phase::Drain(cut) => cut,
+            Phase::Grow { growth_seconds } => {
+                let sent_rate = if self.is_binding() {
+                    self.rate
+                } else {
+                    drain_rate.max(self.loss.delivered_rate).min(self.rate)
+                };
+                Cut::new(self.rate, growth_seconds, sent_rate, now)
+            }
+            Phase::Compete { .. } | Phase::Verify { .. } => return,
+        };
+        let loop_delay = self.filter.compute_loop_delay();
+        self.set_rate(cut.compute_rate(drain_rate, self.queue_delay, loop_delay));
+        self.phase = Phase::Drain(cut);
+
+        let has_capacity = self.history.capacity.is_some();
+        if self
+            .base_delay
+            .adopt_constant_delay(delay, threshold, loop_delay, has_capacity, now)
         {
-            let initial_rate = congestion.initial_rate;
-            self.route_delay += added_delay;
-            self.route_change = Some((now, initial_rate));
-            self.congestion = None;
-            self.restart_growth(initial_rate, now);
+            self.undo_cut(cut);
         }
     }
 
-    fn drain_queue(&mut self, queue_delay: Duration, threshold: Duration) {
-        let Some(link_rate) = self
-            .filter
-            .compute_drain_rate(self.route_delay + threshold / 2)
-        else {
-            return;
+    fn undo_cut(&mut self, cut: Cut) {
+        self.base_delay.end_constant_run();
+        self.set_rate(cut.previous_rate);
+        // The growth slows all the same: another relay's cut may have drained a real queue.
+        let growth_seconds = cut.previous_growth_seconds.min(2.0 * ACCELERATION_DELAY);
+        let acceleration_seconds = (growth_seconds - ACCELERATION_DELAY).max(0.0);
+        self.phase = Phase::Grow {
+            growth_seconds: growth_seconds - acceleration_seconds / 2.0,
         };
-        let drain_duration = Duration::from_millis(150) + 2 * self.filter.mean_rtt;
-        self.set_rate(
-            link_rate * (RESTART_RATIO - queue_delay.div_duration_f64(drain_duration)).max(0.5),
-        );
-        self.phase = Phase::Drain { link_rate };
     }
 
     fn restart_growth(&mut self, link_rate: f64, now: Instant) {
-        let (restarted_at, previous_rate) = self.restart;
-        let is_binding = self.binding_ratio >= MIN_BINDING_RATIO;
-        let is_declining = link_rate < 0.99 * previous_rate;
-        if is_binding && !is_declining && link_rate < 1.05 * previous_rate {
-            let age = (now - restarted_at).min(Duration::from_secs(3));
-            let retained =
-                self.capacity.unwrap_or(0.0) * (-age.div_duration_f64(CAPACITY_HALF_LIFE)).exp2();
-            self.capacity = Some(link_rate.max(retained));
-        }
-        self.restart = (now, link_rate);
+        self.history
+            .record_link_rate(link_rate, self.is_binding(), now);
+        self.base_delay.end_constant_run();
         self.set_rate(RESTART_RATIO * link_rate);
         self.phase = Phase::Grow {
             growth_seconds: 0.0,
         };
-
-        // A longer route leaves the link rate as it was; a standing queue of another sender does not.
-        if self
-            .route_change
-            .is_some_and(|(_, rate)| link_rate < MIN_SHARE * rate)
-        {
-            self.route_delay = Duration::ZERO;
-        }
-        // A flow with a long RTT fills no queue while this sender yields, but takes all that it yields.
-        self.decline_count = if is_binding && is_declining {
-            self.decline_count + 1
-        } else {
-            0
-        };
-        if self.decline_count >= MAX_DECLINE_COUNT
-            && self
-                .capacity
-                .is_none_or(|capacity| link_rate < MIN_SHARE * capacity)
-        {
-            self.start_search(now);
+        if self.history.is_yielding() {
+            self.start_competing(now);
         }
     }
 
-    fn start_search(&mut self, now: Instant) {
-        self.route_delay = Duration::ZERO;
+    fn start_competing(&mut self, now: Instant) {
+        self.base_delay.value = Duration::ZERO;
         self.set_rate(self.compute_claimed_rate().unwrap_or(self.rate));
-        self.phase = Phase::Search {
-            until: now + SEARCH_DURATION,
+        self.phase = Phase::Compete {
+            peak_delivered_rate: 0.0,
+            until: now + COMPETE_DURATION,
         };
     }
 
     fn compute_claimed_rate(&self) -> Option<f64> {
-        let period_count = self
-            .congestion
-            .as_ref()?
-            .get_duration()
-            .div_duration_f64(COMPETING_SHARE_PERIOD);
-        (period_count < 1.0).then_some(self.capacity? * COMPETING_SHARE)
+        let is_current = self.congestion.as_ref()?.get_duration() < CAPACITY_LIFETIME;
+        is_current.then_some(self.history.capacity? * COMPETING_SHARE)
     }
 
     fn set_rate(&mut self, rate: f64) {

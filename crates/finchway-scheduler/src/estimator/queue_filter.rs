@@ -7,7 +7,7 @@ use std::{
 
 /// The filter uses the samples of this interval, within the two count bounds below.
 const WINDOW_DURATION: Duration = Duration::from_millis(40);
-const MIN_WINDOW_SAMPLES: usize = 4;
+const MIN_WINDOW_SAMPLES: usize = 6;
 const MAX_WINDOW_SAMPLES: usize = 64;
 const MAX_SAMPLE_AGE: Duration = Duration::from_millis(500);
 /// The filter selects the sample at this fraction of the sorted window. A shared queue delays
@@ -15,7 +15,7 @@ const MAX_SAMPLE_AGE: Duration = Duration::from_millis(500);
 const QUANTILE_DIVISOR: usize = 8;
 /// Over this span, a timing error of 1 ms changes the drain rate by 0.5%.
 const RATE_SPAN: Duration = Duration::from_millis(200);
-/// The span may shrink to this value to exclude the time before the queue formed.
+/// A shorter span gives no drain rate.
 const MIN_RATE_SPAN: Duration = Duration::from_millis(40);
 const NOISE_INTERVAL: Duration = Duration::from_millis(50);
 const NOISE_GAIN: f64 = 1.0 / 40.0;
@@ -54,7 +54,7 @@ pub(super) struct QueueFilter {
     delay_slope: f64,
     /// Half the mean change of that slope.
     noise: Duration,
-    /// Mean `min_rtt` of the window, which is the delay of the control loop.
+    /// Mean `min_rtt` of the window.
     pub mean_rtt: Duration,
 }
 
@@ -64,6 +64,11 @@ impl QueueFilter {
             mean_rtt: INITIAL_RTT,
             ..Self::default()
         }
+    }
+
+    /// Returns the time from the start of a queue to its detection.
+    pub fn compute_loop_delay(&self) -> Duration {
+        self.mean_rtt + WINDOW_DURATION
     }
 
     /// Returns by how much jitter alone may raise the filtered delay.
@@ -78,7 +83,12 @@ impl QueueFilter {
         threshold: Duration,
         now: Instant,
     ) -> Option<Duration> {
-        self.window.push_back((now, sample));
+        // After a stall of the path, many probes complete at once. They are one observation.
+        let simultaneous = self
+            .window
+            .pop_back_if(|(arrived_at, _)| *arrived_at == now);
+        let shorter = simultaneous.filter(|(_, other)| other.queue_delay < sample.queue_delay);
+        self.window.push_back(shorter.unwrap_or((now, sample)));
         while let Some(&(arrived_at, _)) = self.window.front() {
             let max_age = if self.window.len() > MIN_WINDOW_SAMPLES {
                 WINDOW_DURATION
@@ -108,18 +118,9 @@ impl QueueFilter {
 
     /// Returns the rate at which this sender's bytes left the queue, in bytes per second. While
     /// the queue stands and has no other sender, this is the link rate.
-    pub fn compute_drain_rate(&self, empty_queue_delay: Duration) -> Option<f64> {
-        let latest = self.selections.back()?;
-        let compute_span =
-            |sample: &DelaySample| latest.get_departure_time() - sample.get_departure_time();
-        let earliest = self
-            .selections
-            .iter()
-            .rfind(|sample| {
-                sample.queue_delay <= empty_queue_delay && compute_span(sample) >= MIN_RATE_SPAN
-            })
-            .or(self.selections.front())?;
-        let span = compute_span(earliest);
+    pub fn compute_drain_rate(&self) -> Option<f64> {
+        let (earliest, latest) = (self.selections.front()?, self.selections.back()?);
+        let span = latest.get_departure_time() - earliest.get_departure_time();
         (span >= MIN_RATE_SPAN).then(|| {
             latest.charged_bytes.saturating_sub(earliest.charged_bytes) as f64 / span.as_secs_f64()
         })

@@ -160,8 +160,8 @@ impl Sender {
 
     fn update_estimator(&mut self, now: Instant) {
         if self.estimator.is_update_due(now) {
-            let has_refused = self.offered_rate > self.estimator.get_rate() as f64;
-            self.estimator.update(self.counters, has_refused, now);
+            let was_exhausted = self.offered_rate > self.estimator.get_rate() as f64;
+            self.estimator.update(self.counters, was_exhausted, now);
         }
         while let Some((_, sample)) = self.pending_samples.pop_front_if(|(time, _)| *time <= now) {
             self.estimator.handle_delay_sample(sample, now);

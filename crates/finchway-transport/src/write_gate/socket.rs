@@ -8,16 +8,13 @@ use std::{
 };
 
 use finchway_scheduler::{
-    InFlightCap, SchedulerKind, TcpSample, UNSENT_LOW_WATER_BYTES, Urgency, WriteLimit,
+    CongestionControl, CongestionControlSelector, InFlightCap, SchedulerKind, TcpSample,
+    UNSENT_LOW_WATER_BYTES, Urgency, WriteLimit,
 };
 use socket2::SockRef;
 
 use super::Uplink;
 use crate::tcp_info::read_tcp_info;
-
-/// Delay that a socket tolerates beyond the estimator's threshold, so that the pacer reacts to a
-/// shared queue before the in-flight caps do.
-const PATH_DELAY_MARGIN: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]
 pub(super) struct GatedSocket {
@@ -26,28 +23,35 @@ pub(super) struct GatedSocket {
     pub bytes_since_sample: usize,
     pub limit: WriteLimit,
     cap: InFlightCap,
+    selector: CongestionControlSelector,
+    /// The name of the congestion control that the socket was created with.
+    default_congestion_control: Vec<u8>,
 }
 
 impl GatedSocket {
     pub fn new(stream: Arc<TcpStream>, kind: SchedulerKind, now: Instant) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        if kind == SchedulerKind::Paced {
-            SockRef::from(&*stream).set_tcp_notsent_lowat(UNSENT_LOW_WATER_BYTES as u32)?;
-        }
-        Ok(Self {
+        let socket = Self {
             sample: read_tcp_info(&stream)?,
+            default_congestion_control: SockRef::from(&*stream).tcp_congestion()?,
             stream,
             bytes_since_sample: 0,
             limit: WriteLimit::new(now),
             cap: InFlightCap::new(now),
-        })
+            selector: CongestionControlSelector::default(),
+        };
+        if kind == SchedulerKind::Paced {
+            SockRef::from(&*socket.stream).set_tcp_notsent_lowat(UNSENT_LOW_WATER_BYTES as u32)?;
+            socket.set_congestion_control(CongestionControl::default());
+        }
+        Ok(socket)
     }
 
-    /// Reads `TCP_INFO` and renews the grants. Without a `delay_threshold` there is no in-flight cap.
+    /// Reads `TCP_INFO` and renews the grants. Without a `shared_delay` there is no in-flight cap.
     pub fn refresh_sample(
         &mut self,
         uplink: &Uplink,
-        delay_threshold: Option<Duration>,
+        shared_delay: Option<Duration>,
         now: Instant,
     ) {
         uplink.tcp_info_read_count.fetch_add(1, Relaxed);
@@ -58,10 +62,15 @@ impl GatedSocket {
                 sample.retransmitted_bytes - self.sample.retransmitted_bytes,
                 now,
             );
+            self.selector.record_loss(now);
         }
-        let cap_bytes = delay_threshold.map_or(usize::MAX, |threshold| {
-            self.cap
-                .handle_sample(&sample, threshold + PATH_DELAY_MARGIN, now);
+        if uplink.kind == SchedulerKind::Paced
+            && let Some(selection) = self.selector.handle_sample(&sample, now)
+        {
+            self.set_congestion_control(selection);
+        }
+        let cap_bytes = shared_delay.map_or(usize::MAX, |shared_delay| {
+            self.cap.handle_sample(&sample, shared_delay, now);
             self.cap.get_bytes()
         });
         self.limit.handle_sample(&sample, cap_bytes, now);
@@ -75,6 +84,17 @@ impl GatedSocket {
         if urgency != Urgency::Interactive {
             self.cap
                 .record_in_flight(self.sample.compute_in_flight_bytes() + self.bytes_since_sample);
+        }
+    }
+
+    fn set_congestion_control(&self, selection: CongestionControl) {
+        let name = match selection {
+            CongestionControl::Reno => b"reno".as_slice(),
+            CongestionControl::HostDefault => &self.default_congestion_control,
+        };
+        // Any process may select these two, unless the operator has locked the route's choice.
+        if let Err(error) = SockRef::from(&*self.stream).set_tcp_congestion(name) {
+            tracing::debug!(%error, ?selection, "cannot set TCP_CONGESTION");
         }
     }
 }

@@ -18,7 +18,7 @@ pub struct Uplink {
     pub(super) pacer: Pacer,
     retransmitted_bytes: AtomicU64,
     pub(super) tcp_info_read_count: AtomicU64,
-    /// Each worker locks this a few hundred times a second, whatever the traffic.
+    /// Each worker locks this about a thousand times a second at most, whatever the traffic.
     control: Mutex<Control>,
 }
 
@@ -92,11 +92,12 @@ impl Uplink {
         self.pacer.charge_unpaced_traffic(byte_count as usize, now);
     }
 
-    /// Advances the estimator. Returns its delay threshold, or `None` while another sender fills
+    /// Advances the estimator. Returns the delay that all sockets share, or `None` while another sender fills
     /// the uplink's FIFO.
     pub(super) fn update_estimate(
         &self,
         samples: impl Iterator<Item = DelaySample>,
+        poll_lateness: Option<Duration>,
         now: Instant,
     ) -> Option<Duration> {
         let estimator = &mut self.control.lock().estimator;
@@ -105,13 +106,18 @@ impl Uplink {
                 charged_bytes: self.pacer.get_charged_bytes(),
                 retransmitted_bytes: self.retransmitted_bytes.load(Relaxed),
             };
-            estimator.update(counters, self.pacer.take_has_refused(), now);
+            estimator.update(counters, self.pacer.take_was_exhausted(), now);
+        }
+        if let Some(lateness) = poll_lateness {
+            estimator.record_timer_lateness(lateness);
+            self.pacer
+                .set_scheduling_margin(estimator.get_scheduling_margin());
         }
         for sample in samples {
             estimator.handle_delay_sample(sample, now);
-            tracing::trace!(delay = ?sample.queue_delay, rate = estimator.get_rate(), threshold = ?estimator.get_delay_threshold(), is_competing = estimator.is_competing(), "probe completed");
+            tracing::trace!(delay = ?sample.queue_delay, rate = estimator.get_rate(), shared_delay = ?estimator.get_shared_delay(), "probe completed");
         }
         self.pacer.set_rate(estimator.get_rate());
-        (!estimator.is_competing()).then(|| estimator.get_delay_threshold())
+        estimator.get_shared_delay()
     }
 }

@@ -1,0 +1,75 @@
+//! One reduction of the rate, from the detection of a queue until it has drained.
+
+use std::time::{Duration, Instant};
+
+use super::RESTART_RATIO;
+
+/// A queue is drained over this many loop delays.
+const DRAIN_LOOP_COUNT: u32 = 3;
+/// Lowest share of the link rate while a queue drains.
+const MIN_DRAIN_RATIO: f64 = 0.5;
+/// The resolution of a delay sample.
+const DELAY_ERROR: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Cut {
+    pub previous_rate: f64,
+    pub previous_growth_seconds: f64,
+    pub link_rate: f64,
+    started_at: Instant,
+    /// The rate of the traffic that built the queue.
+    sent_rate: f64,
+    lowest_rate: f64,
+    peak_delay: Duration,
+}
+
+impl Cut {
+    pub fn new(
+        previous_rate: f64,
+        previous_growth_seconds: f64,
+        sent_rate: f64,
+        now: Instant,
+    ) -> Self {
+        Self {
+            previous_rate,
+            previous_growth_seconds,
+            link_rate: sent_rate,
+            started_at: now,
+            sent_rate,
+            lowest_rate: sent_rate,
+            peak_delay: Duration::ZERO,
+        }
+    }
+
+    /// Updates the link rate and returns the pacing rate.
+    pub fn compute_rate(
+        &mut self,
+        drain_rate: f64,
+        queue_delay: Duration,
+        loop_delay: Duration,
+    ) -> f64 {
+        // A slower link builds a proportionally longer queue before the cut takes effect. Without
+        // this bound, a delay with another cause makes `drain_rate` follow each cut down to zero.
+        self.peak_delay = self.peak_delay.max(queue_delay);
+        let min_link_rate = self.sent_rate / (1.0 + self.peak_delay.div_duration_f64(loop_delay));
+        self.link_rate = drain_rate.max(min_link_rate);
+        let ratio = RESTART_RATIO - queue_delay.div_duration_f64(DRAIN_LOOP_COUNT * loop_delay);
+        let rate = self.link_rate * ratio.max(MIN_DRAIN_RATIO);
+        self.lowest_rate = self.lowest_rate.min(rate);
+        rate
+    }
+
+    /// A FIFO that overflows cannot show by its delay how slow the link is.
+    pub fn record_overflow(&mut self, delivered_rate: f64) {
+        self.sent_rate = self.sent_rate.min(delivered_rate);
+    }
+
+    /// Returns whether the cut can have shortened the queue to `queue_delay` by `sent_at`. If not,
+    /// the delay was a stall of the path, the peer or this process.
+    pub fn explains_delay(&self, queue_delay: Duration, sent_at: Instant) -> bool {
+        let withheld_bytes =
+            (self.sent_rate - self.lowest_rate) * (sent_at - self.started_at).as_secs_f64();
+        let decrease = self.peak_delay.saturating_sub(queue_delay + DELAY_ERROR);
+        withheld_bytes >= decrease.as_secs_f64() * self.link_rate
+    }
+}
