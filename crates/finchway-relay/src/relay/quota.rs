@@ -2,7 +2,7 @@
 
 mod ledger;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use finchway_storage::{DataDirectory, StorageError};
 use jiff::{Timestamp, tz::Offset};
@@ -14,6 +14,12 @@ pub use self::ledger::{QuotaLevel, QuotaStatus};
 
 const FILE_NAME: &str = "quota.json";
 const FILE_VERSION: u32 = 1;
+
+/// Bytes per second that a relay sends plus receives at 10 Gbit/s.
+const MAX_TRAFFIC_RATE: f64 = 2.5e9;
+/// The data path publishes its counters this often.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Quota {
     ledger: Mutex<Ledger>,
@@ -48,6 +54,17 @@ impl Quota {
 
     pub fn get_status(&self) -> Option<QuotaStatus> {
         self.ledger.lock().get_status()
+    }
+
+    /// Returns a time in which the remaining quota cannot be used up.
+    pub fn compute_poll_interval(&self) -> Duration {
+        let remaining_bytes = self
+            .get_status()
+            .and_then(|status| status.limit_bytes.checked_sub(status.used_bytes));
+        remaining_bytes.map_or(MAX_POLL_INTERVAL, |byte_count| {
+            Duration::from_secs_f64(byte_count as f64 / MAX_TRAFFIC_RATE)
+                .clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)
+        })
     }
 
     /// Returns when the level next changes to [`QuotaLevel::Exhausted`].

@@ -1,9 +1,6 @@
 //! The state that a relay's tasks share, and its rules for who may use it in which position.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Instant};
 
 use finchway_directory::{Publisher, RelayRecord};
 use finchway_protocol::{
@@ -31,8 +28,6 @@ use crate::{
     position,
     server::{Hop, Peer, Server},
 };
-
-const QUOTA_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct RelayState {
     pub server: Server,
@@ -78,16 +73,18 @@ impl RelayState {
     }
 
     pub async fn enforce_quota(self: Arc<Self>) {
+        let mut previous_level = QuotaLevel::Available;
         loop {
             self.quota
                 .record_traffic(self.uplink.get_traffic_bytes())
                 .await;
             let level = self.quota.get_level();
             self.publisher.set_withdrawn(level != QuotaLevel::Available);
-            if level == QuotaLevel::Draining {
+            if level == QuotaLevel::Draining && level != previous_level {
                 self.server.data_path.announce_shutdown();
             }
-            tokio::time::sleep(QUOTA_POLL_INTERVAL).await;
+            previous_level = level;
+            tokio::time::sleep(self.quota.compute_poll_interval()).await;
         }
     }
 }
