@@ -28,6 +28,8 @@ pub struct Bottleneck {
     pub rate: Rate,
     /// Constant when `rate` changes, like a modem's buffer.
     fifo_bytes: u64,
+    /// Never decreases, because tbf stalls on a queued segment that exceeds its bucket.
+    burst_bytes: u64,
 }
 
 /// Delay and loss, applied to every packet that a host sends.
@@ -43,6 +45,7 @@ impl Shaping {
         let create_bottleneck = |rate| Bottleneck {
             rate,
             fifo_bytes: compute_buffer_bytes(rate, group.fifo.as_duration()),
+            burst_bytes: compute_buffer_bytes(rate, BURST_DURATION),
         };
         Self {
             uplink: group.uplink.map(create_bottleneck),
@@ -62,6 +65,8 @@ impl Shaping {
         ] {
             if let (Some(bottleneck), Some(rate)) = pair {
                 bottleneck.rate = rate;
+                bottleneck.burst_bytes =
+                    compute_buffer_bytes(rate, BURST_DURATION).max(bottleneck.burst_bytes);
             }
         }
         let impairment = &mut self.impairment;
@@ -84,11 +89,12 @@ impl Shaping {
             (DOWNLINK_DEVICE, "root", self.downlink),
         ];
         for (device, parent, bottleneck) in directions {
-            if let Some(Bottleneck { rate, fifo_bytes }) = bottleneck {
+            if let Some(bottleneck) = bottleneck {
                 commands += &format!(
-                    "qdisc replace dev {device} {parent} handle 2: tbf rate {}bit burst {} limit {fifo_bytes}\n",
-                    rate.as_bits_per_second(),
-                    compute_buffer_bytes(rate, BURST_DURATION),
+                    "qdisc replace dev {device} {parent} handle 2: tbf rate {}bit burst {} limit {}\n",
+                    bottleneck.rate.as_bits_per_second(),
+                    bottleneck.burst_bytes,
+                    bottleneck.fifo_bytes,
                 );
             }
         }
@@ -120,14 +126,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn rate_change_keeps_fifo_size() {
+    fn rate_decrease_keeps_fifo_and_bucket_sizes() {
         let group = toml::from_str("uplink = '50 Mbit/s'\nfifo = '100 ms'").unwrap();
         let change = toml::from_str("at = '1 s'\nnode = 'a'\nuplink = '25 Mbit/s'").unwrap();
         let mut shaping = Shaping::new(&group);
         shaping.apply_change(&change);
         assert_eq!(
             shaping.format_tc_commands(false),
-            "qdisc replace dev wan root handle 2: tbf rate 25000000bit burst 3125 limit 625000\n"
+            "qdisc replace dev wan root handle 2: tbf rate 25000000bit burst 6250 limit 625000\n"
         );
     }
 }
