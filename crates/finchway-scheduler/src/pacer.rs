@@ -77,6 +77,11 @@ impl Pacer {
         self.was_exhausted.swap(false, Relaxed)
     }
 
+    /// Returns whether the bucket is empty.
+    pub fn is_exhausted(&self, now: Instant) -> bool {
+        self.idle_at_nanos.load(Relaxed) > self.convert_to_nanos(now)
+    }
+
     /// Returns the size of the next write, or the time at which to ask again.
     pub fn check_write(&self, urgency: Urgency, now: Instant) -> Result<usize, Instant> {
         let (idle_at_nanos, now_nanos) =

@@ -123,8 +123,10 @@ impl WriteGate {
                 1 => now - self.probed_at >= SMALL_PROBE_INTERVAL,
                 _ => now - self.probed_at >= PROBE_INTERVAL,
             };
-            // Without bulk traffic a lower rate cannot shorten any queue.
-            if is_probe_due && urgency != Urgency::Interactive {
+            // A few interactive writes are not worth a probe: no cut of the rate would affect them.
+            if is_probe_due
+                && (urgency != Urgency::Interactive || self.uplink.pacer.is_exhausted(now))
+            {
                 self.start_probe(index, byte_count, now);
             }
             if now - self.estimated_at >= PROBE_INTERVAL {

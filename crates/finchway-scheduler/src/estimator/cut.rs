@@ -1,8 +1,8 @@
 //! One reduction of the rate, from the detection of a queue until it has drained.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use super::RESTART_RATIO;
+use super::{DelaySample, RESTART_RATIO};
 
 /// A queue is drained over this many loop delays.
 const DRAIN_LOOP_COUNT: u32 = 3;
@@ -16,11 +16,12 @@ pub(super) struct Cut {
     pub previous_rate: f64,
     pub previous_growth_seconds: f64,
     pub link_rate: f64,
-    started_at: Instant,
+
     /// The rate of the traffic that built the queue.
     sent_rate: f64,
-    lowest_rate: f64,
     peak_delay: Duration,
+    /// The sample that revealed the queue.
+    first_sample: DelaySample,
 }
 
 impl Cut {
@@ -28,15 +29,15 @@ impl Cut {
         previous_rate: f64,
         previous_growth_seconds: f64,
         sent_rate: f64,
-        now: Instant,
+        first_sample: DelaySample,
     ) -> Self {
         Self {
             previous_rate,
             previous_growth_seconds,
             link_rate: sent_rate,
-            started_at: now,
+            first_sample,
             sent_rate,
-            lowest_rate: sent_rate,
+
             peak_delay: Duration::ZERO,
         }
     }
@@ -54,9 +55,7 @@ impl Cut {
         let min_link_rate = self.sent_rate / (1.0 + self.peak_delay.div_duration_f64(loop_delay));
         self.link_rate = drain_rate.max(min_link_rate);
         let ratio = RESTART_RATIO - queue_delay.div_duration_f64(DRAIN_LOOP_COUNT * loop_delay);
-        let rate = self.link_rate * ratio.max(MIN_DRAIN_RATIO);
-        self.lowest_rate = self.lowest_rate.min(rate);
-        rate
+        self.link_rate * ratio.max(MIN_DRAIN_RATIO)
     }
 
     /// A FIFO that overflows cannot show by its delay how slow the link is.
@@ -64,12 +63,13 @@ impl Cut {
         self.sent_rate = self.sent_rate.min(delivered_rate);
     }
 
-    /// Returns whether the cut can have shortened the queue to `queue_delay` by `sent_at`. If not,
-    /// the delay was a stall of the path, the peer or this process.
-    pub fn explains_delay(&self, queue_delay: Duration, sent_at: Instant) -> bool {
-        let withheld_bytes =
-            (self.sent_rate - self.lowest_rate) * (sent_at - self.started_at).as_secs_f64();
-        let decrease = self.peak_delay.saturating_sub(queue_delay + DELAY_ERROR);
-        withheld_bytes >= decrease.as_secs_f64() * self.link_rate
+    /// Returns whether the bytes up to `last_sample` left the queue faster than the previous rate. The
+    /// delay was then a stall of the path, the peer or this process, and not a slower link.
+    pub fn is_spurious(&self, last_sample: &DelaySample) -> bool {
+        let span = last_sample.get_departure_time() - self.first_sample.get_departure_time();
+        let drained_bytes = last_sample
+            .charged_bytes
+            .saturating_sub(self.first_sample.charged_bytes);
+        drained_bytes as f64 > self.previous_rate * (span + DELAY_ERROR).as_secs_f64()
     }
 }

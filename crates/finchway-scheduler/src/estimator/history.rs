@@ -41,9 +41,9 @@ impl LinkHistory {
     /// `is_binding` tells whether the pacer limited the traffic during the measurement.
     pub fn record_link_rate(&mut self, link_rate: f64, is_binding: bool, now: Instant) {
         let ratio = link_rate / self.latest_rate;
-        if ratio.min(ratio.recip()) > AGREEMENT_RATIO {
+        if is_binding && ratio.min(ratio.recip()) > AGREEMENT_RATIO {
             self.confirmed_rate = link_rate;
-            if is_binding && ratio >= DECLINE_RATIO {
+            if ratio >= DECLINE_RATIO {
                 let age = (now - self.measured_at).min(MAX_MEASUREMENT_INTERVAL);
                 let decay = (-age.div_duration_f64(CAPACITY_HALF_LIFE)).exp2();
                 self.capacity = Some(link_rate.max(self.capacity.unwrap_or(0.0) * decay));

@@ -190,6 +190,9 @@ impl UplinkEstimator {
                     now,
                 );
             }
+            Phase::Drain(cut) if self.filter.is_stale(now) => {
+                self.restart_growth(cut.link_rate, now)
+            }
             Phase::Drain(ref mut cut) if has_excess_loss => {
                 cut.record_overflow(self.loss.delivered_rate);
                 self.base_delay.end_constant_run();
@@ -240,10 +243,10 @@ impl UplinkEstimator {
             }
             _ if is_foreign => self.start_competing(now),
             Phase::Drain(cut) if self.queue_delay < threshold.mul_f64(0.75) => {
-                if cut.explains_delay(self.queue_delay, sample.sent_at) {
-                    self.restart_growth(cut.link_rate, now);
-                } else {
+                if cut.is_spurious(&sample) {
                     self.undo_cut(cut);
+                } else {
+                    self.restart_growth(cut.link_rate, now);
                 }
             }
             _ if is_queued => self.drain_queue(delay, threshold, now),
@@ -310,19 +313,21 @@ impl UplinkEstimator {
 
     /// Cuts the rate, until the cut shows that `delay` is not a queue.
     fn drain_queue(&mut self, delay: Duration, threshold: Duration, now: Instant) {
-        let Some(drain_rate) = self.filter.compute_drain_rate() else {
+        let Some((drain_rate, sample)) = self
+            .filter
+            .compute_drain_rate()
+            .zip(self.filter.get_selection())
+        else {
             return;
         };
         let mut cut = match self.phase {
             Phase::Drain(cut) => cut,
-            Phase::Grow { growth_seconds } => {
-                let sent_rate = if self.is_binding() {
-                    self.rate
-                } else {
-                    drain_rate.max(self.loss.delivered_rate).min(self.rate)
-                };
-                Cut::new(self.rate, growth_seconds, sent_rate, now)
-            }
+            Phase::Grow { growth_seconds } => Cut::new(
+                self.rate,
+                growth_seconds,
+                self.estimate_sent_rate(drain_rate),
+                sample,
+            ),
             Phase::Compete { .. } | Phase::Verify { .. } => return,
         };
         let loop_delay = self.filter.compute_loop_delay();
@@ -336,6 +341,17 @@ impl UplinkEstimator {
         {
             self.undo_cut(cut);
         }
+    }
+
+    /// Returns the rate at which the queue was built. Light traffic is bursty, so its average rate
+    /// says nothing about the link.
+    fn estimate_sent_rate(&self, drain_rate: f64) -> f64 {
+        if self.is_binding() {
+            return self.rate;
+        }
+        drain_rate
+            .max(self.history.capacity.unwrap_or(self.rate / 2.0))
+            .min(self.rate)
     }
 
     fn undo_cut(&mut self, cut: Cut) {

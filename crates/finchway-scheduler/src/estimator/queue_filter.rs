@@ -38,7 +38,7 @@ pub struct DelaySample {
 }
 
 impl DelaySample {
-    fn get_departure_time(&self) -> Instant {
+    pub(super) fn get_departure_time(&self) -> Instant {
         self.sent_at + self.queue_delay
     }
 }
@@ -124,6 +124,18 @@ impl QueueFilter {
         (span >= MIN_RATE_SPAN).then(|| {
             latest.charged_bytes.saturating_sub(earliest.charged_bytes) as f64 / span.as_secs_f64()
         })
+    }
+
+    /// Returns the latest sample that the filter selected.
+    pub fn get_selection(&self) -> Option<DelaySample> {
+        self.selections.back().copied()
+    }
+
+    /// Returns whether the samples have stopped, because the traffic has or every path has failed.
+    pub fn is_stale(&self, now: Instant) -> bool {
+        self.window
+            .back()
+            .is_none_or(|(arrived_at, _)| now - *arrived_at > MAX_SAMPLE_AGE)
     }
 
     fn record_selection(&mut self, selected: DelaySample) {
