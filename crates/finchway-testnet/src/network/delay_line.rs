@@ -17,11 +17,11 @@ use anyhow::{Context, Result};
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, poll};
 use nix::sys::socket::{
-    AddressFamily, ControlMessageOwned, MsgFlags, SockFlag, SockProtocol, SockType, bind, recvmsg,
-    send, setsockopt, socket, sockopt,
+    AddressFamily, ControlMessageOwned, MsgFlags, SockFlag, SockProtocol, SockType, bind,
+    getsockopt, recvmsg, send, setsockopt, socket, sockopt,
 };
 use nix::sys::time::TimeSpec;
-use nix::{libc, setsockopt_impl, sockopt_impl};
+use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
 use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -49,6 +49,16 @@ sockopt_impl!(
     libc::SOL_PACKET,
     libc::PACKET_VNET_HDR,
     bool
+);
+
+sockopt_impl!(
+    /// The packet and drop counts since the previous read. `SO_RXQ_OVFL` is no substitute: on Linux
+    /// 7.3 with hardened user copies, the first drop that it reports kills the reading thread.
+    PacketStatistics,
+    GetOnly,
+    libc::SOL_PACKET,
+    libc::PACKET_STATISTICS,
+    libc::tpacket_stats
 );
 
 /// A handle to the delay line's thread, which ends when the handle is dropped.
@@ -100,7 +110,6 @@ struct DelayQueue {
     frames: BinaryHeap<Reverse<(Duration, u64, Vec<u8>)>>,
     next_sequence_number: u64,
     rng: Xoshiro256PlusPlus,
-    socket_drop_count: u32,
     records: DelayLineRecords,
 }
 
@@ -111,7 +120,6 @@ impl DelayQueue {
             frames: BinaryHeap::new(),
             next_sequence_number: 0,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
-            socket_drop_count: 0,
             records: DelayLineRecords::default(),
         }
     }
@@ -159,7 +167,6 @@ fn open_packet_socket(device: &str) -> Result<OwnedFd> {
     )?;
     setsockopt(&socket, PacketVirtioHeader, &true)?;
     setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
-    setsockopt(&socket, sockopt::RxqOvfl, &1)?;
     setsockopt(&socket, sockopt::RcvBuf, &SOCKET_BUFFER_BYTES)?;
     let address = nix::ifaddrs::getifaddrs()?
         .filter(|interface| interface.interface_name == device)
@@ -171,12 +178,16 @@ fn open_packet_socket(device: &str) -> Result<OwnedFd> {
 
 fn forward_frames(socket: &OwnedFd, shared_queue: &Arc<Mutex<DelayQueue>>) -> Result<()> {
     let mut frame_buffer = vec![0; MAX_FRAME_BYTES];
-    let mut control_buffer = nix::cmsg_space!(TimeSpec, u32);
+    let mut control_buffer = nix::cmsg_space!(TimeSpec);
     while Arc::strong_count(shared_queue) > 1 {
         let mut queue = shared_queue.lock();
         let read_result = (0..MAX_READS_PER_ITERATION).try_for_each(|_| {
             read_frame(socket, &mut frame_buffer, &mut control_buffer, &mut queue)
         });
+        // The socket can have overflowed only if it holds more frames than one iteration reads.
+        if read_result.is_ok() {
+            queue.records.drop_count += u64::from(getsockopt(socket, PacketStatistics)?.tp_drops);
+        }
         while let Some(frame) = queue.pop_due_frame(SystemTime::UNIX_EPOCH.elapsed()?) {
             let result = send(socket.as_raw_fd(), &frame, MsgFlags::empty());
             queue.records.drop_count += u64::from(result.is_err());
@@ -225,13 +236,8 @@ fn read_frame(
     )?;
     let mut arrival_time = Duration::ZERO;
     for control_message in message.cmsgs()? {
-        match control_message {
-            ControlMessageOwned::ScmTimestampns(timestamp) => arrival_time = timestamp.into(),
-            ControlMessageOwned::RxqOvfl(total) => {
-                queue.records.drop_count += u64::from(total.wrapping_sub(queue.socket_drop_count));
-                queue.socket_drop_count = total;
-            }
-            _ => {}
+        if let ControlMessageOwned::ScmTimestampns(timestamp) = control_message {
+            arrival_time = timestamp.into();
         }
     }
     let frame_length = message.bytes;
