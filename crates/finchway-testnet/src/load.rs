@@ -15,6 +15,7 @@ mod tasks;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::join_all;
@@ -31,6 +32,10 @@ use tasks::Tasks;
 
 /// Bounds the descriptors that forwarders use: eleven for each flow on the bare path.
 const MAX_BARE_FLOWS_PER_WORKLOAD: usize = 100;
+
+/// The low-rate traffic of peers exceeds a relay's initial pacing rate. It starts this early, so
+/// that the rate's growth does not inflate the idle latency and hide added delay.
+const PEER_RAMP_DURATION: Duration = Duration::from_secs(4);
 
 /// Runs the scenario's workloads through all phases, and returns their records by workload name.
 pub async fn generate_load(
@@ -149,6 +154,8 @@ async fn run_flow(flow: Flow, recorder: &Recorder) -> Result<()> {
     let period = if workload.kind.is_bulk() {
         clock.sleep_until(timeline.warm_up.start).await;
         timeline.get_active_period(workload)
+    } else if flow.peers.is_some() {
+        timeline.idle.start.saturating_sub(PEER_RAMP_DURATION)..timeline.loaded.end
     } else {
         timeline.idle.start..timeline.loaded.end
     };

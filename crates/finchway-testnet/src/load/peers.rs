@@ -6,6 +6,7 @@
 //! added delay is the relay's.
 
 mod circuit;
+mod isolation;
 mod link;
 mod listing;
 
@@ -35,11 +36,12 @@ use crate::system::Daemon;
 use crate::timeline::{Clock, Timeline};
 use circuit::ClientEnd;
 pub use circuit::{RequestSender, ResponseReceiver};
+
 use link::{Command, PeerLink};
 use listing::Listing;
 
 /// Below the relay's backlogs for TLS and circuit handshakes, so that setup causes no refusal.
-const MAX_CONCURRENT_HANDSHAKES: usize = 400;
+const MAX_CONCURRENT_HANDSHAKES: usize = 250;
 
 /// The relay finishes its side of the TLS handshake later, and until then cannot extend to the peer.
 const LINK_ACCEPT_DELAY: Duration = Duration::from_millis(500);
@@ -92,8 +94,13 @@ impl Peers {
             .iter_mut()
             .find(|daemon| daemon.get_kind() == NodeKind::Relay)
             .context("peers require a relay")?;
+        let record = listing.wait_until_listed(relay, relay_count)?;
+        // A relay downloads the list when it starts, and otherwise up to half a minute later.
+        relay.node.kill();
+        isolation::start_isolated(|| relay.start())?;
+        relay.wait_until_ready(relay_count)?;
         Ok(Some(Arc::new(Self {
-            relay: listing.announce_to(relay, relay_count)?,
+            relay: record,
             groups,
             handshake_slots: Semaphore::new(MAX_CONCURRENT_HANDSHAKES),
             teardowns: Mutex::default(),

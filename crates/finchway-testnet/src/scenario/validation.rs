@@ -138,6 +138,11 @@ fn validate_peers(group: &NodeGroup, scenario: &Scenario, nodes: &[Node]) -> Res
         "expected some peers that are not anonymous",
     )?;
     require(
+        scenario.phases.bare == TimeSpan::default(),
+        "peers",
+        "peers have no bare path; set `phases.bare = \"0 s\"`",
+    )?;
+    require(
         scenario.skip_history,
         "peers",
         "peers record no history; set `skip_history = true`",

@@ -59,18 +59,17 @@ impl Listing {
         })
     }
 
-    /// Waits until `relay` knows `relay_count` relays, and returns its own record.
-    ///
-    /// A relay downloads the list when it starts, and otherwise up to half a minute later.
-    pub fn announce_to(&self, relay: &mut Daemon, relay_count: usize) -> Result<Arc<RelayRecord>> {
+    /// Waits until the list has `relay_count` relays, and returns the record of `relay`.
+    pub fn wait_until_listed(
+        &self,
+        relay: &mut Daemon,
+        relay_count: usize,
+    ) -> Result<Arc<RelayRecord>> {
         let subscriber = self.publisher.get_subscriber();
         relay.wait_until("listed with all peers", |_| {
             subscriber.request_refresh();
             subscriber.get_view().get_relay_count() >= relay_count
         })?;
-        relay.node.kill();
-        relay.start()?;
-        relay.wait_until_ready(relay_count)?;
         let record = subscriber
             .get_view()
             .get_relay(&relay.node.identity)
