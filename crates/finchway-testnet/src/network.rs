@@ -172,5 +172,8 @@ fn start_delay_line(
         is_never_impaired.then(|| link.core_device.clone())
     });
     core.run_batch("ip", &wiring::format_delay_line_commands(bypass_devices))?;
-    core.enter(|| DelayLine::start(wiring::DELAY_LINE_DEVICE, seed))
+    // One thread forwards about 25,000 frames a second, and a relay among peers sends more.
+    let has_peers = hosts.iter().any(|host| host.node.group.peers.is_some());
+    let thread_count = if has_peers { 3 } else { 1 };
+    core.enter(|| DelayLine::start(wiring::DELAY_LINE_DEVICE, seed, thread_count))
 }

@@ -61,39 +61,58 @@ sockopt_impl!(
     libc::tpacket_stats
 );
 
-/// A handle to the delay line's thread, which ends when the handle is dropped.
+sockopt_impl!(
+    /// Divides the frames among several sockets, keeping each TCP connection on one of them.
+    PacketFanout,
+    SetOnly,
+    libc::SOL_PACKET,
+    libc::PACKET_FANOUT,
+    u32
+);
+
+/// A handle to the delay line's threads, which end when the handle is dropped.
 pub struct DelayLine {
-    queue: Arc<Mutex<DelayQueue>>,
+    queues: Vec<Arc<Mutex<DelayQueue>>>,
 }
 
 impl DelayLine {
     /// Attaches to `device` in the calling thread's network namespace.
-    pub fn start(device: &str, seed: u64) -> Result<Self> {
-        let socket = open_packet_socket(device).context("cannot open the delay line's socket")?;
-        let queue = Arc::new(Mutex::new(DelayQueue::new(seed)));
-        let thread_queue = Arc::clone(&queue);
-        thread::Builder::new()
-            .name("delay-line".to_owned())
-            .spawn(move || {
-                if let Err(error) = forward_frames(&socket, &thread_queue) {
-                    tracing::error!("the delay line failed: {error}");
-                }
-            })?;
-        Ok(Self { queue })
+    pub fn start(device: &str, seed: u64, thread_count: u64) -> Result<Self> {
+        let mut queues = Vec::new();
+        for index in 0..thread_count {
+            let socket =
+                open_packet_socket(device).context("cannot open the delay line's socket")?;
+            setsockopt(&socket, PacketFanout, &(libc::PACKET_FANOUT_HASH << 16))?;
+            let queue = Arc::new(Mutex::new(DelayQueue::new(seed ^ (index << 32))));
+            queues.push(Arc::clone(&queue));
+            thread::Builder::new()
+                .name("delay-line".to_owned())
+                .spawn(move || {
+                    if let Err(error) = forward_frames(&socket, &queue) {
+                        tracing::error!("the delay line failed: {error}");
+                    }
+                })?;
+        }
+        Ok(Self { queues })
     }
 
     pub fn set_impairment(&self, source: Ipv4Addr, impairment: Impairment) {
-        self.queue
-            .lock()
-            .sources
-            .entry(source)
-            .or_default()
-            .impairment = impairment;
+        for queue in &self.queues {
+            queue.lock().sources.entry(source).or_default().impairment = impairment;
+        }
     }
 
     /// Returns the statistics accumulated since the previous call.
     pub fn take_records(&self) -> DelayLineRecords {
-        std::mem::take(&mut self.queue.lock().records)
+        let mut total = DelayLineRecords::default();
+        for queue in &self.queues {
+            let records = std::mem::take(&mut queue.lock().records);
+            total.drop_count += records.drop_count;
+            for (lateness, count) in records.lateness.counts {
+                *total.lateness.counts.entry(lateness).or_default() += count;
+            }
+        }
+        total
     }
 }
 
