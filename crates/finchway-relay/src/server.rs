@@ -7,6 +7,7 @@ mod tasks;
 mod tls_backlog;
 
 use std::{
+    collections::VecDeque,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -20,10 +21,11 @@ use finchway_protocol::{
     reason::RefusalReason,
 };
 use finchway_transport::{Circuit, DataPath, DataPathSettings, tls::Accepted};
+use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::time::{interval, timeout};
 
-use self::tasks::Tasks;
+use self::{circuit::PendingHandshake, tasks::Tasks};
 pub use self::{
     circuit::{Peer, add_link},
     connection::{bind_listeners, remove_covered_addresses, start_accepting},
@@ -72,6 +74,7 @@ pub struct Server {
     pub data_path: DataPath,
     pub admission: Admission,
     pub tasks: Tasks,
+    pending_handshakes: Mutex<VecDeque<PendingHandshake>>,
     is_shutting_down: AtomicBool,
 }
 
@@ -87,6 +90,7 @@ impl Server {
         Ok(Self {
             admission: Admission::new(data_path.clone(), max_circuits, testing_network)?,
             tasks: Tasks::start(settings.worker_threads).map_err(DaemonError::Workers)?,
+            pending_handshakes: Mutex::default(),
             is_shutting_down: AtomicBool::new(false),
             data_path,
         })

@@ -1,7 +1,7 @@
 //! Takes a circuit from its request through admission and the handshake.
 
 use std::{
-    io,
+    io, iter,
     sync::{Arc, Weak},
 };
 
@@ -13,6 +13,10 @@ use crate::{
     admission::{Holder, Lease},
     position,
 };
+
+/// A batch wakes the other threads once and its replies share a write; see
+/// `journal/circuit-handshake.md`. It delays the first reply by about 1.5 ms, and only under load.
+const MAX_BATCH_SIZE: usize = 16;
 
 /// The other end of a link.
 pub struct Peer {
@@ -60,27 +64,61 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
         let holder = (request.position == position::GUARD).then_some(self.peer.holder);
         let server = hop.get_server();
         let leases = server.admission.admit_circuit(holder)?;
-        let task = complete_handshake(hop.clone(), request, circuit, leases.handshake);
-        server.tasks.spawn_handshake(task);
+        let mut queue = server.pending_handshakes.lock();
+        let starts_batch = queue.len().is_multiple_of(MAX_BATCH_SIZE);
+        queue.push_back(PendingHandshake {
+            request,
+            circuit,
+            _backlog_lease: leases.handshake,
+        });
+        drop(queue);
+        if starts_batch {
+            server
+                .tasks
+                .spawn_handshake(complete_handshakes(hop.clone()));
+        }
         Ok(Box::new(leases.circuit))
     }
 }
 
-async fn complete_handshake(
-    hop: Arc<impl Hop>,
+pub struct PendingHandshake {
     request: CreateRequest,
     circuit: Circuit,
     _backlog_lease: Lease,
-) {
-    if circuit.get_teardown().is_some() {
-        return;
-    }
-    let Ok((keys, reply)) = hop.answer_handshake(&request) else {
-        return circuit.refuse(RefusalReason::Handshake);
+}
+
+/// Answers one batch. One such task is spawned for each full or partial batch in the queue.
+async fn complete_handshakes(hop: Arc<impl Hop>) {
+    let server = hop.get_server();
+    let mut batch: Vec<_> = {
+        let mut queue = server.pending_handshakes.lock();
+        iter::from_fn(|| queue.pop_front())
+            .take(MAX_BATCH_SIZE)
+            .collect()
     };
-    circuit.accept(reply, &keys);
-    let task = hop
-        .clone()
-        .serve_circuit(circuit, request.position, keys.transcript_hash);
-    hop.get_server().tasks.spawn_control(task);
+    batch.retain(|pending| pending.circuit.get_teardown().is_none());
+    let mut answers = Vec::new();
+    for PendingHandshake {
+        request, circuit, ..
+    } in batch
+    {
+        match hop.answer_handshake(&request) {
+            Ok((keys, reply)) => answers.push((circuit, reply, keys, request.position)),
+            Err(_) => circuit.refuse(RefusalReason::Handshake),
+        }
+    }
+    Circuit::accept_all(
+        answers
+            .iter()
+            .map(|(circuit, reply, keys, _)| (circuit, *reply, keys)),
+    );
+    let hop = hop.clone();
+    server.tasks.spawn_control(async move {
+        for (circuit, _, keys, position) in answers {
+            let task = hop
+                .clone()
+                .serve_circuit(circuit, position, keys.transcript_hash);
+            hop.get_server().tasks.spawn_control(task);
+        }
+    });
 }

@@ -1,4 +1,4 @@
-use std::{net::SocketAddr, sync::Arc};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
 use finchway_protocol::{
     ProtocolError,
@@ -118,10 +118,28 @@ impl Circuit {
 
     /// Completes the handshake of a circuit that a [`CircuitAcceptor`](super::CircuitAcceptor) admitted.
     pub fn accept(&self, reply: HandshakeReply, keys: &HopKeys) {
-        let onion = Onion::for_hop(self.position, keys);
-        self.shared.post_to_owner(self.address, move |worker, key| {
-            worker.accept_circuit(key, reply, onion);
-        });
+        Self::accept_all([(self, reply, keys)]);
+    }
+
+    /// Accepts circuits of one data path, and wakes each worker only once.
+    pub fn accept_all<'a>(
+        answers: impl IntoIterator<Item = (&'a Self, HandshakeReply, &'a HopKeys)>,
+    ) {
+        let mut batches = BTreeMap::new();
+        for (circuit, reply, keys) in answers {
+            let Address { worker, key } = circuit.address;
+            let (_, batch) = batches
+                .entry(worker)
+                .or_insert((&circuit.shared, Vec::new()));
+            batch.push((key, reply, Onion::for_hop(circuit.position, keys)));
+        }
+        for (worker, (shared, batch)) in batches {
+            shared.post_to_worker(worker, |worker| {
+                for (key, reply, onion) in batch {
+                    worker.accept_circuit(key, reply, onion);
+                }
+            });
+        }
     }
 
     /// Refuses a circuit that was admitted and not accepted.
