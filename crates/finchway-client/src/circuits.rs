@@ -30,7 +30,12 @@ use tokio::{
     time::Instant,
 };
 
-use self::{guard_links::GuardLinks, health::Health, lease::PooledCircuit, pool::Pool};
+use self::{
+    guard_links::GuardLinks,
+    health::{Cause, Component, Health},
+    lease::PooledCircuit,
+    pool::Pool,
+};
 pub use self::{
     lease::Lease,
     route::{Hop, Route},
@@ -143,6 +148,11 @@ impl CircuitManager {
         state.selector.reload(settings);
         state.pool.retire_circuits(|_| true);
         self.spare_demand.notify_one();
+    }
+
+    /// Returns whether the latest attempt to extend a circuit to `node` got no answer.
+    pub fn is_unreachable(&self, node: Identity) -> bool {
+        self.state.lock().health.get_cause(Component::Node(node)) == Some(Cause::Unreachable)
     }
 
     pub fn has_open_circuit(&self) -> bool {

@@ -272,10 +272,13 @@ impl Proxy {
             },
             destination,
         );
-        if let Err(error) = driver.drive_stream(&mut stream).await
-            && let Some(socket) = stream.abort().await
-        {
-            tracing::debug!("a stream did not open: {error}");
+        let Err(error) = driver.drive_stream(&mut stream).await else {
+            return Ok(());
+        };
+        if error == OpenError::NoCircuit {
+            tracing::info!("a stream could not be opened or resumed: {error}");
+        }
+        if let Some(socket) = stream.abort().await {
             proxy::reject_request(socket, &protocol.encode_reply(Err(error))).await;
         }
         Ok(())

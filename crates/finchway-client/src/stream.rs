@@ -80,7 +80,7 @@ impl StreamDriver {
                     self.request_circuit(Purpose::Resume, Duration::ZERO);
                 }
                 Some(()) = OptionFuture::from(self.deadline.map(sleep_until)) => {
-                    return Err(if self.lease.is_some() { OpenError::Timeout } else { OpenError::NoCircuit });
+                    return Err(self.diagnose_timeout());
                 }
             }
         }
@@ -192,6 +192,16 @@ impl StreamDriver {
             }
             manager.lease_circuit(&key, &requirement).await
         })
+    }
+
+    fn diagnose_timeout(&self) -> OpenError {
+        match self.requirement.get_endpoint() {
+            _ if self.lease.is_some() => OpenError::Timeout,
+            Some(endpoint) if self.manager.is_unreachable(endpoint.identity) => {
+                OpenError::HostUnreachable
+            }
+            _ => OpenError::NoCircuit,
+        }
     }
 
     fn convert_lease_error(&self, error: LeaseError) -> OpenError {

@@ -14,6 +14,9 @@ use crate::backoff::compute_backoff;
 const MIN_AVOIDANCE: Duration = Duration::from_secs(5);
 const MAX_AVOIDANCE: Duration = Duration::from_secs(120);
 
+/// A circuit that is still open this long after a failure was not affected by it.
+const SUSPICION_TIME: Duration = Duration::from_secs(5);
+
 /// For how long a single relay has to repeat that a node is not listening before it is believed.
 const ABSENCE_CONFIRMATION_TIME: Duration = Duration::from_secs(2);
 
@@ -125,11 +128,14 @@ impl Health {
     }
 
     /// Returns whether an open circuit across `step` is probably about to be torn down.
-    pub fn is_suspect(&self, step: Step) -> bool {
-        let mut causes = step
+    pub fn is_suspect(&self, step: Step, now: Instant) -> bool {
+        let mut failures = step
             .list_components()
-            .filter_map(|component| self.get_cause(component));
-        causes.any(|cause| matches!(cause, Cause::Unreachable | Cause::NotListening))
+            .filter_map(|component| self.failures.get(&component));
+        failures.any(|failure| {
+            matches!(failure.cause, Cause::Unreachable | Cause::NotListening)
+                && now - failure.last_time < SUSPICION_TIME
+        })
     }
 
     /// Returns whether the process of `node` was confirmed absent after `time`. The streams that it
@@ -208,18 +214,19 @@ mod tests {
 
     #[test]
     fn success_over_another_link_clears_the_node_but_not_the_link() {
-        let (mut health, _) = create_health(Cause::Unreachable);
-        assert!(health.is_suspect(create_step(2)));
+        let (mut health, now) = create_health(Cause::Unreachable);
+        assert!(health.is_suspect(create_step(2), now));
         assert!(health.record_success(create_step(2)));
-        assert!(!health.is_suspect(create_step(2)));
-        assert!(health.is_suspect(create_step(1)));
+        assert!(!health.is_suspect(create_step(2), now));
+        assert!(health.is_suspect(create_step(1), now));
+        assert!(!health.is_suspect(create_step(1), now + SUSPICION_TIME));
     }
 
     #[test]
     fn refusal_does_not_make_open_circuits_suspect() {
         let (health, now) = create_health(Cause::Overloaded);
         assert!(!health.is_usable(EXIT_NODE, Duration::MAX, now));
-        assert!(!health.is_suspect(create_step(1)));
+        assert!(!health.is_suspect(create_step(1), now));
     }
 
     #[test]

@@ -67,7 +67,7 @@ impl Lease {
             .state
             .lock()
             .health
-            .is_suspect(self.route.get_step(EXIT_POSITION))
+            .is_suspect(self.route.get_step(EXIT_POSITION), Instant::now())
     }
 }
 

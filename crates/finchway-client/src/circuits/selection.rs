@@ -101,7 +101,7 @@ impl Requirement {
             && !circuit
                 .route
                 .iter_steps()
-                .any(|step| health.is_suspect(step))
+                .any(|step| health.is_suspect(step, Instant::now()))
     }
 
     fn accepts_exit(&self, exit: &RelayRecord) -> bool {
