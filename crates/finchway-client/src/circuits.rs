@@ -50,7 +50,7 @@ use crate::{
 };
 
 /// Spreads a mass resume over several round trips, so that it cannot flood the next relay.
-const MAX_CONCURRENT_BUILDS: usize = 128;
+const MAX_CONCURRENT_BUILDS: usize = 256;
 
 /// Only streams with equal keys share a circuit.
 ///

@@ -14,6 +14,9 @@ use crate::backoff::compute_backoff;
 const MIN_AVOIDANCE: Duration = Duration::from_secs(5);
 const MAX_AVOIDANCE: Duration = Duration::from_secs(120);
 
+/// An overloaded node has recovered once it has admitted this many circuits in a row.
+const RECOVERY_SUCCESS_COUNT: u32 = 16;
+
 /// A circuit that is still open this long after a failure was not affected by it.
 const SUSPICION_TIME: Duration = Duration::from_secs(5);
 
@@ -65,6 +68,10 @@ struct Failure {
     last_time: Instant,
     probe_count: u32,
     next_probe_time: Instant,
+    /// Circuits that an overloaded node has admitted since its last refusal.
+    success_count: u32,
+    /// Probes that may start without waiting for `next_probe_time`.
+    probe_credit: u32,
     absence: Option<Absence>,
 }
 
@@ -94,10 +101,16 @@ impl Health {
 
     /// Returns whether a component of `step` had been failing.
     pub fn record_success(&mut self, step: Step) -> bool {
-        step.list_components()
-            .filter_map(|component| self.failures.remove(&component))
-            .count()
-            > 0
+        let mut was_failing = false;
+        for component in step.list_components() {
+            if let Some(failure) = self.failures.get_mut(&component) {
+                was_failing = true;
+                if failure.record_success() {
+                    self.failures.remove(&component);
+                }
+            }
+        }
+        was_failing
     }
 
     /// Reserves the failed components of `step` for the build that is about to try them.
@@ -106,6 +119,7 @@ impl Health {
             if let Some(failure) = self.failures.get_mut(&component) {
                 failure.next_probe_time = now + compute_backoff(failure.probe_count);
                 failure.probe_count += 1;
+                failure.probe_credit = failure.probe_credit.saturating_sub(1);
             }
         }
     }
@@ -116,9 +130,8 @@ impl Health {
         self.failures.get(&component).is_none_or(|failure| {
             let avoidance =
                 (2 * (failure.last_time - failure.first_time)).clamp(MIN_AVOIDANCE, MAX_AVOIDANCE);
-            now >= failure
-                .next_probe_time
-                .max(failure.last_time + avoidance.min(max_avoidance))
+            let avoidance_end = failure.last_time + avoidance.min(max_avoidance);
+            failure.probe_credit > 0 || now >= avoidance_end.max(failure.next_probe_time)
         })
     }
 
@@ -163,6 +176,8 @@ impl Failure {
             last_time: now,
             probe_count: 0,
             next_probe_time: now,
+            success_count: 0,
+            probe_credit: 0,
             absence: None,
         }
     }
@@ -189,6 +204,15 @@ impl Failure {
             (Cause::Overloaded | Cause::Unavailable, _) => None,
         };
         (self.cause, self.last_time) = (cause, now);
+        (self.success_count, self.probe_credit) = (0, 0);
+    }
+
+    /// Returns whether the failure is over. One admission may only mean that one circuit has closed,
+    /// so after an overload the probes double with each round trip, as in TCP's slow start.
+    fn record_success(&mut self) -> bool {
+        self.success_count += 1;
+        self.probe_credit += 2;
+        self.cause != Cause::Overloaded || self.success_count >= RECOVERY_SUCCESS_COUNT
     }
 }
 
@@ -246,6 +270,18 @@ mod tests {
         health.record_probe(create_step(2), now);
         assert!(!health.is_usable(EXIT_NODE, Duration::ZERO, now));
         assert!(health.is_usable(EXIT_NODE, Duration::ZERO, now + Duration::from_secs(1)));
+    }
+
+    #[test]
+    fn each_admission_after_an_overload_allows_two_probes() {
+        let (mut health, now) = create_health(Cause::Overloaded);
+        health.record_success(create_step(1));
+        for expected in [true, true, false] {
+            assert_eq!(health.is_usable(EXIT_NODE, Duration::MAX, now), expected);
+            health.record_probe(create_step(1), now);
+        }
+        (1..RECOVERY_SUCCESS_COUNT).for_each(|_| assert!(health.record_success(create_step(1))));
+        assert_eq!(health.get_cause(EXIT_NODE), None);
     }
 
     #[test]

@@ -139,7 +139,7 @@ impl IntegrityReport {
             (far_end.last(), client.last()),
         ] {
             if let (Some(own), Some(peer)) = (own, peer.filter(|change| change.is_final())) {
-                check_acknowledgement(own.offsets, peer.offsets)?;
+                check_causal_pair(own.offsets, peer.offsets)?;
                 if own.kind == StreamChange::Finished && own.offsets.delivered != peer.offsets.sent
                 {
                     return Err(format!(
@@ -181,14 +181,10 @@ fn check_causal_pair(earlier: StreamOffsets, later: StreamOffsets) -> Result<(),
             earlier.received, later.sent
         ));
     }
-    check_acknowledgement(earlier, later)
-}
-
-fn check_acknowledgement(sender: StreamOffsets, receiver: StreamOffsets) -> Result<(), String> {
-    if sender.acknowledged > receiver.delivered {
+    if earlier.acknowledged > later.delivered {
         return Err(format!(
             "{} bytes were acknowledged, but only {} were delivered",
-            sender.acknowledged, receiver.delivered
+            earlier.acknowledged, later.delivered
         ));
     }
     Ok(())
