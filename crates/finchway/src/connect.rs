@@ -45,6 +45,11 @@ pub fn run_connect(arguments: &ConnectArguments) -> Result<()> {
     let socket = runtime.block_on(open_stream(arguments))?;
     // If this process dies first, the destination must not take a partial upload for a whole one.
     set_socket_linger(&socket, Some(Duration::ZERO))?;
+    for descriptor in [io::stdin().as_fd(), io::stdout().as_fd()] {
+        // A pipe's default 64 KiB makes a transfer take 1.4 to 1.7 times as long; see
+        // journal/interfaces.md. For anything but a pipe the call fails and changes nothing.
+        let _ = rustix::pipe::fcntl_setpipe_size(descriptor, COPY_BUFFER_BYTES);
+    }
     let upload_socket = socket.try_clone()?;
     let upload = thread::spawn(move || upload_standard_input(&upload_socket));
 
