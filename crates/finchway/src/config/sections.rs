@@ -42,6 +42,13 @@ impl CommonConfig {
         &self,
         file: &ConfigFile,
     ) -> Result<DirectorySettings, ConfigError> {
+        if self.authorities.is_empty() {
+            let cause = concat!(
+                "required; list the directory authorities of the network to join, as in ",
+                r#"[{ address = "192.0.2.1:9030", identity = "..." }]"#
+            );
+            return Err(file.reject_key("authorities", cause));
+        }
         let settings = DirectorySettings {
             authorities: self.authorities.clone(),
             testing_network: self.testing_network,

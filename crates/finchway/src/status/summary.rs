@@ -162,12 +162,13 @@ fn append_relay_rows(rows: &mut Vec<Row>, relay: &RelayStatus) {
     append_directory_rows(rows, &publisher.directory);
     rows.push(create_admission_row(&relay.admission));
     if let Some(quota) = relay.quota {
-        let [used, limit] = [quota.used_bytes, quota.limit_bytes].map(Size);
+        let limit = Size(quota.limit_bytes);
+        let percent = 100.0 * quota.used_bytes as f64 / quota.limit_bytes.max(1) as f64;
         let text = format!(
-            "{used:.1} of {limit:.1} used; resets on {}",
+            "{percent:.1}% of {limit} used; resets on {}",
             quota.reset_date
         );
-        rows.push(Row::new("Monthly quota", text).warn_if(used >= limit));
+        rows.push(Row::new("Monthly quota", text).warn_if(percent >= 100.0));
     }
 }
 
