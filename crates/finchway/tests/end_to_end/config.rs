@@ -7,6 +7,7 @@ use tempfile::TempDir;
 use crate::support::*;
 
 const IDENTITY: &str = "d75a980182b10ab7d54bfed3c964073a0ee172f3daa62325af021a68f707511a";
+const MANUAL: &str = include_str!("../../../../docs/configuration.md");
 
 fn format_authorities() -> String {
     format!("authorities = [{{ address = '192.0.2.1:9030', identity = '{IDENTITY}' }}]\n")
@@ -110,7 +111,7 @@ fn family_secret_is_never_printed() {
 }
 
 #[test]
-fn packaged_files_are_valid_with_every_example_enabled() {
+fn packaged_examples_are_valid_and_every_key_is_documented() {
     let directory = TempDir::new().unwrap();
     for kind in ["relay", "client", "directory", "endpoint"] {
         let text = fs::read_to_string(get_packaging_path(&format!("config/{kind}.toml"))).unwrap();
@@ -124,9 +125,16 @@ fn packaged_files_are_valid_with_every_example_enabled() {
             .join("\n")
             .replace("IDENTITY", IDENTITY)
             .replace("SECRET", IDENTITY);
-        assert_contains(
-            &create_check_command(&directory, kind, &text).read_text(),
-            &format!("/var/lib/finchway/{kind}"),
-        );
+        let effective = create_check_command(&directory, kind, &text).read_text();
+        assert_contains(&effective, &format!("/var/lib/finchway/{kind}"));
+        for key in effective
+            .lines()
+            .filter_map(|line| line.trim_start_matches("# ").split(' ').next())
+        {
+            assert!(
+                MANUAL.contains(&format!("`{key}`")),
+                "{key} is not documented"
+            );
+        }
     }
 }
