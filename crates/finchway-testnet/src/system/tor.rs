@@ -22,6 +22,7 @@ ServerDNSDetectHijacking 0
 ";
 
 /// `ConsensusParams` enables congestion control and circuit priority as on the public network.
+/// Every relay gets the Guard, Fast and Stable flags, without which clients ignore a pinned guard.
 const AUTHORITY_OPTIONS: &str = "\
 AuthoritativeDirectory 1
 V3AuthoritativeDirectory 1
@@ -33,6 +34,8 @@ V3AuthVotingInterval 20
 V3AuthVoteDelay 2
 V3AuthDistDelay 2
 TestingDirAuthVoteGuard *
+AuthDirFastGuarantee 1
+AuthDirVoteStableGuaranteeMinUptime 0
 ConsensusParams cc_alg=2 CircuitPriorityHalflifeMsec=30000
 ";
 
@@ -61,7 +64,11 @@ pub(super) fn start_network(daemons: &mut [Daemon], system: System) -> Result<()
         })?;
     }
     // Starting with the authority's documents skips Tor's download backoff of up to a minute.
-    for kind in [NodeKind::Relay, NodeKind::Client] {
+    // A relay needs only the directory: so small a network may have no path for its own circuits.
+    for (kind, ready_message) in [
+        (NodeKind::Relay, "(enough_dirinfo)"),
+        (NodeKind::Client, "Bootstrapped 100%"),
+    ] {
         for daemon in select_daemons(daemons, kind) {
             daemon.node.kill();
             for path in [
@@ -75,7 +82,7 @@ pub(super) fn start_network(daemons: &mut [Daemon], system: System) -> Result<()
         }
         for daemon in select_daemons(daemons, kind) {
             daemon.wait_until("bootstrapped", |daemon| {
-                read_node_file(daemon, "log").contains("Bootstrapped 100%")
+                read_node_file(daemon, "log").contains(ready_message)
             })?;
         }
     }
