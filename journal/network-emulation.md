@@ -1,0 +1,71 @@
+# Emulating the network
+
+The number that matters is a difference of two p99s, with a target of 15 ms. A harness that adds a few
+milliseconds, or that gives the sender feedback that no modem gives, would decide the result by
+itself. It also has to run without root, because the same code is the demo.
+
+Figures are from a shared 32-vCPU AMD EPYC guest and from 4-vCPU guests of the same kind (Linux 7.3).
+
+## Isolation
+
+| Option | Why not, or why |
+|---|---|
+| `ip netns add` | Needs root. Names collide between runs, and a killed run leaves namespaces and daemons |
+| Re-execute as process 1 of new user, PID, mount and network namespaces | Chosen. Namespaces are anonymous descriptors, and the kernel does the cleanup: after SIGKILL of the command, all 10 processes that we counted were gone within a second |
+
+One process holds every namespace and moves a thread into one to create a socket or a child. So one
+load generator serves all hosts with one clock.
+
+A namespace other than the initial one may set `tcp_congestion_control` only to an algorithm in the
+machine's allowed list, which here lacked cubic. The `congctl` attribute of our own routes selects
+any loaded algorithm and touches nothing outside the sandbox.
+
+## The delay line
+
+This kernel has no netem. The plan was a TUN device, but `/dev/net/tun` had mode 0600, which would have
+limited the demo to root. A packet socket on a veth pair needs no device file, and it has kernel
+receive timestamps. The thread therefore sleeps until the next frame is due instead of waking for
+each arrival, and its reported lateness includes the time before it read the frame. We did not
+build the TUN variant.
+
+On saturated-path the delay line uses 0.48 core and the load generator 0.10. The bare path, 65 ms of
+configured delay plus serialization, measures 66.1-66.9 ms at the median on a quiet machine, with a
+p99 about 1 ms higher.
+
+## Mistakes in the harness
+
+Each of these first looked like a result.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After a rate decrease, Tor stalled for 13 s in seven of eight runs, exactly until the rate came back | The bucket of tbf shrank with the rate, and tbf never dequeues a segment larger than its bucket. Finchway's FIFO was empty at that moment, so its first runs passed | The bucket never shrinks (6b10054). We repeated those runs |
+| 900 starting clients could not reach the authority | The first drop on the packet socket killed the delay line's thread with a kernel fault in `SO_RXQ_OVFL` | Drops come from `PACKET_STATISTICS` (b282cfa) |
+| Four of 136 Tor networks never started | Nodes found no usable guard or middle, probably for lack of the Stable flag | The authority guarantees the flags, and only clients must build a circuit (4590971) |
+
+**A wrong guess.** Tuned Tor moved 34.6 and 34.8 Mbit/s in our first two runs, against 41.5 in the
+design prototype. We blamed `gso_max_segs 1` on the hosts, which also disables TCP's segment sizing,
+and moved segmentation to the router (b506e8c). The next two runs gave 17.5 and 40.2. The change
+stayed, because real hosts behave that way, but the variance is tuned Tor's own: see
+[comparing-with-tor.md](comparing-with-tor.md).
+
+## Noise
+
+The design prototype kept vCPUs awake with a `SCHED_IDLE` busy loop. On the 4-vCPU guests that made
+things worse: the delay line's p99 lateness was 9.6 ms with the loops and 1.1 ms without (one run
+each, on two guests), probably because the host limits each guest's CPU time. So the harness does not
+try to remove noise. It measures it, and fails a run above 4 ms.
+
+The bound matters. In three runs of the baseline on saturated-path, goodput was 41.0 Mbit/s at 1.1 ms
+of lateness, 36.9 at 4.3 ms and 33.6 at 5.1 ms: an estimator that watches delay takes a late delay
+line for a queue.
+
+## Load
+
+- **Payload.** Every stream is a window into one pseudorandom table of prime length, 262,139 bytes.
+  Sending needs no generation and checking is a `memcmp`. An error in an offset goes unnoticed only
+  if it is a multiple of that prime.
+- **Schedule.** All exchanges are registered as failed before the flow starts, and completed later.
+  A broken stream cannot shrink the sample. This is how the first run of typing-churn showed an
+  infinite median instead of a good percentile over the few exchanges that finished.
+- **Bare path.** It has its own phase. Beside the idle phase it would double the idle load, raise the
+  idle p99 and so flatter the added latency.
