@@ -167,7 +167,9 @@ fn run_faults([ssh_host, log_host]: [&str; 2], faults: [Fault; 10]) {
             };
             (0..)
                 .take_while(is_running)
-                .map(|id| scope.spawn(move || log.send_request(proxy_address, log_host, id)))
+                .inspect(|&id| {
+                    drop(scope.spawn(move || log.send_request(proxy_address, log_host, id)))
+                })
                 .count()
         });
         for (fault, chunk) in faults
