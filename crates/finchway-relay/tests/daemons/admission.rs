@@ -31,12 +31,7 @@ async fn build_until_refused(network: &Network, hop_count: usize) -> (Vec<Circui
 /// Fills the middle under `limit`, and returns how many circuits it admitted.
 async fn check_capacity_limit(reason: RefusalReason, limit: fn(&mut RelaySettings)) -> usize {
     let mut network = Network::start().await;
-    let circuit = network.build_circuit(3).await;
-    let mut stream = network
-        .client
-        .open_stream(&circuit, network.echo_address)
-        .await
-        .unwrap();
+    let (_circuit, mut stream) = network.open_echo_stream().await;
     network.relays[1].reload_with(limit);
 
     let (circuits, failure) = build_until_refused(&network, 2).await;

@@ -45,12 +45,7 @@ async fn a_failed_start_or_reload_names_its_cause_and_changes_nothing() {
 async fn a_stream_resumes_through_a_restarted_middle() {
     let mut network = Network::start().await;
     let [_, middle, exit] = network.relays.each_ref().map(TestRelay::get_record);
-    let circuit = network.build_circuit(3).await;
-    let mut stream = network
-        .client
-        .open_stream(&circuit, network.echo_address)
-        .await
-        .unwrap();
+    let (circuit, mut stream) = network.open_echo_stream().await;
     network.relays[1].stop_daemon().await;
     assert_eq!(
         run_with_timeout(circuit.wait_closed()).await.position,
@@ -83,12 +78,7 @@ async fn a_stream_resumes_through_a_restarted_middle() {
 async fn a_draining_middle_relays_until_its_circuits_have_moved() {
     let network = Network::start().await;
     let middle = &network.relays[1];
-    let circuit = network.build_circuit(3).await;
-    let mut stream = network
-        .client
-        .open_stream(&circuit, network.echo_address)
-        .await
-        .unwrap();
+    let (circuit, mut stream) = network.open_echo_stream().await;
     let use_relay = async {
         assert_eq!(circuit.wait_draining().await, Some(1));
         assert!(!middle.get_daemon().is_ready());
@@ -108,12 +98,7 @@ async fn a_draining_middle_relays_until_its_circuits_have_moved() {
 #[tokio::test]
 async fn a_draining_exit_resumes_streams_and_opens_none_until_its_timeout() {
     let mut network = Network::start().await;
-    let circuit = network.build_circuit(3).await;
-    let mut stream = network
-        .client
-        .open_stream(&circuit, network.echo_address)
-        .await
-        .unwrap();
+    let (circuit, mut stream) = network.open_echo_stream().await;
     wait_until(|| network.relays[2].get_status().data_path.stream_count == 1).await;
     let use_relay = async {
         assert_eq!(circuit.wait_draining().await, Some(2));
@@ -144,12 +129,7 @@ async fn the_quota_closes_links_and_survives_a_crash() {
     const QUOTA: u64 = 1_000_000;
     let mut network = Network::start().await;
     let record = network.relays[1].get_record();
-    let circuit = network.build_circuit(3).await;
-    let mut stream = network
-        .client
-        .open_stream(&circuit, network.echo_address)
-        .await
-        .unwrap();
+    let (circuit, mut stream) = network.open_echo_stream().await;
     // The middle receives and sends each byte in both directions.
     stream.check_echo(QUOTA as usize / 4).await;
     network.relays[1].reload_with(|settings| settings.monthly_quota = Some(QUOTA));

@@ -26,12 +26,7 @@ async fn a_faulty_cell_closes_its_circuit_and_the_stream_resumes_intact() {
         for direction in [Direction::ToRelay, Direction::FromRelay] {
             for fault in [CellFault::Alter, CellFault::Repeat, CellFault::Drop] {
                 let case = format!("{fault:?} {direction:?} at position {position}");
-                let circuit = network.build_circuit(3).await;
-                let mut stream = network
-                    .client
-                    .open_stream(&circuit, network.echo_address)
-                    .await
-                    .unwrap();
+                let (circuit, mut stream) = network.open_echo_stream().await;
                 relay.interceptor.inject_fault(direction, fault);
                 stream.application.write_all(&sent).await.unwrap();
                 let expected = Report {
@@ -185,12 +180,7 @@ async fn a_message_that_is_invalid_in_its_state_closes_only_its_circuit() {
 #[tokio::test]
 async fn a_malformed_frame_closes_only_its_link() {
     let network = Network::start().await;
-    let circuit = network.build_circuit(3).await;
-    let mut bystander = network
-        .client
-        .open_stream(&circuit, network.echo_address)
-        .await
-        .unwrap();
+    let (_circuit, mut bystander) = network.open_echo_stream().await;
     let unknown_type = vec![0x63];
     let endless_identifier = vec![2, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff];
     let huge_cell = [&[1, 1, 0, 0xff, 0xff, 0xff, 0x7f][..], &[0; MAX_FRAME_SIZE]].concat();

@@ -17,7 +17,7 @@ use prometheus_client::registry::Registry;
 use tempfile::TempDir;
 use tokio::net::{TcpListener, TcpSocket};
 
-use super::{TestClient, extend_circuit, interceptor::Interceptor, wait_until};
+use super::{TestClient, TestStream, extend_circuit, interceptor::Interceptor, wait_until};
 
 pub const LOOPBACK: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 
@@ -173,14 +173,15 @@ impl Network {
                 .all(|relay| relay.get_status().data_path.circuit_count == 0)
         })
         .await;
-        let circuit = self.build_circuit(3).await;
-        self.client
-            .open_stream(&circuit, self.echo_address)
-            .await
-            .unwrap()
-            .check_echo(5000)
-            .await;
+        let (circuit, mut stream) = self.open_echo_stream().await;
+        stream.check_echo(5000).await;
         circuit.close();
+    }
+
+    pub async fn open_echo_stream(&self) -> (Circuit, TestStream) {
+        let circuit = self.build_circuit(3).await;
+        let stream = self.client.open_stream(&circuit, self.echo_address).await;
+        (circuit, stream.unwrap())
     }
 }
 
