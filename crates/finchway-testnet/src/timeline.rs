@@ -49,11 +49,14 @@ impl Timeline {
                 .map_or(self.drain.end, |stop| self.resolve_offset(stop))
     }
 
-    /// Returns the part of the loaded phase in which the bulk `workload` is active.
+    /// Returns the part of the loaded phase in which the bulk `workload` is active and warmed up.
     pub fn get_measured_period(&self, workload: &Workload) -> Range<Duration> {
         let active_period = self.get_active_period(workload);
         let clamp_time = |time: Duration| time.clamp(self.loaded.start, self.loaded.end);
-        clamp_time(active_period.start)..clamp_time(active_period.end)
+        let start = active_period
+            .end
+            .min(active_period.start + workload.warm_up.as_duration());
+        clamp_time(start)..clamp_time(active_period.end)
     }
 }
 

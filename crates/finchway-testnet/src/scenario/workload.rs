@@ -25,6 +25,8 @@ pub struct Workload {
     /// from the start of the warm-up to the end of the run.
     pub start: Option<TimeSpan>,
     pub stop: Option<TimeSpan>,
+    /// The time after a bulk workload starts in which it is not measured.
+    pub warm_up: TimeSpan,
     pub request_size: Bounds<Size>,
     pub response_size: Bounds<Size>,
     /// The time between the starts of consecutive exchanges or fetches of one flow.
@@ -48,6 +50,7 @@ impl Default for Workload {
             share_circuits_with: None,
             start: None,
             stop: None,
+            warm_up: TimeSpan::default(),
             request_size: Bounds(Size(100), Size(500)),
             response_size: Bounds(Size(1000), Size(4000)),
             interval: Bounds(
