@@ -5,10 +5,11 @@ mod process;
 mod relay;
 
 use std::collections::BTreeMap;
+use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use finchway_metrics::Metrics;
 
 use crate::network::{Host, Network, Port};
@@ -56,8 +57,16 @@ pub fn sample_queues(
 
 /// Returns the bytes that `host`'s TCP sockets to other hosts have accepted but not transmitted.
 pub fn read_unsent_bytes(host: &Host) -> Result<u64> {
-    let command = duct::cmd!("ss", "-tinH", "not", "dst", host.address.to_string());
-    let output = host.enter(|| Ok(command.read()?))?;
+    // `duct` would fork, and copying the page tables of a large load generator stalls it for 100 ms.
+    let mut command = Command::new("ss");
+    command.args(["-tinH", "not", "dst", &host.address.to_string()]);
+    let output = host.enter(|| Ok(command.output()?))?;
+    ensure!(
+        output.status.success(),
+        "`ss` failed with {}",
+        output.status
+    );
+    let output = String::from_utf8(output.stdout)?;
     let values = output
         .split_whitespace()
         .filter_map(|field| field.strip_prefix("notsent:"));

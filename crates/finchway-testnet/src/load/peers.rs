@@ -148,9 +148,11 @@ impl Peers {
                 }
                 group.links[index].wait().await;
                 let extend = create_extend(flow.destination, &listing.keys[index], will_fail);
-                (u8::from(source.listing.is_some()), extend)
+                (u8::from(source.listing.is_some()), Some(extend))
             }
-            _ => (2, circuit::create_open(flow.destination)),
+            // Like a client's spare circuit, it costs the exit no descriptor.
+            _ if flow.recorder.workload.kind == WorkloadKind::Idle => (2, None),
+            _ => (2, Some(circuit::create_open(flow.destination))),
         };
         let link = source.links[source_index].wait().await;
         let _slot = self.handshake_slots.acquire().await?;

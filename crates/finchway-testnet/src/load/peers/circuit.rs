@@ -113,7 +113,7 @@ impl ClientEnd {
         link: &mpsc::UnboundedSender<Command>,
         relay: &RelayRecord,
         position: u8,
-        first_message: Message<'static>,
+        first_message: Option<Message<'static>>,
         will_fail: bool,
     ) -> Result<(ResponseReceiver, RequestSender)> {
         let (initiator, handshake) = Initiator::start(&relay.identity, &relay.onion_key, position)?;
@@ -123,7 +123,7 @@ impl ClientEnd {
             position,
             initiator: Some(initiator),
             onion: Onion::default(),
-            next_message: Some(first_message),
+            next_message: first_message,
             will_fail,
             receiver: StreamReceiver::new(DOWNLOAD_WINDOW, Instant::now()),
             is_acknowledgement_due: false,
@@ -255,9 +255,10 @@ impl CircuitEnd {
                 // With the directions exchanged, a hop's layer is the client's layer for that hop.
                 std::mem::swap(&mut keys.forward, &mut keys.backward);
                 client.onion = Onion::for_hop(client.position, &keys);
-                client
-                    .progress
-                    .send_modify(|progress| progress.circuit_id = Some(circuit_id));
+                client.progress.send_modify(|progress| {
+                    progress.circuit_id = Some(circuit_id);
+                    progress.is_open = client.next_message.is_none();
+                });
                 Ok(())
             }
             (Frame::Refused { reason, .. }, _) => bail!("the relay refused the circuit: {reason}"),
