@@ -11,7 +11,7 @@ if [ $$ != 1 ]; then
     exec unshare --map-root-user --net --pid --kill-child --mount-proc "$0" "$@"
 fi
 authority_count=${1:-3} relay_count=${2:-6500} client_count=${3:-1000}
-load_process_count=20 rest_seconds=60
+load_process_count=20 rest_seconds=20
 finchway=target/release/finchway
 work_directory=$(mktemp -d)
 trap 'kill $(jobs -p); wait; rm -r "$work_directory"' EXIT

@@ -3,6 +3,7 @@
 use finchway_protocol::identity::Identity;
 
 use crate::{
+    NetworkView,
     codec::decode_value,
     list::{Body, Slot},
     message::{Request, Response},
@@ -15,14 +16,15 @@ pub fn parse_message(bytes: &[u8]) {
         let _ = descriptor.verify_sender(&Identity([0; 32]));
     }
     if let Ok(Response::Lists { update, .. }) = decode_value(bytes) {
-        for record in &update.records {
+        let records = update.resolve_records(&[], &NetworkView::from_records([], true));
+        for record in &records {
             record.may_exit_to(Some([192, 0, 2, 1].into()), 443);
         }
         update
             .diffs
             .iter()
             .try_fold(Vec::<Slot>::new(), |base_slots, diff| {
-                Some(Body::new(diff.patch_slots(&base_slots, &update.records)?).slots)
+                Some(Body::new(diff.patch_slots(&base_slots, &records)?).slots)
             });
     }
 }

@@ -135,19 +135,10 @@ impl ListStore {
     /// Verifies and stores each list of `update` that is newer than the one held. Returns the
     /// authorities whose diff was invalid; the other lists are stored all the same.
     pub fn apply_update(&self, update: Update, now: UnixTime) -> Vec<(Identity, DiffError)> {
-        let Update { mut records, diffs } = update;
-        let view = self.get_view();
-        for record in &mut records {
-            if let Some(shared) = view
-                .get_relay(&record.identity)
-                .filter(|shared| *shared == record)
-            {
-                *record = shared.clone();
-            }
-        }
         let mut failures = Vec::new();
         self.modify_lists(now, |lists| {
-            for diff in diffs {
+            let records = update.resolve_records(lists, &self.get_view());
+            for diff in update.diffs {
                 let header = diff.header;
                 let base = find_list(lists, &header.authority);
                 if !self.settings.is_authority(&header.authority)

@@ -2,19 +2,24 @@
 //!
 //! Honest authorities list the same records, so each record is sent, and held in memory, once.
 
+mod records;
+
 use std::sync::Arc;
 
 use finchway_protocol::identity::Identity;
-use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
+use self::records::{TableBuilder, TableRecord};
 use crate::{
-    RelayRecord,
+    NetworkView, RelayRecord,
     codec::deserialize_bounded,
-    list::{Body, Entry, Header, MAX_RELAYS, SignedList, Slot},
+    list::{Body, Entry, Header, MAX_RELAYS, SignedList, Slot, find_list},
     settings::MAX_AUTHORITIES,
     time::UnixTime,
 };
+
+/// With fewer changes, indexing a reference list costs more than it saves.
+const MIN_CHANGES_FOR_REFERENCE: usize = 1024;
 
 /// The `signed_at` of each list that a node holds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -31,17 +36,33 @@ impl KnownLists {
             .sum()
     }
 
+    fn get_signed_at(&self, list: &SignedList) -> Option<UnixTime> {
+        let known = self
+            .0
+            .iter()
+            .find(|(authority, _)| *authority == list.header.authority);
+        known.map(|(_, signed_at)| *signed_at)
+    }
+
+    /// Returns the list of which the holder has the most recent version, and the time of that version.
+    fn find_reference_list<'a>(
+        &self,
+        lists: &'a [SignedList],
+    ) -> Option<(&'a SignedList, UnixTime)> {
+        lists
+            .iter()
+            .filter_map(|list| Some((list, self.get_signed_at(list)?)))
+            .filter(|(list, known_at)| *known_at <= list.header.signed_at)
+            .max_by_key(|(_, known_at)| *known_at)
+    }
+
     /// Returns each list that the holder lacks, with the `signed_at` of the one that it has instead.
     fn find_newer_lists<'a>(
         &self,
         lists: &'a [SignedList],
     ) -> impl Iterator<Item = (&'a SignedList, Option<UnixTime>)> {
         lists.iter().filter_map(|list| {
-            let known = self
-                .0
-                .iter()
-                .find(|(authority, _)| *authority == list.header.authority);
-            let known_at = known.map(|(_, signed_at)| *signed_at);
+            let known_at = self.get_signed_at(list);
             (known_at < Some(list.header.signed_at)).then_some((list, known_at))
         })
     }
@@ -57,9 +78,12 @@ fn find_changed_slots(
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Update {
+    /// Names a list that the receiver holds. A receiver that lacks another list then does not
+    /// download the same records again.
+    reference_authority: Option<Identity>,
     /// Twice `MAX_RELAYS` leaves room for records on which the authorities disagree.
     #[serde(deserialize_with = "deserialize_bounded::<_, _, { 2 * MAX_RELAYS }>")]
-    pub records: Vec<Arc<RelayRecord>>,
+    records: Vec<TableRecord>,
     #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_AUTHORITIES>")]
     pub diffs: Vec<ListDiff>,
 }
@@ -67,29 +91,46 @@ pub struct Update {
 impl Update {
     /// Builds the update that takes a holder of `known` to `lists`.
     pub fn new(lists: &[SignedList], known: &KnownLists) -> Self {
-        let mut table = RecordTable::default();
+        let mut table = TableBuilder::default();
+        let reference = known
+            .find_reference_list(lists)
+            .filter(|_| known.count_changes(lists) >= MIN_CHANGES_FOR_REFERENCE);
+        if let Some((list, known_at)) = reference {
+            table.refer_to(list, known_at);
+        }
         let diffs = known
             .find_newer_lists(lists)
             .map(|(list, known_at)| ListDiff::new(list, known_at, &mut table));
         Self {
             diffs: diffs.collect(),
+            reference_authority: reference.map(|(list, _)| list.header.authority),
             records: table.records,
         }
     }
-}
 
-#[derive(Default)]
-struct RecordTable<'a> {
-    records: Vec<Arc<RelayRecord>>,
-    indexes: HashMap<&'a RelayRecord, u32>,
-}
-
-impl<'a> RecordTable<'a> {
-    fn insert_record(&mut self, record: &'a Arc<RelayRecord>) -> u32 {
-        *self.indexes.entry(record).or_insert_with(|| {
-            self.records.push(record.clone());
-            self.records.len() as u32 - 1
-        })
+    /// Returns the table of records, sharing memory with those in `view`. It ends early if
+    /// `held_lists` lack a record, and a diff that needs the remainder then fails.
+    pub fn resolve_records(
+        &self,
+        held_lists: &[SignedList],
+        view: &NetworkView,
+    ) -> Vec<Arc<RelayRecord>> {
+        let reference = self
+            .reference_authority
+            .and_then(|authority| find_list(held_lists, &authority));
+        let reference_slots = reference.map_or(&[][..], |list| &list.body.slots);
+        let records = self
+            .records
+            .iter()
+            .map_while(|record| record.resolve_in(reference_slots));
+        records
+            .map(|record| {
+                view.get_relay(&record.identity)
+                    .filter(|shared| *shared == record)
+                    .unwrap_or(record)
+                    .clone()
+            })
+            .collect()
     }
 }
 
@@ -133,7 +174,7 @@ impl ListDiff {
     fn new<'a>(
         list: &'a SignedList,
         known_at: Option<UnixTime>,
-        table: &mut RecordTable<'a>,
+        table: &mut TableBuilder<'a>,
     ) -> Self {
         let mut next_index = 0;
         let changes = find_changed_slots(list, known_at).map(|(index, slot)| SlotChange {

@@ -9,7 +9,7 @@ use crate::{
     run_blocking,
     settings::ServerAddress,
     time::get_unix_time,
-    update::DiffError,
+    update::{DiffError, KnownLists},
 };
 
 /// A response may have this size, which holds 25,000 relays, plus an allowance per known relay.
@@ -94,10 +94,7 @@ impl ListStore {
                     )));
                 }
             }
-            known = self.get_known_lists();
-            known
-                .0
-                .retain(|(authority, _)| failures.iter().all(|(failed, _)| failed != authority));
+            known = KnownLists::default();
         }
     }
 }

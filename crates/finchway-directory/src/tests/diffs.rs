@@ -7,7 +7,8 @@ use proptest::{
 };
 
 use super::synthetic::{
-    START, create_entries, create_entry, create_record, create_signers, create_store, deliver_lists,
+    START, Signer, create_entries, create_entry, create_record, create_signers, create_store,
+    deliver_lists,
 };
 use crate::{
     codec::{decode_value, encode_value},
@@ -48,4 +49,22 @@ proptest! {
         }
         prop_assert!(store.get_lists().iter().all(|list| list.body.slots == lists[0].body.slots));
     }
+}
+
+#[test]
+fn late_list_reuses_the_records_that_the_receiver_holds() {
+    let (mut signers, settings) = create_signers(2);
+    let store = create_store(&settings);
+    deliver_lists(
+        &store,
+        &[signers[0].sign_entries(create_entries(0..2000), START)],
+        START,
+    );
+    let sign_list = |signer: &mut Signer| signer.sign_entries(create_entries(10..2010), START + 1);
+    let lists: Vec<_> = signers.iter_mut().map(sign_list).collect();
+
+    let update_size = encode_value(&Update::new(&lists, &store.get_known_lists())).len();
+    assert!(update_size < 2000 * 16, "{update_size}");
+    assert_eq!(deliver_lists(&store, &lists, START + 1), []);
+    assert_eq!(store.get_view().get_relay_count(), 2000);
 }
