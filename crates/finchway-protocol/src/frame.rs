@@ -41,8 +41,8 @@ pub enum Frame<'a> {
     Heartbeat,
     Cell {
         circuit_id: CircuitId,
-        /// The sender treats the circuit as bulk. Behind a bottleneck a download may arrive at a
-        /// low rate, and only this flag distinguishes it from an interactive circuit.
+        /// The data's origin offers more than a low rate. Behind a bottleneck a download may arrive
+        /// slowly, and only this flag distinguishes it from an interactive circuit.
         is_backlogged: bool,
         #[serde(with = "serde_bytes")]
         cell: &'a [u8],

@@ -11,7 +11,7 @@ mod sockets;
 use std::time::{Duration, Instant};
 
 use activity::Activity;
-pub use activity::LOW_RATE_BYTES_PER_SECOND;
+pub use activity::{LOW_RATE_BYTES_PER_SECOND, Source};
 use floor::ProgressFloor;
 use slab::Slab;
 use sockets::{Rank, SocketQueues};
@@ -104,18 +104,12 @@ impl<T: Copy> Scheduler<T> {
         self.flows.remove(id.0);
     }
 
-    /// Classifies the flow. `is_backlogged` tells that the previous hop treats it as bulk.
-    pub fn record_arrival(
-        &mut self,
-        id: FlowId,
-        byte_count: usize,
-        is_backlogged: bool,
-        now: Instant,
-    ) {
+    /// Classifies the flow.
+    pub fn record_arrival(&mut self, id: FlowId, byte_count: usize, source: Source, now: Instant) {
         let now = self.to_micros(now);
         self.flows[id.0]
             .activity
-            .record_arrival(byte_count, is_backlogged, now);
+            .record_arrival(byte_count, source, now);
     }
 
     /// Queues the flow, or updates its rank after an arrival.
@@ -204,7 +198,8 @@ impl<T: Copy> Scheduler<T> {
             flow.virtual_finish = start + flow.activity.compute_cost(byte_count);
         }
         flow.last_service_bytes = byte_count;
-        flow.activity.record_service(backlog == Backlog::Empty, now);
+        flow.activity
+            .record_service(byte_count, backlog == Backlog::Empty, now);
         if self.kind == SchedulerKind::Kist {
             flow.activity.add_to_decayed_count(byte_count, now);
         }
@@ -236,6 +231,11 @@ impl<T: Copy> Scheduler<T> {
         Duration::from_micros(
             waiting.map_or(0, |(_, since)| self.to_micros(now).saturating_sub(since)),
         )
+    }
+
+    /// Returns whether the flow's origin offers more than a low rate; see [`Source`].
+    pub fn is_backlogged(&self, id: FlowId, now: Instant) -> bool {
+        self.flows[id.0].activity.is_backlogged(self.to_micros(now))
     }
 
     pub fn is_bulk(&self, id: FlowId, now: Instant) -> bool {

@@ -10,7 +10,7 @@ use std::{
 
 use finchway_scheduler::{
     SchedulerKind, Urgency,
-    priority::{Backlog, FlowId, Scheduler},
+    priority::{Backlog, FlowId, Scheduler, Source},
 };
 use proptest::{
     collection::vec,
@@ -73,7 +73,7 @@ impl Uplink {
         }
         flow.queued_cell_count += cell_count;
         self.scheduler
-            .record_arrival(flow.id, cell_count * CELL_SIZE, false, self.now);
+            .record_arrival(flow.id, cell_count * CELL_SIZE, Source::Local, self.now);
         self.scheduler.mark_ready(flow.id, self.now);
     }
 

@@ -31,13 +31,36 @@ const COST_UNIT_BYTES: usize = 64;
 /// Tor's `CircuitPriorityHalflifeMsec`, for the `kist` baseline.
 const DECAYED_COUNT_HALF_LIFE: Micros = 30_000_000;
 
+/// Where a flow's new bytes come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// This node, which therefore sees the offered rate. Above the low-rate bound the flow is
+    /// *backlogged*, and stays so until its queue empties, however slowly it is served.
+    Local,
+    /// A previous hop, without the backlogged flag.
+    Hop,
+    BackloggedHop,
+}
+
+impl Source {
+    pub fn from_hop(is_backlogged: bool) -> Self {
+        if is_backlogged {
+            Self::BackloggedHop
+        } else {
+            Self::Hop
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Activity {
     /// When the leaky bucket of arrivals will be empty. Earlier means less recent traffic.
     drain_time: Micros,
+    /// The same for served bytes.
+    service_drain_time: Micros,
     bulk_until: Micros,
     /// When the queue last became non-empty.
-    backlogged_since: Option<Micros>,
+    queued_since: Option<Micros>,
     standing_deadline: Option<Micros>,
     /// The flow was bulk, and its queue has not emptied since.
     has_bulk_backlog: bool,
@@ -49,37 +72,48 @@ pub(super) struct Activity {
 }
 
 impl Activity {
-    pub fn record_arrival(&mut self, byte_count: usize, is_backlogged: bool, now: Micros) {
+    pub fn record_arrival(&mut self, byte_count: usize, source: Source, now: Micros) {
         self.update_bulk_duration(now);
-        let duration = byte_count as u64 * 1_000_000 / LOW_RATE_BYTES_PER_SECOND;
-        let drain_time = self.drain_time.max(now) + duration;
+        let drain_time = self.drain_time.max(now) + compute_low_rate_duration(byte_count);
         self.drain_time = drain_time.min(now + BURST_DURATION);
-        if is_backlogged || drain_time > self.drain_time {
+        if source == Source::BackloggedHop
+            || (source == Source::Local && drain_time > self.drain_time)
+        {
             self.bulk_until = now + BULK_HOLD;
         }
-        self.has_bulk_backlog = self.is_bulk(now);
-        self.backlogged_since.get_or_insert(now);
+        self.has_bulk_backlog =
+            now < self.bulk_until || (self.has_bulk_backlog && source == Source::Local);
+        self.queued_since.get_or_insert(now);
     }
 
-    pub fn record_service(&mut self, is_empty: bool, now: Micros) {
+    pub fn record_service(&mut self, byte_count: usize, is_empty: bool, now: Micros) {
         self.update_bulk_duration(now);
+        self.service_drain_time = (self.service_drain_time.max(now)
+            + compute_low_rate_duration(byte_count))
+        .min(now + BURST_DURATION + BULK_HOLD);
         if is_empty {
-            self.backlogged_since = None;
+            self.queued_since = None;
             self.has_bulk_backlog = false;
             self.standing_deadline = None;
-        } else if now >= *self.backlogged_since.get_or_insert(now) + STANDING_DURATION {
+        } else if now >= *self.queued_since.get_or_insert(now) + STANDING_DURATION {
             self.standing_deadline = Some(now + BURST_DURATION / 2);
         }
     }
 
+    /// A flow that is not backlogged is bulk only for its excess over the low rate. The burst that
+    /// follows a stall therefore drains, however many downloads compete with it.
     pub fn is_bulk(&self, now: Micros) -> bool {
+        self.is_backlogged(now) || self.service_drain_time > now + BURST_DURATION
+    }
+
+    pub fn is_backlogged(&self, now: Micros) -> bool {
         self.has_bulk_backlog || now < self.bulk_until
     }
 
     pub fn get_deadline(&self) -> Micros {
         // Later arrivals must not postpone the oldest byte for ever.
         let latest = self
-            .backlogged_since
+            .queued_since
             .map_or(Micros::MAX, |since| since + BURST_DURATION);
         self.standing_deadline
             .unwrap_or(self.drain_time.min(latest))
@@ -107,13 +141,21 @@ impl Activity {
         let elapsed_as_bulk = if self.has_bulk_backlog {
             elapsed
         } else {
-            self.bulk_until.saturating_sub(self.updated_at).min(elapsed)
+            let excess_until = self.service_drain_time.saturating_sub(BURST_DURATION);
+            self.bulk_until
+                .max(excess_until)
+                .saturating_sub(self.updated_at)
+                .min(elapsed)
         };
         self.bulk_duration = (self.bulk_duration + elapsed_as_bulk)
             .min(MAX_BULK_DURATION)
             .saturating_sub(RECOVERY_FACTOR * (elapsed - elapsed_as_bulk));
         self.updated_at += elapsed;
     }
+}
+
+fn compute_low_rate_duration(byte_count: usize) -> Micros {
+    byte_count as u64 * 1_000_000 / LOW_RATE_BYTES_PER_SECOND
 }
 
 /// Returns the virtual time that `byte_count` bytes of a long download consume.

@@ -13,7 +13,7 @@ use finchway_protocol::{
     onion::Onion,
     reason::TeardownReason,
 };
-use finchway_scheduler::priority::{Backlog, FlowId};
+use finchway_scheduler::priority::{Backlog, FlowId, Source};
 
 use super::{Command, Worker, multiplexer::Multiplexer, setup::ReplySender, teardown::Origin};
 use crate::{
@@ -158,8 +158,12 @@ impl Worker {
         let Some(channel) = self.channels.get_mut(key) else {
             return;
         };
-        self.scheduler
-            .record_arrival(channel.flow, queued.cell.len(), is_backlogged, self.now);
+        self.scheduler.record_arrival(
+            channel.flow,
+            queued.cell.len(),
+            Source::from_hop(is_backlogged),
+            self.now,
+        );
         channel.queue.push_cell(queued);
         channel.update_charge(&mut self.memory, self.now);
         self.schedule_channel(key);
@@ -207,6 +211,7 @@ impl Worker {
         quantum: usize,
     ) -> usize {
         let (now, flow) = (self.now, self.channels[key].flow);
+        let is_backlogged = self.scheduler.is_backlogged(flow, now);
         let is_bulk = self.scheduler.is_bulk(flow, now);
         let wait = self.scheduler.get_wait(flow, now);
         let (mut length, mut forwarded_bytes) = (0, 0);
@@ -230,7 +235,7 @@ impl Worker {
             let circuit_id = channel.get_circuit_id();
             length += Frame::Cell {
                 circuit_id,
-                is_backlogged: is_bulk,
+                is_backlogged,
                 cell: &cell,
             }
             .encode(&mut output[length..]);

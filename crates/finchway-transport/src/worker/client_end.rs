@@ -14,6 +14,7 @@ use finchway_protocol::{
     reason::ResetReason,
     stream::UPLOAD_WINDOW,
 };
+use finchway_scheduler::priority::Source;
 use tokio::sync::mpsc;
 
 use super::{
@@ -185,8 +186,12 @@ impl Worker {
             attachment.is_awaiting_resume_point = false;
             self.statistics.resume_count += 1;
             let flow = self.channels[attachment.channel].flow;
-            self.scheduler
-                .record_arrival(flow, stream.sender.get_unsent_bytes(), false, self.now);
+            self.scheduler.record_arrival(
+                flow,
+                stream.sender.get_unsent_bytes(),
+                Source::Local,
+                self.now,
+            );
         }
         if let Some((_, success_reply)) = client.request.take() {
             connection.write_reply(&success_reply, self.now);

@@ -13,7 +13,7 @@ use finchway_protocol::{
     frame::{CircuitId, Frame, HEARTBEAT_INTERVAL},
     reason::TeardownReason,
 };
-use finchway_scheduler::priority::{FlowId, LOW_RATE_BYTES_PER_SECOND};
+use finchway_scheduler::priority::{FlowId, LOW_RATE_BYTES_PER_SECOND, Source};
 use foldhash::HashMap;
 use mio::event::Event;
 use socket2::SockRef;
@@ -178,7 +178,7 @@ impl Worker {
         self.scheduler.record_arrival(
             link.control_flow,
             length / scale.max(1) as usize,
-            false,
+            Source::Local,
             self.now,
         );
         self.scheduler.mark_ready(link.control_flow, self.now);

@@ -159,7 +159,7 @@ impl Worker {
         let channel = &mut self.channels[key];
         let mut cell = Cell::zeroed(size);
         let mut writer = PayloadWriter::new(&mut cell[..channel.onion.get_payload_size(size)]);
-        let is_bulk = self.scheduler.is_bulk(channel.flow, self.now);
+        let is_bulk = self.scheduler.is_backlogged(channel.flow, self.now);
         let multiplexer = channel.get_multiplexer()?;
         multiplexer.last_used_at = self.now;
         while let Some(&(id, reason)) = multiplexer.resets.front()

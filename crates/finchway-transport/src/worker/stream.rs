@@ -11,6 +11,7 @@ use finchway_protocol::{
     reason::ResetReason,
     stream::{DOWNLOAD_WINDOW, RESUME_WINDOW, StreamReceiver, StreamSender, UPLOAD_WINDOW},
 };
+use finchway_scheduler::priority::Source;
 
 use super::{ClientEnd, Worker, far_end::FarEnd, multiplexer::Multiplexer, stream_io::Connection};
 use crate::{
@@ -266,7 +267,7 @@ impl Worker {
             self.scheduler.record_arrival(
                 channel.flow,
                 stream.sender.get_unsent_bytes(),
-                false,
+                Source::Local,
                 self.now,
             );
         }
@@ -316,8 +317,12 @@ impl Worker {
             StreamMessage::Data(data) => {
                 stream.receiver.handle_data(data)?;
                 if let Some(flow) = stream.connection.as_ref().and_then(Connection::get_flow) {
-                    self.scheduler
-                        .record_arrival(flow, data.len(), is_backlogged, self.now);
+                    self.scheduler.record_arrival(
+                        flow,
+                        data.len(),
+                        Source::from_hop(is_backlogged),
+                        self.now,
+                    );
                 }
             }
             StreamMessage::End => stream.receiver.handle_end()?,

@@ -8,7 +8,7 @@ use std::{
 };
 
 use finchway_protocol::{cell::CellSize, reason::ResetReason};
-use finchway_scheduler::priority::FlowId;
+use finchway_scheduler::priority::{FlowId, Source};
 use mio::event::Event;
 use socket2::SockRef;
 
@@ -34,7 +34,7 @@ const MIN_READ_SIZE: usize = 24 * 1024;
 /// peer acknowledges that amount promptly.
 const MIN_RESEND_BUFFER: usize = ACKNOWLEDGEMENT_THRESHOLD as usize;
 
-/// Even one byte costs a whole cell.
+/// Even one byte costs a whole cell, unless it joins bytes that are still unsent.
 const MIN_ARRIVAL_BYTES: usize = CellSize::Small.to_bytes();
 
 /// The kernel's buffer for each direction of a stream's socket, outside `max_queue_memory`.
@@ -329,8 +329,11 @@ impl Worker {
                     if let Some(channel) = channel {
                         self.scheduler.record_arrival(
                             channel.flow,
-                            byte_count.max(MIN_ARRIVAL_BYTES),
-                            false,
+                            byte_count.max(
+                                MIN_ARRIVAL_BYTES
+                                    * usize::from(sender.get_unsent_bytes() == byte_count),
+                            ),
+                            Source::Local,
                             self.now,
                         );
                     }
