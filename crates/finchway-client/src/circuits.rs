@@ -77,7 +77,7 @@ pub struct CircuitManager {
     state: Mutex<State>,
     build_permits: Semaphore,
     /// Wakes the builds that wait for a usable path.
-    recovery: Notify,
+    health_change: Notify,
     /// Wakes the probes of guards that are down.
     guard_demand: Notify,
     /// Wakes the task that builds spares.
@@ -110,7 +110,7 @@ impl CircuitManager {
             tasks,
             state: Mutex::new(State::new(selector, configured_guards)),
             build_permits: Semaphore::new(MAX_CONCURRENT_BUILDS),
-            recovery: Notify::new(),
+            health_change: Notify::new(),
             guard_demand: Notify::new(),
             spare_demand: Notify::new(),
         });

@@ -100,13 +100,13 @@ impl Race<'_> {
                 .acquire()
                 .await
                 .expect("the semaphore is never closed");
-            let recovery = manager.recovery.notified();
+            let health_change = manager.health_change.notified();
             if let Some(plan) = self.plan_build()? {
                 return Ok((plan, permit));
             }
             drop(permit);
             manager.guard_demand.notify_waiters();
-            let _ = timeout(compute_backoff(wait_count), recovery).await;
+            let _ = timeout(compute_backoff(wait_count), health_change).await;
             wait_count += 1;
         }
     }
@@ -198,7 +198,7 @@ impl Attempt<'_> {
             .stall_timer
             .record_sample(start_time.elapsed().min(stall_timeout));
         if state.health.record_success(step) {
-            manager.recovery.notify_waiters();
+            manager.health_change.notify_waiters();
         }
         Some(output)
     }
@@ -244,7 +244,13 @@ impl Attempt<'_> {
         }
         let mut state = manager.state.lock();
         state.health.record_failure(step, cause, Instant::now());
-        if cause == Cause::Overloaded {
+        if cause == Cause::NotListening
+            && state
+                .health
+                .is_absent_since(step.to, self.race.requirement.start_time)
+        {
+            manager.health_change.notify_waiters();
+        } else if cause == Cause::Overloaded {
             state
                 .pool
                 .shed_idle_circuits(|circuit| circuit.route.contains_node(step.to));

@@ -70,15 +70,15 @@ impl Connection {
         }
     }
 
-    /// After a heartbeat timeout the guard is probably paused or cut off, and most of the time for a
-    /// resume has passed. But the client's address may have changed instead, so the guard keeps its
+    /// After its link has failed the guard is probably down, and most of the time for a resume may
+    /// have passed. But the client's address may have changed instead, so the guard keeps its
     /// rank if it answers about as fast as it did before.
     fn get_reconnect_timeout(&self) -> Option<Duration> {
         match &*self.state.borrow() {
             ConnectionState::Established {
                 link,
                 connect_duration,
-            } if link.wait_closed().now_or_never() == Some(TeardownReason::LinkTimeout) => {
+            } if link.wait_closed().now_or_never() != Some(TeardownReason::Finished) => {
                 Some(2 * *connect_duration + RECONNECT_MARGIN)
             }
             _ => None,
@@ -160,7 +160,7 @@ impl CircuitManager {
                         link,
                         connect_duration: attempt_time.elapsed(),
                     });
-                    self.recovery.notify_waiters();
+                    self.health_change.notify_waiters();
                     return;
                 }
                 Err(error) => report_down(&error),

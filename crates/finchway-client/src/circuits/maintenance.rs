@@ -21,7 +21,7 @@ impl CircuitManager {
             builds.extend((builds.len()..missing_count).map(|_| self.build_circuit(&requirement)));
             tokio::select! {
                 Some(Ok(circuit)) = builds.next() => self.add_spare(circuit),
-                Ok(()) = view.changed() => self.recovery.notify_waiters(),
+                Ok(()) = view.changed() => self.health_change.notify_waiters(),
                 _ = expiry_timer.tick() => self.remove_expired(Instant::now()),
                 () = self.spare_demand.notified() => {}
             }
