@@ -121,6 +121,12 @@ impl Disruption<'_> {
     fn get_period(&self) -> Range<Duration> {
         let end = if self.is_fatal() {
             NEVER
+        } else if self.is_at_stream_end && self.position > 0 && self.fault.kind != FaultKind::Pause
+        {
+            // The exit's connection to the destination survives the cut, with its retransmission backoff.
+            self.recovery_time
+                .unwrap_or_default()
+                .max(get_effect_end(self.fault))
         } else {
             self.recovery_time.unwrap_or(get_effect_end(self.fault))
         };
@@ -195,6 +201,8 @@ impl<'a> Attachment<'a> {
         load: &LoadIndex<'a>,
     ) -> Disruption<'a> {
         let flow = load.find_flow(self.node, self.stream);
+        let teardown_delay = self.measure_teardown(fault);
+        let has_survived = teardown_delay.is_none() && self.period.end > get_effect_end(fault);
         let is_far_end = position >= 3 && position + 1 == self.path.len();
         Disruption {
             fault,
@@ -204,10 +212,12 @@ impl<'a> Attachment<'a> {
             is_at_stream_end: fault.peer.is_none()
                 && fault.kind != FaultKind::ChangeAddress
                 && (position == 0 || is_far_end),
-            teardown_delay: self.measure_teardown(fault),
-            recovery_time: self.find_recovery_time(|time| {
-                flow.map_or(time, |flow| load.find_end_of_wait(flow, time))
-            }),
+            teardown_delay,
+            recovery_time: self
+                .find_recovery_time(|time| {
+                    flow.map_or(time, |flow| load.find_end_of_wait(flow, time))
+                })
+                .filter(|_| !has_survived),
             flow,
         }
     }

@@ -103,8 +103,10 @@ fn client_returns_to_its_guard_after_an_outage() {
     assert_echoes(&testnet.open_stream(server), b"through the second guard");
 
     let _process = BackgroundProcess::start_daemon("relay", &guard.config);
-    wait_until("a new stream uses the first guard", || {
-        let _stream = testnet.open_stream(server);
+    // New credentials keep a stream from sharing a circuit that was built earlier.
+    let mut usernames = (0..=u8::MAX).cycle();
+    wait_until("a new circuit uses the first guard", || {
+        let _stream = open_stream_as(&testnet, usernames.next().unwrap(), server);
         count_circuits_through(&testnet, guard) > 0
     });
 }
