@@ -12,6 +12,8 @@ through an environment variable, because setting it between `fork` and `exec` ne
 
 `/ready` alone is too weak for "usable through every relay": a client is ready with any three. The
 manifest waits until every relay and client lists all relays, which took 3.0 s for the default network.
+Clients start last: one that started with the relays built circuits before these knew each other, was
+refused, and avoided healthy relays for its first seconds.
 
 ## `status` takes two readings
 
@@ -45,4 +47,4 @@ the authorities would make systemd kill a healthy relay at its start timeout.
 
 The first `/metrics` had a bucket bound of 1.8e308 beside `+Inf`, because `prometheus-client` no longer
 treats `f64::MAX` as infinity. On an unshaped loopback download, a `monthly_quota` of 200 MB first
-stopped at 300 MB (51412a6).
+stopped at 300 MB (51412a6), and with faster polling (ec9a1d6, a debug build) at 245 MB.

@@ -85,20 +85,14 @@ pub fn run_local_network(arguments: &UpArguments) -> Result<()> {
     // The file signals readiness, so that of an earlier network must not be visible.
     let _ = fs::remove_file(&manifest_path);
 
-    let mut network = Network::start(arguments)?;
     let start_time = Instant::now();
-    while let Some(node) = network.find_unready_node()? {
-        if signals.pending().any(|signal| signal != SIGCHLD) {
-            return Ok(());
-        }
-        if start_time.elapsed() > READY_TIMEOUT {
-            bail!(
-                "{} is not ready after {READY_TIMEOUT:?}:\n{}",
-                node.name,
-                node.read_log_tail()
-            );
-        }
-        thread::sleep(READY_POLL_INTERVAL);
+    let mut network = Network::start(arguments)?;
+    if !wait_until_ready(&mut network, &mut signals)? {
+        return Ok(());
+    }
+    network.start_clients()?;
+    if !wait_until_ready(&mut network, &mut signals)? {
+        return Ok(());
     }
     let manifest = network.create_manifest();
     manifest.write_file(&manifest_path)?;
@@ -112,6 +106,25 @@ pub fn run_local_network(arguments: &UpArguments) -> Result<()> {
         network.reap_exited_nodes();
     }
     Ok(())
+}
+
+/// Returns `false` if SIGINT or SIGTERM arrives first.
+fn wait_until_ready(network: &mut Network, signals: &mut Signals) -> Result<bool> {
+    let start_time = Instant::now();
+    while let Some(node) = network.find_unready_node()? {
+        if signals.pending().any(|signal| signal != SIGCHLD) {
+            return Ok(false);
+        }
+        if start_time.elapsed() > READY_TIMEOUT {
+            bail!(
+                "{} is not ready after {READY_TIMEOUT:?}:\n{}",
+                node.name,
+                node.read_log_tail()
+            );
+        }
+        thread::sleep(READY_POLL_INTERVAL);
+    }
+    Ok(true)
 }
 
 fn lock_directory(path: &Path) -> Result<fs::File> {

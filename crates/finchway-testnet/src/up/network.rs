@@ -50,14 +50,17 @@ impl Network {
             network.add_member(arguments, NodeKind::Client, &format!("client{index}"))?;
         }
         network.configure_peers();
-        for Member { node, entry } in &mut network.members {
-            node.start()?;
-            entry.pid = node.get_pid().expect("the node has been started");
-        }
+        network.start_members(|kind| kind != NodeKind::Client)?;
         Ok(network)
     }
 
-    /// Returns a node that cannot use every relay yet, and fails if any node has exited.
+    /// A client that starts before the relays know each other sees circuits fail, and then avoids
+    /// those relays for a while.
+    pub fn start_clients(&mut self) -> Result<()> {
+        self.start_members(|kind| kind == NodeKind::Client)
+    }
+
+    /// Returns a started node that cannot use every relay yet, and fails if any node has exited.
     pub fn find_unready_node(&mut self) -> Result<Option<&Node>> {
         for member in &mut self.members {
             member.node.check_running()?;
@@ -67,10 +70,11 @@ impl Network {
         self.ready_count += unchecked_members
             .take_while(|member| member.is_ready(relay_count))
             .count();
-        Ok(self
+        let node = self
             .members
             .get(self.ready_count)
-            .map(|member| &member.node))
+            .map(|member| &member.node);
+        Ok(node.filter(|node| node.get_pid().is_some()))
     }
 
     pub fn reap_exited_nodes(&mut self) {
@@ -91,6 +95,16 @@ impl Network {
             clients: collect_entries(NodeKind::Client),
             endpoints: collect_entries(NodeKind::Endpoint),
         }
+    }
+
+    fn start_members(&mut self, is_selected: impl Fn(NodeKind) -> bool) -> Result<()> {
+        for Member { node, entry } in &mut self.members {
+            if is_selected(node.kind) {
+                node.start()?;
+                entry.pid = node.get_pid().expect("the node has been started");
+            }
+        }
+        Ok(())
     }
 
     fn add_relay(&mut self, arguments: &UpArguments, role: &str, index: usize) -> Result<()> {
