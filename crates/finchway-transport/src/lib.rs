@@ -9,6 +9,7 @@ pub mod history;
 pub mod listener;
 mod memory;
 mod metrics;
+pub mod receive_buffer;
 mod shared;
 mod stream_registry;
 mod table;

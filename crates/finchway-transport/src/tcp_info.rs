@@ -1,4 +1,4 @@
-//! Safe wrappers for the two socket queries that no maintained crate offers.
+//! Safe wrappers for the socket calls that no maintained crate offers.
 
 #![allow(unsafe_code)]
 
@@ -66,6 +66,36 @@ pub fn read_unacknowledged_bytes(socket: &TcpStream) -> io::Result<usize> {
     // SAFETY: the descriptor is open, and this request writes one `c_int`.
     check_status(unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) })?;
     Ok(byte_count as usize)
+}
+
+/// Undoes the effect of `SO_RCVBUF` on autotuning, and keeps the present size (`SO_BUF_LOCK`).
+pub(crate) fn enable_buffer_autotuning(socket: &impl AsRawFd) -> io::Result<()> {
+    set_integer_option(socket, libc::SOL_SOCKET, libc::SO_BUF_LOCK, 0)
+}
+
+/// Sets the largest window that `socket` advertises until autotuning raises it.
+pub(crate) fn set_window_clamp(socket: &TcpStream, byte_count: usize) -> io::Result<()> {
+    let value = byte_count.try_into().map_err(io::Error::other)?;
+    set_integer_option(socket, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, value)
+}
+
+fn set_integer_option(
+    socket: &impl AsRawFd,
+    level: libc::c_int,
+    name: libc::c_int,
+    value: libc::c_int,
+) -> io::Result<()> {
+    let length = size_of_val(&value) as libc::socklen_t;
+    // SAFETY: the descriptor is open, and the kernel reads at most `length` bytes from `value`.
+    check_status(unsafe {
+        libc::setsockopt(
+            socket.as_raw_fd(),
+            level,
+            name,
+            (&raw const value).cast(),
+            length,
+        )
+    })
 }
 
 fn check_status(status: libc::c_int) -> io::Result<()> {

@@ -381,10 +381,9 @@ impl Worker {
         let charge = Charge {
             used: stream.sender.get_allocated_bytes()
                 + stream.receiver.get_allocated_bytes()
-                + stream
-                    .connection
-                    .as_ref()
-                    .map_or(0, |connection| connection.excess_kernel_bytes),
+                + stream.connection.as_ref().map_or(0, |connection| {
+                    connection.receive_buffer.get_chargeable_bytes()
+                }),
             reserved: stream.receiver.get_reserved_bytes(self.now),
         };
         self.memory.replace_charge(&mut stream.charge, charge);
@@ -424,9 +423,6 @@ impl Worker {
         }
         stream.sender.release_idle_resources(now);
         stream.receiver.release_idle_resources();
-        if let Some(connection) = &mut stream.connection {
-            connection.measure_excess_kernel_bytes();
-        }
         if let Side::Client(client) = &mut stream.side {
             client.detect_sustained_bulk(now);
         }

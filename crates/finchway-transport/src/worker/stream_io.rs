@@ -18,8 +18,9 @@ use super::{
 };
 use crate::{
     Pacing,
+    receive_buffer::{KERNEL_BUFFER_BYTES, ReceiveBuffer},
     table::Key,
-    tcp_info::{read_tcp_info, read_unacknowledged_bytes},
+    tcp_info::read_unacknowledged_bytes,
     tls_session::allow_would_block,
 };
 
@@ -37,13 +38,6 @@ const MIN_RESEND_BUFFER: usize = ACKNOWLEDGEMENT_THRESHOLD as usize;
 /// Even one byte costs a whole cell, unless it joins bytes that are still unsent.
 const MIN_ARRIVAL_BYTES: usize = CellSize::Small.to_bytes();
 
-/// The kernel's buffer for each direction of a stream's socket, outside `max_queue_memory`.
-///
-/// A nearby peer's receive buffer is fixed at this size. A distant peer needs autotuning to reach
-/// its rate, so unread bytes beyond this size are charged to the stream instead.
-const KERNEL_BUFFER_BYTES: usize = 256 * 1024;
-const NEARBY_RTT: Duration = Duration::from_millis(1);
-
 /// How long data that preceded a failure may wait to be passed on before the reset follows.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -56,8 +50,7 @@ pub(super) struct Connection {
     is_writable: bool,
     is_read_finished: bool,
     failure: Option<(Failure, Instant)>,
-    /// Unread bytes beyond [`KERNEL_BUFFER_BYTES`], as of the last maintenance pass.
-    pub excess_kernel_bytes: usize,
+    pub receive_buffer: ReceiveBuffer,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -80,7 +73,7 @@ impl Connection {
             is_writable: true,
             is_read_finished: false,
             failure: None,
-            excess_kernel_bytes: 0,
+            receive_buffer: ReceiveBuffer::default(),
         }
     }
 
@@ -114,22 +107,10 @@ impl Connection {
         let _ = SockRef::from(&self.socket).set_linger(None);
     }
 
-    pub fn measure_excess_kernel_bytes(&mut self) {
-        let has_unread_bytes = self.is_readable && !self.is_read_finished;
-        let unread_bytes =
-            has_unread_bytes.then(|| rustix::io::ioctl_fionread(&self.socket).unwrap_or(0));
-        self.excess_kernel_bytes =
-            (unread_bytes.unwrap_or(0) as usize).saturating_sub(KERNEL_BUFFER_BYTES);
-    }
-
-    fn bound_kernel_buffers(&self) -> io::Result<()> {
-        let socket = SockRef::from(&self.socket);
-        if read_tcp_info(&self.socket)?.min_rtt < NEARBY_RTT {
-            // Linux doubles the value.
-            socket.set_recv_buffer_size(KERNEL_BUFFER_BYTES / 2)?;
-        }
+    fn bound_kernel_buffers(&mut self) -> io::Result<()> {
+        self.receive_buffer.bound_size(&self.socket)?;
         // The write gate replaces this with its own limits on a paced socket.
-        socket.set_tcp_notsent_lowat(KERNEL_BUFFER_BYTES as u32)
+        SockRef::from(&self.socket).set_tcp_notsent_lowat(KERNEL_BUFFER_BYTES as u32)
     }
 
     fn record_error(&mut self, error: &io::Error, now: Instant) {
@@ -243,6 +224,7 @@ impl Worker {
             connection.record_error(&error, self.now);
         }
         self.deliver_stream_data(key);
+        self.count_unread_bytes(key);
     }
 
     /// Writes received data to an unpaced socket, or schedules it for a paced one.
@@ -304,6 +286,7 @@ impl Worker {
         else {
             return;
         };
+        let mut new_bytes = 0;
         while connection.is_readable
             && !connection.is_read_finished
             && sender.get_unsent_bytes() < READ_THRESHOLD
@@ -313,7 +296,7 @@ impl Worker {
                 .map(|attachment| &self.channels[attachment.channel]);
             let credit = channel.map_or(0, |channel| channel.credit.get_available());
             let size = match sender.get_affordable_bytes(self.memory.get_spare_bytes()) {
-                ..MIN_READ_SIZE if sender.get_buffered_bytes() >= MIN_RESEND_BUFFER => return,
+                ..MIN_READ_SIZE if sender.get_buffered_bytes() >= MIN_RESEND_BUFFER => break,
                 affordable => credit.min(affordable).clamp(MIN_READ_SIZE, IO_BUFFER_SIZE),
             };
             match allow_would_block((&*connection.socket).read(&mut self.read_buffer[..size])) {
@@ -326,27 +309,73 @@ impl Worker {
                 }
                 Ok(Some(byte_count)) => {
                     sender.push_data(&self.read_buffer[..byte_count]);
-                    if let Some(channel) = channel {
-                        self.scheduler.record_arrival(
-                            channel.flow,
-                            byte_count.max(
-                                MIN_ARRIVAL_BYTES
-                                    * usize::from(sender.get_unsent_bytes() == byte_count),
-                            ),
-                            Source::Local,
-                            self.now,
-                        );
-                    }
-                    if let Some((index, Some(_))) = connection.registration {
-                        self.statistics.received_bytes += byte_count as u64;
-                        self.gate.record_read(index, byte_count, self.now);
-                    }
+                    new_bytes += connection.receive_buffer.record_read(byte_count);
                 }
                 Err(error) => {
                     connection.is_read_finished = true;
                     connection.record_error(&error, self.now);
                 }
             }
+        }
+        if sender.get_unsent_bytes() == 0
+            && !connection.is_readable
+            && let Err(error) = connection
+                .receive_buffer
+                .handle_underrun(&connection.socket)
+        {
+            connection.record_error(&error, self.now);
+        }
+        self.record_stream_arrival(key, new_bytes);
+    }
+
+    /// Counts bytes when they reach the kernel, not when they are read: that is when their ACKs
+    /// leave, and the rate at which a backlogged stream is read says nothing about its demand.
+    fn count_unread_bytes(&mut self, key: Key) {
+        if let Some(connection) = self
+            .streams
+            .get_mut(key)
+            .and_then(|stream| stream.connection.as_mut())
+            && connection.is_readable
+            && !connection.is_read_finished
+        {
+            let new_bytes = connection
+                .receive_buffer
+                .measure_unread_bytes(&connection.socket);
+            self.record_stream_arrival(key, new_bytes);
+        }
+    }
+
+    fn record_stream_arrival(&mut self, key: Key, byte_count: usize) {
+        if byte_count == 0 {
+            return;
+        }
+        let stream = &self.streams[key];
+        if let Some(Connection {
+            registration: Some((index, Some(_))),
+            ..
+        }) = stream.connection
+        {
+            self.statistics.received_bytes += byte_count as u64;
+            self.gate.record_read(index, byte_count, self.now);
+        }
+        if let Some(channel) = stream
+            .attachment
+            .as_ref()
+            .map(|attachment| attachment.channel)
+        {
+            let starts_cell = stream.sender.get_unsent_bytes() == byte_count;
+            let byte_count = if starts_cell {
+                byte_count.max(MIN_ARRIVAL_BYTES)
+            } else {
+                byte_count
+            };
+            self.scheduler.record_arrival(
+                self.channels[channel].flow,
+                byte_count,
+                Source::Local,
+                self.now,
+            );
+            self.schedule_channel(channel);
         }
     }
 }

@@ -1,0 +1,109 @@
+//! The kernel receive buffer of a stream's socket.
+//!
+//! A server fills whatever window it is offered at once, and the kernel acknowledges all of it
+//! outside the pacer. With default buffers, the ACKs of 100 new downloads occupy a 50 Mbit/s uplink
+//! for 50 ms or more. So a destination starts with a narrow window, which widens only when its
+//! circuit runs out of data. See `journal/destination-windows.md`.
+
+use std::{
+    io,
+    net::{SocketAddr, TcpStream},
+    time::Duration,
+};
+
+use socket2::SockRef;
+use tokio::net::TcpSocket;
+
+use crate::tcp_info::{enable_buffer_autotuning, read_tcp_info, set_window_clamp};
+
+/// Linux doubles this for its overhead. It admits a server's initial congestion window.
+const NARROW_WINDOW_BYTES: usize = 16 * 1024;
+
+/// A stream that has received less than this was not limited by the narrow window.
+const MIN_BYTES_TO_WIDEN: usize = NARROW_WINDOW_BYTES / 2;
+
+/// The kernel's buffer for each direction of a stream's socket, outside `max_queue_memory`.
+///
+/// A nearby peer's receive buffer stays at this size. A distant peer needs autotuning to reach its
+/// rate, so unread bytes beyond this size are charged to the stream.
+pub(crate) const KERNEL_BUFFER_BYTES: usize = 256 * 1024;
+const NEARBY_RTT: Duration = Duration::from_millis(1);
+
+/// Connects to a stream's destination with a narrow receive window.
+pub async fn connect_destination(address: SocketAddr) -> io::Result<tokio::net::TcpStream> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    // A size that is fixed during the handshake also fixes a small window scale, so the narrow
+    // window needs a kernel that can undo it (Linux 5.15).
+    if !address.ip().is_loopback() && enable_buffer_autotuning(&socket).is_ok() {
+        socket.set_recv_buffer_size(NARROW_WINDOW_BYTES as u32)?;
+        enable_buffer_autotuning(&socket)?;
+    }
+    socket.connect(address).await
+}
+
+#[derive(Default)]
+pub(crate) struct ReceiveBuffer {
+    is_wide: bool,
+    arrived_bytes: usize,
+    /// Bytes in the buffer that are already counted as arrived.
+    unread_bytes: usize,
+}
+
+impl ReceiveBuffer {
+    /// Keeps a narrow window from growing by itself, and bounds any other.
+    pub fn bound_size(&mut self, socket: &TcpStream) -> io::Result<()> {
+        let options = SockRef::from(socket);
+        if self.is_wide {
+            Ok(())
+        } else if options.recv_buffer_size()? <= 2 * NARROW_WINDOW_BYTES {
+            options.set_recv_buffer_size(NARROW_WINDOW_BYTES)
+        } else {
+            self.widen_window(socket)
+        }
+    }
+
+    /// Call when the stream has sent everything that has arrived.
+    pub fn handle_underrun(&mut self, socket: &TcpStream) -> io::Result<()> {
+        if self.is_wide || self.arrived_bytes < MIN_BYTES_TO_WIDEN {
+            return Ok(());
+        }
+        self.widen_window(socket)
+    }
+
+    /// Returns how many of `byte_count` bytes that were just read are new arrivals.
+    pub fn record_read(&mut self, byte_count: usize) -> usize {
+        let new_bytes = self.count_arrivals(byte_count);
+        self.unread_bytes -= byte_count;
+        new_bytes
+    }
+
+    /// Returns the new arrivals among the bytes that the stream is not reading yet.
+    pub fn measure_unread_bytes(&mut self, socket: &TcpStream) -> usize {
+        self.count_arrivals(rustix::io::ioctl_fionread(socket).unwrap_or(0) as usize)
+    }
+
+    pub fn get_chargeable_bytes(&self) -> usize {
+        self.unread_bytes.saturating_sub(KERNEL_BUFFER_BYTES)
+    }
+
+    fn count_arrivals(&mut self, buffered_bytes: usize) -> usize {
+        let new_bytes = buffered_bytes.saturating_sub(self.unread_bytes);
+        self.unread_bytes += new_bytes;
+        self.arrived_bytes = self.arrived_bytes.saturating_add(new_bytes);
+        new_bytes
+    }
+
+    fn widen_window(&mut self, socket: &TcpStream) -> io::Result<()> {
+        self.is_wide = true;
+        SockRef::from(socket).set_recv_buffer_size(KERNEL_BUFFER_BYTES / 2)?;
+        set_window_clamp(socket, KERNEL_BUFFER_BYTES)?;
+        if read_tcp_info(socket)?.min_rtt >= NEARBY_RTT {
+            // An older kernel keeps the fixed size.
+            let _ = enable_buffer_autotuning(socket);
+        }
+        Ok(())
+    }
+}
