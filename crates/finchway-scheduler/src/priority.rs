@@ -287,10 +287,3 @@ impl<T: Copy> Scheduler<T> {
         now.duration_since(self.created_at).as_micros() as Micros
     }
 }
-
-/// Returns whether `FINCHWAY_PRIORITY_VARIANT` selects the alternative design `name`.
-pub fn is_variant(name: &str) -> bool {
-    static VARIANT: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("FINCHWAY_PRIORITY_VARIANT").unwrap_or_default());
-    *VARIANT == name
-}

@@ -37,10 +37,7 @@ pub async fn connect_destination(address: SocketAddr) -> io::Result<tokio::net::
     };
     // A size that is fixed during the handshake also fixes a small window scale, so the narrow
     // window needs a kernel that can undo it (Linux 5.15).
-    if !finchway_scheduler::priority::is_variant("wide-windows")
-        && !address.ip().is_loopback()
-        && enable_buffer_autotuning(&socket).is_ok()
-    {
+    if !address.ip().is_loopback() && enable_buffer_autotuning(&socket).is_ok() {
         socket.set_recv_buffer_size(NARROW_WINDOW_BYTES as u32)?;
         enable_buffer_autotuning(&socket)?;
     }

@@ -44,7 +44,7 @@ pub enum Source {
 
 impl Source {
     pub fn from_hop(is_backlogged: bool) -> Self {
-        if is_backlogged && !super::is_variant("no-flag") {
+        if is_backlogged {
             Self::BackloggedHop
         } else {
             Self::Hop
@@ -121,9 +121,6 @@ impl Activity {
 
     /// Returns the virtual time that `byte_count` bytes of this flow consume.
     pub fn compute_cost(&self, byte_count: usize) -> u64 {
-        if super::is_variant("equal-weights") {
-            return compute_full_cost(byte_count);
-        }
         let excess = self.bulk_duration.saturating_sub(SHORT_TRANSFER_DURATION);
         compute_full_cost(byte_count)
             >> MAX_COST_SHIFT.saturating_sub(excess / COST_DOUBLING_DURATION)

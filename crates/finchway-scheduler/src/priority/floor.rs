@@ -40,10 +40,7 @@ impl ProgressFloor {
     }
 
     pub fn get_next_promotion_time(&self) -> Option<Micros> {
-        let (waiting_since, _) = self
-            .flows
-            .first()
-            .filter(|_| !super::is_variant("no-floor"))?;
+        let (waiting_since, _) = self.flows.first()?;
         Some(self.next_promotion_at.max(waiting_since + PROMOTION_WAIT))
     }
 

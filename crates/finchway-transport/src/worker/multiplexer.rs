@@ -200,9 +200,7 @@ impl Worker {
         let is_large = sendable_bytes > (SMALL_CELLS_PER_LARGE_CELL - 1) * small_payload_size
             && quantum >= MIN_LARGE_CELL_QUANTUM
             && multiplexer.last_credit_wait <= MAX_LARGE_CELL_CREDIT_WAIT;
-        if (is_large && !finchway_scheduler::priority::is_variant("small-cells"))
-            || finchway_scheduler::priority::is_variant("large-cells")
-        {
+        if is_large {
             CellSize::Large
         } else {
             CellSize::Small
