@@ -22,9 +22,9 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Window bytes per byte drained within one round trip.
 const WINDOW_GAIN: f32 = 3.0;
 
-/// The window also covers the longest recent stall of either link, up to TCP's minimum
-/// retransmission timeout, so that a stall on one hop does not idle the other hops.
-const MAX_STALL: Duration = Duration::from_millis(200);
+/// The window also covers the longest recent stall of either link, , up to one loss recovery,
+/// so that a stall on one hop does not idle the other hops.
+const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const STALL_TIME_CONSTANT: Duration = Duration::from_secs(5);
 
 /// The receiver stops reserving memory for credit that is neither used nor returned in this time,
@@ -132,7 +132,11 @@ impl ReceiveWindow {
         self.queued = subtract_credit(self.queued, byte_count).expect("the bytes were received");
         let elapsed = now.duration_since(self.last_drained_at);
         let retained = self.stall_seconds / (1.0 + elapsed.div_duration_f32(STALL_TIME_CONSTANT));
-        self.stall_seconds = retained.max(elapsed.min(MAX_STALL).as_secs_f32());
+        self.stall_seconds = retained.max(
+            elapsed
+                .min(MIN_RETRANSMISSION_TIMEOUT + 2 * round_trip)
+                .as_secs_f32(),
+        );
         let horizon_seconds =
             round_trip.max(Duration::from_micros(1)).as_secs_f32() + self.stall_seconds / 2.0;
         let decay = (-elapsed.as_secs_f32() / horizon_seconds).exp();

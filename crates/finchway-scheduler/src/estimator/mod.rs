@@ -46,7 +46,10 @@ const BASE_GROWTH: f64 = 0.05;
 const ACCELERATION_DELAY: f64 = 1.4;
 /// Seconds in which the growth doubles from then on.
 const ACCELERATION_PERIOD: f64 = 0.2;
-/// Bound on the relative growth in one RTT plus [`PROBING_DELAY`].
+/// Bound on the queue that growth builds within one loop delay.
+const MAX_OVERSHOOT: Duration = Duration::from_millis(10);
+const MAX_GROWTH: f64 = 2.0;
+/// Until the capacity is known: bound on the relative growth in one RTT plus [`PROBING_DELAY`].
 const MAX_GROWTH_PER_RTT: f64 = 0.2;
 const PROBING_DELAY: Duration = Duration::from_millis(10);
 /// Share of the distance to the confirmed link rate that is regained per loop delay.
@@ -55,6 +58,7 @@ const RECOVERY_GAIN: f64 = 0.1;
 /// Time constant of the average that tells whether the pacer limits the traffic.
 const BINDING_TIME_CONSTANT: Duration = Duration::from_millis(100);
 const MIN_BINDING_RATIO: f64 = 0.7;
+const MIN_SATURATED_RATIO: f64 = 0.93;
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(4);
 /// An update that is overdue by more than this follows idle time.
 const MAX_UPDATE_LATENESS: Duration = Duration::from_millis(20);
@@ -102,6 +106,7 @@ pub struct UplinkEstimator {
     filter: QueueFilter,
     base_delay: BaseDelay,
     queue_delay: Duration,
+
     congestion: Option<Congestion>,
     history: LinkHistory,
     loss: LossMonitor,
@@ -262,6 +267,16 @@ impl UplinkEstimator {
         self.binding_ratio >= MIN_BINDING_RATIO
     }
 
+    /// Bursts with pauses between them build no standing queue, so they could raise the rate far
+    /// above a known capacity.
+    fn is_saturated(&self) -> bool {
+        self.binding_ratio
+            >= self
+                .history
+                .capacity
+                .map_or(MIN_BINDING_RATIO, |_| MIN_SATURATED_RATIO)
+    }
+
     fn compute_update_interval(&self) -> Duration {
         MIN_UPDATE_INTERVAL.max(Duration::from_secs_f64(PROBE_BYTES / self.rate))
     }
@@ -284,12 +299,17 @@ impl UplinkEstimator {
     fn grow_rate(&mut self, binding_seconds: f64) {
         let growth = match self.phase {
             // Until the first queue, short bursts raise the rate too.
-            Phase::Grow { growth_seconds } if self.is_binding() || growth_seconds.is_infinite() => {
+            Phase::Grow { growth_seconds }
+                if self.is_saturated() || growth_seconds.is_infinite() =>
+            {
                 self.phase = Phase::Grow {
                     growth_seconds: growth_seconds + binding_seconds,
                 };
-                self.compute_growth(growth_seconds)
+                let doubling_count =
+                    (growth_seconds - ACCELERATION_DELAY).max(0.0) / ACCELERATION_PERIOD;
+                self.bound_growth(BASE_GROWTH * doubling_count.exp2())
             }
+            Phase::Grow { .. } => self.bound_growth(0.0),
             Phase::Compete { .. } if self.is_binding() && self.compute_claimed_rate().is_none() => {
                 COMPETING_GROWTH
             }
@@ -298,16 +318,17 @@ impl UplinkEstimator {
         self.set_rate(self.rate * (1.0 + growth * binding_seconds));
     }
 
-    /// Returns the relative growth per second after `growth_seconds` without a queue.
-    fn compute_growth(&self, growth_seconds: f64) -> f64 {
-        let doubling_count = (growth_seconds - ACCELERATION_DELAY).max(0.0) / ACCELERATION_PERIOD;
+    /// Applies a lower and an upper bound to a relative `growth` per second.
+    fn bound_growth(&self, growth: f64) -> f64 {
+        let loop_seconds = self.filter.compute_loop_delay().as_secs_f64();
         // A single low measurement may have been a stall, so return quickly to the confirmed rate.
-        let shortfall = (RESTART_RATIO * self.history.confirmed_rate / self.rate - 1.0).min(0.5);
-        let recovery_growth =
-            RECOVERY_GAIN * shortfall / self.filter.compute_loop_delay().as_secs_f64();
-        let max_growth = MAX_GROWTH_PER_RTT / (self.filter.mean_rtt + PROBING_DELAY).as_secs_f64();
-        (BASE_GROWTH * doubling_count.exp2())
-            .max(recovery_growth)
+        let shortfall = RESTART_RATIO * self.history.confirmed_rate / self.rate - 1.0;
+        let max_growth = match self.history.capacity {
+            Some(_) => (2.0 * MAX_OVERSHOOT.as_secs_f64() / loop_seconds.powi(2)).min(MAX_GROWTH),
+            None => MAX_GROWTH_PER_RTT / (self.filter.mean_rtt + PROBING_DELAY).as_secs_f64(),
+        };
+        growth
+            .max(RECOVERY_GAIN * shortfall / loop_seconds)
             .min(max_growth)
     }
 
