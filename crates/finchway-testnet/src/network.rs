@@ -172,8 +172,17 @@ fn start_delay_line(
         is_never_impaired.then(|| link.core_device.clone())
     });
     core.run_batch("ip", &wiring::format_delay_line_commands(bypass_devices))?;
-    // One thread forwards about 25,000 frames a second, and a relay among peers sends more.
+    // One thread forwards about 25,000 frames a second, the traffic of ten busy hosts.
+    // A relay among peers sends more.
     let has_peers = hosts.iter().any(|host| host.node.group.peers.is_some());
-    let thread_count = if has_peers { 3 } else { 1 };
+    let thread_count = if has_peers {
+        3
+    } else {
+        hosts
+            .len()
+            .div_ceil(10)
+            .min(std::thread::available_parallelism()?.get().div_ceil(2))
+            .min(4) as u64
+    };
     core.enter(|| DelayLine::start(wiring::DELAY_LINE_DEVICE, seed, thread_count))
 }
