@@ -3,7 +3,10 @@
 //! Links, channels and streams have no timers of their own. Each tick visits a fixed fraction of
 //! them, which spreads heartbeats evenly and costs nothing per cell.
 
-use std::time::{Duration, Instant};
+use std::{
+    cmp::Reverse,
+    time::{Duration, Instant},
+};
 
 use finchway_protocol::reason::{ResetReason, TeardownReason};
 
@@ -25,6 +28,10 @@ const MAX_LAG_SAMPLE: Duration = Duration::from_millis(100);
 const SMALL_HOLDING_BYTES: usize = 20 * 1024;
 
 const MEMORY_WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+/// A healthy stream may wait this long for an acknowledgement. Among such streams, those that have
+/// transferred least are closed first; by age alone, a burst of new ones would evict all others.
+const NORMAL_WAIT: Duration = Duration::from_secs(3);
 
 pub(super) struct MaintenanceTimer {
     pub due_at: Instant,
@@ -101,8 +108,21 @@ impl Worker {
             .chain(streams)
             .filter(|&(_, used, _)| used > 0)
             .collect();
-        holders.sort_unstable_by_key(|&(waiting_since, used, _)| {
-            (used < SMALL_HOLDING_BYTES, waiting_since)
+        holders.sort_by_cached_key(|&(waiting_since, used, ref holder)| {
+            let wait = self.now.saturating_duration_since(waiting_since);
+            let transferred_bytes = match *holder {
+                MemoryHolder::Channel(_) => 0,
+                MemoryHolder::Stream(key) => {
+                    let stream = &self.streams[key];
+                    stream.sender.get_acknowledged_offset() + stream.receiver.get_delivered_offset()
+                }
+            };
+            (
+                used < SMALL_HOLDING_BYTES,
+                Reverse(wait.max(NORMAL_WAIT)),
+                transferred_bytes,
+                waiting_since,
+            )
         });
         for (_, used, holder) in holders {
             match holder {
