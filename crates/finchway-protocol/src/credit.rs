@@ -96,6 +96,9 @@ pub struct ReceiveWindow {
     last_drained_at: Instant,
     /// The longest recent interval between two drains, in seconds.
     stall_seconds: f32,
+    /// Lowers the grant threshold by up to a quarter. Fair queueing drains equal circuits in step, so
+    /// with equal thresholds all their grants, and the bursts that follow, would coincide.
+    dither: Option<u8>,
 }
 
 impl ReceiveWindow {
@@ -107,6 +110,7 @@ impl ReceiveWindow {
             recently_drained: 0.0,
             last_drained_at: now,
             stall_seconds: 0.0,
+            dither: None,
         }
     }
 
@@ -131,6 +135,7 @@ impl ReceiveWindow {
     pub fn record_drained(&mut self, byte_count: usize, round_trip: Duration, now: Instant) {
         self.queued = subtract_credit(self.queued, byte_count).expect("the bytes were received");
         let elapsed = now.duration_since(self.last_drained_at);
+        self.dither.get_or_insert(elapsed.subsec_nanos() as u8);
         let retained = self.stall_seconds / (1.0 + elapsed.div_duration_f32(STALL_TIME_CONSTANT));
         self.stall_seconds = retained.max(
             elapsed
@@ -156,7 +161,8 @@ impl ReceiveWindow {
             .min(affordable)
             .min(MAX_WINDOW);
         let grant = window.saturating_sub(self.outstanding + self.queued);
-        if grant < (self.initial_window / 8 * 3).max(window / 4) {
+        let threshold = (self.initial_window / 8 * 3).max(window / 4);
+        if grant < threshold - threshold / 1024 * u32::from(self.dither.unwrap_or(0)) {
             return None;
         }
         self.outstanding += grant;

@@ -15,94 +15,134 @@ const MIN_ROUND_DURATION: Duration = Duration::from_millis(10);
 const TARGET_DELAY: Duration = Duration::from_millis(10);
 /// Above this queueing delay the cap is cut at once.
 const TOLERATED_DELAY: Duration = Duration::from_millis(16);
-/// Time for which a queue may outlast cuts of the cap before it counts as another sender's.
-const FOREIGN_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
-const SUSPENSION_DURATION: Duration = Duration::from_secs(15);
+/// Rounds and time for which a queue may outlast cuts before its cause is tested.
+const TEST_AFTER_ROUNDS: u32 = 6;
+const MIN_TEST_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_TEST_INTERVAL: Duration = Duration::from_secs(60);
+/// A test lengthens the socket's own queue, so each one that finds it makes the next one rarer.
+const TEST_BACKOFF: u32 = 5;
+const TEST_ROUNDS: u32 = 4;
+/// If the queue is the socket's own, doubling the cap raises the RTT by more than this factor.
+const OWN_QUEUE_RTT_RATIO: f64 = 1.2;
+/// A competing flow's queue is still growing when it is measured.
+const FOREIGN_DELAY_GAIN: f64 = 1.5;
+const MEMORY_TIME_CONSTANT: Duration = Duration::from_secs(30);
 
 /// A delay-based window on top of the kernel's congestion control, adjusted once per RTT.
 #[derive(Debug)]
 pub struct InFlightCap {
     cap_bytes: f64,
-    round: Round,
+    /// A slowly decaying maximum of the cap.
+    recent_cap_bytes: f64,
+    round_started_at: Instant,
+    /// The most bytes in flight in the current round.
+    peak_bytes: usize,
     /// Consecutive rounds that used the cap and saw no queue. Each doubles the increment.
     clear_round_count: u8,
-    state: State,
+    /// Delay that does not depend on the cap: jitter, a longer route or a competing flow.
+    foreign_delay: Duration,
+    queue: Option<StandingQueue>,
+    test_interval: Duration,
 }
 
+/// Consecutive rounds above the target delay after the cap has halved.
 #[derive(Debug)]
-struct Round {
+struct StandingQueue {
     started_at: Instant,
-    initial_acked_bytes: u64,
-    peak_in_flight_bytes: usize,
-}
 
-#[derive(Clone, Copy, Debug)]
-enum State {
-    Clear,
-    Queued {
-        since: Instant,
-        initial_rate: f64,
-    },
-    /// Cuts cost throughput and removed no delay, as with a competing flow or a longer route.
-    Suspended {
-        until: Instant,
-    },
+    round_count: u32,
+    /// While the cap is doubled for a test: the RTT and the bytes in flight before it.
+    test_baseline: Option<(Duration, usize)>,
 }
 
 impl InFlightCap {
     pub fn new(now: Instant) -> Self {
         Self {
             cap_bytes: INITIAL_CAP_BYTES,
-            round: Round {
-                started_at: now,
-                initial_acked_bytes: 0,
-                peak_in_flight_bytes: 0,
-            },
+            recent_cap_bytes: INITIAL_CAP_BYTES,
+            round_started_at: now,
+            peak_bytes: 0,
             clear_round_count: u8::MAX,
-            state: State::Clear,
+            foreign_delay: Duration::ZERO,
+            queue: None,
+            test_interval: MIN_TEST_INTERVAL,
         }
     }
 
     pub fn get_bytes(&self) -> usize {
-        match self.state {
-            State::Suspended { .. } => usize::MAX,
-            State::Clear | State::Queued { .. } => self.cap_bytes as usize,
-        }
+        self.cap_bytes as usize
     }
 
     /// Records the bytes in flight just after a write, which no sample observes.
     pub fn record_in_flight(&mut self, in_flight_bytes: usize) {
-        self.round.peak_in_flight_bytes = self.round.peak_in_flight_bytes.max(in_flight_bytes);
+        self.peak_bytes = self.peak_bytes.max(in_flight_bytes);
     }
 
     /// Adjusts the cap if a round has ended. `shared_delay` is not attributed to this socket.
     pub fn handle_sample(&mut self, sample: &TcpSample, shared_delay: Duration, now: Instant) {
-        let queue_delay = sample
-            .smoothed_rtt
-            .saturating_sub(sample.min_rtt + shared_delay);
-        let min_cap_bytes = (MIN_CAP_SEGMENTS * sample.mss) as f64;
-        if now - self.round.started_at >= sample.smoothed_rtt.max(MIN_ROUND_DURATION) {
+        let (rtt, elapsed) = (
+            sample.smoothed_rtt.max(Duration::from_micros(1)),
+            now - self.round_started_at,
+        );
+        if elapsed >= rtt.max(MIN_ROUND_DURATION) {
+            let divisor = 1.0 + elapsed.div_duration_f64(MEMORY_TIME_CONSTANT);
+            self.foreign_delay = self.foreign_delay.div_f64(divisor);
+            self.recent_cap_bytes = self.cap_bytes.max(self.recent_cap_bytes / divisor);
             // The RTT of a nearly idle socket measures delayed ACKs, not a queue.
-            if self.round.peak_in_flight_bytes > 2 * sample.mss {
-                self.update_state(sample, queue_delay, now);
-                self.adjust_cap(sample, queue_delay);
+            if self.peak_bytes > 2 * sample.mss {
+                self.finish_round(
+                    rtt,
+                    rtt.saturating_sub(sample.min_rtt + shared_delay + self.foreign_delay),
+                    now,
+                );
             }
-            self.round = Round {
-                started_at: now,
-                initial_acked_bytes: sample.acked_bytes,
-                peak_in_flight_bytes: sample.compute_in_flight_bytes(),
-            };
+            (self.round_started_at, self.peak_bytes) = (now, sample.compute_in_flight_bytes());
         }
-        self.cap_bytes = self.cap_bytes.max(min_cap_bytes);
+        self.cap_bytes = self.cap_bytes.max((MIN_CAP_SEGMENTS * sample.mss) as f64);
     }
 
-    fn adjust_cap(&mut self, sample: &TcpSample, queue_delay: Duration) {
-        let rtt = sample
-            .smoothed_rtt
-            .max(Duration::from_micros(1))
-            .as_secs_f64();
-        let peak_bytes = self.round.peak_in_flight_bytes as f64;
-        let relative_error = (TARGET_DELAY.as_secs_f64() - queue_delay.as_secs_f64()) / rtt;
+    fn finish_round(&mut self, rtt: Duration, queue_delay: Duration, now: Instant) {
+        let has_collapsed = self.queue.is_some() || self.cap_bytes < self.recent_cap_bytes / 2.0;
+        if !has_collapsed {
+            self.test_interval = MIN_TEST_INTERVAL;
+        }
+        if queue_delay <= TARGET_DELAY || !has_collapsed {
+            self.queue = None;
+            return self.adjust_cap(rtt, queue_delay);
+        }
+        let queue = self.queue.get_or_insert(StandingQueue {
+            started_at: now,
+            round_count: 0,
+            test_baseline: None,
+        });
+        queue.round_count += 1;
+        match queue.test_baseline {
+            None if queue.round_count >= TEST_AFTER_ROUNDS
+                && now - queue.started_at >= self.test_interval =>
+            {
+                (queue.test_baseline, queue.round_count) = (Some((rtt, self.peak_bytes)), 0);
+                self.cap_bytes = 2.0 * self.peak_bytes as f64;
+            }
+            None => self.adjust_cap(rtt, queue_delay),
+            Some(_) if queue.round_count < TEST_ROUNDS => {}
+            Some((baseline_rtt, baseline_bytes)) => {
+                if rtt > baseline_rtt.mul_f64(OWN_QUEUE_RTT_RATIO) {
+                    self.cap_bytes /= 2.0;
+                    self.test_interval = (TEST_BACKOFF * self.test_interval).min(MAX_TEST_INTERVAL);
+                } else if 2 * self.peak_bytes >= 3 * baseline_bytes {
+                    self.cap_bytes = self.cap_bytes.max(self.recent_cap_bytes);
+                    self.foreign_delay += queue_delay.mul_f64(FOREIGN_DELAY_GAIN);
+                    self.test_interval = MIN_TEST_INTERVAL;
+                }
+                self.queue = None;
+            }
+        }
+    }
+
+    fn adjust_cap(&mut self, rtt: Duration, queue_delay: Duration) {
+        let peak_bytes = self.peak_bytes as f64;
+        let relative_error =
+            (TARGET_DELAY.as_secs_f64() - queue_delay.as_secs_f64()) / rtt.as_secs_f64();
         if queue_delay > TARGET_DELAY / 2 {
             self.clear_round_count = 0;
         }
@@ -114,35 +154,6 @@ impl InFlightCap {
             self.cap_bytes *= (1.0 + gain * relative_error).min(2.0);
             self.clear_round_count = self.clear_round_count.saturating_add(1);
         }
-    }
-
-    /// Cutting the cap leaves the delivery rate unchanged if the queue is this socket's own.
-    fn update_state(&mut self, sample: &TcpSample, queue_delay: Duration, now: Instant) {
-        let acked_bytes = sample
-            .acked_bytes
-            .saturating_sub(self.round.initial_acked_bytes);
-        let rate = acked_bytes as f64 / (now - self.round.started_at).as_secs_f64();
-        let is_queued = queue_delay > TARGET_DELAY;
-        if let State::Suspended { .. } = self.state {
-            self.cap_bytes = self.round.peak_in_flight_bytes as f64;
-        }
-        self.state = match self.state {
-            _ if !is_queued => State::Clear,
-            State::Suspended { until } if now < until => self.state,
-            State::Clear | State::Suspended { .. } => State::Queued {
-                since: now,
-                initial_rate: rate,
-            },
-            State::Queued {
-                since,
-                initial_rate,
-            } if now - since > FOREIGN_QUEUE_TIMEOUT && rate < initial_rate / 2.0 => {
-                State::Suspended {
-                    until: now + SUSPENSION_DURATION,
-                }
-            }
-            State::Queued { .. } => self.state,
-        };
     }
 }
 

@@ -58,8 +58,8 @@ impl Cut {
         self.link_rate * ratio.max(MIN_DRAIN_RATIO)
     }
 
-    /// A FIFO that overflows cannot show by its delay how slow the link is.
-    pub fn record_overflow(&mut self, delivered_rate: f64) {
+    /// A queue that cannot grow does not show by its delay how slow the link is.
+    pub fn limit_to_delivered_rate(&mut self, delivered_rate: f64) {
         self.sent_rate = self.sent_rate.min(delivered_rate);
     }
 

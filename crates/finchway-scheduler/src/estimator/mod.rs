@@ -36,12 +36,12 @@ const THRESHOLD_RATE_EXPONENT: f64 = -0.1;
 /// Two packets: a probe is acknowledged only after they have crossed the link.
 const PROBE_BYTES: f64 = 3000.0;
 /// Bound on that allowance. Without it, cuts raise the threshold above another sender's queue.
-const MAX_TRANSMISSION_SECONDS: f64 = 0.02;
+const MAX_TRANSMISSION_SECONDS: f64 = 0.045;
 
 /// Share of the measured link rate at which growth restarts.
-const RESTART_RATIO: f64 = 0.95;
+const RESTART_RATIO: f64 = 0.97;
 /// Relative growth per second near the measured link rate.
-const BASE_GROWTH: f64 = 0.05;
+const BASE_GROWTH: f64 = 0.03;
 /// Seconds of growth without a queue after which the link must have become faster.
 const ACCELERATION_DELAY: f64 = 1.4;
 /// Seconds in which the growth doubles from then on.
@@ -83,10 +83,7 @@ enum Phase {
     /// A queue: the rate stays below the measured link rate until it is gone.
     Drain(Cut),
     /// Another sender's queue: yielding would not shorten it, so delay is ignored.
-    Compete {
-        until: Instant,
-        peak_delivered_rate: f64,
-    },
+    Compete { until: Instant, delivered_rate: f64 },
     /// The rate stays below the delivered rate, which drains the queue if the other sender has left.
     Verify { since: Instant },
 }
@@ -186,6 +183,13 @@ impl UplinkEstimator {
 
         let loss_interval = Duration::from_millis(250) + self.filter.mean_rtt;
         let has_excess_loss = self.loss.detect_excess_loss(counters, loss_interval, now);
+        // On a link far below the initial rate, TCP's windows bound the queue and so the first cut.
+        let is_cut_ineffective = !self.is_binding()
+            && self.history.capacity.is_none()
+            && self
+                .congestion
+                .as_ref()
+                .is_some_and(|congestion| congestion.get_duration() > 2 * loss_interval);
         match self.phase {
             Phase::Grow { .. }
                 if has_excess_loss && now - self.history.measured_at > 2 * loss_interval =>
@@ -198,17 +202,22 @@ impl UplinkEstimator {
             Phase::Drain(cut) if self.filter.is_stale(now) => {
                 self.restart_growth(cut.link_rate, now)
             }
-            Phase::Drain(ref mut cut) if has_excess_loss => {
-                cut.record_overflow(self.loss.delivered_rate);
+            Phase::Drain(ref mut cut) if has_excess_loss || is_cut_ineffective => {
+                cut.limit_to_delivered_rate(self.loss.delivered_rate);
                 self.base_delay.end_constant_run();
             }
             Phase::Compete {
                 until,
-                ref mut peak_delivered_rate,
+                ref mut delivered_rate,
             } => {
-                *peak_delivered_rate = peak_delivered_rate.max(self.loss.delivered_rate);
+                let drain_rate = self
+                    .filter
+                    .compute_drain_rate()
+                    .unwrap_or(self.loss.delivered_rate);
+                *delivered_rate += (drain_rate - *delivered_rate)
+                    * elapsed.div_duration_f64(COMPETE_DURATION / 4).min(1.0);
                 if self.loss.ratio > MAX_COMPETING_LOSS_RATIO || now >= until {
-                    let rate = VERIFY_RATIO * peak_delivered_rate.min(self.rate);
+                    let rate = VERIFY_RATIO * delivered_rate.min(self.rate);
                     self.set_rate(rate);
                     self.phase = Phase::Verify { since: now };
                 }
@@ -403,7 +412,7 @@ impl UplinkEstimator {
         self.base_delay.value = Duration::ZERO;
         self.set_rate(self.compute_claimed_rate().unwrap_or(self.rate));
         self.phase = Phase::Compete {
-            peak_delivered_rate: 0.0,
+            delivered_rate: self.rate,
             until: now + COMPETE_DURATION,
         };
     }

@@ -31,6 +31,9 @@ const READ_THRESHOLD: usize = 4 * 1024;
 /// scheduler recognizes a download before its first cell leaves.
 const MIN_READ_SIZE: usize = 24 * 1024;
 
+/// Fair queueing drains equal streams in step. With equal reads, all their peers would send at once.
+const READ_SIZE_SPREAD: usize = 16 * 1024;
+
 /// Without spare memory, a stream reads nothing while its resend buffer holds this much. The
 /// peer acknowledges that amount promptly.
 const MIN_RESEND_BUFFER: usize = ACKNOWLEDGEMENT_THRESHOLD as usize;
@@ -297,7 +300,10 @@ impl Worker {
             let credit = channel.map_or(0, |channel| channel.credit.get_available());
             let size = match sender.get_affordable_bytes(self.memory.get_spare_bytes()) {
                 ..MIN_READ_SIZE if sender.get_buffered_bytes() >= MIN_RESEND_BUFFER => break,
-                affordable => credit.min(affordable).clamp(MIN_READ_SIZE, IO_BUFFER_SIZE),
+                affordable => credit.min(affordable).clamp(
+                    MIN_READ_SIZE + rand::random_range(0..READ_SIZE_SPREAD),
+                    IO_BUFFER_SIZE,
+                ),
             };
             match allow_would_block((&*connection.socket).read(&mut self.read_buffer[..size])) {
                 Ok(None) => connection.is_readable = false,
