@@ -1,0 +1,78 @@
+# Directory: list format and cold start
+
+## Problem
+
+With 6,500 relays, a first download may have 2 MB and an hour of updates 100 kB, although each of up
+to nine authorities signs its own list. The whole network must start within two minutes. Commands
+and current figures are in `docs/directory.md`. The churn of the generated network is an assumption.
+
+## First download
+
+Nine lists of 6,500 relays, at 1da6439. Times are single runs on a loaded machine.
+
+| Encoding | Size | Compression time |
+|---|---|---|
+| Each list by itself, Zstandard level 1 | 5.91 MB | |
+| Lists concatenated, level 1 | 5.97 MB | 25 ms |
+| Lists concatenated, level 3 | 1.86 MB | 27 ms |
+| Lists concatenated, level 9 | 1.13 MB | 137 ms |
+| One table of records, uncompressed | 1.58 MB | |
+| One table, level 1 | 1.35 MB | 3 ms |
+| **One table, level 3** | **1.13 MB** | 8 ms |
+| One table, level 9 | 1.06 MB | 43 ms |
+| One table, level 19 | 1.02 MB | 546 ms |
+
+The table also shares each record in memory. The first version used level 1, on the guess that keys
+are incompressible and the level cannot matter. Level 3 saved 16%.
+
+## Updates
+
+Stored diffs between epochs would need a chain of 30 for one 15-minute update, and 2,880 for a day.
+Instead a relay keeps its slot in an array, and each slot has the time of its last change. A diff is
+a filter over the current list. After 1, 6 and 24 hours it had 49, 242 and 666 kB (level 1).
+
+The first version resent a changed slot whole and missed the target. Most changes are to weights, so
+each slot got a second time, for changes to anything else. Both rows are at level 1:
+
+| | Updates per hour: 3, 5, 9 authorities | First download, 9 authorities |
+|---|---|---|
+| Whole slots (fbb2397) | 89, 97, 108 kB | 1.15 MB |
+| Weights alone (1da6439) | 28, 35, 50 kB | 1.35 MB |
+
+## Cold start
+
+Three authorities, 6,500 relays and 1,000 clients on an otherwise idle 32-core machine. Ranges are
+over three runs. The first and last rows ran alternately on one machine.
+
+| | Last relay listed | Last client usable | CPU of one authority | Bytes that one relay downloads |
+|---|---|---|---|---|
+| First version (b506e8c) | 112 to 123 s | 94 to 107 s | 164 to 184 s | 0.54 to 1.05 MB |
+| Less load on authorities (1fe4706) | 35 to 36 s | 44 to 45 s | 79 to 85 s | 0.54 to 1.55 MB |
+| References to held records (bb751b6) | 32 to 33 s | 38 to 41 s | 54 to 72 s | 0.54 to 0.59 MB |
+
+The update interval grows with the number of listed relays, but a node without a list does not know
+that number. In the first version, 7,500 nodes each asked three authorities every second, and a busy
+authority refused after it had paid for the TLS handshake. Commit c0012f1 made three changes that
+were not measured apart: responses report the network's size, requests wait up to 5 s for their
+turn, and first downloads within one second share one encoding.
+
+That exposed the next cost. Authorities sign their first lists at different moments, and each late
+list brought all records again. A large update now refers to slots of a list that the receiver has.
+
+Two earlier runs on 10 overloaded cores took 170 s before c0012f1 and 198 s after it, which wrongly
+suggested that the change was a loss. The second showed a real limit, though. An authority withholds
+its first list until one epoch brings under 1% new relays, so that clients do not all pick guards
+among the earliest relays. A one-second lull at the very start released a list of 5 relays.
+
+## What breaks first at 65,000 relays
+
+1. **The first download from a slow cache.** 13.4 MB at a tenth of the uplink meets the 2-minute
+   limit only above 9 Mbit/s, and the client's 30 s wait only above 36 Mbit/s. Clients would need to
+   fetch parts from several caches, or a verifiable sample of the list.
+2. **Applying an update**: 565 ms of one core, because every list is hashed and every vote counted
+   again. That is 0.06% of a 15-minute interval, so it stays. A hash tree over the slots would make
+   it proportional to the diff.
+3. **A relay's memory**, which grows with relays times authorities. It was not measured at this size.
+
+Path selection does not break: 5 µs at 6,500 relays and 8 µs at 65,000, by weighted draws with
+rejection. Its worst measured case, a port that no exit allows, scans all exits in 0.9 ms.
