@@ -137,6 +137,7 @@ fn run_faults([ssh_host, log_host]: [&str; 2], faults: [Fault; 10]) {
     let (ssh_server, log) = (SshServer::start(), RequestLog::start());
     let testnet = Testnet::start(&[
         "--clients=2",
+        "--bandwidth-rate=40Mbit/s",
         &format!("--endpoint=ssh={}", ssh_server.address),
         &format!("--endpoint=log={}", log.address),
     ]);

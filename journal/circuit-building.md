@@ -1,0 +1,100 @@
+# Building circuits around failures
+
+A stream has 1 s after a kill and 5 s after a pause to carry data again. The heartbeat timeout takes
+up to 4.1 s of the 5, and a build on the 65 ms path takes 110 ms over existing links and about 250 ms
+over new ones. That leaves room for one wrong guess of about 400 ms, and none for a conventional
+build timeout of several seconds.
+
+The single-mechanism figures below come from one client, three guards, three middles and two exits
+without bulk load, on 2-vCPU AMD EPYC guests, one run each unless two values are given. Each
+alternative was a one-line edit of af187ad.
+
+## Race a second path instead of timing out
+
+A paused relay completes TCP handshakes and answers nothing, so only time reveals it. A timeout short
+enough for the budget would fail every build on a slow path. So an overdue hop fails nothing: a second
+build starts on another path, and the first to finish wins. "Overdue" is an RFC 6298 estimate over
+recent handshakes, and at least 350 ms. A false alarm costs one extra build.
+
+| Case | Worst recovery without racing | With racing |
+|---|---|---|
+| A middle is killed 100 ms after another was paused | 4,235 ms | 627 ms |
+| The guard is paused | 10,316 ms | 4,682 ms |
+
+## Try the same guard first, briefly
+
+When its guard link dies, a client cannot tell a paused guard from a change of its own address.
+Blaming the guard would show every roaming client to a second guard. So a lost link blames nothing,
+and only the next connection attempt can mark the guard as down.
+
+At first that attempt had the ordinary 350 ms. Twice the guard's previous connect time plus 60 ms cut
+the paused guard's 4,682 ms to 4,447 ms (09a3442). We applied this only after a heartbeat timeout, on
+the guess that a reset always comes early. A guard that can send but not receive sends its reset after
+4 s, and a resume took 5,051 ms. Now every link failure gets the short attempt.
+
+A guard that is down is never selected again until a background probe reaches it. Expiring the mark
+instead would make some stream pay for each probe.
+
+## One probe for all waiting streams
+
+Failures are kept per relay and per link, not per stream. 600 streams wanted a circuit each, and the
+three middles had room for 60:
+
+| Retry policy | Refusals in the run |
+|---|---|
+| Each stream backs off by itself | 27,159 |
+| One probe per backoff; a success releases all waiting streams | 10,537 |
+| One probe per backoff; each success allows two more | 786 |
+
+We expected the second row to be in the hundreds. But at a full relay a success only means that one
+circuit has closed, and each one released over a hundred builds. The third row is TCP's slow start.
+The second was the design from 6511c9d until 7c3b43c.
+
+A related mistake: a failure made open circuits across the same link unusable until a success cleared
+it, and nothing tried that link while others worked. A circuit that outlives a failure by 5 s has shown
+that it is sound, so suspicion now ends there.
+
+## How many builds at once
+
+One client lost about 400 circuits to a killed middle. Two runs each:
+
+| Concurrent builds | Recovery p50, ms | Recovery max, ms |
+|---|---|---|
+| 32 | 895, 898 | 1,663, 1,693 |
+| 128 | 467, 478 | 754, 801 |
+| **256** | 373, 402 | 581, 631 |
+| No limit | 475, 476 | 586, 594 |
+
+Without a limit all builds advance in step and finish late together. No relay refused anything in any
+row, so what protects the next relay is its admission control and the slow start, more than this
+limit. A stalled build returns its permit, or streams that wait for a paused exit would block the rest.
+
+## Spares follow demand
+
+About 33 fetches a second, each on a new circuit, timed from the SOCKS request to the last byte:
+
+| Spares | p50, ms | p99, ms |
+|---|---|---|
+| None | 248 | 257 |
+| Always two | 242 | 247 |
+| Two, plus half of the demand decayed over 3 s | 136 | 143 |
+
+136 ms is two round trips, the minimum for an application that waits for the SOCKS reply.
+
+A resume takes no spare. A stream to an ordinary server needs one particular exit, which a spare in a
+large network almost never has. And a spare's middle is drawn from the whole network, so a relay could
+force resumes until the stream crosses a middle of its own. Two-hop spares drawn from the resume set
+would save about 50 ms of a recovery that already meets its bound. They were not built.
+
+## When is an exit gone?
+
+A killed exit should reset the application promptly, and a paused one must not. "Connection refused"
+tells them apart, but one middle can lie or be firewalled. So the client needs two middles to report
+it, or the only available one for 2 s. Each waiting stream first discovered this on its own backoff
+timer, and the last reset came after up to 2.2 s; waking all of them gave 0.3 to 0.5 s.
+
+## SOCKS library
+
+`fast-socks5` rejects an empty password and credentials that are not UTF-8, and logs passwords and
+destinations at debug level. Credentials here only separate circuits, so any bytes must do. The proxy
+uses `socks5-proto`, which only parses.
