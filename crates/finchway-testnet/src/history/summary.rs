@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, HashMap},
     fs::File,
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, Read},
     ops::Range,
     time::{Duration, UNIX_EPOCH},
 };
@@ -107,11 +107,10 @@ pub fn collect_histories(
     let histories = recording_nodes.map(|node| {
         let path = node.directory.join(HISTORY_FILE_NAME);
         let read_file = || {
-            NodeHistory::read(
-                BufReader::new(File::open(&path)?),
-                start_unix_time,
-                end_time,
-            )
+            // The daemon still appends, so a read after the end could return the tail of a line.
+            let file = File::open(&path)?;
+            let length = file.metadata()?.len();
+            NodeHistory::read(BufReader::new(file.take(length)), start_unix_time, end_time)
         };
         Ok((
             node.name.clone(),
