@@ -21,6 +21,13 @@ pub const UPLOAD_WINDOW: u32 = 64 * 1024;
 /// The initial window toward the client. A typical web object needs no acknowledgement round trip.
 pub const DOWNLOAD_WINDOW: u32 = 256 * 1024;
 
+/// An acknowledgement only frees the peer's memory, and alone it costs every hop a read and a write.
+/// A small one therefore waits this long for data to share a cell with.
+pub const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(10);
+
+/// From this many unacknowledged bytes, an acknowledgement does not wait for data.
+pub const ACKNOWLEDGEMENT_THRESHOLD: u64 = 48 * 1024;
+
 /// Returns most of the capacity of a buffer that is less than a quarter full.
 fn shrink_buffer(buffer: &mut VecDeque<u8>) {
     if buffer.len() <= buffer.capacity() / 4 {

@@ -55,6 +55,8 @@ impl Namespace {
     pub fn enable_forwarding(&self) -> Result<()> {
         let settings = [
             ("ip_forward", "1"),
+            // A router has no sockets to look up.
+            ("ip_early_demux", "0"),
             ("conf/all/rp_filter", "0"),
             ("conf/default/rp_filter", "0"),
         ];

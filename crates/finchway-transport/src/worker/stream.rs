@@ -1,15 +1,15 @@
 //! The life cycle of a stream, as far as the client and the far end share it.
 
-use std::{
-    mem,
-    time::{Duration, Instant},
-};
+use std::{mem, time::Instant};
 
 use finchway_protocol::{
     ProtocolError,
     message::{Message, PayloadWriter, StreamId, StreamMessage, StreamToken},
     reason::ResetReason,
-    stream::{DOWNLOAD_WINDOW, RESUME_WINDOW, StreamReceiver, StreamSender, UPLOAD_WINDOW},
+    stream::{
+        ACKNOWLEDGEMENT_DELAY, ACKNOWLEDGEMENT_THRESHOLD, DOWNLOAD_WINDOW, RESUME_WINDOW,
+        StreamReceiver, StreamSender, UPLOAD_WINDOW,
+    },
 };
 use finchway_scheduler::priority::Source;
 
@@ -21,13 +21,6 @@ use crate::{
     stream_registry::Location,
     table::Key,
 };
-
-/// An acknowledgement only frees the peer's memory, so a small one waits this long for data to
-/// share a cell with.
-const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(2);
-
-/// From this many unacknowledged bytes, the next maintenance pass sends an acknowledgement.
-pub(super) const ACKNOWLEDGEMENT_THRESHOLD: u64 = 48 * 1024;
 
 pub(crate) type StreamVisitor = Box<dyn FnOnce(&mut Worker, Result<Key, ResetReason>) + Send>;
 

@@ -7,15 +7,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_protocol::{cell::CellSize, reason::ResetReason};
+use finchway_protocol::{cell::CellSize, reason::ResetReason, stream::ACKNOWLEDGEMENT_THRESHOLD};
 use finchway_scheduler::priority::{FlowId, Source};
 use mio::event::Event;
 use socket2::SockRef;
 
-use super::{
-    FlowOwner, IO_BUFFER_SIZE, SocketOwner, Worker,
-    stream::{ACKNOWLEDGEMENT_THRESHOLD, StreamState},
-};
+use super::{FlowOwner, IO_BUFFER_SIZE, SocketOwner, Worker, stream::StreamState};
 use crate::{
     Pacing,
     receive_buffer::{KERNEL_BUFFER_BYTES, ReceiveBuffer},

@@ -15,7 +15,9 @@ use finchway_protocol::message::{
 };
 use finchway_protocol::onion::{Onion, ReportKind, TAG_SIZE};
 use finchway_protocol::reason::ResetReason;
-use finchway_protocol::stream::{DOWNLOAD_WINDOW, StreamReceiver};
+use finchway_protocol::stream::{
+    ACKNOWLEDGEMENT_DELAY, ACKNOWLEDGEMENT_THRESHOLD, DOWNLOAD_WINDOW, StreamReceiver,
+};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::link::Command;
@@ -25,8 +27,6 @@ use crate::load::request::{ENDLESS, Request};
 const STREAM_ID: StreamId = StreamId(0);
 /// The tags of three hops.
 const CELL_OVERHEAD: usize = 3 * TAG_SIZE;
-/// A client acknowledges this many bytes without waiting for its timer.
-const ACKNOWLEDGEMENT_THRESHOLD: u64 = 48 * 1024;
 
 /// A flow's handle for sending requests. Dropping it closes the circuit.
 pub struct RequestSender {
@@ -103,6 +103,7 @@ pub struct ClientEnd {
     /// Decides when acknowledgements are due, as in a real client.
     receiver: StreamReceiver,
     is_acknowledgement_due: bool,
+    acknowledge_at: Option<Instant>,
     progress: watch::Sender<Progress>,
     failure: Option<oneshot::Sender<anyhow::Error>>,
 }
@@ -127,6 +128,7 @@ impl ClientEnd {
             will_fail,
             receiver: StreamReceiver::new(DOWNLOAD_WINDOW, Instant::now()),
             is_acknowledgement_due: false,
+            acknowledge_at: None,
             progress: progress_sender,
             failure: Some(failure_sender),
         });
@@ -157,6 +159,8 @@ impl ClientEnd {
 
     fn record_verified(&mut self, data: &[u8], now: Instant) -> Result<()> {
         self.receiver.handle_data(data)?;
+        self.acknowledge_at
+            .get_or_insert(now + ACKNOWLEDGEMENT_DELAY);
         self.receiver.record_delivered(data.len(), usize::MAX, now);
         self.is_acknowledgement_due |= self.receiver.is_acknowledgement_due()
             || self.receiver.get_unacknowledged_bytes() >= ACKNOWLEDGEMENT_THRESHOLD;
@@ -206,10 +210,16 @@ impl CircuitEnd {
         self.incoming.push_back(response_body);
     }
 
-    pub fn request_acknowledgement(&mut self) {
+    /// Makes an acknowledgement due if its delay has passed.
+    pub fn handle_timeout(&mut self, now: Instant) {
         if let Some(client) = &mut self.client {
-            client.is_acknowledgement_due = client.receiver.has_unreported_progress();
+            client.is_acknowledgement_due |=
+                client.acknowledge_at.is_some_and(|due_at| due_at <= now);
         }
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Instant> {
+        self.client.as_ref()?.acknowledge_at
     }
 
     /// Without a reset, an exit would keep the stream for the resume window.
@@ -315,7 +325,7 @@ impl CircuitEnd {
         let mut cell = Cell::zeroed(size);
         let mut writer = PayloadWriter::new(&mut cell[..size.to_bytes() - CELL_OVERHEAD]);
         if let Some(client) = &mut self.client {
-            client.is_acknowledgement_due = false;
+            (client.is_acknowledgement_due, client.acknowledge_at) = (false, None);
             client
                 .receiver
                 .write_acknowledgement(STREAM_ID, 0, &mut writer);

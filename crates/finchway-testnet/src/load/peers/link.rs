@@ -28,8 +28,6 @@ const MAX_WRITE_BYTES: usize = 128 * 1024;
 const QUANTUM_BYTES: usize = 64 * 1024;
 /// The data path adds the same time to a link's RTT to size its windows.
 const CREDIT_LOOP_DELAY: Duration = Duration::from_millis(5);
-/// How long a client holds back a small stream acknowledgement.
-const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(2);
 
 pub enum Command {
     Create(CreateRequest, Box<ClientEnd>),
@@ -57,7 +55,6 @@ struct Channel {
     credit: SendCredit,
     window: ReceiveWindow,
     is_ready: bool,
-    has_acknowledgement_timer: bool,
 }
 
 /// Encoded frames. `bytes` never shrinks, so that it is initialized only once.
@@ -161,13 +158,12 @@ impl<'a> PeerLink<'a> {
             self.output.push_frame(&Frame::Heartbeat);
             heartbeat_at = self.now + HEARTBEAT_INTERVAL;
         }
-        while let Some((_, id)) = self
+        while let Some((due_at, id)) = self
             .acknowledgement_timers
             .pop_front_if(|(due_at, _)| *due_at <= self.now)
         {
             self.update_channel(id, |channel| {
-                channel.has_acknowledgement_timer = false;
-                channel.end.request_acknowledgement();
+                channel.end.handle_timeout(due_at);
                 Ok(())
             });
         }
@@ -175,7 +171,7 @@ impl<'a> PeerLink<'a> {
             .acknowledgement_timers
             .front()
             .map(|&(due_at, _)| due_at);
-        heartbeat_at.min(acknowledgement_at.unwrap_or(self.now + ACKNOWLEDGEMENT_DELAY))
+        heartbeat_at.min(acknowledgement_at.unwrap_or(heartbeat_at))
     }
 
     /// Returns whether anything was written.
@@ -289,11 +285,16 @@ impl<'a> PeerLink<'a> {
                 byte_count,
             });
         }
-        if !std::mem::replace(&mut channel.has_acknowledgement_timer, true) {
-            self.acknowledgement_timers
-                .push_back((now + ACKNOWLEDGEMENT_DELAY, circuit_id));
-        }
+        let had_timeout = channel.end.get_next_timeout().is_some();
         self.update_channel(circuit_id, |channel| channel.end.handle_cell(cell, now));
+        if !had_timeout && let Some(channel) = self.channels.get(&circuit_id) {
+            self.acknowledgement_timers.extend(
+                channel
+                    .end
+                    .get_next_timeout()
+                    .map(|due_at| (due_at, circuit_id)),
+            );
+        }
         Ok(())
     }
 
@@ -322,7 +323,6 @@ impl<'a> PeerLink<'a> {
             credit: SendCredit::new(CIRCUIT_WINDOW, self.now),
             window: ReceiveWindow::new(CIRCUIT_WINDOW, self.now),
             is_ready: false,
-            has_acknowledgement_timer: false,
         };
         self.channels.insert(id, channel);
     }
