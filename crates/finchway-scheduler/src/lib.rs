@@ -7,6 +7,7 @@ mod kind;
 mod pacer;
 pub mod priority;
 mod probe;
+pub mod shards;
 mod tcp_sample;
 mod write_limit;
 

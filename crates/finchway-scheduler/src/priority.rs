@@ -23,7 +23,7 @@ type Micros = u64;
 
 /// The quantum shrinks so that all waiting flows are served within this time. It is below the
 /// floor's wait, so the floor acts only when priority withholds service.
-const ROUND_DURATION: Duration = Duration::from_millis(200);
+const ROUND_DURATION: Duration = Duration::from_millis(170);
 
 /// How far behind the first interactive flow another may be, and still share a write.
 const MAX_DEADLINE_ADVANCE: Micros = 100_000;
@@ -71,6 +71,8 @@ struct Flow<T> {
     /// The socket's virtual time at which the flow's last bulk service ended.
     virtual_finish: u64,
     last_service_bytes: usize,
+    /// The floor counts no waiting before this time.
+    floor_start: Micros,
     /// The flow's rank, and since when it has waited, while it is ready.
     waiting: Option<(Rank, Micros)>,
 }
@@ -95,6 +97,7 @@ impl<T: Copy> Scheduler<T> {
             activity: Activity::default(),
             virtual_finish: 0,
             last_service_bytes: 0,
+            floor_start: 0,
             waiting: None,
         }))
     }
@@ -123,7 +126,8 @@ impl<T: Copy> Scheduler<T> {
         let now = self.to_micros(now);
         let rank = self.compute_rank(id, now);
         let waiting_since = previous.map_or(now, |(_, since)| since);
-        self.floor.insert_flow(id, waiting_since);
+        self.floor
+            .insert_flow(id, waiting_since.max(self.flows[id.0].floor_start));
         self.set_rank(id, rank, waiting_since);
     }
 
@@ -133,9 +137,9 @@ impl<T: Copy> Scheduler<T> {
             return;
         }
         let now = self.to_micros(now);
-        while let Some((id, since)) = self.floor.pop_overdue_flow(now) {
+        while let Some(id) = self.floor.pop_overdue_flow(now) {
             let flow = &self.flows[id.0];
-            if let Some((Rank::VirtualTime(_), _)) = flow.waiting {
+            if let Some((Rank::VirtualTime(_), since)) = flow.waiting {
                 self.floor
                     .charge_promotion(flow.last_service_bytes, rate, now);
                 self.set_rank(id, Rank::Floor(now), since);
@@ -161,10 +165,9 @@ impl<T: Copy> Scheduler<T> {
     pub fn select_flow(&self, socket: usize, urgency: Urgency, rate: u64) -> Option<(T, usize)> {
         let (rank, id) = self.sockets.get_first_flow(socket)?;
         let flow = &self.flows[id.0];
-        let round_bytes = (rate as f64 * ROUND_DURATION.as_secs_f64()) as usize;
         let quantum = match (self.kind, rank.get_urgency()) {
             (SchedulerKind::Paced, Urgency::Floor) => 1,
-            (SchedulerKind::Paced, _) => (round_bytes / self.sockets.get_flow_count()).max(1),
+            (SchedulerKind::Paced, _) => self.compute_quantum(rate),
             _ => BASELINE_QUANTUM_BYTES,
         };
         let is_due = match rank {
@@ -183,6 +186,21 @@ impl<T: Copy> Scheduler<T> {
         (is_due && rank.get_urgency() <= urgency).then_some((flow.owner, quantum))
     }
 
+    /// Returns each waiting flow's share of one round, in bytes.
+    pub fn compute_quantum(&self, rate: u64) -> usize {
+        let round_bytes = (rate as f64 * ROUND_DURATION.as_secs_f64()) as usize;
+        (round_bytes / self.get_ready_flow_count().max(1)).max(1)
+    }
+
+    pub fn get_ready_flow_count(&self) -> usize {
+        self.sockets.get_flow_count()
+    }
+
+    /// Returns the virtual time, as the bytes that one endless download would have been served.
+    pub fn get_served_bytes(&self) -> u64 {
+        activity::convert_cost_to_bytes(self.sockets.get_virtual_time())
+    }
+
     /// Charges the flow for `byte_count` bytes.
     pub fn record_service(
         &mut self,
@@ -198,6 +216,7 @@ impl<T: Copy> Scheduler<T> {
             flow.virtual_finish = start + flow.activity.compute_cost(byte_count);
         }
         flow.last_service_bytes = byte_count;
+        flow.floor_start = flow.floor_start.max(now + floor::compute_delay(byte_count));
         flow.activity
             .record_service(byte_count, backlog == Backlog::Empty, now);
         if self.kind == SchedulerKind::Kist {
@@ -205,7 +224,8 @@ impl<T: Copy> Scheduler<T> {
         }
         if backlog == Backlog::Ready {
             let rank = self.compute_rank(id, now);
-            self.floor.insert_flow(id, now);
+            self.floor
+                .insert_flow(id, now.max(self.flows[id.0].floor_start));
             self.set_rank(id, rank, now);
         }
         if let Some((rank @ Rank::Deadline(_), _)) = waiting
@@ -279,7 +299,7 @@ impl<T: Copy> Scheduler<T> {
         let flow = &mut self.flows[id.0];
         let (rank, since) = flow.waiting.take()?;
         self.sockets.move_flow(flow.socket, id, Some(rank), None);
-        self.floor.remove_flow(id, since);
+        self.floor.remove_flow(id, since.max(flow.floor_start));
         Some((rank, since))
     }
 

@@ -29,9 +29,14 @@ mod stream_io;
 mod teardown;
 mod write_path;
 
-use std::{io, sync::Arc, time::Instant};
+use std::{
+    collections::BTreeSet,
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use finchway_scheduler::priority::Scheduler;
+use finchway_scheduler::{priority::Scheduler, shards::Shard};
 use mio::{Events, Poll, event::Event};
 
 pub(crate) use self::client_end::ClientEnd;
@@ -71,6 +76,8 @@ pub(crate) enum Command {
     Drained {
         key: Key,
         byte_count: usize,
+        /// The expected time until that channel's next write.
+        next_wait: Duration,
     },
 }
 
@@ -84,6 +91,9 @@ pub(crate) struct Worker {
     sockets: Sockets,
     gate: WriteGate,
     scheduler: Scheduler<FlowOwner>,
+    shard: Shard,
+    /// The part of the pacer's rate that is due to this worker's flows, in bytes per second.
+    shard_rate: u64,
     links: Table<LinkState>,
     channels: Table<Channel>,
     streams: Table<Box<StreamState>>,
@@ -92,6 +102,8 @@ pub(crate) struct Worker {
     outboxes: Vec<Vec<Command>>,
     /// Links that may have unread bytes.
     readable_links: Vec<Key>,
+    /// Links whose control frames wait for a write to share: until when, and since when.
+    deferred_links: BTreeSet<(Instant, Key, Instant)>,
     /// Streams that received messages from the link being read.
     updated_streams: Vec<Key>,
     read_buffer: Box<[u8]>,
@@ -108,6 +120,7 @@ impl Worker {
     pub fn new(
         index: usize,
         poll: Poll,
+        shard: Shard,
         shared: Arc<Shared>,
         settings: &DataPathSettings,
     ) -> io::Result<Self> {
@@ -119,11 +132,14 @@ impl Worker {
             sockets: Sockets::new(poll),
             gate: WriteGate::new(shared.uplink.clone()),
             scheduler: Scheduler::new(settings.scheduler, now),
+            shard,
+            shard_rate: shared.uplink.get_rate(),
             links: Table::new(),
             channels: Table::new(),
             streams: Table::new(),
             outboxes: shared.workers.iter().map(|_| Vec::new()).collect(),
             readable_links: Vec::new(),
+            deferred_links: BTreeSet::new(),
             updated_streams: Vec::new(),
             read_buffer: vec![0; IO_BUFFER_SIZE].into(),
             frame_buffer: Vec::new(),
@@ -157,9 +173,8 @@ impl Worker {
             let write_at = self.write_sockets();
             self.flush_outboxes();
             wake_at = if self.readable_links.is_empty() {
-                write_at.map_or(self.timer.due_at, |write_at| {
-                    write_at.min(self.timer.due_at)
-                })
+                let tick_at = self.schedule_tick();
+                write_at.map_or(tick_at, |write_at| write_at.min(tick_at))
             } else {
                 self.now
             };
@@ -187,7 +202,11 @@ impl Worker {
                 cell,
                 is_backlogged,
             } => self.enqueue_cell(key, cell, is_backlogged),
-            Command::Drained { key, byte_count } => self.record_drained(key, byte_count),
+            Command::Drained {
+                key,
+                byte_count,
+                next_wait,
+            } => self.record_drained(key, byte_count, next_wait),
         }
     }
 

@@ -16,6 +16,10 @@ use finchway_directory::DirectoryError;
 /// Also what `clap` exits with for bad usage.
 const BAD_CONFIGURATION_STATUS: u8 = 2;
 
+/// glibc's allocator keeps the memory of a burst for as long as the process runs.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 // No thread starts here: `demo` and `testnet run` enter a user namespace, which requires a
 // single-threaded process.
 fn main() -> ExitCode {

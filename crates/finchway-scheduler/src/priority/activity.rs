@@ -158,6 +158,11 @@ fn compute_low_rate_duration(byte_count: usize) -> Micros {
     byte_count as u64 * 1_000_000 / LOW_RATE_BYTES_PER_SECOND
 }
 
+/// The inverse of [`compute_full_cost`].
+pub(super) fn convert_cost_to_bytes(cost: u64) -> u64 {
+    (cost >> MAX_COST_SHIFT) * COST_UNIT_BYTES as u64
+}
+
 /// Returns the virtual time that `byte_count` bytes of a long download consume.
 pub(super) fn compute_full_cost(byte_count: usize) -> u64 {
     (byte_count.div_ceil(COST_UNIT_BYTES).min(u32::MAX as usize) as u64) << MAX_COST_SHIFT

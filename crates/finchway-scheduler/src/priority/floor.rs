@@ -7,6 +7,12 @@ use super::{FlowId, Micros};
 /// Three hops in a row may each hold a circuit this long, and it still moves once a second.
 const PROMOTION_WAIT: Micros = 250_000;
 
+/// After a flow has sent this many bytes at once, the floor starts counting this much later, because
+/// each promotion costs a write. The delay runs from the flow's last output and not from its input,
+/// so the delays of several hops do not add up.
+const LARGE_SERVICE_BYTES: usize = 8 * 1024;
+const LARGE_SERVICE_DELAY: Micros = 225_000;
+
 /// This long after its promotion, a flow may pass interactive flows too.
 const ESCALATION_WAIT: Micros = 100_000;
 
@@ -44,13 +50,11 @@ impl ProgressFloor {
         Some(self.next_promotion_at.max(waiting_since + PROMOTION_WAIT))
     }
 
-    pub fn pop_overdue_flow(&mut self, now: Micros) -> Option<(FlowId, Micros)> {
+    pub fn pop_overdue_flow(&mut self, now: Micros) -> Option<FlowId> {
         if now < self.get_next_promotion_time()? {
             return None;
         }
-        self.flows
-            .pop_first()
-            .map(|(waiting_since, id)| (id, waiting_since))
+        self.flows.pop_first().map(|(_, id)| id)
     }
 
     /// Delays the next promotion by the cell that the flow is expected to send.
@@ -73,6 +77,15 @@ impl ProgressFloor {
             self.escalation_credit -= byte_count;
         }
         is_due
+    }
+}
+
+/// Returns the additional wait of a flow that has just sent `service_bytes`.
+pub(super) fn compute_delay(service_bytes: usize) -> Micros {
+    if service_bytes >= LARGE_SERVICE_BYTES {
+        LARGE_SERVICE_DELAY
+    } else {
+        0
     }
 }
 

@@ -105,6 +105,10 @@ impl SocketQueues {
         }
     }
 
+    pub fn get_virtual_time(&self) -> u64 {
+        self.virtual_time
+    }
+
     pub fn get_flow_count(&self) -> usize {
         self.flow_count
     }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use finchway_protocol::message::{MAX_HOST_LENGTH, Target};
-use finchway_scheduler::SchedulerKind;
+use finchway_scheduler::{SchedulerKind, shards::Shard};
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 
@@ -88,8 +88,9 @@ impl DataPath {
             shared: shared.clone(),
             assigned_link_count: AtomicUsize::new(0),
         }));
-        for (index, poll) in polls.into_iter().enumerate() {
-            let worker = Worker::new(index, poll, shared.clone(), settings)?;
+        let shards = Shard::create_all(polls.len());
+        for (index, (poll, shard)) in polls.into_iter().zip(shards).enumerate() {
+            let worker = Worker::new(index, poll, shard, shared.clone(), settings)?;
             thread::Builder::new()
                 .name(format!("data-path-{index}"))
                 .spawn(move || worker.run_event_loop())?;

@@ -8,7 +8,7 @@ use std::{
 use finchway_protocol::{
     ProtocolError,
     cell::{Cell, CellSize},
-    credit::{ReceiveWindow, SendCredit},
+    credit::{IDLE_TIMEOUT, ReceiveWindow, SendCredit},
     frame::{CircuitId, Frame},
     onion::Onion,
     reason::TeardownReason,
@@ -27,6 +27,9 @@ use crate::{
 /// Added to a link's minimum RTT to size windows: the time that a grant and the cells it releases
 /// spend in the two event loops and uplinks.
 const CREDIT_LOOP_DELAY: Duration = Duration::from_millis(5);
+
+/// With the progress floor's wait at three hops, this still leaves a gap below one second.
+const MAX_GRANT_DELAY: Duration = Duration::from_millis(200);
 
 /// Longer waits for a write are recorded in the history.
 const RECORDED_WAIT: Duration = Duration::from_millis(500);
@@ -47,6 +50,9 @@ pub(super) struct Channel {
     pub window: ReceiveWindow,
     pub charge: Charge,
     pub is_draining: bool,
+    /// How long the channel waited for its latest write.
+    pub last_wait: Duration,
+
     pub digests: CellDigests,
     pub _permit: Option<Permit>,
 }
@@ -102,6 +108,13 @@ impl Channel {
         }
     }
 
+    /// Returns whether the channel forwards, and has been idle long enough to return its credit.
+    pub fn is_dormant(&self, now: Instant) -> bool {
+        matches!(self.role, Role::Forwarding(_))
+            && self.charge == Charge::default()
+            && self.credit.get_idle_duration(now) >= IDLE_TIMEOUT
+    }
+
     fn get_backlog(&self) -> Backlog {
         let next_cell_bytes = match (self.queue.cells.front(), &self.role) {
             (Some(queued), _) => queued.cell.len(),
@@ -139,7 +152,7 @@ impl Worker {
             Frame::Credit { byte_count, .. } => self.handle_credit(key, byte_count),
             Frame::ReturnCredit { byte_count, .. } => {
                 self.channels[key].window.record_returned(byte_count)?;
-                self.record_drained(key, 0);
+                self.record_drained(key, 0, Duration::ZERO);
             }
             Frame::Created { reply, .. } => self.handle_created(key, reply)?,
             Frame::Refused { reason, .. } => self.handle_refused(key, reason)?,
@@ -178,7 +191,10 @@ impl Worker {
     }
 
     /// Grants credit for received bytes that have left this node's queues.
-    pub(super) fn record_drained(&mut self, key: Key, byte_count: usize) {
+    ///
+    /// The cells that a grant releases are not needed for `next_wait`, so the grant may wait for
+    /// another write to its link.
+    pub(super) fn record_drained(&mut self, key: Key, byte_count: usize, next_wait: Duration) {
         let Some(channel) = self.channels.get_mut(key) else {
             return;
         };
@@ -190,12 +206,16 @@ impl Worker {
         channel.update_charge(&mut self.memory, self.now);
         if let Some(byte_count) = grant {
             let (link, circuit_id) = (channel.link, channel.get_circuit_id());
-            self.send_control_frame(
+            let delay = (next_wait * 2 / 3)
+                .saturating_sub(round_trip)
+                .min(MAX_GRANT_DELAY);
+            self.send_control_frame_within(
                 link,
                 &Frame::Credit {
                     circuit_id,
                     byte_count,
                 },
+                delay,
             );
         }
     }
@@ -216,7 +236,7 @@ impl Worker {
         let wait = self.scheduler.get_wait(flow, now);
         let (mut length, mut forwarded_bytes) = (0, 0);
         while length < limit && self.channels[key].get_backlog() == Backlog::Ready {
-            let (mut cell, delay) = match self.channels[key].queue.pop_cell() {
+            let (cell, delay) = match self.channels[key].queue.pop_cell() {
                 Some(queued) => {
                     forwarded_bytes += usize::from(queued.is_forwarded) * queued.cell.len();
                     (queued.cell, now - queued.arrived_at)
@@ -227,27 +247,33 @@ impl Worker {
                 },
             };
             let channel = &mut self.channels[key];
-            if let Err(error) = channel.onion.seal_cell(&mut cell) {
+            let frame = Frame::Cell {
+                circuit_id: channel.get_circuit_id(),
+                is_backlogged,
+                cell: &cell,
+            };
+            let end = length + frame.encode(&mut output[length..]);
+            // A queued cell has left the cache, and a copy fetches it faster than the cipher does.
+            let cell = &mut output[end - cell.len()..end];
+            if let Err(error) = channel.onion.seal_cell(cell) {
                 self.reject_circuit_input(key, error);
                 return length;
             }
+            length = end;
             channel.credit.record_sent(cell.len(), now);
-            let circuit_id = channel.get_circuit_id();
-            length += Frame::Cell {
-                circuit_id,
-                is_backlogged,
-                cell: &cell,
-            }
-            .encode(&mut output[length..]);
             self.statistics
                 .record_relayed_cell(cell.len(), is_bulk, delay);
             self.history
-                .record_cell(channel.name, Direction::Sent, &mut channel.digests, &cell);
+                .record_cell(channel.name, Direction::Sent, &mut channel.digests, cell);
         }
         let channel = &mut self.channels[key];
         channel.update_charge(&mut self.memory, now);
         self.scheduler
             .record_service(flow, length, channel.get_backlog(), now);
+        // A channel can be served twice in one write.
+        if !wait.is_zero() || !is_bulk {
+            channel.last_wait = wait;
+        }
         if wait >= RECORDED_WAIT {
             self.history.record_event(|| Event::Waited {
                 channel: channel.name,
@@ -257,11 +283,13 @@ impl Worker {
         if let Role::Forwarding(Address { worker, key }) = channel.role
             && forwarded_bytes > 0
         {
+            let next_wait = channel.last_wait;
             self.send_command(
                 worker,
                 Command::Drained {
                     key,
                     byte_count: forwarded_bytes,
+                    next_wait,
                 },
             );
         }
@@ -315,7 +343,7 @@ impl Worker {
         let Role::Forwarding(Address { worker, key }) = channel.role else {
             let payload = channel.onion.open_cell(&mut cell)?;
             // Stream windows are backed by memory, so the end of a circuit always drains it.
-            self.record_drained(key, bytes.len());
+            self.record_drained(key, bytes.len(), Duration::ZERO);
             return self.handle_payload(key, payload, is_backlogged);
         };
         if channel.is_inbound {

@@ -19,7 +19,7 @@ use mio::event::Event;
 use socket2::SockRef;
 use tokio::sync::watch;
 
-use super::{FlowOwner, SocketOwner, Worker, teardown::Origin};
+use super::{FlowOwner, SocketOwner, Worker, maintenance::TICK, teardown::Origin};
 use crate::{
     CircuitAcceptor, Link, Pacing,
     table::Key,
@@ -99,6 +99,11 @@ impl LinkState {
             && !matches!(read_unacknowledged_bytes(&self.session.socket), Ok(0))
     }
 
+    /// Returns a time before which no heartbeat is due, in either direction.
+    pub fn get_next_deadline(&self) -> Instant {
+        (self.last_written_at + HEARTBEAT_INTERVAL).min(self.last_received_at + HEARTBEAT_TIMEOUT)
+    }
+
     fn check_control_backlog(&self) -> Result<(), ProtocolError> {
         let limit = MAX_CONTROL_BYTES + MAX_CONTROL_BYTES_PER_CIRCUIT * self.peak_channel_count;
         if self.control_bytes.len() > limit {
@@ -169,10 +174,47 @@ impl Worker {
     }
 
     pub(super) fn send_control_frame(&mut self, key: Key, frame: &Frame<'_>) {
-        let link = &mut self.links[key];
+        self.send_control_frame_within(key, frame, Duration::ZERO);
+    }
+
+    /// Adds `frame` to the link's next write, and requests one if there is none within `delay`.
+    pub(super) fn send_control_frame_within(
+        &mut self,
+        key: Key,
+        frame: &Frame<'_>,
+        delay: Duration,
+    ) {
         let mut buffer = [0; MAX_CONTROL_FRAME_SIZE];
         let length = frame.encode(&mut buffer);
-        link.control_bytes.extend(&buffer[..length]);
+        self.links[key].control_bytes.extend(&buffer[..length]);
+        match delay.checked_sub(TICK) {
+            Some(delay) => {
+                _ = self
+                    .deferred_links
+                    .insert((self.now + delay, key, self.now))
+            }
+            None => self.schedule_control_flow(key, length),
+        }
+    }
+
+    /// Requests the writes that [`Self::send_control_frame_within`] can defer no longer.
+    pub(super) fn flush_deferred_links(&mut self) {
+        while let Some(&(due_at, key, deferred_at)) = self.deferred_links.first()
+            && due_at <= self.now
+        {
+            self.deferred_links.pop_first();
+            let is_pending = |link: &LinkState| {
+                link.last_written_at <= deferred_at && !link.control_bytes.is_empty()
+            };
+            if self.links.get(key).is_some_and(is_pending) {
+                self.schedule_control_flow(key, 0);
+            }
+        }
+    }
+
+    /// `length` bytes of the link's control frames are new.
+    fn schedule_control_flow(&mut self, key: Key, length: usize) {
+        let link = &self.links[key];
         // Scaled, so that control frames turn bulk only above their share of the uplink.
         let scale = self.gate.get_rate() / CONTROL_SHARE_DIVISOR / LOW_RATE_BYTES_PER_SECOND;
         self.scheduler.record_arrival(

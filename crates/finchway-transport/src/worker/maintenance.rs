@@ -5,27 +5,37 @@
 
 use std::{
     cmp::Reverse,
+    mem,
     time::{Duration, Instant},
 };
 
-use finchway_protocol::reason::{ResetReason, TeardownReason};
+use finchway_protocol::{
+    reason::{ResetReason, TeardownReason},
+    stream::ACKNOWLEDGEMENT_THRESHOLD,
+};
 
 use super::Worker;
 use crate::table::Key;
 
-const TICK: Duration = Duration::from_millis(20);
+pub(super) const TICK: Duration = Duration::from_millis(20);
 
 /// Ticks between two visits of the same link (100 ms), stream (200 ms) and channel (1 s).
 const LINK_PERIOD: usize = 5;
 const STREAM_PERIOD: usize = 10;
 const CHANNEL_PERIOD: usize = 50;
 
+/// A forwarding channel that holds nothing to release is visited only every 5 s.
+const IDLE_CHANNEL_PERIOD: usize = 250;
+
+/// An idle worker with at most this many sockets runs a link period's ticks in one wake-up.
+const MAX_BATCHED_SOCKETS: usize = 100;
+
 /// Bounds a lag sample, so that one pause of the process is not taken for overload.
 const MAX_LAG_SAMPLE: Duration = Duration::from_millis(100);
 
 /// Holders of less memory are closed last: an interactive stream is acknowledged lazily, so its few
 /// bytes look old.
-const SMALL_HOLDING_BYTES: usize = 20 * 1024;
+const SMALL_HOLDING_BYTES: usize = ACKNOWLEDGEMENT_THRESHOLD as usize;
 
 const MEMORY_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -34,7 +44,12 @@ const MEMORY_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const NORMAL_WAIT: Duration = Duration::from_secs(3);
 
 pub(super) struct MaintenanceTimer {
-    pub due_at: Instant,
+    due_at: Instant,
+    /// The loop sleeps past `due_at` on purpose, which is not lag.
+    slack: Duration,
+    /// The relayed bytes as of the previous tick, and whether they had changed since the one before.
+    relayed_bytes: u64,
+    was_active: bool,
     tick_count: usize,
     memory_warning_at: Instant,
 }
@@ -43,6 +58,9 @@ impl MaintenanceTimer {
     pub fn new(now: Instant) -> Self {
         Self {
             due_at: now,
+            slack: Duration::ZERO,
+            relayed_bytes: 0,
+            was_active: false,
             tick_count: 0,
             memory_warning_at: now,
         }
@@ -55,29 +73,68 @@ enum MemoryHolder {
 }
 
 impl Worker {
+    /// Returns when the event loop must wake for [`Self::run_maintenance`].
+    pub(super) fn schedule_tick(&mut self) -> Instant {
+        let is_idle = !self.timer.was_active
+            && self.timer.relayed_bytes == self.statistics.relayed_bytes
+            && self.deferred_links.is_empty()
+            && self.links.len() + self.streams.len() <= MAX_BATCHED_SOCKETS;
+        self.timer.slack = TICK * if is_idle { LINK_PERIOD as u32 - 1 } else { 0 };
+        self.timer.due_at + self.timer.slack
+    }
+
     pub(super) fn run_maintenance(&mut self) {
         let Some(lateness) = self.now.checked_duration_since(self.timer.due_at) else {
             return;
         };
         self.timer.due_at = self.now + TICK;
-        self.timer.tick_count += 1;
-        let step = self.timer.tick_count;
+        // After a pause, skipped entries are due. Whole periods keep the order of the slices.
+        let missed_periods = lateness.div_duration_f32(TICK) as usize / CHANNEL_PERIOD;
+        self.timer.tick_count += missed_periods * CHANNEL_PERIOD;
+        let slack = mem::take(&mut self.timer.slack).min(lateness);
+        for _ in 0..=slack.as_millis() / TICK.as_millis() {
+            self.timer.tick_count += 1;
+            self.visit_slices(self.timer.tick_count);
+        }
+        let relayed_bytes = self.statistics.relayed_bytes;
+        self.timer.was_active =
+            mem::replace(&mut self.timer.relayed_bytes, relayed_bytes) != relayed_bytes;
+        self.flush_deferred_links();
+        self.enforce_memory_limit();
+        self.publish_statistics(TICK + lateness, lateness - slack);
+        self.history.flush_records();
+    }
+
+    fn visit_slices(&mut self, step: usize) {
         for key in self.links.collect_key_slice(step, LINK_PERIOD) {
             self.maintain_link(key);
+            if let Some(link) = self.links.get(key) {
+                // Half the time, because a busy worker's ticks are late.
+                let skipped_ticks =
+                    (link.get_next_deadline() - self.now).div_duration_f32(2 * TICK);
+                self.links.skip_until(key, step + skipped_ticks as usize);
+            }
         }
         for key in self.streams.collect_key_slice(step, STREAM_PERIOD) {
             self.maintain_stream(key);
         }
         for key in self.channels.collect_key_slice(step, CHANNEL_PERIOD) {
             self.maintain_channel(key);
+            if self
+                .channels
+                .get(key)
+                .is_some_and(|channel| channel.is_dormant(self.now))
+            {
+                self.channels.skip_until(key, step + IDLE_CHANNEL_PERIOD);
+            }
+        }
+        if step.is_multiple_of(CHANNEL_PERIOD) {
+            self.release_free_memory();
         }
         if step.is_multiple_of(STREAM_PERIOD) {
             self.statistics.kernel_unsent_bytes = self.gate.get_kernel_unsent_bytes();
             self.shared.streams.lock().remove_expired_tokens(self.now);
         }
-        self.enforce_memory_limit();
-        self.publish_statistics(lateness);
-        self.history.flush_records();
     }
 
     /// Above `max_queue_memory`, closes the circuits and streams whose data has waited longest.
@@ -139,13 +196,21 @@ impl Worker {
         self.memory.synchronize_with(&self.shared.memory);
     }
 
-    fn publish_statistics(&mut self, lateness: Duration) {
+    /// The allocator returns free pages to the kernel only while it is called, which an idle node
+    /// does not do.
+    fn release_free_memory(&mut self) {
+        self.links.release_capacity();
+        self.channels.release_capacity();
+        mimalloc::collect(false);
+    }
+
+    fn publish_statistics(&mut self, elapsed: Duration, lateness: Duration) {
         let statistics = &mut self.statistics;
         statistics.link_count = self.links.len() as u64;
         statistics.stream_count = self.streams.len() as u64;
         statistics.event_loop_lag =
             (statistics.event_loop_lag * 15 + lateness.min(MAX_LAG_SAMPLE)) / 16;
-        statistics.interactive_rate *= (-(TICK + lateness).as_secs_f64()).exp();
+        statistics.interactive_rate *= (-elapsed.as_secs_f64()).exp();
         *self.shared.workers[self.index].statistics.lock() = statistics.clone();
     }
 }

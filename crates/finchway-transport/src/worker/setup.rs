@@ -247,6 +247,7 @@ impl Worker {
             window: ReceiveWindow::new(CIRCUIT_WINDOW, self.now),
             charge: Default::default(),
             is_draining: false,
+            last_wait: Default::default(),
             digests: Default::default(),
             _permit: permit,
         });

@@ -1,6 +1,10 @@
 //! The write path: the scheduler selects a socket, and the gate says how much it may receive.
 
-use std::{io::Read, mem, time::Instant};
+use std::{
+    io::Read,
+    mem,
+    time::{Duration, Instant},
+};
 
 use finchway_protocol::{frame::MAX_FRAME_SIZE, reason::TeardownReason};
 use finchway_scheduler::{Urgency, priority::Backlog};
@@ -11,15 +15,18 @@ use crate::table::Key;
 /// A write is rounded up to a whole frame.
 pub(super) const WRITE_BUFFER_SIZE: usize = IO_BUFFER_SIZE + MAX_FRAME_SIZE;
 
-/// Bulk bytes that one loop iteration writes before it reads again: about 0.3 ms of work. When the
+/// Bulk bytes that one loop iteration writes before it reads again: about 0.5 ms of work. When the
 /// CPU is the bottleneck, this keeps the backlog in the circuit queues, where priority applies.
-const BULK_BYTES_PER_ITERATION: usize = 512 * 1024;
+const BULK_BYTES_PER_ITERATION: usize = 256 * 1024;
 
 /// The fixed cost of a write, in bytes that take as long to process.
 const WRITE_COST_BYTES: usize = 16 * 1024;
 
 /// A write to a destination is rounded up to a full segment, as a write to a link is to a cell.
 const MIN_DESTINATION_WRITE: usize = 1448;
+
+/// The event loop's timer resolution.
+const YIELD_DURATION: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy)]
 pub(super) enum FlowOwner {
@@ -38,8 +45,10 @@ impl Worker {
         {
             self.unblock_socket(socket);
         }
+        let flow_count = self.scheduler.get_ready_flow_count();
+        self.shard_rate = self.shard.share_rate(self.gate.get_rate(), flow_count);
         self.scheduler
-            .promote_overdue_flows(self.gate.get_rate(), self.now);
+            .promote_overdue_flows(self.shard_rate, self.now);
 
         let timeouts = [
             self.write_selected_sockets().err(),
@@ -59,7 +68,7 @@ impl Worker {
             if budget == 0 {
                 return Err(self.now);
             }
-            let batch_bytes = self.gate.check_pacer(urgency, self.now)?;
+            let batch_bytes = self.check_pacer(urgency)?;
             match self.gate.check_socket(socket, urgency, self.now) {
                 Ok(granted_bytes) => {
                     let limit = granted_bytes.min(batch_bytes).clamp(1, IO_BUFFER_SIZE);
@@ -83,7 +92,28 @@ impl Worker {
                 }
             }
         }
+        self.shard.stop_waiting();
         Ok(())
+    }
+
+    /// Returns the size of the next write, or the time at which to ask again.
+    fn check_pacer(&mut self, urgency: Urgency) -> Result<usize, Instant> {
+        let result = self.gate.check_pacer(urgency, self.now);
+        if urgency != Urgency::Bulk {
+            return result;
+        }
+        let quantum = self
+            .scheduler
+            .compute_quantum(self.shard_rate)
+            .max(MAX_FRAME_SIZE);
+        if self
+            .shard
+            .request_turn(self.scheduler.get_served_bytes(), quantum, result.is_ok())
+        {
+            result
+        } else {
+            result.and(Err(self.now + YIELD_DURATION))
+        }
     }
 
     fn write_link(&mut self, key: Key, urgency: Urgency, limit: usize) -> usize {
@@ -121,7 +151,7 @@ impl Worker {
         limit: usize,
         buffer: &mut [u8],
     ) -> usize {
-        let (socket, rate) = (self.links[key].socket_index, self.gate.get_rate());
+        let (socket, rate) = (self.links[key].socket_index, self.shard_rate);
         let mut length = 0;
         if !self.links[key].control_bytes.is_empty() {
             length = self.serve_control_flow(key, &mut buffer[..limit.max(MAX_FRAME_SIZE)]);
@@ -192,6 +222,7 @@ impl Worker {
         self.gate
             .record_write(socket, byte_count, urgency, self.now);
         self.statistics.socket_write_count += 1;
+
         self.statistics.sent_bytes += byte_count as u64;
         self.now = Instant::now();
     }
