@@ -65,9 +65,13 @@ pub(super) fn start_network(daemons: &mut [Daemon], system: System) -> Result<()
     }
     // Starting with the authority's documents skips Tor's download backoff of up to a minute.
     // A relay needs only the directory: so small a network may have no path for its own circuits.
-    for (kind, ready_message) in [
-        (NodeKind::Relay, "(enough_dirinfo)"),
-        (NodeKind::Client, "Bootstrapped 100%"),
+    // Tor skips the message of any bootstrap stage that it passes quickly.
+    for (kind, ready_messages) in [
+        (
+            NodeKind::Relay,
+            &["(enough_dirinfo)", "(circuit_create)", "(done)"][..],
+        ),
+        (NodeKind::Client, &["(done)"]),
     ] {
         for daemon in select_daemons(daemons, kind) {
             daemon.node.kill();
@@ -82,7 +86,8 @@ pub(super) fn start_network(daemons: &mut [Daemon], system: System) -> Result<()
         }
         for daemon in select_daemons(daemons, kind) {
             daemon.wait_until("bootstrapped", |daemon| {
-                read_node_file(daemon, "log").contains(ready_message)
+                let log = read_node_file(daemon, "log");
+                ready_messages.iter().any(|message| log.contains(message))
             })?;
         }
     }
