@@ -41,6 +41,7 @@ Each of these first looked like a result.
 | After a rate decrease, Tor stalled for 13 s in seven of eight runs, exactly until the rate came back | The bucket of tbf shrank with the rate, and tbf never dequeues a segment larger than its bucket. Finchway's FIFO was empty at that moment, so its first runs passed | The bucket never shrinks (6b10054). We repeated those runs |
 | 900 starting clients could not reach the authority | The first drop on the packet socket killed the delay line's thread with a kernel fault in `SO_RXQ_OVFL` | Drops come from `PACKET_STATISTICS` (b282cfa) |
 | Four of 136 Tor networks never started | Nodes found no usable guard or middle, probably for lack of the Stable flag | The authority guarantees the flags, and only clients must build a circuit (4590971) |
+| An idle page load through Tor took 20 s, so its added p99 was negative | The last idle fetch was still running when the downloads started | Only exchanges that finish within the idle phase count as idle |
 | One download reached 35-63% of plain TCP on lossless paths | The reference flow ran at the same time, and the two overloaded the delay line (4.6-14.8 ms late) | The reference runs first |
 
 **A wrong guess.** Tuned Tor moved 34.6 and 34.8 Mbit/s in our first two runs, against 41.5 in the

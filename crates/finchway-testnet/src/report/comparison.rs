@@ -9,6 +9,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::FORMAT_VERSION;
+use super::latency::select_exchanges;
 use super::plot::{Series, compute_latency_cdf, draw_svg};
 use crate::experiment::Experiment;
 use crate::records::Records;
@@ -53,7 +54,7 @@ fn load_series(directory: &Path, workload_name: &str) -> Result<Series> {
     let timeline = Timeline::new(&experiment.scenario.phases);
     Ok((
         experiment.format_variant(),
-        compute_latency_cdf(workload, &timeline.loaded),
+        compute_latency_cdf(select_exchanges(workload, &timeline.loaded)),
     ))
 }
 

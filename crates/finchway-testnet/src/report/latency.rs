@@ -30,9 +30,8 @@ pub struct PhaseLatencies {
 impl LatencyReport {
     pub fn new(records: &WorkloadRecords, timeline: &Timeline) -> Self {
         let summarize_phases = |get_latency: fn(&Exchange) -> f64| {
-            let [bare_ms, idle_ms, loaded_ms]: [Distribution; 3] =
-                [&timeline.bare, &timeline.idle, &timeline.loaded]
-                    .map(|period| select_exchanges(records, period).map(get_latency).collect());
+            let [bare_ms, idle_ms, loaded_ms]: [Distribution; 3] = split_phases(records, timeline)
+                .map(|exchanges| exchanges.map(get_latency).collect());
             PhaseLatencies {
                 bare_ms,
                 idle_ms,
@@ -47,6 +46,28 @@ impl LatencyReport {
             first_byte: summarize_phases(get_first_byte_ms),
         }
     }
+}
+
+/// Returns the exchanges of the bare, idle and loaded phases.
+///
+/// An exchange that finishes after the load has started does not count as idle: it would raise the
+/// idle percentiles, and so lower the added latency.
+pub fn split_phases<'a>(
+    records: &'a WorkloadRecords,
+    timeline: &Timeline,
+) -> [impl Iterator<Item = &'a Exchange>; 3] {
+    let phases = [
+        (&timeline.bare, Duration::MAX),
+        (&timeline.idle, timeline.idle.end),
+        (&timeline.loaded, Duration::MAX),
+    ];
+    phases.map(|(period, latest_end_time)| {
+        select_exchanges(records, period).filter(move |exchange| {
+            exchange
+                .timing
+                .is_none_or(|timing| timing.end_time <= latest_end_time)
+        })
+    })
 }
 
 pub fn select_exchanges<'a>(

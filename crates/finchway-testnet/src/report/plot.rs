@@ -1,16 +1,17 @@
 //! The report's line charts.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
 use maud::{Markup, PreEscaped, html};
 use plotters::prelude::*;
 
-use super::latency::{get_completion_ms, select_exchanges};
+use super::latency::{get_completion_ms, select_exchanges, split_phases};
 use super::queue::get_fifo_ms;
 use super::statistics::{Distribution, sort_samples, to_megabits};
-use crate::records::{GOODPUT_INTERVAL, LinkSample, QueueRecords, Records, WorkloadRecords};
+use crate::records::{
+    Exchange, GOODPUT_INTERVAL, LinkSample, QueueRecords, Records, WorkloadRecords,
+};
 use crate::timeline::Timeline;
 
 /// The Okabe-Ito palette, which stays distinguishable with color vision deficiency.
@@ -39,13 +40,9 @@ pub fn plot_latency_cdf(
     records: &WorkloadRecords,
     timeline: &Timeline,
 ) -> Result<Markup> {
-    let phases = [
-        ("idle", &timeline.idle),
-        ("loaded", &timeline.loaded),
-        ("bare path", &timeline.bare),
-    ];
-    let series =
-        phases.map(|(label, period)| (label.to_owned(), compute_latency_cdf(records, period)));
+    let [bare, idle, loaded] = split_phases(records, timeline).map(compute_latency_cdf);
+    let series = [("idle", idle), ("loaded", loaded), ("bare path", bare)]
+        .map(|(label, points)| (label.to_owned(), points));
     draw_chart(
         &format!("{name}: latency CDF"),
         ["ms", "% of exchanges"],
@@ -54,8 +51,8 @@ pub fn plot_latency_cdf(
 }
 
 /// The curve ends below 100% if exchanges failed.
-pub fn compute_latency_cdf(records: &WorkloadRecords, period: &Range<Duration>) -> Vec<(f64, f64)> {
-    let samples = sort_samples(select_exchanges(records, period).map(get_completion_ms));
+pub fn compute_latency_cdf<'a>(exchanges: impl Iterator<Item = &'a Exchange>) -> Vec<(f64, f64)> {
+    let samples = sort_samples(exchanges.map(get_completion_ms));
     let finite_count = samples.partition_point(|sample| sample.is_finite());
     let ranks = (1..=finite_count)
         .rev()
