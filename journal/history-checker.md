@@ -24,7 +24,7 @@ each stream's path through the relays' records, links the stream to its flow by 
 port, and excuses only that flow. Even so, most exchanges of that scenario are excused (6,400 to 7,700
 in the first runs), which is why the single-fault scenarios carry the latency figures.
 
-These rules were wrong four times:
+The checker was wrong five times:
 
 | Symptom | Cause | Change |
 |---|---|---|
@@ -32,6 +32,7 @@ These rules were wrong four times:
 | Recovery "after 240 s" | A stream that has sent nothing gets a new token at a new exit | The old name is not followed |
 | Recovery "after 49 s" | A fault that the circuit survived was blamed for a later resume, and excused the flow until then | Stricter (8b56cf2) |
 | A 1.3 s gap "without a fault" | A cut exit's own connection to the destination was still in TCP's backoff | Excused like a link (8b56cf2) |
+| 3,990 acknowledged bytes "lost" | Since 888f942 a client acknowledges on receipt, and the load had closed its socket at the end of the run | A client's buffer counts while the stream is open, and at a connection reset |
 
 ## Can it fail?
 

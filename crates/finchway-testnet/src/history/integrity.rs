@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use finchway_protocol::reason::TeardownReason;
+use finchway_protocol::reason::{ResetReason, TeardownReason};
 use finchway_transport::history::{StreamChange, StreamOffsets};
 use serde::Serialize;
 
@@ -103,7 +103,15 @@ impl IntegrityReport {
             ));
         }
         match (&clients[..], far_ends.last()) {
-            ([client], Some(far_end)) => self.compare_ends(&client.changes, &far_end.changes),
+            ([client], Some(far_end)) => {
+                let client_changes: Vec<_> = client
+                    .changes
+                    .iter()
+                    .copied()
+                    .map(count_buffered_as_delivered)
+                    .collect();
+                self.compare_ends(&client_changes, &far_end.changes)
+            }
             _ => Ok(()),
         }
     }
@@ -151,6 +159,15 @@ impl IntegrityReport {
         }
         Ok(())
     }
+}
+
+/// A client acknowledges on receipt. Its buffered bytes are not lost while the stream is open, nor
+/// if an application resets the connection, which discards them in plain TCP too.
+fn count_buffered_as_delivered(mut change: Change) -> Change {
+    if !change.is_final() || change.kind == StreamChange::Reset(ResetReason::ConnectionReset) {
+        change.offsets.delivered = change.offsets.received;
+    }
+    change
 }
 
 fn check_monotonic_offsets(end: &StreamRecord) -> Result<(), String> {
