@@ -18,13 +18,6 @@ use crate::{Pacing, table::Key};
 
 const INTERESTS: Interest = Interest::READABLE.add(Interest::WRITABLE);
 
-/// A worker that would wake more often than this lets events accumulate for that long, like a network
-/// card's interrupt moderation. `journal/busy-relay.md` has the gain.
-const MODERATION_INTERVAL: Duration = Duration::from_micros(500);
-
-/// Wake-ups are not moderated until they are this far ahead of that rate, so a burst is not delayed.
-const MODERATION_BURST: Duration = Duration::from_millis(50);
-
 #[derive(Clone, Copy)]
 pub(super) enum SocketOwner {
     Link(Key),
@@ -36,8 +29,6 @@ pub(super) struct Sockets {
     poll: Poll,
     entries: Slab<SocketEntry>,
     retry_timers: BTreeSet<(Instant, usize)>,
-    /// When the wake-ups so far would have ended at one per [`MODERATION_INTERVAL`].
-    wake_ups_end_at: Instant,
 }
 
 struct SocketEntry {
@@ -53,29 +44,11 @@ impl Sockets {
             poll,
             entries: Slab::new(),
             retry_timers: BTreeSet::new(),
-            wake_ups_end_at: Instant::now(),
         }
     }
 
     pub fn wait_for_events(&mut self, events: &mut Events, deadline: Instant) {
-        let now = Instant::now();
-        let mut timeout = deadline.saturating_duration_since(now);
-        if !timeout.is_zero() {
-            self.wake_ups_end_at =
-                self.wake_ups_end_at.clamp(now, now + MODERATION_BURST) + MODERATION_INTERVAL;
-            if self.wake_ups_end_at > now + MODERATION_BURST {
-                self.poll_events(events, Duration::ZERO);
-                if !events.is_empty() {
-                    return;
-                }
-                std::thread::sleep(timeout.min(self.wake_ups_end_at - (now + MODERATION_BURST)));
-                timeout = deadline.saturating_duration_since(Instant::now());
-            }
-        }
-        self.poll_events(events, timeout);
-    }
-
-    fn poll_events(&mut self, events: &mut Events, timeout: Duration) {
+        let timeout = deadline.saturating_duration_since(Instant::now());
         if let Err(error) = self.poll.poll(events, Some(timeout)) {
             assert!(
                 error.kind() == io::ErrorKind::Interrupted,
