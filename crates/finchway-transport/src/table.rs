@@ -13,9 +13,6 @@ pub(crate) struct Key {
 pub(crate) struct Table<T> {
     entries: Slab<(u32, T)>,
     next_generation: u32,
-    /// By index, the first step whose slice includes the entry. It is apart from `entries`, so that
-    /// skipping an entry causes no cache miss.
-    first_steps: Vec<usize>,
 }
 
 impl<T> Table<T> {
@@ -23,7 +20,6 @@ impl<T> Table<T> {
         Self {
             entries: Slab::new(),
             next_generation: 0,
-            first_steps: Vec::new(),
         }
     }
 
@@ -38,8 +34,6 @@ impl<T> Table<T> {
     pub fn insert(&mut self, value: T) -> Key {
         let key = self.peek_next_key();
         self.entries.insert((key.generation, value));
-        self.first_steps.resize(self.entries.capacity(), usize::MAX);
-        self.skip_until(key, 0);
         self.next_generation = self.next_generation.wrapping_add(1);
         key
     }
@@ -56,7 +50,6 @@ impl<T> Table<T> {
 
     pub fn remove(&mut self, key: Key) -> Option<T> {
         self.get(key)?;
-        self.skip_until(key, usize::MAX);
         Some(self.entries.remove(key.index as usize).1)
     }
 
@@ -82,22 +75,13 @@ impl<T> Table<T> {
     pub fn release_capacity(&mut self) {
         if self.len() < self.entries.capacity() / 4 {
             self.entries.shrink_to_fit();
-            self.first_steps.truncate(self.entries.capacity());
-        }
-    }
-
-    /// Leaves a live entry out of the slices before `step`.
-    pub fn skip_until(&mut self, key: Key, step: usize) {
-        if self.get(key).is_some() {
-            self.first_steps[key.index as usize] = step;
         }
     }
 
     /// Returns one of `slice_count` disjoint subsets of the keys; consecutive steps cover them all.
     pub fn collect_key_slice(&self, step: usize, slice_count: usize) -> Vec<Key> {
-        (step % slice_count..self.first_steps.len())
+        (step % slice_count..self.entries.capacity())
             .step_by(slice_count)
-            .filter(|&index| self.first_steps[index] <= step)
             .filter_map(|index| {
                 let &(generation, _) = self.entries.get(index)?;
                 Some(Key {

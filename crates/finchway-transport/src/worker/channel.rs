@@ -8,7 +8,7 @@ use std::{
 use finchway_protocol::{
     ProtocolError,
     cell::{Cell, CellSize},
-    credit::{IDLE_TIMEOUT, ReceiveWindow, SendCredit},
+    credit::{ReceiveWindow, SendCredit},
     frame::{CircuitId, Frame},
     onion::Onion,
     reason::TeardownReason,
@@ -106,13 +106,6 @@ impl Channel {
             Role::End(multiplexer) => Some(multiplexer),
             _ => None,
         }
-    }
-
-    /// Returns whether the channel forwards, and has been idle long enough to return its credit.
-    pub fn is_dormant(&self, now: Instant) -> bool {
-        matches!(self.role, Role::Forwarding(_))
-            && self.charge == Charge::default()
-            && self.credit.get_idle_duration(now) >= IDLE_TIMEOUT
     }
 
     fn get_backlog(&self) -> Backlog {

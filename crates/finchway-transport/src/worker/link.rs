@@ -99,11 +99,6 @@ impl LinkState {
             && !matches!(read_unacknowledged_bytes(&self.session.socket), Ok(0))
     }
 
-    /// Returns a time before which no heartbeat is due, in either direction.
-    pub fn get_next_deadline(&self) -> Instant {
-        (self.last_written_at + HEARTBEAT_INTERVAL).min(self.last_received_at + HEARTBEAT_TIMEOUT)
-    }
-
     fn check_control_backlog(&self) -> Result<(), ProtocolError> {
         let limit = MAX_CONTROL_BYTES + MAX_CONTROL_BYTES_PER_CIRCUIT * self.peak_channel_count;
         if self.control_bytes.len() > limit {

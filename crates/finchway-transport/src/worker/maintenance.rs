@@ -24,9 +24,6 @@ const LINK_PERIOD: usize = 5;
 const STREAM_PERIOD: usize = 10;
 const CHANNEL_PERIOD: usize = 50;
 
-/// A forwarding channel that holds nothing to release is visited only every 5 s.
-const IDLE_CHANNEL_PERIOD: usize = 250;
-
 /// An idle worker with at most this many sockets runs a link period's ticks in one wake-up.
 const MAX_BATCHED_SOCKETS: usize = 100;
 
@@ -88,9 +85,6 @@ impl Worker {
             return;
         };
         self.timer.due_at = self.now + TICK;
-        // After a pause, skipped entries are due. Whole periods keep the order of the slices.
-        let missed_periods = lateness.div_duration_f32(TICK) as usize / CHANNEL_PERIOD;
-        self.timer.tick_count += missed_periods * CHANNEL_PERIOD;
         let slack = mem::take(&mut self.timer.slack).min(lateness);
         for _ in 0..=slack.as_millis() / TICK.as_millis() {
             self.timer.tick_count += 1;
@@ -108,25 +102,12 @@ impl Worker {
     fn visit_slices(&mut self, step: usize) {
         for key in self.links.collect_key_slice(step, LINK_PERIOD) {
             self.maintain_link(key);
-            if let Some(link) = self.links.get(key) {
-                // Half the time, because a busy worker's ticks are late.
-                let skipped_ticks =
-                    (link.get_next_deadline() - self.now).div_duration_f32(2 * TICK);
-                self.links.skip_until(key, step + skipped_ticks as usize);
-            }
         }
         for key in self.streams.collect_key_slice(step, STREAM_PERIOD) {
             self.maintain_stream(key);
         }
         for key in self.channels.collect_key_slice(step, CHANNEL_PERIOD) {
             self.maintain_channel(key);
-            if self
-                .channels
-                .get(key)
-                .is_some_and(|channel| channel.is_dormant(self.now))
-            {
-                self.channels.skip_until(key, step + IDLE_CHANNEL_PERIOD);
-            }
         }
         if step.is_multiple_of(CHANNEL_PERIOD) {
             self.release_free_memory();

@@ -32,7 +32,7 @@ impl Worker {
     }
 
     pub fn announce_shutdown(&mut self) {
-        for key in self.channels.collect_key_slice(usize::MAX, 1) {
+        for key in self.channels.collect_key_slice(0, 1) {
             if self.channels[key].is_inbound {
                 self.send_draining(key, None);
             }
