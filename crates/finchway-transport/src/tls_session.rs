@@ -10,9 +10,7 @@ use rustls::Connection;
 
 pub(crate) struct TlsSession {
     pub socket: Arc<TcpStream>,
-    /// `None` once an I/O thread has it.
-    connection: Option<Box<Connection>>,
-    is_initiator: bool,
+    connection: Box<Connection>,
 }
 
 impl TlsSession {
@@ -21,42 +19,19 @@ impl TlsSession {
         connection.set_buffer_limit(None);
         Self {
             socket: Arc::new(socket),
-            is_initiator: matches!(connection, Connection::Client(_)),
-            connection: Some(Box::new(connection)),
+            connection: Box::new(connection),
         }
     }
 
     pub fn is_initiator(&self) -> bool {
-        self.is_initiator
-    }
-
-    pub fn split_off(&mut self) -> Self {
-        Self {
-            socket: self.socket.clone(),
-            connection: self.connection.take(),
-            ..*self
-        }
-    }
-
-    /// Appends the records of `plaintext` to `output`, and returns their length.
-    pub fn encrypt_into(&mut self, plaintext: &[u8], output: &mut Vec<u8>) -> io::Result<usize> {
-        self.get_connection().writer().write_all(plaintext)?;
-        self.get_connection().write_tls(output)
-    }
-
-    fn get_connection(&mut self) -> &mut Connection {
-        self.connection
-            .as_mut()
-            .expect("this thread has the connection")
+        matches!(*self.connection, Connection::Client(_))
     }
 
     /// Returns a value that is the same at both ends and unique to the connection.
-    pub fn derive_name(&mut self) -> io::Result<u64> {
-        let bytes = self.get_connection().export_keying_material(
-            [0; 8],
-            b"EXPORTER-finchway-link-name",
-            None,
-        );
+    pub fn derive_name(&self) -> io::Result<u64> {
+        let bytes =
+            self.connection
+                .export_keying_material([0; 8], b"EXPORTER-finchway-link-name", None);
         bytes.map(u64::from_le_bytes).map_err(io::Error::other)
     }
 
@@ -67,10 +42,10 @@ impl TlsSession {
         plaintext: &mut Vec<u8>,
     ) -> io::Result<()> {
         loop {
-            self.get_connection()
+            self.connection
                 .process_new_packets()
                 .map_err(io::Error::other)?;
-            let mut reader = self.get_connection().reader();
+            let mut reader = self.connection.reader();
             while let Some(chunk) = allow_would_block(reader.fill_buf())? {
                 if chunk.is_empty() {
                     return Err(ErrorKind::UnexpectedEof.into());
@@ -82,17 +57,16 @@ impl TlsSession {
             if ciphertext.is_empty() {
                 return Ok(());
             }
-            self.get_connection().read_tls(&mut ciphertext)?;
+            self.connection.read_tls(&mut ciphertext)?;
         }
     }
 
     /// Encrypts `plaintext`, writes what the socket accepts, and returns that byte count.
     pub fn write_plaintext(&mut self, plaintext: &[u8]) -> io::Result<usize> {
-        self.get_connection().writer().write_all(plaintext)?;
+        self.connection.writer().write_all(plaintext)?;
         let mut written_bytes = 0;
         while self.has_unsent_bytes()
-            && let Some(connection) = &mut self.connection
-            && let Some(count) = allow_would_block(connection.write_tls(&mut &*self.socket))?
+            && let Some(count) = allow_would_block(self.connection.write_tls(&mut &*self.socket))?
         {
             written_bytes += count;
         }
@@ -100,9 +74,7 @@ impl TlsSession {
     }
 
     pub fn has_unsent_bytes(&self) -> bool {
-        self.connection
-            .as_ref()
-            .is_some_and(|connection| connection.wants_write())
+        self.connection.wants_write()
     }
 }
 

@@ -20,7 +20,6 @@ mod channel;
 mod client_end;
 mod far_end;
 mod link;
-mod link_io;
 mod maintenance;
 mod multiplexer;
 mod setup;
@@ -90,7 +89,6 @@ pub(crate) struct Worker {
     now: Instant,
 
     sockets: Sockets,
-    link_io: Option<link_io::LinkIo>,
     gate: WriteGate,
     scheduler: Scheduler<FlowOwner>,
     shard: Shard,
@@ -132,7 +130,6 @@ impl Worker {
             is_stopped: false,
             now,
             sockets: Sockets::new(poll),
-            link_io: None,
             gate: WriteGate::new(shared.uplink.clone()),
             scheduler: Scheduler::new(settings.scheduler, now),
             shard,
@@ -158,11 +155,9 @@ impl Worker {
     pub fn run_event_loop(mut self) {
         let mut events = Events::with_capacity(MAX_EVENTS_PER_ITERATION);
         let mut commands = Vec::new();
-        self.start_link_io()
-            .expect("FINCHWAY_LINK_IO is valid and supported");
         let mut wake_at = self.now;
         while !self.is_stopped {
-            self.wait_for_io(&mut events, wake_at);
+            self.sockets.wait_for_events(&mut events, wake_at);
             self.now = Instant::now();
             self.memory.synchronize_with(&self.shared.memory);
 

@@ -60,12 +60,12 @@ pub(super) struct LinkState {
     pub control_bytes: VecDeque<u8>,
     pub control_flow: FlowId,
     pub last_written_at: Instant,
-    pub last_received_at: Instant,
+    last_received_at: Instant,
     /// When the link last went from no circuit to one. The peer owed no heartbeats until then.
     activated_at: Instant,
     last_used_at: Instant,
     peak_channel_count: usize,
-    pub partial_frame: Vec<u8>,
+    partial_frame: Vec<u8>,
     /// The link is in [`Worker::readable_links`].
     is_readable: bool,
     /// An end of file or an error follows the unread bytes, and will raise no further event.
@@ -119,7 +119,7 @@ impl Worker {
         acceptor: Option<Box<dyn CircuitAcceptor>>,
     ) -> io::Result<Link> {
         SockRef::from(&socket).set_tcp_user_timeout(Some(WRITE_TIMEOUT))?;
-        let mut session = TlsSession::new(socket, connection);
+        let session = TlsSession::new(socket, connection);
         let history_name = session.derive_name()?;
         let key = self.links.peek_next_key();
         let socket_index =
@@ -146,10 +146,7 @@ impl Worker {
             close_reason: close_sender,
         });
         // Frames may have arrived together with the end of the TLS handshake.
-        if !matches!(self.link_io, Some(super::link_io::LinkIo::Threads(_))) {
-            self.mark_link_readable(key);
-        }
-        self.attach_link_io(key);
+        self.mark_link_readable(key);
         Ok(Link {
             shared: self.shared.clone(),
             address: self.to_address(key),
@@ -168,7 +165,6 @@ impl Worker {
         }
         let link = self.links.remove(key).expect("a teardown closes no link");
         self.scheduler.remove_flow(link.control_flow);
-        self.detach_link_io(link.socket_index);
         self.deregister_socket(link.socket_index);
     }
 
@@ -324,11 +320,7 @@ impl Worker {
         Ok(())
     }
 
-    pub(super) fn handle_frames(
-        &mut self,
-        key: Key,
-        mut input: &[u8],
-    ) -> Result<(), ProtocolError> {
+    fn handle_frames(&mut self, key: Key, mut input: &[u8]) -> Result<(), ProtocolError> {
         while let Some(frame) = Frame::decode(&mut input)? {
             match frame {
                 Frame::Create {

@@ -27,7 +27,6 @@ pub(super) enum SocketOwner {
 /// A socket's index here is also its epoll token and its index in the gate and the scheduler.
 pub(super) struct Sockets {
     poll: Poll,
-    pub reads_links: bool,
     entries: Slab<SocketEntry>,
     retry_timers: BTreeSet<(Instant, usize)>,
 }
@@ -43,7 +42,6 @@ impl Sockets {
     pub fn new(poll: Poll) -> Self {
         Self {
             poll,
-            reads_links: true,
             entries: Slab::new(),
             retry_timers: BTreeSet::new(),
         }
@@ -59,17 +57,6 @@ impl Sockets {
         }
     }
 
-    pub fn get_epoll_descriptor(&self) -> std::os::fd::RawFd {
-        self.poll.as_raw_fd()
-    }
-
-    fn get_interests(&self, owner: SocketOwner) -> Interest {
-        match owner {
-            SocketOwner::Link(_) if !self.reads_links => Interest::WRITABLE,
-            _ => INTERESTS,
-        }
-    }
-
     pub fn get_owner(&self, index: usize) -> Option<SocketOwner> {
         self.entries.get(index).map(|entry| entry.owner)
     }
@@ -78,11 +65,10 @@ impl Sockets {
     pub fn rearm_writable(&self, index: usize) {
         let descriptor = self.entries[index].socket.as_raw_fd();
         // The caller's retry timer covers a failure.
-        let _ = self.poll.registry().reregister(
-            &mut SourceFd(&descriptor),
-            Token(index),
-            self.get_interests(self.entries[index].owner),
-        );
+        let _ =
+            self.poll
+                .registry()
+                .reregister(&mut SourceFd(&descriptor), Token(index), INTERESTS);
     }
 
     pub fn set_retry_timer(&mut self, index: usize, retry_at: Option<Instant>) {
@@ -110,11 +96,7 @@ impl Worker {
         socket.set_nodelay(true)?;
         let index = self.sockets.entries.vacant_key();
         let registry = self.sockets.poll.registry();
-        registry.register(
-            &mut SourceFd(&socket.as_raw_fd()),
-            Token(index),
-            self.sockets.get_interests(owner),
-        )?;
+        registry.register(&mut SourceFd(&socket.as_raw_fd()), Token(index), INTERESTS)?;
         if pacing == Pacing::Paced {
             self.gate.add_socket(index, socket.clone(), self.now)?;
         }

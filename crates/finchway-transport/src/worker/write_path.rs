@@ -98,12 +98,6 @@ impl Worker {
 
     /// Returns the size of the next write, or the time at which to ask again.
     fn check_pacer(&mut self, urgency: Urgency) -> Result<usize, Instant> {
-        if let Some(super::link_io::LinkIo::Threads(threads)) = &self.link_io
-            && urgency != Urgency::Interactive
-            && threads.is_backlogged()
-        {
-            return Err(self.now + YIELD_DURATION);
-        }
         let result = self.gate.check_pacer(urgency, self.now);
         if urgency != Urgency::Bulk {
             return result;
@@ -130,8 +124,8 @@ impl Worker {
         } else {
             self.fill_write_buffer(key, urgency, limit, &mut buffer)
         };
-        let result = self.submit_write(key, &buffer[..length]);
         let link = &mut self.links[key];
+        let result = link.session.write_plaintext(&buffer[..length]);
         self.write_buffer = buffer;
         let Ok(byte_count) = result else {
             // Frames that arrived before the failure are lost with the link, like those in flight.
