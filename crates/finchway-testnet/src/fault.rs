@@ -26,12 +26,8 @@ pub struct FaultRecord {
 }
 
 impl FaultRecord {
+    /// Periods that only touch overlap too, so an empty period denotes an instant.
     pub fn overlaps_period(&self, period: &Range<Duration>) -> bool {
-        do_periods_overlap(&self.period, period)
+        self.period.start <= period.end && period.start <= self.period.end
     }
-}
-
-/// Periods that only touch overlap too, so an empty period denotes an instant.
-pub fn do_periods_overlap(first: &Range<Duration>, second: &Range<Duration>) -> bool {
-    first.start <= second.end && second.start <= first.end
 }

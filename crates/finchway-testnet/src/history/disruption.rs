@@ -14,7 +14,7 @@ use super::{
     topology::{Topology, get_effect_end},
 };
 use crate::{
-    fault::{FaultRecord, NEVER, do_periods_overlap},
+    fault::{FaultRecord, NEVER},
     records::{Exchange, MIN_RECORDED_GAP, Records, WorkloadRecords},
     scenario::FaultKind,
 };
@@ -24,6 +24,9 @@ pub const MAX_TEARDOWN_DELAY: Duration = Duration::from_secs(5);
 
 /// After a recovery, the exchanges that queued up in the application take this long to clear.
 const BACKLOG_TIME: Duration = Duration::from_millis(500);
+
+/// The client has position 0.
+const EXIT_POSITION: usize = 3;
 
 /// A workload's name and the index of one of its flows.
 type FlowName<'a> = (&'a str, usize);
@@ -53,6 +56,8 @@ struct Attachment<'a> {
     /// From the client to the far end.
     path: Vec<&'a str>,
     period: Range<Duration>,
+    /// When the circuit gained its last hop.
+    completion_time: Duration,
     /// The change that ended the stay, and all later ones.
     later_changes: &'a [Change],
     history_end_time: Duration,
@@ -121,7 +126,9 @@ impl Disruption<'_> {
     fn get_period(&self) -> Range<Duration> {
         let end = if self.is_fatal() {
             NEVER
-        } else if self.is_at_stream_end && self.position > 0 && self.fault.kind != FaultKind::Pause
+        } else if self.is_at_stream_end
+            && self.position == EXIT_POSITION
+            && self.fault.kind != FaultKind::Pause
         {
             // The exit's connection to the destination survives the cut, with its retransmission backoff.
             self.recovery_time
@@ -188,6 +195,7 @@ impl<'a> Attachment<'a> {
             stream,
             path,
             period,
+            completion_time: topology.find_completion_time(channel, stream.is_client)?,
             later_changes,
             history_end_time,
             faults,
@@ -203,7 +211,7 @@ impl<'a> Attachment<'a> {
         let flow = load.find_flow(self.node, self.stream);
         let teardown_delay = self.measure_teardown(fault);
         let has_survived = teardown_delay.is_none() && self.period.end > get_effect_end(fault);
-        let is_far_end = position >= 3 && position + 1 == self.path.len();
+        let is_far_end = position >= EXIT_POSITION && position + 1 == self.path.len();
         Disruption {
             fault,
             position,
@@ -231,8 +239,7 @@ impl<'a> Attachment<'a> {
                 kind.ends_process()
                     || fault.period.end
                         >= self
-                            .period
-                            .start
+                            .completion_time
                             .max(fault.period.start + MAX_TEARDOWN_DELAY)
             }
         };
@@ -344,30 +351,23 @@ fn exclude_periods(
     workload: &WorkloadRecords,
     periods: &HashMap<usize, Vec<Range<Duration>>>,
 ) -> WorkloadRecords {
-    let is_disrupted = |flow_index: usize, period: &Range<Duration>| {
-        periods
-            .get(&flow_index)
-            .into_iter()
-            .flatten()
-            .any(|disrupted| do_periods_overlap(disrupted, period))
-    };
+    let get_periods = |flow_index: usize| periods.get(&flow_index).map_or(&[][..], Vec::as_slice);
     let mut workload = workload.clone();
-    workload.exchanges.retain(
-        |&Exchange {
+    workload
+        .exchanges
+        .retain_mut(|exchange| clip_exchange(exchange, get_periods(exchange.flow_index)));
+    let gaps = workload.gaps.iter().flat_map(
+        |&Gap {
              flow_index,
-             scheduled_time,
-             timing,
-             ..
+             ref period,
          }| {
-            !is_disrupted(
-                flow_index,
-                &(scheduled_time..timing.map_or(NEVER, |timing| timing.end_time)),
-            )
+            let remainders = subtract_periods(period.clone(), get_periods(flow_index));
+            remainders
+                .into_iter()
+                .map(move |period| Gap { flow_index, period })
         },
     );
-    workload
-        .gaps
-        .retain(|gap| !is_disrupted(gap.flow_index, &gap.period));
+    workload.gaps = gaps.collect();
     let mut longest_gaps = HashMap::new();
     for gap in &workload.gaps {
         let longest_gap = longest_gaps
@@ -382,4 +382,31 @@ fn exclude_periods(
         transfer.longest_gap = transfer.longest_gap.min(*bound);
     }
     workload
+}
+
+/// Returns whether `exchange` outlasts the `excluded` periods that it meets, and times it from their end.
+fn clip_exchange(exchange: &mut Exchange, excluded: &[Range<Duration>]) -> bool {
+    let end_time = exchange.timing.map_or(NEVER, |timing| timing.end_time);
+    let remainder = subtract_periods(exchange.scheduled_time..end_time, excluded).pop();
+    let Some(remainder) = remainder.filter(|period| period.end == end_time) else {
+        return false;
+    };
+    if let Some(timing) = &mut exchange.timing {
+        timing.start_time = timing.start_time.max(remainder.start);
+        timing.first_byte_time = timing.first_byte_time.max(remainder.start);
+    }
+    true
+}
+
+/// Returns the parts of `period` outside all of `excluded`, in order.
+fn subtract_periods(period: Range<Duration>, excluded: &[Range<Duration>]) -> Vec<Range<Duration>> {
+    excluded.iter().fold(vec![period], |parts, hole| {
+        let halves = parts.into_iter().flat_map(|part| {
+            [
+                part.start..part.end.min(hole.start),
+                part.start.max(hole.end)..part.end,
+            ]
+        });
+        halves.filter(|half| !half.is_empty()).collect()
+    })
 }

@@ -80,6 +80,15 @@ fn add_exchange(records: &mut Records, start_seconds: u64, latency_ms: u64) {
     });
 }
 
+fn add_connection(records: &mut Records, port: u16) {
+    get_workload(records).connections.push(ProxyConnection {
+        flow_index: 0,
+        node: "client0".to_owned(),
+        port,
+        time: Duration::ZERO,
+    });
+}
+
 fn get_workload(records: &mut Records) -> &mut WorkloadRecords {
     records.workloads.get_mut("chat").unwrap()
 }
@@ -173,11 +182,12 @@ fn late_teardown_at_either_end_violates_p2() {
 
 #[test]
 fn slow_exchange_violates_p3_unless_a_fault_had_hit_its_own_stream() {
-    for (start_seconds, is_on_paused_middle, expected) in [
-        (5, false, &["P3"][..]),
-        (5, true, &[]),
-        (3, true, &["P3"]),
-        (10, true, &["P3"]),
+    for (start_seconds, latency_ms, is_on_paused_middle, expected) in [
+        (5, 130, false, &["P3"][..]),
+        (5, 130, true, &[]),
+        (3, 130, true, &["P3"]),
+        (10, 130, true, &["P3"]),
+        (5, 30_000, true, &["P2: history.recovery_after_timeout"]),
     ] {
         let mut records = load_records();
         let mut streams = records.histories["client0"].streams.iter();
@@ -192,15 +202,27 @@ fn slow_exchange_violates_p3_unless_a_fault_had_hit_its_own_stream() {
         } else {
             0
         };
-        get_workload(&mut records)
-            .connections
-            .push(ProxyConnection {
-                flow_index: 0,
-                node: "client0".to_owned(),
-                port,
-                time: Duration::ZERO,
-            });
-        add_exchange(&mut records, start_seconds, 130);
+        add_connection(&mut records, port);
+        add_exchange(&mut records, start_seconds, latency_ms);
+        assert_failures(&records, expected);
+    }
+}
+
+#[test]
+fn stall_that_outlasts_a_survived_fault_violates_p3() {
+    for (latency_ms, expected) in [(300, &[][..]), (2000, &["P3"])] {
+        let mut records = load_records();
+        let period = Duration::from_secs(9)..Duration::from_millis(9200);
+        records.faults.push(FaultRecord {
+            node: "guard0".to_owned(),
+            period,
+            ..records.faults[0].clone()
+        });
+        let port = records.histories["client0"].streams[0]
+            .application_port
+            .unwrap();
+        add_connection(&mut records, port);
+        add_exchange(&mut records, 9, latency_ms);
         assert_failures(&records, expected);
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::HashMap, ops::Range, time::Duration};
 
 use finchway_transport::history::ChannelName;
 
-use super::summary::ChannelRecord;
+use super::summary::{Answer, ChannelRecord};
 use crate::{
     fault::{FaultRecord, NEVER},
     records::Records,
@@ -77,10 +77,8 @@ impl<'a> Topology<'a> {
 
     /// Returns the nodes of the circuit that has `channel` at one of its ends, starting at that end.
     pub fn trace_path(&self, channel: ChannelName, is_from_client: bool) -> Vec<&'a str> {
-        let get_end = |name| self.channels.get(&(name, is_from_client)).copied();
-        let ends = std::iter::successors(get_end(channel), |end| {
-            get_end(self.get_opposite_end(*end)?.record.joined_channel?)
-        });
+        let mut ends = self.trace_channels(channel, is_from_client).peekable();
+        let first_node = ends.peek().map(|end| end.node);
         let neighbors = ends.filter_map(|end| {
             self.links[&end.record.name.link]
                 .nodes
@@ -88,11 +86,33 @@ impl<'a> Topology<'a> {
                 .copied()
                 .find(|node| *node != end.node)
         });
-        get_end(channel)
-            .map(|end| end.node)
-            .into_iter()
-            .chain(neighbors)
-            .collect()
+        first_node.into_iter().chain(neighbors).collect()
+    }
+
+    /// Returns when the last hop accepted the circuit that has `channel` at one of its ends.
+    pub fn find_completion_time(
+        &self,
+        channel: ChannelName,
+        is_from_client: bool,
+    ) -> Option<Duration> {
+        let answers = self
+            .trace_channels(channel, is_from_client)
+            .filter_map(|end| end.record.answer);
+        answers
+            .map(|(Answer::Created { time } | Answer::Refused { time, .. })| time)
+            .max()
+    }
+
+    /// Returns the nearer end of each of the circuit's channels.
+    fn trace_channels(
+        &self,
+        channel: ChannelName,
+        is_from_client: bool,
+    ) -> impl Iterator<Item = ChannelEnd<'a>> {
+        let get_end = move |name| self.channels.get(&(name, is_from_client)).copied();
+        std::iter::successors(get_end(channel), move |end| {
+            get_end(self.get_opposite_end(*end)?.record.joined_channel?)
+        })
     }
 
     pub fn get_start_time(&self, channel: ChannelName, is_outbound: bool) -> Option<Duration> {
