@@ -132,8 +132,10 @@ impl StreamState {
             return;
         }
         if mem::take(&mut self.is_acknowledgement_due) || self.receiver.has_unreported_progress() {
-            // The far end acknowledges only what the destination's TCP has acknowledged.
+            // The far end acknowledges only what the destination's TCP has acknowledged, and the
+            // client nothing that it can no longer deliver.
             let unconfirmed_bytes = match self.side {
+                Side::Client(_) if connection.has_failed() => u64::MAX,
                 Side::Client(_) => 0,
                 Side::Far(_) => connection.read_unconfirmed_bytes(),
             };

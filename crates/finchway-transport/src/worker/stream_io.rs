@@ -77,6 +77,10 @@ impl Connection {
         }
     }
 
+    pub fn has_failed(&self) -> bool {
+        self.failure.is_some()
+    }
+
     pub fn get_flow(&self) -> Option<FlowId> {
         self.registration?.1
     }
