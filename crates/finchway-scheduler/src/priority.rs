@@ -7,6 +7,7 @@
 mod activity;
 mod floor;
 mod sockets;
+mod surge;
 
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,7 @@ pub use activity::{LOW_RATE_BYTES_PER_SECOND, Source};
 use floor::ProgressFloor;
 use slab::Slab;
 use sockets::{Rank, SocketQueues};
+use surge::SurgeDetector;
 
 use crate::{SchedulerKind, Urgency};
 
@@ -61,6 +63,7 @@ pub struct Scheduler<T> {
     flows: Slab<Flow<T>>,
     sockets: SocketQueues,
     floor: ProgressFloor,
+    surge: SurgeDetector,
 }
 
 #[derive(Debug)]
@@ -85,6 +88,7 @@ impl<T: Copy> Scheduler<T> {
             flows: Slab::new(),
             sockets: SocketQueues::default(),
             floor: ProgressFloor::default(),
+            surge: SurgeDetector::default(),
         }
     }
 
@@ -112,7 +116,7 @@ impl<T: Copy> Scheduler<T> {
         let now = self.to_micros(now);
         self.flows[id.0]
             .activity
-            .record_arrival(byte_count, source, now);
+            .record_arrival(byte_count, source, &mut self.surge, now);
     }
 
     /// Queues the flow, or updates its rank after an arrival.
@@ -133,6 +137,7 @@ impl<T: Copy> Scheduler<T> {
 
     /// Raises flows that have waited too long above all bulk. `rate` is in bytes per second.
     pub fn promote_overdue_flows(&mut self, rate: u64, now: Instant) {
+        self.surge.rate = Some(rate);
         if self.kind != SchedulerKind::Paced {
             return;
         }

@@ -1,12 +1,15 @@
 //! Classifies a flow by its recent behaviour. `journal/priority.md` explains the constants.
 
-use super::Micros;
+use super::{Micros, SurgeDetector};
 
 /// 256 kbit/s with a quarter of slack, because earlier hops compress a flow's timing.
 pub const LOW_RATE_BYTES_PER_SECOND: u64 = 40_000;
 
 /// The low-rate bucket's depth: a 16 KiB burst with its cell overhead, at the rate above.
 pub(super) const BURST_DURATION: Micros = 512_000;
+
+/// From about 6 KB, a burst is interactive only while few others are; see [`SurgeDetector`].
+const LARGE_BURST_DURATION: Micros = 150_000;
 
 /// A flow stays bulk this long after the last sign of it, so that its class does not oscillate.
 const BULK_HOLD: Micros = 300_000;
@@ -72,13 +75,26 @@ pub(super) struct Activity {
 }
 
 impl Activity {
-    pub fn record_arrival(&mut self, byte_count: usize, source: Source, now: Micros) {
+    pub fn record_arrival(
+        &mut self,
+        byte_count: usize,
+        source: Source,
+        surge: &mut SurgeDetector,
+        now: Micros,
+    ) {
         self.update_bulk_duration(now);
         let drain_time = self.drain_time.max(now) + compute_low_rate_duration(byte_count);
         self.drain_time = drain_time.min(now + BURST_DURATION);
-        if source == Source::BackloggedHop
-            || (source == Source::Local && drain_time > self.drain_time)
-        {
+        let is_large_burst = drain_time > now + LARGE_BURST_DURATION && !self.is_backlogged(now);
+        let is_backlogged = match source {
+            Source::Local => {
+                drain_time > self.drain_time
+                    || (is_large_burst && !surge.admit_burst(byte_count, now))
+            }
+            Source::Hop => false,
+            Source::BackloggedHop => true,
+        };
+        if is_backlogged {
             self.bulk_until = now + BULK_HOLD;
         }
         self.has_bulk_backlog =

@@ -215,7 +215,7 @@ impl Worker {
         self.scheduler.record_arrival(
             link.control_flow,
             length / scale.max(1) as usize,
-            Source::Local,
+            Source::Hop,
             self.now,
         );
         self.scheduler.mark_ready(link.control_flow, self.now);
