@@ -1,0 +1,65 @@
+# Who goes first
+
+## Problem
+
+"Quietest circuit first" is easy to say. The design prototype showed that Tor's decayed cell count fails by
+seconds when downloads are new or many: with 1,000 of them on 50 Mbit/s, each gets 5 kB/s, and a typing SSH
+session (25 kB/s of cells) is the *loudest* circuit on the relay.
+
+Figures here are single runs of `finchway testnet run` on 4 vCPUs under cubic, unless a count is given. The
+alternatives are switches in commit `dd8c120`.
+
+## What we built
+
+1. **Low-rate flows**, by the time at which their leaky bucket would be empty. One number is both the
+   classifier and the order, and a keystroke beats a 14 kB burst.
+2. **The floor**: bulk flows that have waited about 250 ms, in order, within 60% of the rate.
+3. **Bulk**, by start-time fair queueing, where a transfer's first two seconds weigh 256 times as much.
+
+## What each part gains by itself
+
+| Without | Scenario | Result | With it |
+|---|---|---|---|
+| The backlogged flag on cells | `typing-1000`, typing p50 | 4,690 ms | 75 ms |
+| | `typing-churn`, added p99 | 709 ms | 8 ms |
+| The weight of young transfers | `page-load`, p50 (idle 1,140 ms) | 6,992 ms | 1,293 ms |
+| | `short-fetches`, loaded / idle (same noisy machine) | 3.16 | 1.30 |
+| The floor | `typing-churn`, longest gap | 4,859 ms | 501 ms |
+| The surge detector | `typing-burst`, added p99, seeds 1 to 6 | 65, 81, 29, 62, 67, 68 ms | 33, 68, 46, 51, 52, 29 ms |
+
+The surge detector came after that commit. All its runs failed the delay line's lateness check, so it is the
+least certain gain.
+
+**The flag.** Behind the bottleneck, a download held to 5 kB/s is indistinguishable from a chat. Only the node
+that reads the server's socket knows better, so it says so, one bit per cell. The bit can only demote, and each
+hop still polices the rate. Its price is a slow signal from exit to guard, which the threat model lists.
+
+**Weights, not a decayed count.** A count with a long half-life also makes page loads fast, but 100 new downloads
+then hold the old ones at the floor until their totals meet. Weights end after three seconds, and the Jain index of
+steady downloads is 1.00. The cost shows under relentless churn: in `typing-churn`, short transfers finish one after
+another (Jain 0.30 over the window) and the 20 long downloads live on the floor, at 0.8 Mbit/s together.
+
+## What failed
+
+**Demoting a flow whose queue stands** (the prototype's rule). It is a trap with no exit. One stall of 250 ms made a
+typing session bulk; its fair share among 1,000 downloads was below its rate, so its queue never emptied. Median round
+trip: 15 s. A slot model without stalls cannot show this.
+
+**Demoting a flow that exceeds the burst size at a relay.** The same trap, found after the first was fixed: after a
+stall of a second, the previous hop releases 32 KiB of keystrokes at once. Typing never completed. Now only the origin
+can make a flow *stay* bulk; a relay serves an unflagged flow's low rate as interactive and just the excess as bulk. In
+a run whose estimator dipped below the typing load itself, round trips went from 4.4 s back to 88 ms by themselves.
+
+**Floor and interactive flows in one deadline order**, the floor 512 ms behind. It needed no share accounting. But
+whenever the pacer's rate was too low for the floor, overdue downloads aged past every keystroke. Now interactive flows
+are strictly first, and the floor passes them only byte for byte, after they have displaced it for 100 ms.
+
+**Filling an interactive write with whatever else that socket had.** The property test found waits of 1.02 s when all
+admitted circuits woke at once: a flow was served repeatedly while other sockets waited. A flow now shares a write only
+within 100 ms of the global first deadline.
+
+## A download on an interactive circuit
+
+Relays cannot reorder within a circuit, so the client moves the download away. With detection after 700 ms of bulk
+cells, `shared-circuit` added 315 ms at p99: the old queues had not drained two seconds in. At 350 ms it added 11 ms.
+(The first run was also on a busier machine.) Page loads were not slowed: 1,486 ms before, 1,464 ms after.
