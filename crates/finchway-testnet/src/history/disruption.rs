@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     fault::{FaultRecord, NEVER},
-    records::{Exchange, MIN_RECORDED_GAP, Records, WorkloadRecords},
+    records::{Exchange, Gap, MIN_RECORDED_GAP, Records, WorkloadRecords},
     scenario::FaultKind,
 };
 
