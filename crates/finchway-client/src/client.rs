@@ -165,6 +165,10 @@ impl Client {
         self.0.manager.has_open_circuit()
     }
 
+    pub fn get_services(&self) -> &ClientServices {
+        &self.0.services
+    }
+
     pub fn get_status(&self) -> ClientStatus {
         let Proxy {
             socks_address,

@@ -60,6 +60,25 @@ impl ConfigFile {
         self.deserialize(table.into()).or_else(|_| self.parse())
     }
 
+    /// Treats the file as a list instead of TOML, and passes each entry to `parse_entry`.
+    ///
+    /// Empty lines are skipped, and `#` starts a comment.
+    pub fn parse_lines(
+        &self,
+        mut parse_entry: impl FnMut(&str) -> Result<(), String>,
+    ) -> Result<(), ConfigError> {
+        for (line, number) in self.text.trim_start_matches('\u{feff}').lines().zip(1..) {
+            let entry = line.split('#').next().unwrap_or_default().trim();
+            if !entry.is_empty() {
+                parse_entry(entry).map_err(|cause| ConfigError {
+                    line: Some(number),
+                    ..self.create_error(None, None, cause)
+                })?;
+            }
+        }
+        Ok(())
+    }
+
     fn deserialize<T: DeserializeOwned>(
         &self,
         deserializer: Deserializer,

@@ -30,6 +30,14 @@ impl Drop for StoredKey {
 /// An unreadable or damaged key is an error and stays unchanged. This function does not need the
 /// daemon's lock, so that `finchway keygen` can print the identity of a running daemon.
 pub fn load_or_create_identity_key(data_directory: &Path) -> Result<IdentityKey, StorageError> {
+    load_or_store_identity_key(data_directory, IdentityKey::generate)
+}
+
+/// Like [`load_or_create_identity_key`], with `create_key` as the source of a new key.
+pub fn load_or_store_identity_key(
+    data_directory: &Path,
+    create_key: impl FnOnce() -> IdentityKey,
+) -> Result<IdentityKey, StorageError> {
     file::create_directory(data_directory)?;
     // Without this lock, two processes that start together could each create a key.
     let _creation_lock = File::open(data_directory)
@@ -39,7 +47,7 @@ pub fn load_or_create_identity_key(data_directory: &Path) -> Result<IdentityKey,
     let path = data_directory.join(FILE_NAME);
     match file::load_state(&path, FORMAT_VERSION) {
         Ok(Some(stored_key)) => verify_key(&path, &stored_key),
-        Ok(None) => create_key(&path),
+        Ok(None) => store_key(&path, create_key()),
         Err(StorageError::DamagedState { path, cause }) => {
             Err(StorageError::DamagedKey { path, cause })
         }
@@ -58,8 +66,7 @@ fn verify_key(path: &Path, stored_key: &StoredKey) -> Result<IdentityKey, Storag
     Ok(key)
 }
 
-fn create_key(path: &Path) -> Result<IdentityKey, StorageError> {
-    let key = IdentityKey::generate();
+fn store_key(path: &Path, key: IdentityKey) -> Result<IdentityKey, StorageError> {
     let stored_key = StoredKey {
         identity: key.get_identity(),
         seed: *key.as_seed(),

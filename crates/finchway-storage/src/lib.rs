@@ -16,7 +16,10 @@ use std::{
 use finchway_protocol::identity::IdentityKey;
 use serde::{Serialize, de::DeserializeOwned};
 
-pub use crate::{error::StorageError, identity_key::load_or_create_identity_key};
+pub use crate::{
+    error::StorageError,
+    identity_key::{load_or_create_identity_key, load_or_store_identity_key},
+};
 
 /// A data directory that this process has locked. The methods block on disk I/O.
 #[derive(Debug)]

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use finchway_scheduler::SchedulerKind;
 
+use crate::distributed::Barrier;
 use crate::experiment::Experiment;
 use crate::network::Network;
 use crate::report::table::{Table, format_distribution, format_number};
@@ -101,7 +102,11 @@ fn compare_schedulers(
             ..Experiment::default()
         };
         let node_directory = tempfile::TempDir::with_prefix("finchway-demo-")?;
-        let records = experiment.execute(&create_network()?, node_directory.path())?;
+        let records = experiment.execute(
+            &create_network()?,
+            &Barrier::default(),
+            node_directory.path(),
+        )?;
         let report = Report::new(&experiment, &records)?;
         for check in check_correctness(&records, report.history.as_ref())
             .iter()

@@ -5,9 +5,12 @@ use std::thread::{self, ScopedJoinHandle};
 use std::time::Instant;
 
 use anyhow::Result;
+use aws_lc_rs::digest::{SHA256, digest};
+use finchway_protocol::identity::IdentityKey;
 use finchway_scheduler::SchedulerKind;
 use serde::{Deserialize, Serialize};
 
+use crate::distributed::{Barrier, Placement};
 use crate::network::Network;
 use crate::records::{CapacityRecords, DelayLineRecords, Records};
 use crate::scenario::{NodeKind, Scenario};
@@ -16,6 +19,8 @@ use crate::timeline::{Clock, Timeline};
 use crate::{fault, history, load, monitor};
 
 const MAX_LOAD_THREADS: usize = 4;
+
+pub type Fingerprint = [u8; 32];
 
 /// Everything that determines a run.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -26,16 +31,26 @@ pub struct Experiment {
     pub scheduler: SchedulerKind,
     pub seed: u64,
     pub scenario: Scenario,
+    /// Present in a run with `--machines`.
+    pub machine_count: Option<usize>,
+    /// Tells the shares of such a run from those of its repetition.
+    pub run_id: Option<u64>,
 }
 
 impl Experiment {
     /// Runs all phases on `network`. Each daemon's files go in a subdirectory of `node_directory`.
-    pub fn execute(&self, network: &Network, node_directory: &Path) -> Result<Records> {
+    pub fn execute(
+        &self,
+        network: &Network,
+        barrier: &Barrier,
+        node_directory: &Path,
+    ) -> Result<Records> {
         tracing::info!(
             "starting {} nodes: {}",
             network.hosts.len(),
             self.format_variant()
         );
+        barrier.wait_for_machines()?;
         let mut daemons = system::start_daemons(self, network, node_directory)?;
         let timeline = Timeline::new(&self.scenario.phases);
         let peers = load::Peers::start(network, &mut daemons, &timeline)?;
@@ -56,6 +71,7 @@ impl Experiment {
             .enable_all()
             .build()?;
 
+        barrier.wait_for_machines()?;
         tracing::info!("measuring for {:.0?}", timeline.loaded.end);
         let clock = Clock {
             start: Instant::now(),
@@ -65,7 +81,8 @@ impl Experiment {
                 scope.spawn(|| monitor::sample_queues(network, clock, timeline.loaded.end));
             let processes = scope
                 .spawn(|| monitor::measure_processes(&processes, clock, timeline.loaded.clone()));
-            let delay_line = scope.spawn(|| self.control_network(network, &timeline, clock));
+            let machine = scope.spawn(|| monitor::measure_machine(clock, timeline.loaded.end));
+            let emulation = scope.spawn(|| self.control_network(network, &timeline, clock));
             let relay_samples = loaded_relay.map(|&(host, pid)| {
                 let end_time = timeline.loaded.end;
                 scope.spawn(move || monitor::sample_relay(host, pid, clock, end_time))
@@ -75,16 +92,21 @@ impl Experiment {
                     &self.scenario,
                     network,
                     peers.as_ref(),
+                    barrier,
                     clock,
                     self.seed,
                 ))
             });
             let faults = fault::inject_faults(self, network, &mut daemons, clock)?;
+            let [delay_line, tunnel] = join_thread(emulation)?;
             anyhow::Ok(Records {
                 workloads: join_thread(workloads)?,
                 queues: join_thread(queues)?,
                 processes: join_thread(processes),
-                delay_line: join_thread(delay_line)?,
+                delay_line,
+                tunnel,
+                machines: vec![join_thread(machine)?],
+                ready_times: system::collect_ready_times(&daemons),
                 capacity: CapacityRecords {
                     samples: relay_samples.map(join_thread).unwrap_or_default(),
                     teardowns: peers
@@ -97,7 +119,25 @@ impl Experiment {
         })?;
         fault::record_unexpected_exits(&mut daemons, &mut records);
         records.histories = history::collect_histories(&daemons, clock)?;
+        // The daemons outlive the histories of all machines, which would record their exit.
+        barrier.wait_for_surviving_machines();
         Ok(records)
+    }
+
+    pub fn get_placement(&self) -> Placement {
+        Placement {
+            machine_count: self.machine_count.unwrap_or(1),
+        }
+    }
+
+    /// Returns a hash that is equal on all machines of one run.
+    pub fn compute_fingerprint(&self) -> Fingerprint {
+        compute_hash(&(env!("CARGO_PKG_VERSION"), self))
+    }
+
+    /// Every machine can derive the key of every node, so they exchange none.
+    pub fn derive_identity_key(&self, node_name: &str) -> IdentityKey {
+        IdentityKey::from_seed(&compute_hash(&(self.seed, node_name)))
     }
 
     /// Describes what distinguishes this run from others of the same scenario.
@@ -112,22 +152,36 @@ impl Experiment {
         )
     }
 
-    /// Applies the timed changes, and returns the delay line's records of the loaded phase.
+    /// Applies the timed changes, and returns the loaded phase's records of delay line and tunnel.
     fn control_network(
         &self,
         network: &Network,
         timeline: &Timeline,
         clock: Clock,
-    ) -> Result<DelayLineRecords> {
+    ) -> Result<[DelayLineRecords; 2]> {
+        let take_records = || {
+            [
+                network.take_delay_line_records(),
+                network.take_tunnel_records(),
+            ]
+        };
         clock.block_until(timeline.loaded.start);
-        network.take_delay_line_records();
+        take_records();
         for change in self.scenario.list_effective_changes() {
             clock.block_until(timeline.resolve_offset(change.at));
             network.apply_change(change)?;
         }
         clock.block_until(timeline.loaded.end);
-        Ok(network.take_delay_line_records())
+        Ok(take_records())
     }
+}
+
+fn compute_hash(value: &impl Serialize) -> [u8; 32] {
+    let bytes = serde_json::to_vec(value).expect("an experiment serializes");
+    digest(&SHA256, &bytes)
+        .as_ref()
+        .try_into()
+        .expect("SHA-256 has 32 bytes")
 }
 
 fn join_thread<T>(handle: ScopedJoinHandle<T>) -> T {

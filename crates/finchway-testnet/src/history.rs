@@ -6,6 +6,7 @@
 
 mod disruption;
 mod integrity;
+mod paths;
 mod summary;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use self::{
     topology::Topology,
 };
 pub use self::{
+    paths::trace_flows,
     summary::{HISTORY_FILE_NAME, NodeHistory, collect_histories},
     timing::ImpactReport,
 };

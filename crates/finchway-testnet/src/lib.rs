@@ -5,8 +5,10 @@
 //! and [`report`]. [`experiment`] connects them.
 
 mod demo;
+pub mod distributed;
 pub mod experiment;
 pub mod fault;
+mod generate;
 pub mod history;
 pub mod load;
 pub mod monitor;
@@ -23,5 +25,7 @@ pub mod timeline;
 pub mod up;
 
 pub use demo::{DemoArguments, run_demo};
+pub use distributed::{MergeArguments, merge_shares};
+pub use generate::{GenerateArguments, print_generated_scenario};
 pub use random::{RandomArguments, print_random_scenario};
 pub use run::{RunArguments, run_scenario};

@@ -21,6 +21,7 @@ use anyhow::Result;
 use futures_util::future::join_all;
 use tokio::task::JoinHandle;
 
+use crate::distributed::Barrier;
 use crate::network::{Network, Port};
 use crate::records::WorkloadRecords;
 use crate::scenario::{Scenario, WorkloadKind};
@@ -42,6 +43,7 @@ pub async fn generate_load(
     scenario: &Scenario,
     network: &Network,
     peers: Option<&Arc<Peers>>,
+    barrier: &Barrier,
     clock: Clock,
     seed: u64,
 ) -> Result<BTreeMap<String, WorkloadRecords>> {
@@ -59,8 +61,8 @@ pub async fn generate_load(
             })
         })
         .collect();
-    let tasks = Tasks::default();
-    start_servers(network, &recorders, &tasks)?;
+    let (tasks, server_tasks) = (Tasks::default(), Tasks::default());
+    start_servers(network, &recorders, &server_tasks)?;
     if let Some(peers) = peers {
         peers.connect_links(clock, &tasks);
     }
@@ -78,6 +80,9 @@ pub async fn generate_load(
         () = clock.sleep_until(timeline.drain.end) => {}
     }
     tasks.cancel_all().await;
+    // The flows of other machines would take the end of a server for a failure.
+    barrier.wait_for_surviving_machines();
+    server_tasks.cancel_all().await;
     let take_records = |recorder: &Arc<Recorder>| {
         (
             recorder.workload.name.clone(),
@@ -119,11 +124,12 @@ fn start_flows(
         && !workload.direct
         && !recorder.timeline.bare.is_empty();
     let mut handles = Vec::new();
-    for index in 0..workload.count {
+    for index in (0..workload.count).filter(|index| sources[index % sources.len()].is_local) {
         let source = Arc::clone(sources[index % sources.len()]);
         let destination = destinations[index % destinations.len()];
         let address = destination.get_socket_address(Port::LoadServer);
         let mut flow = Flow::new(Arc::clone(recorder), index, source, address, seed);
+        flow.client_index = index / sources.len() % flow.source.node.group.clients_per_process;
         flow.endpoint_hostname = destination.node.get_endpoint_hostname();
         flow.peers = flow.source.node.group.peers.and(peers).cloned();
         if has_bare_path && index < MAX_BARE_FLOWS_PER_WORKLOAD {

@@ -1,6 +1,7 @@
 //! Observes queues and processes from outside the daemons while a scenario runs.
 
 mod link;
+mod machine;
 mod process;
 mod relay;
 
@@ -16,6 +17,7 @@ use crate::network::{Host, Network, Port};
 use crate::records::{HostSample, QueueRecords};
 use crate::timeline::Clock;
 use link::LinkMonitor;
+pub use machine::measure_machine;
 pub use process::{measure_processes, read_cpu_time, read_status_value};
 pub use relay::sample_relay;
 
@@ -82,7 +84,7 @@ fn select_monitored_hosts(network: &Network) -> impl Iterator<Item = &Host> {
             .chain(host.node.group.downlink)
             .min()
     };
-    let mut hosts: Vec<&Host> = network.hosts.iter().map(AsRef::as_ref).collect();
+    let mut hosts: Vec<&Host> = network.all_hosts.iter().map(AsRef::as_ref).collect();
     hosts.retain(|host| get_lowest_rate(host).is_some());
     hosts.sort_by_key(|host| get_lowest_rate(host));
     hosts.into_iter().take(MAX_MONITORED_HOSTS)

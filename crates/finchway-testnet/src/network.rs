@@ -6,9 +6,12 @@
 
 mod delay_line;
 mod fault;
+mod frame;
 mod host;
 mod namespace;
+mod regions;
 mod shaping;
+mod tunnel;
 mod wiring;
 
 use std::collections::HashSet;
@@ -19,26 +22,37 @@ use anyhow::Result;
 
 use crate::records::DelayLineRecords;
 use crate::scenario::{Change, NodeKind, Scenario};
-use delay_line::DelayLine;
+use delay_line::{DelayLine, Routes};
 pub use host::{AccessLink, Attachment, Host, Port};
 pub use namespace::Namespace;
+use regions::RegionDelays;
 use shaping::Impairment;
 pub use shaping::{DOWNLINK_DEVICE, Shaping, UPLINK_DEVICE};
+pub use tunnel::Tunnel;
 
 const NETWORK_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);
 
 pub struct Network {
     /// One host per node, in the order of [`Scenario::list_nodes`].
+    pub all_hosts: Vec<Arc<Host>>,
+    /// The hosts that this machine runs.
     pub hosts: Vec<Arc<Host>>,
     /// Joins the routers. `None` on a loopback network.
     pub core: Option<Namespace>,
-    /// Present if the kernel lacks netem.
+    /// Present if the kernel lacks netem, or a packet's destination affects its delay or machine.
     delay_line: Option<DelayLine>,
+    tunnel: Option<Arc<Tunnel>>,
 }
 
 impl Network {
     /// Builds the scenario's topology. The process must be inside the sandbox.
     pub fn create(scenario: &Scenario, seed: u64) -> Result<Self> {
+        Self::create_share(scenario, seed, None)
+    }
+
+    /// Like [`Self::create`], but leaves out the hosts that are behind `tunnel`.
+    pub fn create_share(scenario: &Scenario, seed: u64, tunnel: Option<Tunnel>) -> Result<Self> {
+        let tunnel = tunnel.map(Arc::new);
         let core = Namespace::create()?;
         core.enable_forwarding()?;
         let mut hosts: Vec<Arc<Host>> = Vec::new();
@@ -51,23 +65,33 @@ impl Network {
                     .as_ref()
             });
             let address = node.get_address(NETWORK_ADDRESS);
-            let attachment = Some(wiring::attach_node(
-                &core, &node, address, link_owner, scenario,
-            )?);
+            let is_local = !tunnel
+                .as_ref()
+                .is_some_and(|tunnel| tunnel.is_remote(node.index));
+            let attachment = is_local
+                .then(|| wiring::attach_node(&core, &node, address, link_owner, scenario))
+                .transpose()?;
             hosts.push(Arc::new(Host {
                 node,
                 address,
+                is_local,
                 attachment,
             }));
         }
         let has_netem = Namespace::create()?
             .run_batch("tc", "qdisc add dev lo root netem\n")
             .is_ok();
-        let delay_line = (!has_netem)
-            .then(|| start_delay_line(&core, &hosts, scenario, seed))
+        let routes = Routes {
+            regions: Arc::new(RegionDelays::new(scenario)),
+            tunnel: tunnel.clone(),
+        };
+        let delay_line = (!has_netem || tunnel.is_some() || !scenario.region_delays.is_empty())
+            .then(|| start_delay_line(&core, &hosts, scenario, seed, routes))
             .transpose()?;
         let network = Self {
-            hosts,
+            hosts: hosts.iter().filter(|host| host.is_local).cloned().collect(),
+            all_hosts: hosts,
+            tunnel,
             core: Some(core),
             delay_line,
         };
@@ -82,31 +106,35 @@ impl Network {
     pub fn create_on_loopback(scenario: &Scenario) -> Self {
         let network_address = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 0);
         let nodes = scenario.list_nodes().into_iter();
-        let hosts = nodes
+        let hosts: Vec<_> = nodes
             .map(|node| {
                 Arc::new(Host {
                     address: node.get_address(network_address),
                     node,
+                    is_local: true,
                     attachment: None,
                 })
             })
             .collect();
         Self {
+            all_hosts: hosts.clone(),
             hosts,
+            tunnel: None,
             core: None,
             delay_line: None,
         }
     }
 
-    /// Returns the hosts whose node or node group is named `selector`.
+    /// Returns the hosts whose node or node group is named `selector`, on any machine.
     pub fn select_hosts(&self, selector: &str) -> impl Iterator<Item = &Arc<Host>> {
-        self.hosts
+        self.all_hosts
             .iter()
             .filter(move |host| host.node.matches(selector))
     }
 
+    /// Returns the hosts of `kind`, on any machine.
     pub fn list_hosts(&self, kind: NodeKind) -> impl Iterator<Item = &Arc<Host>> {
-        self.hosts
+        self.all_hosts
             .iter()
             .filter(move |host| host.node.group.kind == kind)
     }
@@ -138,6 +166,14 @@ impl Network {
             .unwrap_or_default()
     }
 
+    /// Returns the tunnel's statistics since the previous call.
+    pub fn take_tunnel_records(&self) -> DelayLineRecords {
+        self.tunnel
+            .as_deref()
+            .map(Tunnel::take_records)
+            .unwrap_or_default()
+    }
+
     fn install_shaping(&self, host: &Host) -> Result<()> {
         let Some(link) = host.get_link() else {
             return Ok(());
@@ -159,6 +195,7 @@ fn start_delay_line(
     hosts: &[Arc<Host>],
     scenario: &Scenario,
     seed: u64,
+    routes: Routes,
 ) -> Result<DelayLine> {
     let bypass_devices = hosts.iter().filter_map(|host| {
         let link = host
@@ -184,5 +221,5 @@ fn start_delay_line(
             .min(std::thread::available_parallelism()?.get().div_ceil(2))
             .min(4) as u64
     };
-    core.enter(|| DelayLine::start(wiring::DELAY_LINE_DEVICE, seed, thread_count))
+    core.enter(|| DelayLine::start(wiring::DELAY_LINE_DEVICE, seed, thread_count, routes))
 }

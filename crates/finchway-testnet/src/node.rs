@@ -15,8 +15,8 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use finchway_config::NodeKind;
-use finchway_protocol::identity::Identity;
-use finchway_storage::load_or_create_identity_key;
+use finchway_protocol::identity::{Identity, IdentityKey};
+use finchway_storage::load_or_store_identity_key;
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
@@ -50,10 +50,20 @@ pub struct Node {
 impl Node {
     /// Creates `output_directory/name` and, unless it already has one, an identity key.
     pub fn create(output_directory: &Path, name: &str, kind: NodeKind) -> Result<Self> {
+        Self::create_with_key(output_directory, name, kind, IdentityKey::generate())
+    }
+
+    /// Like [`Self::create`], with `key` instead of a random identity key.
+    pub fn create_with_key(
+        output_directory: &Path,
+        name: &str,
+        kind: NodeKind,
+        key: IdentityKey,
+    ) -> Result<Self> {
         let directory = std::path::absolute(output_directory.join(name))?;
         // A new key is worth a log line for a daemon, but not for each node of a test network.
         let key = tracing::subscriber::with_default(NoSubscriber::new(), || {
-            load_or_create_identity_key(&directory.join("data"))
+            load_or_store_identity_key(&directory.join("data"), || key)
         })?;
         Ok(Self {
             name: name.to_owned(),

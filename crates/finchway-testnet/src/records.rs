@@ -24,6 +24,11 @@ pub struct Records {
     pub queues: BTreeMap<String, QueueRecords>,
     pub processes: BTreeMap<String, ProcessRecords>,
     pub delay_line: DelayLineRecords,
+    /// The packets that arrived from other machines.
+    pub tunnel: DelayLineRecords,
+    pub machines: Vec<MachineRecords>,
+    /// After a cold start: the time until each daemon was ready.
+    pub ready_times: BTreeMap<String, Duration>,
     /// The exit status and last log lines of each daemon that exited unexpectedly.
     pub daemon_failures: Vec<String>,
     pub faults: Vec<FaultRecord>,
@@ -119,6 +124,8 @@ pub struct HostSample {
 pub struct ProcessRecords {
     pub cpu_time: Duration,
     pub peak_rss_bytes: u64,
+    /// What the host's access link transmitted, with headers.
+    pub uplink_bytes: Option<u64>,
     /// The daemon's metrics at the end of the loaded phase, without histogram buckets.
     pub metrics: BTreeMap<String, f64>,
 }
@@ -156,6 +163,23 @@ pub struct RelaySample {
 pub struct TeardownRecords {
     pub expected_count: usize,
     pub times: Vec<Duration>,
+}
+
+impl DelayLineRecords {
+    pub fn add_records(&mut self, other: Self) {
+        for (bucket, count) in other.lateness.counts {
+            *self.lateness.counts.entry(bucket).or_default() += count;
+        }
+        self.drop_count += other.drop_count;
+    }
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct MachineRecords {
+    pub cpu_count: usize,
+    /// For each second of the run, the share of the time in which those CPUs were not idle.
+    pub cpu_loads: Vec<f32>,
+    pub used_memory_bytes: u64,
 }
 
 /// A histogram of how late packets were released.

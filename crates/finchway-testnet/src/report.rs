@@ -7,6 +7,7 @@ mod check;
 mod comparison;
 mod html;
 mod latency;
+mod network;
 mod plot;
 mod queue;
 mod resource;
@@ -24,7 +25,7 @@ use serde::Serialize;
 
 use crate::experiment::Experiment;
 use crate::history::HistoryReport;
-use crate::records::Records;
+use crate::records::{Records, WorkloadRecords};
 use crate::scenario::WorkloadKind;
 use crate::timeline::Timeline;
 pub use bulk::BulkReport;
@@ -33,6 +34,7 @@ use change::ChangeReport;
 pub use check::{Check, check_correctness};
 pub use comparison::{PlotArguments, print_latency_plot};
 pub use latency::LatencyReport;
+use network::NetworkReport;
 use queue::QueueReport;
 use resource::{EmulationReport, RoleReport};
 
@@ -56,6 +58,8 @@ pub struct Report {
     pub history: Option<HistoryReport>,
     /// Present with emulated peers.
     pub capacity: Option<CapacityReport>,
+    /// Present with `cold_start`, and in a run on several machines.
+    pub network: Option<NetworkReport>,
     pub emulation: EmulationReport,
     pub experiment: Experiment,
 }
@@ -68,10 +72,7 @@ impl Report {
         let (mut latency, mut bulk) = (BTreeMap::new(), BTreeMap::new());
         for workload in &scenario.workloads {
             let name = workload.name.clone();
-            let undisrupted_records = history
-                .as_ref()
-                .and_then(|history| history.undisrupted_workloads.get(&name));
-            let workload_records = undisrupted_records.unwrap_or(&records.workloads[&name]);
+            let workload_records = get_undisrupted_records(records, history.as_ref(), &name);
             if workload.kind.is_bulk() {
                 bulk.insert(name, BulkReport::new(workload, workload_records, &timeline));
             } else if workload.kind != WorkloadKind::Idle {
@@ -89,6 +90,8 @@ impl Report {
             roles: resource::summarize_roles(scenario, records, &bulk),
             changes: change::summarize_changes(scenario, records, &latency),
             capacity: CapacityReport::new(&records.capacity, scenario),
+            network: (scenario.cold_start || experiment.machine_count.is_some())
+                .then(|| NetworkReport::new(scenario, records, history.as_ref())),
             emulation: EmulationReport::new(records),
             experiment: experiment.clone(),
             latency,
@@ -101,6 +104,17 @@ impl Report {
     }
 }
 
+/// Returns a workload's records without the periods in which a fault had hit a flow's own circuit.
+fn get_undisrupted_records<'a>(
+    records: &'a Records,
+    history: Option<&'a HistoryReport>,
+    workload_name: &str,
+) -> &'a WorkloadRecords {
+    history
+        .and_then(|history| history.undisrupted_workloads.get(workload_name))
+        .unwrap_or(&records.workloads[workload_name])
+}
+
 /// Writes the report's files, prints its summary, and returns failure if a check failed.
 pub fn publish_report(
     experiment: &Experiment,
@@ -108,17 +122,18 @@ pub fn publish_report(
     output_directory: &Path,
 ) -> Result<ExitCode> {
     let report = Report::new(experiment, records)?;
-    let files = [
-        (
-            "records.json",
-            serde_json::to_string(&RecordsFile {
-                version: FORMAT_VERSION,
-                records,
-            })?,
-        ),
+    let mut files = vec![
         ("report.json", serde_json::to_string_pretty(&report)?),
         ("report.html", html::render_page(&report, records)?),
     ];
+    // The shares of a run on several machines already hold its records, in a twentieth of the size.
+    if experiment.machine_count.is_none() {
+        let file = RecordsFile {
+            version: FORMAT_VERSION,
+            records,
+        };
+        files.push(("records.json", serde_json::to_string(&file)?));
+    }
     for (file_name, content) in files {
         let path = output_directory.join(file_name);
         fs::write(&path, content).with_context(|| format!("cannot write {}", path.display()))?;

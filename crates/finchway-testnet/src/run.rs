@@ -1,17 +1,19 @@
 //! `finchway testnet run`: runs one scenario and writes its report.
 
 use std::fs;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use finchway_config::TimeSpan;
+use finchway_config::{ConfigFile, TimeSpan};
 use finchway_scheduler::SchedulerKind;
 
+use crate::distributed::{MachineArguments, MachineList, write_share};
 use crate::experiment::Experiment;
 use crate::network::Network;
 use crate::report::publish_report;
-use crate::sandbox::run_in_sandbox;
+use crate::sandbox::{is_inside_sandbox, run_in_sandbox};
 use crate::scenario::{CongestionControl, Scenario};
 use crate::system::System;
 
@@ -49,23 +51,47 @@ pub struct RunArguments {
     /// Overrides the duration of the loaded phase
     #[arg(long, value_name = "DURATION")]
     loaded: Option<TimeSpan>,
+    #[command(flatten)]
+    machines: Option<MachineArguments>,
 }
 
 /// Returns failure if a check failed. The process must be single-threaded.
 pub fn run_scenario(arguments: RunArguments) -> Result<ExitCode> {
-    let experiment = arguments.load_experiment()?;
+    let mut experiment = arguments.load_experiment()?;
+    let machines = arguments.load_machines(&experiment.scenario)?;
+    experiment.machine_count = machines.as_ref().map(|machines| machines.addresses.len());
+    // Only the re-executed process connects, before it leaves the machine's network namespace.
+    let connected_machines = machines.as_ref().filter(|_| is_inside_sandbox());
+    let connections = connected_machines.map(|machines| machines.connect_machines(&mut experiment));
+    let (barrier, tunnel) = connections.transpose()?.unzip();
     let output_directory = &arguments.output_directory;
     run_in_sandbox(|| {
         let node_directory = output_directory.join("nodes");
         let _lock = prepare_output_directory(output_directory, &node_directory)
             .with_context(|| format!("cannot use {}", node_directory.display()))?;
-        let network = Network::create(&experiment.scenario, experiment.seed)?;
-        let records = experiment.execute(&network, &node_directory)?;
-        publish_report(&experiment, &records, output_directory)
+        let network = Network::create_share(&experiment.scenario, experiment.seed, tunnel)?;
+        let records =
+            experiment.execute(&network, &barrier.unwrap_or_default(), &node_directory)?;
+        let Some(machines) = machines else {
+            return publish_report(&experiment, &records, output_directory);
+        };
+        let path = write_share(&experiment, machines.own_index, records, output_directory)?;
+        writeln!(io::stdout(), "{}", path.display())?;
+        Ok(ExitCode::SUCCESS)
     })
 }
 
 impl RunArguments {
+    fn load_machines(&self, scenario: &Scenario) -> Result<Option<MachineList>> {
+        match &self.machines {
+            Some(arguments) => Ok(Some(arguments.load_machines(scenario, &self.scenario)?)),
+            None if scenario.machine_faults.is_empty() => Ok(None),
+            None => Err(ConfigFile::read(&self.scenario)?
+                .reject_key("machine_faults", "requires --machines")
+                .into()),
+        }
+    }
+
     fn load_experiment(&self) -> Result<Experiment> {
         let mut scenario = Scenario::load(&self.scenario)?;
         scenario.congestion_control = self
@@ -87,6 +113,7 @@ impl RunArguments {
             scheduler: self.scheduler,
             seed: self.seed,
             scenario,
+            ..Experiment::default()
         })
     }
 }

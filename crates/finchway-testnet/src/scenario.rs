@@ -12,7 +12,7 @@ use std::time::Duration;
 use finchway_config::{ConfigError, ConfigFile, Rate, TimeSpan};
 use serde::{Deserialize, Serialize};
 
-pub use fault::{Fault, FaultKind, RandomFaults};
+pub use fault::{Fault, FaultKind, MachineFault, RandomFaults};
 pub use node::{Node, NodeGroup, NodeKind, Role};
 pub use workload::{Bounds, Workload, WorkloadKind};
 
@@ -29,12 +29,16 @@ pub struct Scenario {
     /// Lets TCP pass 64 KiB segments through the emulated network. It reduces the emulation's CPU
     /// cost, but a FIFO then holds bursts that no real uplink carries, so it suits unshaped runs.
     pub segmentation_offload: bool,
+    /// Starts all daemons at once instead of kind by kind, and adds `network` to the report.
+    pub cold_start: bool,
     pub phases: Phases,
     pub nodes: Vec<NodeGroup>,
+    pub region_delays: Vec<RegionDelay>,
     pub workloads: Vec<Workload>,
     pub changes: Vec<Change>,
     pub faults: Vec<Fault>,
     pub random_faults: Vec<RandomFaults>,
+    pub machine_faults: Vec<MachineFault>,
     /// Turns off the history checker, whose cell digests would count in a measurement of CPU time.
     pub skip_history: bool,
     /// Bounds on report values, keyed by their dotted path in `report.json`.
@@ -106,6 +110,14 @@ impl Default for Phases {
             drain,
         }
     }
+}
+
+/// Added to every packet between two regions, in each direction.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct RegionDelay {
+    pub between: [String; 2],
+    pub delay: TimeSpan,
 }
 
 /// New link properties for the selected nodes. Absent values stay as they are.

@@ -3,6 +3,7 @@
 mod finchway;
 mod tor;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -36,6 +37,8 @@ pub enum System {
 pub struct Daemon<'a> {
     pub host: &'a Host,
     pub node: Node,
+    /// Measured in a cold start.
+    ready_time: Option<Duration>,
 }
 
 /// Starts a daemon for every node except servers, and waits until all clients are ready.
@@ -61,16 +64,29 @@ pub fn start_daemons<'a>(
             }
             NodeKind::Server => continue,
         };
+        ensure!(
+            system == System::Finchway || host.node.group.clients_per_process == 1,
+            "{system} does not support clients_per_process"
+        );
+        let key = experiment.derive_identity_key(&host.node.name);
         daemons.push(Daemon {
             host,
-            node: Node::create(directory, &host.node.name, kind)?,
+            node: Node::create_with_key(directory, &host.node.name, kind, key)?,
+            ready_time: None,
         });
     }
     match system {
-        System::Finchway => finchway::start_network(&mut daemons, experiment)?,
+        System::Finchway => finchway::start_network(&mut daemons, network, experiment)?,
         System::Tor | System::TorTuned => tor::start_network(&mut daemons, system)?,
     }
     Ok(daemons)
+}
+
+pub fn collect_ready_times(daemons: &[Daemon]) -> BTreeMap<String, Duration> {
+    daemons
+        .iter()
+        .filter_map(|daemon| Some((daemon.node.name.clone(), daemon.ready_time?)))
+        .collect()
 }
 
 impl Daemon<'_> {

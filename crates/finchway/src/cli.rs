@@ -16,7 +16,8 @@ use finchway_directory::Authority;
 use finchway_relay::{Endpoint, Relay};
 use finchway_storage::load_or_create_identity_key;
 use finchway_testnet::{
-    DemoArguments, RandomArguments, RunArguments, print_random_scenario,
+    DemoArguments, GenerateArguments, MergeArguments, RandomArguments, RunArguments, merge_shares,
+    print_generated_scenario, print_random_scenario,
     report::{PlotArguments, print_latency_plot},
     run_demo, run_scenario,
     up::{UpArguments, run_local_network},
@@ -26,7 +27,7 @@ use tracing::level_filters::LevelFilter;
 use crate::{
     config::format_effective_config,
     connect::{ConnectArguments, run_connect},
-    daemon::run_daemon,
+    daemon::{run_client_group, run_daemon},
     status::{format_status, format_status_json, run_top},
 };
 
@@ -114,6 +115,18 @@ pub enum TestnetCommand {
     Up(UpArguments),
     /// Run a scenario in network namespaces, check the promises and write a report
     Run(RunArguments),
+    /// Combine the records of a run on several machines into one checked report
+    Merge(MergeArguments),
+    /// Print a scenario with the size and proportions of a public relay network
+    Generate(GenerateArguments),
+    /// Run the clients of a scenario's node that has clients_per_process
+    #[command(hide = true)]
+    Clients {
+        #[arg(long, value_name = "N")]
+        count: u16,
+        #[command(flatten)]
+        config: ConfigArgument,
+    },
     /// Print a scenario with a randomly drawn topology and load
     Random(RandomArguments),
     /// Print an SVG chart that compares the loaded latency of several runs
@@ -147,6 +160,13 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Top(config) => run_top(&config.path)?,
         Command::Testnet(TestnetCommand::Up(arguments)) => run_local_network(&arguments)?,
         Command::Testnet(TestnetCommand::Run(arguments)) => return run_scenario(arguments),
+        Command::Testnet(TestnetCommand::Merge(arguments)) => return merge_shares(arguments),
+        Command::Testnet(TestnetCommand::Generate(arguments)) => {
+            print_generated_scenario(&arguments)?
+        }
+        Command::Testnet(TestnetCommand::Clients { count, config }) => {
+            run_client_group(&config.path, count)?
+        }
         Command::Testnet(TestnetCommand::Random(arguments)) => print_random_scenario(arguments)?,
         Command::Testnet(TestnetCommand::Plot(arguments)) => print_latency_plot(&arguments)?,
         Command::GenerateAssets { output_directory } => generate_assets(&output_directory)

@@ -1,5 +1,6 @@
 //! The life cycle that all daemons share: start, metrics and status, reload and shutdown.
 
+mod client_group;
 mod kinds;
 
 use std::{io, path::Path, sync::Arc, time::Instant};
@@ -17,6 +18,7 @@ use tokio::{
 };
 use tracing::{error, info, warn};
 
+use self::client_group::ClientGroup;
 use crate::{
     config::{Config, KindConfig},
     process::apply_parent_death_signal,
@@ -48,11 +50,38 @@ pub trait Daemon: Sized + Send + Sync + 'static {
     async fn shut_down(&self) {}
 }
 
+/// A function with the signature of [`Daemon::start`].
+trait Start<D: Daemon>:
+    AsyncFnOnce(Settings<D>, Arc<DataDirectory>, &mut Registry) -> Result<D>
+{
+}
+
+impl<D: Daemon, F> Start<D> for F where
+    F: AsyncFnOnce(Settings<D>, Arc<DataDirectory>, &mut Registry) -> Result<D>
+{
+}
+
 pub fn run_daemon<D: Daemon>(config_path: &Path) -> Result<()> {
+    run_life_cycle(config_path, D::start)
+}
+
+/// Runs `client_count` clients in this process.
+pub fn run_client_group(config_path: &Path, client_count: u16) -> Result<()> {
+    run_life_cycle(
+        config_path,
+        async |settings: Settings<ClientGroup>, data_directory, registry: &mut Registry| {
+            let mut group = ClientGroup::start(settings.clone(), data_directory, registry).await?;
+            group.add_clients(&settings, client_count)?;
+            Ok(group)
+        },
+    )
+}
+
+fn run_life_cycle<D: Daemon>(config_path: &Path, start_daemon: impl Start<D>) -> Result<()> {
     apply_parent_death_signal()?;
     let (config, settings) = Config::load(config_path)?;
     let runtime = create_runtime(config.data_path.worker_threads)?;
-    runtime.block_on(handle_signals::<D>(config_path, &config, settings))
+    runtime.block_on(handle_signals(config_path, &config, settings, start_daemon))
 }
 
 /// The runtime does handshakes, DNS and directory work but never carries cells, so the main thread
@@ -73,12 +102,13 @@ async fn handle_signals<D: Daemon>(
     config_path: &Path,
     config: &Config<D::Config>,
     settings: Settings<D>,
+    start_daemon: impl Start<D>,
 ) -> Result<()> {
     // Before the daemon starts, because the default action of SIGHUP would end it.
     let mut hangups = signal(SignalKind::hangup())?;
     let mut terminations = signal(SignalKind::terminate())?;
     let mut interrupts = signal(SignalKind::interrupt())?;
-    let (daemon, _status_server) = start_services::<D>(config, settings).await?;
+    let (daemon, _status_server) = start_services(config, settings, start_daemon).await?;
     notify_service_manager(&[NotifyState::Ready]);
 
     loop {
@@ -106,6 +136,7 @@ async fn handle_signals<D: Daemon>(
 async fn start_services<D: Daemon>(
     config: &Config<D::Config>,
     settings: Settings<D>,
+    start_daemon: impl Start<D>,
 ) -> Result<(Arc<D>, StatusServer)> {
     let start_time = Instant::now();
     // The lock comes first, so that a second daemon reports it rather than a port in use.
@@ -121,7 +152,7 @@ async fn start_services<D: Daemon>(
     };
 
     let mut registry = Registry::with_prefix("finchway");
-    let daemon = Arc::new(D::start(settings, data_directory.clone(), &mut registry).await?);
+    let daemon = Arc::new(start_daemon(settings, data_directory.clone(), &mut registry).await?);
     let probed_daemon = daemon.clone();
     let readiness = Readiness::register_in(&mut registry, move || probed_daemon.is_ready());
     let registry = Arc::new(registry);

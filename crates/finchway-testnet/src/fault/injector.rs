@@ -54,7 +54,7 @@ pub fn inject_faults(
         .map(|daemon| daemon.node.name.clone())
         .zip(0..)
         .collect();
-    let mut faults = build_schedule(scenario, experiment.seed);
+    let mut faults = build_schedule(scenario, experiment.seed, experiment.get_placement());
     faults.retain(|fault| daemon_indices.contains_key(&fault.node));
     for fault in faults
         .iter()

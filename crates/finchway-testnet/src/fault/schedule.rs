@@ -2,15 +2,17 @@
 
 use std::{ops::Range, time::Duration};
 
+use finchway_config::TimeSpan;
 use rand::{
     Rng, SeedableRng,
     rngs::Xoshiro256PlusPlus,
-    seq::{IndexedRandom, IteratorRandom},
+    seq::{IndexedRandom, IteratorRandom, SliceRandom},
 };
 
 use super::{FaultRecord, NEVER};
 use crate::{
-    scenario::{FaultKind, Node, RandomFaults, Scenario},
+    distributed::Placement,
+    scenario::{FaultKind, Node, NodeKind, RandomFaults, Scenario},
     timeline::Timeline,
 };
 
@@ -18,7 +20,7 @@ use crate::{
 const OBSERVATION_TIME: Duration = Duration::from_secs(6);
 
 /// Returns the faults that start in the loaded phase, in order.
-pub fn build_schedule(scenario: &Scenario, seed: u64) -> Vec<FaultRecord> {
+pub fn build_schedule(scenario: &Scenario, seed: u64, placement: Placement) -> Vec<FaultRecord> {
     let (nodes, timeline) = (scenario.list_nodes(), Timeline::new(&scenario.phases));
     let mut schedule = Vec::new();
     for fault in scenario
@@ -26,23 +28,59 @@ pub fn build_schedule(scenario: &Scenario, seed: u64) -> Vec<FaultRecord> {
         .iter()
         .filter(|fault| fault.at < scenario.phases.loaded)
     {
-        let start = timeline.resolve_offset(fault.at);
-        let end = fault
-            .duration
-            .map_or(NEVER, |duration| start + duration.as_duration());
+        let period = resolve_period(&timeline, fault.at, fault.duration);
         let selected_nodes = nodes.iter().filter(|node| node.matches(&fault.node));
         schedule.extend(
             selected_nodes
-                .map(|node| create_record(fault.kind, node, fault.peer.clone(), start..end)),
+                .map(|node| create_record(fault.kind, node, fault.peer.clone(), period.clone())),
         );
     }
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+    schedule.extend(draw_machine_faults(scenario, &nodes, placement, &mut rng));
     let start_times = timeline.loaded.start..timeline.loaded.end.saturating_sub(OBSERVATION_TIME);
     for rules in &scenario.random_faults {
         draw_faults(rules, &nodes, start_times.clone(), &mut schedule, &mut rng);
     }
     schedule.sort_by_key(|fault| fault.period.start);
     schedule
+}
+
+fn resolve_period(
+    timeline: &Timeline,
+    offset: TimeSpan,
+    duration: Option<TimeSpan>,
+) -> Range<Duration> {
+    let start = timeline.resolve_offset(offset);
+    start..duration.map_or(NEVER, |duration| start + duration.as_duration())
+}
+
+/// Servers are exempt: they belong to the load generator, which has to record the outcome.
+fn draw_machine_faults(
+    scenario: &Scenario,
+    nodes: &[Node],
+    placement: Placement,
+    rng: &mut impl Rng,
+) -> Vec<FaultRecord> {
+    let timeline = Timeline::new(&scenario.phases);
+    let faults = scenario.machine_faults.iter();
+    let mut faults_by_machine: Vec<_> = faults
+        .flat_map(|fault| vec![Some(fault); fault.count_machines(placement.machine_count)])
+        .collect();
+    faults_by_machine.resize(placement.machine_count, None);
+    faults_by_machine.shuffle(rng);
+    let daemons = nodes
+        .iter()
+        .filter(|node| node.group.kind != NodeKind::Server);
+    let records = daemons.filter_map(|node| {
+        let fault = faults_by_machine[placement.get_machine_index(node.index)]?;
+        Some(create_record(
+            fault.kind,
+            node,
+            None,
+            resolve_period(&timeline, fault.at, fault.duration),
+        ))
+    });
+    records.collect()
 }
 
 fn draw_faults(
@@ -122,6 +160,8 @@ fn create_record(
 mod tests {
     use super::*;
 
+    const ONE_MACHINE: Placement = Placement { machine_count: 1 };
+
     fn create_scenario() -> Scenario {
         let text = r#"
             phases = { loaded = "600 s" }
@@ -139,13 +179,19 @@ mod tests {
     #[test]
     fn seed_determines_the_schedule() {
         let scenario = create_scenario();
-        assert_eq!(build_schedule(&scenario, 1), build_schedule(&scenario, 1));
-        assert_ne!(build_schedule(&scenario, 1), build_schedule(&scenario, 2));
+        assert_eq!(
+            build_schedule(&scenario, 1, ONE_MACHINE),
+            build_schedule(&scenario, 1, ONE_MACHINE)
+        );
+        assert_ne!(
+            build_schedule(&scenario, 1, ONE_MACHINE),
+            build_schedule(&scenario, 2, ONE_MACHINE)
+        );
     }
 
     #[test]
     fn random_faults_respect_max_concurrent_and_never_share_a_node() {
-        let schedule = build_schedule(&create_scenario(), 1);
+        let schedule = build_schedule(&create_scenario(), 1, ONE_MACHINE);
         assert!(schedule.len() > 100);
         for (index, fault) in schedule.iter().enumerate() {
             let active: Vec<_> = schedule[..index]

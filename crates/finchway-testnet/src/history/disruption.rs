@@ -29,7 +29,7 @@ const BACKLOG_TIME: Duration = Duration::from_millis(500);
 const EXIT_POSITION: usize = 3;
 
 /// A workload's name and the index of one of its flows.
-type FlowName<'a> = (&'a str, usize);
+pub type FlowName<'a> = (&'a str, usize);
 
 /// The effect of one fault on one end of one stream.
 pub struct Disruption<'a> {
@@ -285,7 +285,7 @@ impl<'a> Attachment<'a> {
 
 /// What the applications saw.
 #[derive(Default)]
-struct LoadIndex<'a> {
+pub struct LoadIndex<'a> {
     /// By client node and source port: when each connection to the proxy was made, and by whom.
     connections: HashMap<(&'a str, u16), Vec<(Duration, FlowName<'a>)>>,
     /// The periods in which each flow waited for data.
@@ -293,7 +293,7 @@ struct LoadIndex<'a> {
 }
 
 impl<'a> LoadIndex<'a> {
-    fn new(records: &'a Records) -> Self {
+    pub fn new(records: &'a Records) -> Self {
         let mut index = Self::default();
         for (name, workload) in &records.workloads {
             for connection in &workload.connections {
@@ -327,7 +327,7 @@ impl<'a> LoadIndex<'a> {
         index
     }
 
-    fn find_flow(&self, node: &'a str, stream: &StreamRecord) -> Option<FlowName<'a>> {
+    pub fn find_flow(&self, node: &'a str, stream: &StreamRecord) -> Option<FlowName<'a>> {
         let connections = self.connections.get(&(node, stream.application_port?))?;
         let stream_time = stream.changes.first()?.time;
         connections

@@ -121,6 +121,16 @@ pub fn collect_histories(
 }
 
 impl NodeHistory {
+    /// Keeps the 14 bits of each digest that fit a two-byte varint. Digests are most of a history,
+    /// and a comparison still detects all but 1 in 16,384 differences.
+    pub fn truncate_digests(&mut self) {
+        for channel in &mut self.channels {
+            for (_, digest) in channel.sent.iter_mut().chain(&mut channel.received) {
+                *digest %= 1 << 14;
+            }
+        }
+    }
+
     pub(super) fn read(
         input: impl BufRead,
         start_unix_time: Duration,

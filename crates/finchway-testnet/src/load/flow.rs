@@ -23,6 +23,8 @@ use crate::records::ProxyConnection;
 pub struct Flow {
     pub index: usize,
     pub source: Arc<Host>,
+    /// Selects one of the `clients_per_process` clients of `source`.
+    pub client_index: usize,
     pub destination: SocketAddr,
     /// Replaces `destination` in SOCKS requests.
     pub endpoint_hostname: Option<String>,
@@ -56,6 +58,7 @@ impl Flow {
             index,
             source,
             destination,
+            client_index: 0,
             endpoint_hostname: None,
             is_direct: recorder.workload.direct,
             peers: None,
@@ -82,8 +85,9 @@ impl Flow {
             .as_ref()
             .unwrap_or(&workload.name);
         let isolation_key = format!("{owner}.{}.{circuit_index}", self.index);
-        let proxy =
-            connect_directly(&self.source, self.source.get_socket_address(Port::Socks)).await?;
+        let mut proxy_address = self.source.get_socket_address(Port::Socks);
+        proxy_address.set_port(proxy_address.port() + self.client_index as u16);
+        let proxy = connect_directly(&self.source, proxy_address).await?;
         self.recorder
             .records
             .lock()

@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use nix::time::clock_getcpuclockid;
 use nix::unistd::Pid;
+use procfs::FromRead;
+use procfs::net::InterfaceDeviceStatus;
 
-use crate::network::Host;
+use crate::network::{Host, UPLINK_DEVICE};
 use crate::records::ProcessRecords;
 use crate::timeline::Clock;
 
@@ -20,16 +22,21 @@ pub fn measure_processes(
     clock: Clock,
     period: Range<Duration>,
 ) -> BTreeMap<String, ProcessRecords> {
-    let [initial_times, final_times] = [period.start, period.end].map(|time| {
+    let [initial_readings, final_readings] = [period.start, period.end].map(|time| {
         clock.block_until(time);
         processes
             .iter()
-            .map(|&(_, pid)| read_cpu_time(pid))
+            .map(|&(host, pid)| (read_cpu_time(pid), read_uplink_bytes(host)))
             .collect::<Vec<_>>()
     });
     let measure_process = |(index, &(host, pid)): (usize, &(&Host, u32))| {
+        let (initial_time, initial_bytes) = initial_readings[index];
+        let (final_time, final_bytes) = final_readings[index];
         let mut records = ProcessRecords {
-            cpu_time: final_times[index]?.checked_sub(initial_times[index]?)?,
+            cpu_time: final_time?.checked_sub(initial_time?)?,
+            uplink_bytes: final_bytes
+                .zip(initial_bytes)
+                .map(|(end, start)| end - start),
             peak_rss_bytes: read_status_value(pid, "VmHWM:")? * 1024,
             metrics: super::fetch_metrics(host).0,
         };
@@ -43,6 +50,16 @@ pub fn measure_processes(
         .enumerate()
         .filter_map(measure_process)
         .collect()
+}
+
+fn read_uplink_bytes(host: &Host) -> Option<u64> {
+    let read_devices = || {
+        Ok(InterfaceDeviceStatus::from_file(
+            "/proc/thread-self/net/dev",
+        )?)
+    };
+    let devices = host.get_link()?.router.enter(read_devices).ok()?;
+    Some(devices.0.get(UPLINK_DEVICE)?.sent_bytes)
 }
 
 /// Returns the user plus system time of all threads.

@@ -9,7 +9,7 @@ use std::collections::{BinaryHeap, HashMap};
 use std::io::IoSliceMut;
 use std::net::Ipv4Addr;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
@@ -26,14 +26,12 @@ use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
+use super::frame::{MAX_FRAME_BYTES, SOCKET_BUFFER_BYTES, get_node_index, read_addresses};
+use super::regions::RegionDelays;
 use super::shaping::Impairment;
+use super::tunnel::Tunnel;
 use crate::records::DelayLineRecords;
 
-/// The offset of the IPv4 source address, after the virtio and Ethernet headers.
-const SOURCE_ADDRESS_OFFSET: usize = 10 + 14 + 12;
-const MAX_FRAME_BYTES: usize = 66_000;
-/// The kernel reduces this to `net.core.rmem_max`.
-const SOCKET_BUFFER_BYTES: usize = 64 << 20;
 /// Frames due within this time leave together. It equals the kernel's default timer slack, so
 /// the error is centered on zero.
 const RELEASE_TOLERANCE: Duration = Duration::from_micros(50);
@@ -70,6 +68,13 @@ sockopt_impl!(
     u32
 );
 
+/// What depends on a frame's destination.
+#[derive(Clone, Default)]
+pub struct Routes {
+    pub regions: Arc<RegionDelays>,
+    pub tunnel: Option<Arc<Tunnel>>,
+}
+
 /// A handle to the delay line's threads, which end when the handle is dropped.
 pub struct DelayLine {
     queues: Vec<Arc<Mutex<DelayQueue>>>,
@@ -77,21 +82,23 @@ pub struct DelayLine {
 
 impl DelayLine {
     /// Attaches to `device` in the calling thread's network namespace.
-    pub fn start(device: &str, seed: u64, thread_count: u64) -> Result<Self> {
+    pub fn start(device: &str, seed: u64, thread_count: u64, routes: Routes) -> Result<Self> {
         let mut queues = Vec::new();
         for index in 0..thread_count {
             let socket =
                 open_packet_socket(device).context("cannot open the delay line's socket")?;
             setsockopt(&socket, PacketFanout, &(libc::PACKET_FANOUT_HASH << 16))?;
-            let queue = Arc::new(Mutex::new(DelayQueue::new(seed ^ (index << 32))));
+            let queue = Arc::new(Mutex::new(DelayQueue::new(
+                seed ^ (index << 32),
+                routes.clone(),
+            )));
             queues.push(Arc::clone(&queue));
-            thread::Builder::new()
-                .name("delay-line".to_owned())
-                .spawn(move || {
-                    if let Err(error) = forward_frames(&socket, &queue) {
-                        tracing::error!("the delay line failed: {error}");
-                    }
-                })?;
+            // A second reader of the tunnel would reorder frames.
+            if let Some(tunnel) = routes.tunnel.as_ref().filter(|_| index == 0) {
+                let (socket, tunnel) = (socket.try_clone()?, Arc::downgrade(tunnel));
+                spawn_thread("tunnel", move || deliver_tunneled_frames(&socket, &tunnel))?;
+            }
+            spawn_thread("delay-line", move || forward_frames(&socket, &queue))?;
         }
         Ok(Self { queues })
     }
@@ -124,6 +131,7 @@ struct Source {
 
 /// Frames ordered by due time. Times are offsets from the Unix epoch, as in kernel timestamps.
 struct DelayQueue {
+    routes: Routes,
     sources: HashMap<Ipv4Addr, Source>,
     /// Due time, sequence number and frame.
     frames: BinaryHeap<Reverse<(Duration, u64, Vec<u8>)>>,
@@ -133,8 +141,9 @@ struct DelayQueue {
 }
 
 impl DelayQueue {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, routes: Routes) -> Self {
         Self {
+            routes,
             sources: HashMap::new(),
             frames: BinaryHeap::new(),
             next_sequence_number: 0,
@@ -143,8 +152,8 @@ impl DelayQueue {
         }
     }
 
-    fn push_frame(&mut self, source: Ipv4Addr, frame: &[u8], arrival_time: Duration) {
-        let source = self.sources.entry(source).or_default();
+    fn push_frame(&mut self, addresses: [Ipv4Addr; 2], frame: &[u8], arrival_time: Duration) {
+        let source = self.sources.entry(addresses[0]).or_default();
         let Impairment {
             delay,
             jitter,
@@ -156,7 +165,7 @@ impl DelayQueue {
         let due_time = arrival_time + delay + jitter.mul_f64(self.rng.random());
         source.last_due_time = source.last_due_time.max(due_time);
         self.frames.push(Reverse((
-            source.last_due_time,
+            source.last_due_time + self.routes.regions.get_delay(addresses),
             self.next_sequence_number,
             frame.to_vec(),
         )));
@@ -174,6 +183,46 @@ impl DelayQueue {
         self.records.lateness.record(now.saturating_sub(due_time));
         self.frames.pop().map(|Reverse((.., frame))| frame)
     }
+}
+
+impl Routes {
+    /// Passes `frame` to the core of its destination's machine. Returns `false` if it is dropped.
+    fn send_frame(&self, socket: &OwnedFd, frame: &[u8]) -> bool {
+        let node_index = read_addresses(frame).map(|[_, destination]| get_node_index(destination));
+        match self.tunnel.as_ref().zip(node_index) {
+            Some((tunnel, index)) if tunnel.is_remote(index) => {
+                tunnel.send_frame(frame, index).is_ok()
+            }
+            _ => send(socket.as_raw_fd(), frame, MsgFlags::empty()).is_ok(),
+        }
+    }
+}
+
+fn spawn_thread(
+    name: &'static str,
+    body: impl FnOnce() -> Result<()> + Send + 'static,
+) -> Result<()> {
+    thread::Builder::new()
+        .name(name.to_owned())
+        .spawn(move || {
+            if let Err(error) = body() {
+                tracing::error!("the {name} thread failed: {error}");
+            }
+        })?;
+    Ok(())
+}
+
+/// The sending machine has already delayed these frames.
+fn deliver_tunneled_frames(socket: &OwnedFd, tunnel: &Weak<Tunnel>) -> Result<()> {
+    let mut buffer = [0; MAX_FRAME_BYTES];
+    while let Some(tunnel) = tunnel.upgrade() {
+        if let Some(frame) = tunnel.receive_frame(&mut buffer)?
+            && send(socket.as_raw_fd(), frame, MsgFlags::empty()).is_err()
+        {
+            tunnel.record_drop();
+        }
+    }
+    Ok(())
 }
 
 fn open_packet_socket(device: &str) -> Result<OwnedFd> {
@@ -208,8 +257,8 @@ fn forward_frames(socket: &OwnedFd, shared_queue: &Arc<Mutex<DelayQueue>>) -> Re
             queue.records.drop_count += u64::from(getsockopt(socket, PacketStatistics)?.tp_drops);
         }
         while let Some(frame) = queue.pop_due_frame(SystemTime::UNIX_EPOCH.elapsed()?) {
-            let result = send(socket.as_raw_fd(), &frame, MsgFlags::empty());
-            queue.records.drop_count += u64::from(result.is_err());
+            let is_sent = queue.routes.send_frame(socket, &frame);
+            queue.records.drop_count += u64::from(!is_sent);
         }
         let next_due_time = queue.get_next_due_time();
         drop(queue);
@@ -260,8 +309,10 @@ fn read_frame(
         }
     }
     let frame_length = message.bytes;
-    let octets: [u8; 4] = std::array::from_fn(|index| frame_buffer[SOURCE_ADDRESS_OFFSET + index]);
-    queue.push_frame(octets.into(), &frame_buffer[..frame_length], arrival_time);
+    let frame = &frame_buffer[..frame_length];
+    if let Some(addresses) = read_addresses(frame) {
+        queue.push_frame(addresses, frame, arrival_time);
+    }
     Ok(())
 }
 
@@ -273,7 +324,7 @@ mod tests {
 
     /// Queues 10,000 numbered frames that arrive at time zero with a delay of 10 to 15 ms.
     fn fill_queue(loss_percent: f64) -> DelayQueue {
-        let mut queue = DelayQueue::new(1);
+        let mut queue = DelayQueue::new(1, Routes::default());
         let [delay, jitter] = [10, 5].map(Duration::from_millis);
         queue.sources.entry(SOURCE).or_default().impairment = Impairment {
             delay,
@@ -281,7 +332,7 @@ mod tests {
             loss_percent,
         };
         for number in 0..10_000_u16 {
-            queue.push_frame(SOURCE, &number.to_be_bytes(), Duration::ZERO);
+            queue.push_frame([SOURCE; 2], &number.to_be_bytes(), Duration::ZERO);
         }
         queue
     }

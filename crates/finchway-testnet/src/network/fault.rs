@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 
 use super::{
     Attachment, DOWNLINK_DEVICE, Host, NETWORK_ADDRESS, Network, UPLINK_DEVICE,
-    wiring::format_route,
+    frame::NODE_NUMBER_BITS, wiring::format_route,
 };
 use crate::{
     fault::FaultRecord,
@@ -113,5 +113,5 @@ fn derive_address(first_address: Ipv4Addr, generation: usize) -> Ipv4Addr {
     let index = generation
         .checked_sub(1)
         .map_or(0, |count| 1 + count % ALTERNATE_ADDRESS_COUNT);
-    Ipv4Addr::from_bits(first_address.to_bits() ^ (index as u32) << 18)
+    Ipv4Addr::from_bits(first_address.to_bits() ^ (index as u32) << NODE_NUMBER_BITS)
 }

@@ -13,7 +13,9 @@ use crate::scenario::Node;
 pub struct Host {
     pub node: Node,
     pub address: Ipv4Addr,
-    /// `None` on a loopback network.
+    /// `false` if another machine runs the host.
+    pub is_local: bool,
+    /// `None` on a loopback network, and unless `is_local`.
     pub attachment: Option<Attachment>,
 }
 
@@ -60,6 +62,7 @@ pub enum Port {
     Relay = 19001,
     Directory = 19030,
     Metrics = 19035,
-    Socks = 19050,
     LoadServer = 19080,
+    /// The first of `clients_per_process` consecutive ports.
+    Socks = 20000,
 }

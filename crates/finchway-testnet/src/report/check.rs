@@ -135,6 +135,7 @@ fn list_stream_errors(records: &Records, mut lost_stream_count: u64) -> Vec<Stri
 
 pub(super) fn run_checks(report: &Report, records: &Records) -> Result<Vec<Check>> {
     let mut checks = check_correctness(records, report.history.as_ref());
+    checks.extend(super::network::check_shares(report, records));
     let values = serde_json::to_value(report)?;
     let targets = list_targets(report);
     checks.extend(

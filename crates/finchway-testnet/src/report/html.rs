@@ -4,7 +4,7 @@ use anyhow::Result;
 use maud::{DOCTYPE, Markup, PreEscaped, Render, html};
 
 use super::table::{self, Table, format_number};
-use super::{Report, plot};
+use super::{Report, network, plot};
 use crate::records::Records;
 use crate::timeline::Timeline;
 
@@ -28,6 +28,11 @@ pub fn render_page(report: &Report, records: &Records) -> Result<String> {
                 p { (experiment.scenario.description) }
                 p.note { (experiment.format_variant()) }
                 (render_latency(report, records, &timeline)?)
+                @if report.network.is_some() {
+                    h2 { "The whole network" }
+                    (network::tabulate_saturation(report))
+                    (network::tabulate_network(report))
+                }
                 h2 { "Goodput and CPU" }
                 .grid {
                     div { (table::tabulate_bulk(report)) (table::tabulate_roles(report)) }

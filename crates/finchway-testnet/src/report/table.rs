@@ -55,6 +55,8 @@ pub(super) fn format_summary(report: &Report) -> String {
     let tables = [
         tabulate_latency,
         tabulate_bulk,
+        super::network::tabulate_saturation,
+        super::network::tabulate_network,
         tabulate_queues,
         tabulate_changes,
         tabulate_faults,

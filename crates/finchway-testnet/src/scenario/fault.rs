@@ -19,6 +19,24 @@ pub struct Fault {
     pub duration: Option<TimeSpan>,
 }
 
+/// One fault on every daemon of some machines. No two such faults hit the same machine.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct MachineFault {
+    pub at: TimeSpan,
+    pub kind: FaultKind,
+    /// The share of the machines, which are drawn from the run's seed.
+    pub percent: f64,
+    pub duration: Option<TimeSpan>,
+}
+
+impl MachineFault {
+    /// Rounds up, so that the fault hits a machine in a run of any size.
+    pub fn count_machines(&self, machine_count: usize) -> usize {
+        (machine_count as f64 * self.percent / 100.0).ceil() as usize
+    }
+}
+
 /// Faults that are drawn from the run's seed throughout the loaded phase.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]

@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 #[serde(default, deny_unknown_fields)]
 pub struct NodeGroup {
     pub name: String,
+    /// Further names that select these nodes. Several groups may have the same label.
+    pub labels: Vec<String>,
     pub kind: NodeKind,
     pub count: usize,
     /// Absent means unshaped.
@@ -24,6 +26,8 @@ pub struct NodeGroup {
     /// The upper bound of a uniformly distributed additional delay. Packets stay in order.
     pub jitter: TimeSpan,
     pub loss_percent: f64,
+    /// Selects the scenario's `region_delays` that apply to the host.
+    pub region: Option<String>,
     /// Names an earlier node whose access link, with all its properties, these hosts also use.
     pub share_link_with: Option<String>,
     /// For a relay: the positions that it serves.
@@ -32,6 +36,8 @@ pub struct NodeGroup {
     pub guards: Vec<String>,
     pub middles: Vec<String>,
     pub exits: Vec<String>,
+    /// For a client: the clients that each host's process runs, with separate guards and links.
+    pub clients_per_process: usize,
     /// Additional keys for the Finchway daemon's configuration file.
     pub settings: toml::Table,
     /// For a host without a daemon: emulated neighbours of the scenario's only relay.
@@ -54,6 +60,7 @@ impl Default for NodeGroup {
     fn default() -> Self {
         Self {
             name: String::new(),
+            labels: Vec::new(),
             kind: NodeKind::Relay,
             count: 1,
             uplink: None,
@@ -62,11 +69,13 @@ impl Default for NodeGroup {
             delay: TimeSpan::default(),
             jitter: TimeSpan::default(),
             loss_percent: 0.0,
+            region: None,
             share_link_with: None,
             roles: Vec::new(),
             guards: Vec::new(),
             middles: Vec::new(),
             exits: Vec::new(),
+            clients_per_process: 1,
             settings: toml::Table::new(),
             peers: None,
         }
@@ -128,9 +137,11 @@ pub struct Node {
 }
 
 impl Node {
-    /// Returns whether `selector` is the name of this node or of its group.
+    /// Returns whether `selector` is the name of this node, or the name or a label of its group.
     pub fn matches(&self, selector: &str) -> bool {
-        self.name == selector || self.group.name == selector
+        self.name == selector
+            || self.group.name == selector
+            || self.group.labels.iter().any(|label| label == selector)
     }
 
     /// Returns the name under which clients reach this node, if it is an endpoint.

@@ -8,14 +8,17 @@ use std::time::Duration;
 use finchway_config::{Rate, Size, TimeSpan};
 
 use super::{
-    Bounds, Change, Fault, FaultKind, Node, NodeGroup, NodeKind, RandomFaults, Role,
-    SCENARIO_VERSION, Scenario, Workload, WorkloadKind,
+    Bounds, Change, Fault, FaultKind, MachineFault, Node, NodeGroup, NodeKind, RandomFaults,
+    RegionDelay, Role, SCENARIO_VERSION, Scenario, Workload, WorkloadKind,
 };
 
 /// The dotted path of the offending key, and the cause.
 type Rejection = (String, String);
 
 const NODE_COUNT_RANGE: RangeInclusive<usize> = 1..=100_000;
+/// Every node has its own address, in which 18 bits number it.
+const MAX_TOTAL_NODE_COUNT: usize = 250_000;
+const MAX_CLIENTS_PER_PROCESS: usize = 1000;
 const FLOW_COUNT_RANGE: RangeInclusive<usize> = 1..=1_000_000;
 /// A listed peer has a port of its own.
 const PEER_COUNT_RANGE: RangeInclusive<usize> = 1..=10_000;
@@ -31,6 +34,16 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), Rejection> {
         format_args!("expected `version = {SCENARIO_VERSION}`"),
     )?;
     validate_each("nodes", &scenario.nodes, validate_group)?;
+    let node_count = scenario.nodes.iter().map(|group| group.count).sum();
+    require_range("nodes", Some(node_count), 0..=MAX_TOTAL_NODE_COUNT)?;
+    validate_each("region_delays", &scenario.region_delays, |entry| {
+        validate_regions(entry, scenario)
+    })?;
+    validate_each(
+        "machine_faults",
+        &scenario.machine_faults,
+        validate_machine_fault,
+    )?;
     let nodes = scenario.list_nodes();
     let group_names = scenario.nodes.iter().map(|group| &group.name);
     require_unique(
@@ -82,6 +95,16 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), Rejection> {
 fn validate_group(group: &NodeGroup) -> Result<(), Rejection> {
     require_name(&group.name)?;
     require_range("count", Some(group.count), NODE_COUNT_RANGE)?;
+    let max_client_count = if group.kind == NodeKind::Client {
+        MAX_CLIENTS_PER_PROCESS
+    } else {
+        1
+    };
+    require_range(
+        "clients_per_process",
+        Some(group.clients_per_process),
+        1..=max_client_count,
+    )?;
     require_range("uplink", group.uplink, RATE_RANGE)?;
     require_range("downlink", group.downlink, RATE_RANGE)?;
     require_range("loss_percent", Some(group.loss_percent), LOSS_PERCENT_RANGE)?;
@@ -89,6 +112,28 @@ fn validate_group(group: &NodeGroup) -> Result<(), Rejection> {
         (group.kind == NodeKind::Relay) != group.roles.is_empty(),
         "roles",
         "a relay requires at least one role, and other kinds take none",
+    )
+}
+
+fn validate_regions(entry: &RegionDelay, scenario: &Scenario) -> Result<(), Rejection> {
+    entry.between.iter().try_for_each(|name| {
+        require(
+            scenario
+                .nodes
+                .iter()
+                .any(|group| group.region.as_ref() == Some(name)),
+            "between",
+            format_args!("no node has the region {name:?}"),
+        )
+    })
+}
+
+fn validate_machine_fault(fault: &MachineFault) -> Result<(), Rejection> {
+    require_range("percent", Some(fault.percent), 0.1..=100.0)?;
+    require(
+        !matches!(fault.kind, FaultKind::CutLink | FaultKind::ChangeAddress),
+        "kind",
+        format_args!("{} does not apply to a machine", fault.kind),
     )
 }
 

@@ -1,22 +1,41 @@
 //! Configures Finchway's daemons for a scenario. No daemon learns how its link is shaped.
 
-use anyhow::Result;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use finchway_protocol::identity::Identity;
 use finchway_scheduler::SchedulerKind;
 use serde_json::json;
 
-use super::{Daemon, list_allowed_relays, select_daemons};
+use super::{Daemon, select_daemons};
 use crate::experiment::Experiment;
 use crate::history::HISTORY_FILE_NAME;
-use crate::network::Port;
+use crate::network::{Host, Network, Port};
 use crate::scenario::{NodeKind, Role};
 
-pub(super) fn start_network(daemons: &mut [Daemon], experiment: &Experiment) -> Result<()> {
-    let authorities: Vec<_> = select_daemons(daemons, NodeKind::Authority)
-        .map(|Daemon { host, node }| {
-            json!({ "address": host.get_socket_address(Port::Directory), "identity": node.identity })
+/// Well above the target of 2 minutes, so that a slow start is measured and not only detected.
+const COLD_START_TIMEOUT: Duration = Duration::from_mins(5);
+const COLD_START_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(super) fn start_network(
+    daemons: &mut [Daemon],
+    network: &Network,
+    experiment: &Experiment,
+) -> Result<()> {
+    let get_identity = |host: &Host| {
+        experiment
+            .derive_identity_key(&host.node.name)
+            .get_identity()
+    };
+    let authorities: Vec<_> = network
+        .list_hosts(NodeKind::Authority)
+        .map(|host| {
+            let address = host.get_socket_address(Port::Directory);
+            json!({ "address": address, "identity": get_identity(host) })
         })
         .collect();
-    announce_endpoints(daemons);
+    announce_endpoints(daemons, network, get_identity);
     for index in 0..daemons.len() {
         daemons[index].node.set_key("authorities", &authorities);
         if !experiment.scenario.skip_history && daemons[index].get_kind() != NodeKind::Authority {
@@ -24,10 +43,13 @@ pub(super) fn start_network(daemons: &mut [Daemon], experiment: &Experiment) -> 
                 .node
                 .set_key("history_file", HISTORY_FILE_NAME);
         }
-        restrict_path(daemons, index);
+        restrict_path(&mut daemons[index], network, get_identity);
         configure_daemon(&mut daemons[index], experiment.scheduler);
     }
-    let relay_count = select_daemons(daemons, NodeKind::Relay).count();
+    let relay_count = network.list_hosts(NodeKind::Relay).count();
+    if experiment.scenario.cold_start {
+        return start_all_at_once(daemons, relay_count);
+    }
     // Daemons may start in any order, but this one avoids waiting for their retry timers.
     for (kind, expected_relay_count) in [
         (NodeKind::Authority, 0),
@@ -43,13 +65,45 @@ pub(super) fn start_network(daemons: &mut [Daemon], experiment: &Experiment) -> 
     Ok(())
 }
 
-fn announce_endpoints(daemons: &mut [Daemon]) {
-    let endpoints: Vec<_> = select_daemons(daemons, NodeKind::Endpoint)
-        .map(|Daemon { host, node }| {
+/// Records when each relay and client is ready, and returns when all have listed every relay.
+fn start_all_at_once(daemons: &mut [Daemon], relay_count: usize) -> Result<()> {
+    let start_time = Instant::now();
+    daemons.iter_mut().try_for_each(Daemon::start)?;
+    let mut pending: Vec<_> = daemons
+        .iter_mut()
+        .filter(|daemon| matches!(daemon.get_kind(), NodeKind::Relay | NodeKind::Client))
+        .collect();
+    while let Some(Daemon { node, .. }) = pending.first() {
+        ensure!(
+            start_time.elapsed() < COLD_START_TIMEOUT,
+            "{} is not ready after {COLD_START_TIMEOUT:?}:\n{}",
+            node.name,
+            node.read_log_tail()
+        );
+        thread::sleep(COLD_START_POLL_INTERVAL);
+        for daemon in &mut pending {
+            daemon.node.check_running()?;
+            if daemon.ready_time.is_none() && is_ready(daemon, 1) {
+                daemon.ready_time = Some(start_time.elapsed());
+            }
+        }
+        pending.retain(|daemon| daemon.ready_time.is_none() || !is_ready(daemon, relay_count));
+    }
+    Ok(())
+}
+
+fn announce_endpoints(
+    daemons: &mut [Daemon],
+    network: &Network,
+    get_identity: impl Fn(&Host) -> Identity,
+) {
+    let endpoints: Vec<_> = network
+        .list_hosts(NodeKind::Endpoint)
+        .map(|host| {
             json!({
                 "hostname": host.node.get_endpoint_hostname(),
                 "address": host.get_socket_address(Port::Relay),
-                "identity": node.identity,
+                "identity": get_identity(host),
             })
         })
         .collect();
@@ -58,22 +112,21 @@ fn announce_endpoints(daemons: &mut [Daemon]) {
     }
 }
 
-fn restrict_path(daemons: &mut [Daemon], client_index: usize) {
-    let client = daemons[client_index].host;
+fn restrict_path(client: &mut Daemon, network: &Network, get_identity: impl Fn(&Host) -> Identity) {
+    let group = &client.host.node.group;
     for role in Role::PATH {
-        if !client.node.group.get_relay_selectors(role).is_empty() {
-            let relay_indices = list_allowed_relays(daemons, client, role);
-            let identities: Vec<_> = relay_indices
-                .map(|index| daemons[index].node.identity)
-                .collect();
-            daemons[client_index]
-                .node
-                .set_key(&format!("{role}s"), identities);
+        if !group.get_relay_selectors(role).is_empty() {
+            let relays = network
+                .all_hosts
+                .iter()
+                .filter(|host| group.allows_relay(role, &host.node));
+            let identities: Vec<_> = relays.map(|host| get_identity(host)).collect();
+            client.node.set_key(&format!("{role}s"), identities);
         }
     }
 }
 
-fn configure_daemon(Daemon { host, node }: &mut Daemon, scheduler: SchedulerKind) {
+fn configure_daemon(Daemon { host, node, .. }: &mut Daemon, scheduler: SchedulerKind) {
     let group = &host.node.group;
     node.set_key("metrics_listen", host.get_socket_address(Port::Metrics));
     match group.kind {
@@ -96,6 +149,15 @@ fn configure_daemon(Daemon { host, node }: &mut Daemon, scheduler: SchedulerKind
                 .set_key("scheduler", scheduler);
         }
         NodeKind::Server => {}
+    }
+    if group.clients_per_process > 1 {
+        let subcommand = [
+            "testnet",
+            "clients",
+            "--count",
+            &group.clients_per_process.to_string(),
+        ];
+        node.command.splice(1..2, subcommand.map(Into::into));
     }
     if group.roles.contains(&Role::Exit) {
         node.set_key(

@@ -1,0 +1,375 @@
+//! `finchway testnet generate`: a scenario with the proportions of a public relay network.
+//!
+//! Clients select their paths freely, and bulk flows are endless. That saturates the exits, which
+//! are scarce, and the relays that advertise several times their capacity.
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::builder::RangedU64ValueParser;
+use finchway_config::{Rate, Size, TimeSpan};
+
+use crate::scenario::{
+    Bounds, FaultKind, MachineFault, NodeGroup, NodeKind, RandomFaults, Role, Scenario, Workload,
+    WorkloadKind,
+};
+
+/// Relay capacity in Mbit/s by quantile, interpolated on a logarithmic scale.
+const CAPACITY_QUANTILES: [(f64, f64); 6] = [
+    (0.0, 2.0),
+    (0.1, 6.0),
+    (0.5, 30.0),
+    (0.9, 160.0),
+    (0.99, 400.0),
+    (1.0, 1000.0),
+];
+const MIN_UPLINK_MEGABITS: u64 = 5;
+/// Each region's share of the nodes. `generate.toml` has the delays between them.
+const REGIONS: [(&str, f64); 3] = [("europe", 0.6), ("america", 0.3), ("asia", 0.1)];
+
+struct RelayClass {
+    label: &'static str,
+    roles: &'static [Role],
+    /// The advertised bandwidth as a multiple of the uplink rate.
+    advertised_factor: u64,
+}
+
+/// Each class with its share of the relays.
+const RELAY_CLASSES: [(RelayClass, f64); 4] = [
+    (
+        RelayClass {
+            label: "exit",
+            roles: &[Role::Exit],
+            advertised_factor: 1,
+        },
+        0.15,
+    ),
+    (
+        RelayClass {
+            label: "overrated",
+            roles: &[Role::Guard, Role::Middle],
+            advertised_factor: 4,
+        },
+        0.05,
+    ),
+    (
+        RelayClass {
+            label: "guard",
+            roles: &[Role::Guard, Role::Middle],
+            advertised_factor: 1,
+        },
+        0.5,
+    ),
+    (
+        RelayClass {
+            label: "middle",
+            roles: &[Role::Middle],
+            advertised_factor: 1,
+        },
+        0.3,
+    ),
+];
+
+/// Each client runs one flow of one of these workloads, by share.
+const CLIENT_CLASSES: [((&str, WorkloadKind), f64); 3] = [
+    (("download", WorkloadKind::Download), 0.072),
+    (("upload", WorkloadKind::Upload), 0.008),
+    (("chat", WorkloadKind::Interactive), 0.92),
+];
+const BULK_BYTE_SHARE: f64 = 0.85;
+/// The payload of all flows as a share of the exits' uplinks, as measured in these networks.
+const PAYLOAD_SHARE: f64 = 0.8;
+/// Keeps a chat flow low-rate in a network with few clients.
+const MIN_CHAT_INTERVAL_SECONDS: f64 = 0.5;
+const CLIENTS_PER_FETCH_FLOW: usize = 100;
+const RELAYS_PER_SERVER: usize = 13;
+
+#[derive(Debug, clap::Args)]
+pub struct GenerateArguments {
+    /// The number of relays
+    #[arg(long, value_name = "N", default_value_t = 6500, value_parser = parse_count(20, 65_000))]
+    relays: usize,
+    /// The number of clients, each with one long-lived stream
+    #[arg(long, value_name = "N", default_value_t = 60_000, value_parser = parse_count(100, 150_000))]
+    clients: usize,
+    /// The number of directory authorities
+    #[arg(long, value_name = "N", default_value_t = 9, value_parser = parse_count(1, 15))]
+    authorities: usize,
+    /// The number of clients that share a process and a copy of the directory
+    #[arg(long, value_name = "N", default_value_t = 20, value_parser = parse_count(1, 1000))]
+    clients_per_process: usize,
+    /// Divides every relay's rate, down to 5 Mbit/s, so that the machines can carry the traffic
+    #[arg(long, value_name = "N", default_value_t = 10, value_parser = parse_count(1, 200))]
+    rate_divisor: usize,
+    /// The mean time between two restarts of one relay, or "0 s" for no churn
+    #[arg(long, value_name = "DURATION", default_value = "2 h")]
+    relay_uptime: TimeSpan,
+    /// Kills this share of the machines under load, then pauses as many, then cuts off as many
+    #[arg(long, value_name = "PERCENT", value_parser = parse_count(1, 30))]
+    machine_failures: Option<usize>,
+}
+
+pub fn print_generated_scenario(arguments: &GenerateArguments) -> Result<()> {
+    Ok(io::stdout().write_all(toml::to_string(&generate_scenario(arguments))?.as_bytes())?)
+}
+
+fn parse_count(min: u64, max: u64) -> RangedU64ValueParser<usize> {
+    (min..=max).into()
+}
+
+fn generate_scenario(arguments: &GenerateArguments) -> Scenario {
+    let mut scenario: Scenario =
+        toml::from_str(include_str!("generate.toml")).expect("the template is a scenario");
+    scenario.description = format!(
+        "{} relays, with rates divided by {}, and {} clients.",
+        arguments.relays, arguments.rate_divisor, arguments.clients
+    );
+    let authority = NodeGroup {
+        uplink: Some(from_megabits(200)),
+        ..create_group(NodeKind::Authority, "authority", arguments.authorities)
+    };
+    scenario.nodes.extend(split_by_region(&authority));
+    add_relays(&mut scenario, arguments);
+    let server = create_group(
+        NodeKind::Server,
+        "server",
+        arguments.relays.div_ceil(RELAYS_PER_SERVER),
+    );
+    scenario.nodes.extend(split_by_region(&server));
+    add_clients(&mut scenario, arguments);
+    add_faults(&mut scenario, arguments);
+    scenario
+}
+
+fn add_relays(scenario: &mut Scenario, arguments: &GenerateArguments) {
+    for (class, count) in apportion_count(arguments.relays, RELAY_CLASSES) {
+        let mut template = create_group(NodeKind::Relay, class.label, count);
+        template.labels.push("relay".to_owned());
+        template.roles = class.roles.to_vec();
+        for group in split_by_region(&template) {
+            let rates: Vec<_> = list_capacities(group.count)
+                .map(|capacity| (capacity / arguments.rate_divisor as f64).round() as u64)
+                .map(|megabits| megabits.max(MIN_UPLINK_MEGABITS))
+                .collect();
+            scenario
+                .nodes
+                .extend(rates.chunk_by(u64::eq).map(|equal_rates| {
+                    let megabits = equal_rates[0];
+                    let advertised_rate =
+                        from_megabits(megabits * class.advertised_factor).to_string();
+                    NodeGroup {
+                        name: format!("{}-{megabits}m", group.name),
+                        count: equal_rates.len(),
+                        uplink: Some(from_megabits(megabits)),
+                        settings: toml::toml! { advertised_bandwidth = advertised_rate },
+                        ..group.clone()
+                    }
+                }));
+        }
+    }
+}
+
+fn add_clients(scenario: &mut Scenario, arguments: &GenerateArguments) {
+    for ((name, kind), count) in apportion_count(arguments.clients, CLIENT_CLASSES) {
+        let label = format!("{name}-client");
+        let process_count = count.div_ceil(arguments.clients_per_process);
+        scenario.nodes.extend(split_by_region(&NodeGroup {
+            clients_per_process: count.div_ceil(process_count),
+            ..create_group(NodeKind::Client, &label, process_count)
+        }));
+        let mut workload = Workload {
+            name: name.to_owned(),
+            kind,
+            count,
+            from: label,
+            ..Workload::default()
+        };
+        if !kind.is_bulk() {
+            workload.interval = spread_interval(compute_chat_interval(scenario, &workload));
+        }
+        scenario.workloads.push(workload);
+    }
+    // New circuits under load, which exercise admission.
+    scenario.workloads.push(Workload {
+        name: "fetch".to_owned(),
+        kind: WorkloadKind::Fetch,
+        count: arguments.clients / CLIENTS_PER_FETCH_FLOW,
+        from: "chat-client".to_owned(),
+        interval: spread_interval(5.0),
+        ..Workload::default()
+    });
+}
+
+/// Returns the mean interval in seconds at which `chat` moves the bytes that bulk flows do not.
+fn compute_chat_interval(scenario: &Scenario, chat: &Workload) -> f64 {
+    let exits = scenario
+        .nodes
+        .iter()
+        .filter(|group| group.roles.contains(&Role::Exit));
+    let exit_rate: u64 = exits
+        .filter_map(|group| Some(group.uplink?.as_bytes_per_second() * group.count as u64))
+        .sum();
+    let compute_mean = |Bounds(Size(min), Size(max))| (min + max) as f64 / 2.0;
+    let exchange_bytes = compute_mean(chat.request_size) + compute_mean(chat.response_size);
+    let chat_rate = exit_rate as f64 * PAYLOAD_SHARE * (1.0 - BULK_BYTE_SHARE);
+    (exchange_bytes * chat.count as f64 / chat_rate).max(MIN_CHAT_INTERVAL_SECONDS)
+}
+
+fn add_faults(scenario: &mut Scenario, arguments: &GenerateArguments) {
+    let uptime = arguments.relay_uptime.as_duration();
+    scenario
+        .random_faults
+        .extend((!uptime.is_zero()).then(|| RandomFaults {
+            kinds: vec![
+                FaultKind::Terminate,
+                FaultKind::Kill,
+                FaultKind::KillEmptyData,
+            ],
+            nodes: vec!["relay".to_owned()],
+            interval: spread_interval(uptime.as_secs_f64() / arguments.relays as f64),
+            duration: spread_interval(10.0),
+            max_concurrent: arguments.relays / 20,
+        }));
+    if let Some(percent) = arguments.machine_failures {
+        let faults = [
+            (2.0, FaultKind::Kill),
+            (17.0, FaultKind::Pause),
+            (37.0, FaultKind::Cut),
+        ];
+        scenario
+            .machine_faults
+            .extend(faults.map(|(start_seconds, kind)| MachineFault {
+                at: from_seconds(start_seconds),
+                kind,
+                percent: percent as f64,
+                duration: (!kind.ends_process()).then(|| from_seconds(10.0)),
+            }));
+        scenario.phases.loaded = from_seconds(60.0);
+    }
+}
+
+fn create_group(kind: NodeKind, label: &str, count: usize) -> NodeGroup {
+    NodeGroup {
+        name: label.to_owned(),
+        labels: vec![label.to_owned()],
+        kind,
+        count,
+        delay: from_seconds(0.005),
+        ..NodeGroup::default()
+    }
+}
+
+fn split_by_region(group: &NodeGroup) -> impl Iterator<Item = NodeGroup> {
+    apportion_count(group.count, REGIONS).map(|(region, count)| NodeGroup {
+        name: format!("{}-{region}", group.name),
+        count,
+        region: Some(region.to_owned()),
+        ..group.clone()
+    })
+}
+
+/// Divides `total_count` among `classes`, whose shares add up to 1, and omits those that get none.
+fn apportion_count<T>(
+    total_count: usize,
+    classes: impl IntoIterator<Item = (T, f64)>,
+) -> impl Iterator<Item = (T, usize)> {
+    let mut cumulative_share = 0.0;
+    let round_count = move |share: f64| (total_count as f64 * share).round() as usize;
+    classes.into_iter().filter_map(move |(class, share)| {
+        let previous_count = round_count(cumulative_share);
+        cumulative_share += share;
+        let count = round_count(cumulative_share) - previous_count;
+        (count > 0).then_some((class, count))
+    })
+}
+
+/// Returns `count` evenly spaced quantiles of the capacity in Mbit/s, in ascending order.
+fn list_capacities(count: usize) -> impl Iterator<Item = f64> {
+    (0..count).map(move |index| {
+        let quantile = (index as f64 + 0.5) / count as f64;
+        let upper_index = CAPACITY_QUANTILES.partition_point(|point| point.0 < quantile);
+        let [lower, upper] = [upper_index - 1, upper_index].map(|index| CAPACITY_QUANTILES[index]);
+        lower.1 * (upper.1 / lower.1).powf((quantile - lower.0) / (upper.0 - lower.0))
+    })
+}
+
+fn spread_interval(mean_seconds: f64) -> Bounds<TimeSpan> {
+    Bounds(
+        from_seconds(mean_seconds * 0.5),
+        from_seconds(mean_seconds * 1.5),
+    )
+}
+
+/// Rounds up to a millisecond.
+fn from_seconds(seconds: f64) -> TimeSpan {
+    TimeSpan(Duration::from_millis((seconds * 1e3).ceil() as u64))
+}
+
+fn from_megabits(megabits: u64) -> Rate {
+    Rate::from_bits_per_second(megabits * 1_000_000)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Generates a scenario and loads it as a user would.
+    fn load_scenario(relays: usize, clients: usize, rate_divisor: usize) -> Scenario {
+        let scenario = generate_scenario(&GenerateArguments {
+            relays,
+            clients,
+            authorities: 9,
+            clients_per_process: 20,
+            rate_divisor,
+            relay_uptime: from_seconds(7200.0),
+            machine_failures: Some(5),
+        });
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, toml::to_string(&scenario).unwrap()).unwrap();
+        Scenario::load(file.path()).unwrap()
+    }
+
+    fn list_sorted_megabits(scenario: &Scenario) -> Vec<u64> {
+        let relays = scenario
+            .list_nodes()
+            .into_iter()
+            .filter(|node| node.matches("relay"));
+        let mut rates: Vec<_> = relays
+            .map(|node| node.group.uplink.unwrap().as_bits_per_second() / 1_000_000)
+            .collect();
+        rates.sort_unstable();
+        rates
+    }
+
+    #[test]
+    fn unscaled_capacity_has_the_stated_percentiles() {
+        let rates = list_sorted_megabits(&load_scenario(6500, 60_000, 1));
+        for (percent, expected) in [(50, 30), (90, 160), (99, 400)] {
+            let actual = rates[rates.len() * percent / 100];
+            assert!(
+                actual.abs_diff(expected) <= expected / 20,
+                "p{percent} is {actual}"
+            );
+        }
+    }
+
+    #[test]
+    fn every_size_has_the_requested_counts_and_the_minimum_uplink() {
+        for (relay_count, client_count) in [(20, 100), (77, 1234), (6500, 60_000)] {
+            let scenario = load_scenario(relay_count, client_count, 10);
+            let rates = list_sorted_megabits(&scenario);
+            assert_eq!((rates.len(), rates[0]), (relay_count, MIN_UPLINK_MEGABITS));
+            let flow_counts: Vec<_> = scenario
+                .workloads
+                .iter()
+                .map(|workload| workload.count)
+                .collect();
+            assert_eq!(flow_counts[..3].iter().sum::<usize>(), client_count);
+            assert_eq!(
+                flow_counts[0] + flow_counts[1],
+                (client_count * 8 + 50) / 100
+            );
+        }
+    }
+}

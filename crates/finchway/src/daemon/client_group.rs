@@ -1,0 +1,67 @@
+//! Many clients in one process, for test networks with more clients than processes.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use finchway_client::{Client, ClientSettings};
+use finchway_storage::DataDirectory;
+use finchway_transport::listener::bind_listener;
+use prometheus_client::registry::Registry;
+
+use super::Daemon;
+use crate::{config::ClientConfig, status::StatusDetails};
+
+/// The clients share the data path and the directory. Each has its own guards, links and circuits.
+pub struct ClientGroup(Vec<Client>);
+
+impl ClientGroup {
+    /// Adds clients without persistent state, on the ports that follow `socks_listen`.
+    pub fn add_clients(&mut self, settings: &ClientSettings, total_count: u16) -> Result<()> {
+        ensure!(
+            settings.directory.testing_network,
+            "a client group requires testing_network = true"
+        );
+        for index in 1..total_count {
+            let mut address = settings.socks_listen;
+            address.set_port(
+                address
+                    .port()
+                    .checked_add(index)
+                    .context("the ports exceed 65535")?,
+            );
+            let listener =
+                bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
+            let (services, paths) = (self.0[0].get_services().clone(), settings.paths.clone());
+            self.0.push(Client::start_shared(
+                services,
+                listener,
+                paths,
+                &settings.endpoints,
+                None,
+            )?);
+        }
+        Ok(())
+    }
+}
+
+impl Daemon for ClientGroup {
+    type Config = ClientConfig;
+
+    async fn start(
+        settings: ClientSettings,
+        data_directory: Arc<DataDirectory>,
+        registry: &mut Registry,
+    ) -> Result<Self> {
+        Ok(Self(vec![
+            Client::start(settings, data_directory, registry).await?,
+        ]))
+    }
+
+    fn is_ready(&self) -> bool {
+        self.0.iter().all(Client::is_ready)
+    }
+
+    fn get_details(&self) -> StatusDetails {
+        self.0[0].get_details()
+    }
+}
