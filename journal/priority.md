@@ -63,3 +63,10 @@ within 100 ms of the global first deadline.
 Relays cannot reorder within a circuit, so the client moves the download away. With detection after 700 ms of bulk
 cells, `shared-circuit` added 315 ms at p99: the old queues had not drained two seconds in. At 350 ms it added 11 ms.
 (The first run was also on a busier machine.) Page loads were not slowed: 1,486 ms before, 1,464 ms after.
+
+## A floor that falls behind
+
+The independent check woke 89 circuits at once behind a 2 Mbit/s middle, and saw gaps of 1.9 s. The exit could not know
+of that bottleneck and had sent large cells, so one cell for each took 0.8 s of the link; the floor had 60% of it, and
+fair queueing gave the rest to the flows that the floor had just served. Now a cell from the floor replaces the flow's
+next turn, and a floor that is 550 ms behind takes the whole rate. That alone gave 1.09 s; the rest is slack in admission.

@@ -146,7 +146,7 @@ impl<T: Copy> Scheduler<T> {
             let flow = &self.flows[id.0];
             if let Some((Rank::VirtualTime(_), since)) = flow.waiting {
                 self.floor
-                    .charge_promotion(flow.last_service_bytes, rate, now);
+                    .charge_promotion(flow.last_service_bytes, now - since, rate, now);
                 self.set_rank(id, Rank::Floor(now), since);
             }
         }
@@ -217,8 +217,18 @@ impl<T: Copy> Scheduler<T> {
         let now = self.to_micros(now);
         let waiting = self.remove_from_queues(id);
         let flow = &mut self.flows[id.0];
-        if let Some((Rank::VirtualTime(start), _)) = waiting {
-            flow.virtual_finish = start + flow.activity.compute_cost(byte_count);
+        let start = match waiting {
+            Some((Rank::VirtualTime(start), _)) => Some(start),
+            // A cell from the floor replaces the flow's next turn, but builds up no debt.
+            Some((Rank::Floor(_) | ESCALATED_RANK, _)) => {
+                Some(self.sockets.get_local_time(flow.socket))
+            }
+            _ => None,
+        };
+        if let Some(start) = start {
+            flow.virtual_finish = flow
+                .virtual_finish
+                .max(start + flow.activity.compute_cost(byte_count));
         }
         flow.last_service_bytes = byte_count;
         flow.floor_start = flow.floor_start.max(now + floor::compute_delay(byte_count));

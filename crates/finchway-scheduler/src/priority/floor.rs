@@ -24,6 +24,9 @@ const MAX_PROMOTION_BYTES: usize = 2048;
 /// match, so flows that became overdue together do not form one burst.
 const MAX_SHARE_PERCENT: u64 = 60;
 
+/// Once the floor is this far behind, the promise of progress is at risk and it takes the full rate.
+const URGENT_WAIT: Micros = 550_000;
+
 /// Promotions that a late timer may catch up on.
 const MAX_CATCH_UP: Micros = 4_000;
 
@@ -58,8 +61,19 @@ impl ProgressFloor {
     }
 
     /// Delays the next promotion by the cell that the flow is expected to send.
-    pub fn charge_promotion(&mut self, last_service_bytes: usize, rate: u64, now: Micros) {
-        let floor_rate = (rate / 100 * MAX_SHARE_PERCENT).max(1);
+    pub fn charge_promotion(
+        &mut self,
+        last_service_bytes: usize,
+        wait: Micros,
+        rate: u64,
+        now: Micros,
+    ) {
+        let share_percent = if wait < URGENT_WAIT {
+            MAX_SHARE_PERCENT
+        } else {
+            100
+        };
+        let floor_rate = (rate / 100 * share_percent).max(1);
         self.next_promotion_at = self.next_promotion_at.max(now.saturating_sub(MAX_CATCH_UP))
             + predict_cell_bytes(last_service_bytes) as u64 * 1_000_000 / floor_rate;
     }
