@@ -22,7 +22,7 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Window bytes per byte drained within one round trip.
 const WINDOW_GAIN: f32 = 3.0;
 
-/// The window also covers the longest recent stall of either link, , up to one loss recovery,
+/// The window also covers the longest recent stall of the link, , up to one loss recovery,
 /// so that a stall on one hop does not idle the other hops.
 const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const STALL_TIME_CONSTANT: Duration = Duration::from_secs(5);
@@ -94,7 +94,9 @@ pub struct ReceiveWindow {
     /// Drained bytes, decayed with the round trip as time constant.
     recently_drained: f32,
     last_drained_at: Instant,
-    /// The longest recent interval between two drains, in seconds.
+    /// The latest drain emptied the queue.
+    is_starved: bool,
+    /// The longest recent wait for data, in seconds.
     stall_seconds: f32,
     /// Lowers the grant threshold by up to a quarter. Fair queueing drains equal circuits in step, so
     /// with equal thresholds all their grants, and the bursts that follow, would coincide.
@@ -109,6 +111,7 @@ impl ReceiveWindow {
             queued: 0,
             recently_drained: 0.0,
             last_drained_at: now,
+            is_starved: false,
             stall_seconds: 0.0,
             dither: None,
         }
@@ -137,11 +140,11 @@ impl ReceiveWindow {
         let elapsed = now.duration_since(self.last_drained_at);
         self.dither.get_or_insert(elapsed.subsec_nanos() as u8);
         let retained = self.stall_seconds / (1.0 + elapsed.div_duration_f32(STALL_TIME_CONSTANT));
-        self.stall_seconds = retained.max(
-            elapsed
-                .min(MIN_RETRANSMISSION_TIMEOUT + 2 * round_trip)
-                .as_secs_f32(),
-        );
+        // Time spent behind other circuits needs no larger window, which would only hold memory.
+        let was_starved = std::mem::replace(&mut self.is_starved, self.queued == 0);
+        let stall =
+            u32::from(was_starved) * elapsed.min(MIN_RETRANSMISSION_TIMEOUT + 2 * round_trip);
+        self.stall_seconds = retained.max(stall.as_secs_f32());
         let horizon_seconds =
             round_trip.max(Duration::from_micros(1)).as_secs_f32() + self.stall_seconds / 2.0;
         let decay = (-elapsed.as_secs_f32() / horizon_seconds).exp();

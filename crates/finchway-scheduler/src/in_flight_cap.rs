@@ -17,10 +17,7 @@ const TARGET_DELAY: Duration = Duration::from_millis(10);
 const TOLERATED_DELAY: Duration = Duration::from_millis(16);
 /// Rounds and time for which a queue may outlast cuts before its cause is tested.
 const TEST_AFTER_ROUNDS: u32 = 6;
-const MIN_TEST_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_TEST_INTERVAL: Duration = Duration::from_secs(60);
-/// A test lengthens the socket's own queue, so each one that finds it makes the next one rarer.
-const TEST_BACKOFF: u32 = 5;
+const TEST_AFTER_DURATION: Duration = Duration::from_millis(500);
 const TEST_ROUNDS: u32 = 4;
 /// If the queue is the socket's own, doubling the cap raises the RTT by more than this factor.
 const OWN_QUEUE_RTT_RATIO: f64 = 1.2;
@@ -42,7 +39,6 @@ pub struct InFlightCap {
     /// Delay that does not depend on the cap: jitter, a longer route or a competing flow.
     foreign_delay: Duration,
     queue: Option<StandingQueue>,
-    test_interval: Duration,
 }
 
 /// Consecutive rounds above the target delay after the cap has halved.
@@ -65,7 +61,6 @@ impl InFlightCap {
             clear_round_count: u8::MAX,
             foreign_delay: Duration::ZERO,
             queue: None,
-            test_interval: MIN_TEST_INTERVAL,
         }
     }
 
@@ -103,9 +98,7 @@ impl InFlightCap {
 
     fn finish_round(&mut self, rtt: Duration, queue_delay: Duration, now: Instant) {
         let has_collapsed = self.queue.is_some() || self.cap_bytes < self.recent_cap_bytes / 2.0;
-        if !has_collapsed {
-            self.test_interval = MIN_TEST_INTERVAL;
-        }
+
         if queue_delay <= TARGET_DELAY || !has_collapsed {
             self.queue = None;
             return self.adjust_cap(rtt, queue_delay);
@@ -118,7 +111,7 @@ impl InFlightCap {
         queue.round_count += 1;
         match queue.test_baseline {
             None if queue.round_count >= TEST_AFTER_ROUNDS
-                && now - queue.started_at >= self.test_interval =>
+                && now - queue.started_at >= TEST_AFTER_DURATION =>
             {
                 (queue.test_baseline, queue.round_count) = (Some((rtt, self.peak_bytes)), 0);
                 self.cap_bytes = 2.0 * self.peak_bytes as f64;
@@ -128,11 +121,11 @@ impl InFlightCap {
             Some((baseline_rtt, baseline_bytes)) => {
                 if rtt > baseline_rtt.mul_f64(OWN_QUEUE_RTT_RATIO) {
                     self.cap_bytes /= 2.0;
-                    self.test_interval = (TEST_BACKOFF * self.test_interval).min(MAX_TEST_INTERVAL);
+                    // One test may be wrong; a few such results end the tests.
+                    self.recent_cap_bytes /= 2.0;
                 } else if 2 * self.peak_bytes >= 3 * baseline_bytes {
                     self.cap_bytes = self.cap_bytes.max(self.recent_cap_bytes);
                     self.foreign_delay += queue_delay.mul_f64(FOREIGN_DELAY_GAIN);
-                    self.test_interval = MIN_TEST_INTERVAL;
                 }
                 self.queue = None;
             }
@@ -230,6 +223,13 @@ mod tests {
                 "{link_rate} B/s, {rtt_ms} ms: {utilization}, {queue_delay:?}"
             );
         }
+    }
+
+    #[test]
+    fn slow_link_is_not_mistaken_for_a_foreign_queue() {
+        let mut path = Path::new(60e3, 10);
+        path.run_for(10);
+        assert_eq!(path.run_for(120).1, Duration::from_millis(40));
     }
 
     #[test]

@@ -22,6 +22,9 @@ pub(super) struct LinkHistory {
     pub confirmed_rate: f64,
     /// A slowly decaying maximum of the rates confirmed under full load.
     pub capacity: Option<f64>,
+    /// The count and the maximum of all measurements under full load.
+    measurement_count: u32,
+    max_rate: f64,
     decline_count: u32,
     rate_before_decline: f64,
 }
@@ -33,6 +36,8 @@ impl LinkHistory {
             latest_rate: 0.0,
             confirmed_rate: 0.0,
             capacity: None,
+            measurement_count: 0,
+            max_rate: 0.0,
             decline_count: 0,
             rate_before_decline: 0.0,
         }
@@ -40,6 +45,10 @@ impl LinkHistory {
 
     /// `is_binding` tells whether the pacer limited the traffic during the measurement.
     pub fn record_link_rate(&mut self, link_rate: f64, is_binding: bool, now: Instant) {
+        if is_binding {
+            self.measurement_count = self.measurement_count.saturating_add(1);
+            self.max_rate = self.max_rate.max(link_rate);
+        }
         let ratio = link_rate / self.latest_rate;
         if is_binding && ratio.min(ratio.recip()) > AGREEMENT_RATIO {
             self.confirmed_rate = link_rate;
@@ -55,6 +64,11 @@ impl LinkHistory {
             (self.decline_count, self.rate_before_decline) = (0, link_rate);
         }
         (self.latest_rate, self.measured_at) = (link_rate, now);
+    }
+
+    /// Returns the highest measurement, for a link too noisy for two of them to agree.
+    pub fn get_unconfirmed_capacity(&self) -> Option<f64> {
+        (self.measurement_count >= 3).then_some(self.max_rate)
     }
 
     /// A slowly growing flow keeps no queue while this sender yields, but takes all that it yields.

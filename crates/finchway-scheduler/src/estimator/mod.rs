@@ -58,7 +58,11 @@ const RECOVERY_GAIN: f64 = 0.1;
 /// Time constant of the average that tells whether the pacer limits the traffic.
 const BINDING_TIME_CONSTANT: Duration = Duration::from_millis(100);
 const MIN_BINDING_RATIO: f64 = 0.7;
-const MIN_SATURATED_RATIO: f64 = 0.93;
+const MIN_SATURATED_RATIO: f64 = 0.96;
+/// A rate further above the confirmed link rate than this means that the link has become faster.
+const MAX_DRIFT_RATIO: f64 = 1.15;
+/// Relative decrease per second of a rate that has drifted.
+const BURST_DECAY: f64 = 0.1;
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(4);
 /// An update that is overdue by more than this follows idle time.
 const MAX_UPDATE_LATENESS: Duration = Duration::from_millis(20);
@@ -135,9 +139,13 @@ impl UplinkEstimator {
         self.rate as u64
     }
 
-    /// Returns the link rate once two consecutive measurements under full load have agreed.
+    /// Returns the link rate once it has been measured repeatedly under full load.
     pub fn get_capacity(&self) -> Option<u64> {
-        self.history.capacity.map(|capacity| capacity as u64)
+        let capacity = self
+            .history
+            .capacity
+            .or(self.history.get_unconfirmed_capacity())?;
+        Some(capacity as u64)
     }
 
     /// Returns the delay above `min_rtt` that is the pacer's concern and no single socket's, or `None`
@@ -231,7 +239,13 @@ impl UplinkEstimator {
 
     pub fn handle_delay_sample(&mut self, sample: DelaySample, now: Instant) {
         let threshold = self.compute_threshold();
-        let Some(delay) = self.filter.add_sample(sample, threshold, now) else {
+        // The queues of this sender's own bursts are not jitter.
+        let max_noise = if self.is_bursting_above_link() {
+            Duration::ZERO
+        } else {
+            threshold
+        };
+        let Some(delay) = self.filter.add_sample(sample, max_noise, now) else {
             return;
         };
         let rtt = self.filter.mean_rtt;
@@ -256,7 +270,9 @@ impl UplinkEstimator {
                 }
             }
             _ if is_foreign => self.start_competing(now),
-            Phase::Drain(cut) if self.queue_delay < threshold.mul_f64(0.75) => {
+            Phase::Drain(cut)
+                if self.queue_delay < threshold.mul_f64(0.75) - self.compute_margin() / 2 =>
+            {
                 if cut.is_spurious(&sample) {
                     self.undo_cut(cut);
                 } else {
@@ -286,23 +302,40 @@ impl UplinkEstimator {
                 .map_or(MIN_BINDING_RATIO, |_| MIN_SATURATED_RATIO)
     }
 
+    /// Returns whether the rate has drifted above the link while pauses kept the queue short.
+    fn is_bursting_above_link(&self) -> bool {
+        !self.is_saturated()
+            && (1.0..MAX_DRIFT_RATIO).contains(&(self.rate / self.history.confirmed_rate))
+    }
+
     fn compute_update_interval(&self) -> Duration {
         MIN_UPDATE_INTERVAL.max(Duration::from_secs_f64(PROBE_BYTES / self.rate))
     }
 
     /// Returns the shared queueing delay above which the rate is cut.
     fn compute_threshold(&self) -> Duration {
+        let base_seconds =
+            BASE_THRESHOLD_SECONDS * (self.rate / INITIAL_RATE).powf(THRESHOLD_RATE_EXPONENT);
+        Duration::from_secs_f64(base_seconds)
+            + self.compute_transmission_time()
+            + self.compute_margin()
+    }
+
+    fn compute_transmission_time(&self) -> Duration {
         let link_rate = self
             .rate
             .max(self.history.capacity.unwrap_or(0.0) * COMPETING_SHARE);
-        let transmission_seconds = (PROBE_BYTES / link_rate).min(MAX_TRANSMISSION_SECONDS);
-        let base_seconds =
-            BASE_THRESHOLD_SECONDS * (self.rate / INITIAL_RATE).powf(THRESHOLD_RATE_EXPONENT);
-        Duration::from_secs_f64(base_seconds + transmission_seconds)
-            + self
-                .filter
-                .compute_noise_margin()
-                .max(self.get_scheduling_margin())
+        Duration::from_secs_f64((PROBE_BYTES / link_rate).min(MAX_TRANSMISSION_SECONDS))
+    }
+
+    /// Returns the part of the threshold that allows for jitter and late timers.
+    fn compute_margin(&self) -> Duration {
+        // On a slow link, this sender's own packets make the delay vary.
+        let jitter_margin = self
+            .filter
+            .compute_noise_margin()
+            .saturating_sub(2 * self.compute_transmission_time());
+        jitter_margin.max(self.get_scheduling_margin())
     }
 
     fn grow_rate(&mut self, binding_seconds: f64) {
@@ -318,6 +351,7 @@ impl UplinkEstimator {
                     (growth_seconds - ACCELERATION_DELAY).max(0.0) / ACCELERATION_PERIOD;
                 self.bound_growth(BASE_GROWTH * doubling_count.exp2())
             }
+            Phase::Grow { .. } if self.is_bursting_above_link() => -BURST_DECAY,
             Phase::Grow { .. } => self.bound_growth(0.0),
             Phase::Compete { .. } if self.is_binding() && self.compute_claimed_rate().is_none() => {
                 COMPETING_GROWTH
@@ -400,8 +434,9 @@ impl UplinkEstimator {
             .record_link_rate(link_rate, self.is_binding(), now);
         self.base_delay.end_constant_run();
         self.set_rate(RESTART_RATIO * link_rate);
+        // The first measurements come from a burst of new flows, and may be far too low.
         self.phase = Phase::Grow {
-            growth_seconds: 0.0,
+            growth_seconds: self.history.capacity.map_or(ACCELERATION_DELAY, |_| 0.0),
         };
         if self.history.is_yielding() {
             self.start_competing(now);

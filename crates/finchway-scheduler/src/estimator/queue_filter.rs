@@ -80,7 +80,7 @@ impl QueueFilter {
     pub fn add_sample(
         &mut self,
         sample: DelaySample,
-        threshold: Duration,
+        max_noise: Duration,
         now: Instant,
     ) -> Option<Duration> {
         // After a stall of the path, many probes complete at once. They are one observation.
@@ -112,7 +112,7 @@ impl QueueFilter {
         samples.sort_by_key(|sample| (sample.queue_delay, now - sample.sent_at));
         let selected = samples[samples.len() / QUANTILE_DIVISOR];
         self.record_selection(selected);
-        self.update_noise(selected.queue_delay, threshold, now);
+        self.update_noise(selected.queue_delay, max_noise, now);
         Some(selected.queue_delay)
     }
 
