@@ -1,9 +1,10 @@
 //! `finchway testnet generate`: a scenario with the proportions of a public relay network.
 //!
-//! Clients select their paths freely, and bulk flows are endless. That saturates the exits, which
-//! are scarce, and the relays that advertise several times their capacity.
+//! Bulk flows are endless, and their clients use only the relays with the label `saturated`. That
+//! bounds the traffic that the machines have to carry. Chat clients select their paths freely.
 
 use std::io::{self, Write};
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -28,57 +29,31 @@ const MIN_UPLINK_MEGABITS: u64 = 5;
 /// Each region's share of the nodes. `generate.toml` has the delays between them.
 const REGIONS: [(&str, f64); 3] = [("europe", 0.6), ("america", 0.3), ("asia", 0.1)];
 
-struct RelayClass {
-    label: &'static str,
-    roles: &'static [Role],
-    /// The advertised bandwidth as a multiple of the uplink rate.
-    advertised_factor: u64,
-}
+/// The relays with this label are the slowest, where a queued byte causes the longest delay.
+const SATURATED_LABEL: &str = "saturated";
 
-/// Each class with its share of the relays.
-const RELAY_CLASSES: [(RelayClass, f64); 4] = [
-    (
-        RelayClass {
-            label: "exit",
-            roles: &[Role::Exit],
-            advertised_factor: 1,
-        },
-        0.15,
-    ),
-    (
-        RelayClass {
-            label: "overrated",
-            roles: &[Role::Guard, Role::Middle],
-            advertised_factor: 4,
-        },
-        0.05,
-    ),
-    (
-        RelayClass {
-            label: "guard",
-            roles: &[Role::Guard, Role::Middle],
-            advertised_factor: 1,
-        },
-        0.5,
-    ),
-    (
-        RelayClass {
-            label: "middle",
-            roles: &[Role::Middle],
-            advertised_factor: 1,
-        },
-        0.3,
-    ),
+/// Name, roles and whether the relays are saturated, with the class's share of the relays.
+type RelayClass = (&'static str, &'static [Role], bool);
+const RELAY_CLASSES: [(RelayClass, f64); 6] = [
+    (("saturated-exit", &[Role::Exit], true), 0.03),
+    (("saturated-middle", &[Role::Middle], true), 0.03),
+    (("saturated-guard", &[Role::Guard], true), 0.03),
+    (("exit", &[Role::Exit], false), 0.12),
+    (("middle", &[Role::Middle], false), 0.29),
+    (("guard", &[Role::Guard, Role::Middle], false), 0.5),
 ];
 
-/// Each client runs one flow of one of these workloads, by share.
-const CLIENT_CLASSES: [((&str, WorkloadKind), f64); 3] = [
-    (("download", WorkloadKind::Download), 0.072),
-    (("upload", WorkloadKind::Upload), 0.008),
-    (("chat", WorkloadKind::Interactive), 0.92),
+/// The name and kind of the one flow that each client runs, and whether the client uses saturated
+/// relays only, with the class's share of the clients.
+const CLIENT_CLASSES: [((&str, WorkloadKind, bool), f64); 4] = [
+    (("download", WorkloadKind::Download, true), 0.072),
+    (("upload", WorkloadKind::Upload, true), 0.008),
+    (("probe", WorkloadKind::Interactive, true), 0.01),
+    (("chat", WorkloadKind::Interactive, false), 0.91),
 ];
-const BULK_BYTE_SHARE: f64 = 0.85;
-/// The payload of all flows as a share of the exits' uplinks, as measured in these networks.
+/// Probes move about 3% of the bytes, which leaves 85% to bulk flows.
+const CHAT_BYTE_SHARE: f64 = 0.12;
+/// The payload of all flows as a share of the saturated exits' uplinks.
 const PAYLOAD_SHARE: f64 = 0.8;
 /// Keeps a chat flow low-rate in a network with few clients.
 const MIN_CHAT_INTERVAL_SECONDS: f64 = 0.5;
@@ -143,26 +118,36 @@ fn generate_scenario(arguments: &GenerateArguments) -> Scenario {
 }
 
 fn add_relays(scenario: &mut Scenario, arguments: &GenerateArguments) {
-    for (class, count) in apportion_count(arguments.relays, RELAY_CLASSES) {
-        let mut template = create_group(NodeKind::Relay, class.label, count);
+    let saturated_classes = RELAY_CLASSES
+        .iter()
+        .filter(|((.., is_saturated), _)| *is_saturated);
+    let saturated_share = saturated_classes.map(|(_, share)| share).sum();
+    for ((name, roles, is_saturated), count) in apportion_count(arguments.relays, RELAY_CLASSES) {
+        let mut template = create_group(NodeKind::Relay, name, count);
         template.labels.push("relay".to_owned());
-        template.roles = class.roles.to_vec();
+        template
+            .labels
+            .extend(is_saturated.then(|| SATURATED_LABEL.to_owned()));
+        template.roles = roles.to_vec();
+        let quantiles = if is_saturated {
+            0.0..saturated_share
+        } else {
+            saturated_share..1.0
+        };
         for group in split_by_region(&template) {
-            let rates: Vec<_> = list_capacities(group.count)
+            let rates: Vec<_> = list_capacities(group.count, &quantiles)
                 .map(|capacity| (capacity / arguments.rate_divisor as f64).round() as u64)
                 .map(|megabits| megabits.max(MIN_UPLINK_MEGABITS))
                 .collect();
             scenario
                 .nodes
                 .extend(rates.chunk_by(u64::eq).map(|equal_rates| {
-                    let megabits = equal_rates[0];
-                    let advertised_rate =
-                        from_megabits(megabits * class.advertised_factor).to_string();
+                    let rate = from_megabits(equal_rates[0]);
                     NodeGroup {
-                        name: format!("{}-{megabits}m", group.name),
+                        name: format!("{}-{}m", group.name, equal_rates[0]),
                         count: equal_rates.len(),
-                        uplink: Some(from_megabits(megabits)),
-                        settings: toml::toml! { advertised_bandwidth = advertised_rate },
+                        uplink: Some(rate),
+                        settings: toml::toml! { advertised_bandwidth = (rate.to_string()) },
                         ..group.clone()
                     }
                 }));
@@ -171,10 +156,14 @@ fn add_relays(scenario: &mut Scenario, arguments: &GenerateArguments) {
 }
 
 fn add_clients(scenario: &mut Scenario, arguments: &GenerateArguments) {
-    for ((name, kind), count) in apportion_count(arguments.clients, CLIENT_CLASSES) {
+    for ((name, kind, is_restricted), count) in apportion_count(arguments.clients, CLIENT_CLASSES) {
         let label = format!("{name}-client");
+        let relays = Vec::from_iter(is_restricted.then(|| SATURATED_LABEL.to_owned()));
         let process_count = count.div_ceil(arguments.clients_per_process);
         scenario.nodes.extend(split_by_region(&NodeGroup {
+            guards: relays.clone(),
+            middles: relays.clone(),
+            exits: relays,
             clients_per_process: count.div_ceil(process_count),
             ..create_group(NodeKind::Client, &label, process_count)
         }));
@@ -185,7 +174,7 @@ fn add_clients(scenario: &mut Scenario, arguments: &GenerateArguments) {
             from: label,
             ..Workload::default()
         };
-        if !kind.is_bulk() {
+        if !is_restricted {
             workload.interval = spread_interval(compute_chat_interval(scenario, &workload));
         }
         scenario.workloads.push(workload);
@@ -201,18 +190,18 @@ fn add_clients(scenario: &mut Scenario, arguments: &GenerateArguments) {
     });
 }
 
-/// Returns the mean interval in seconds at which `chat` moves the bytes that bulk flows do not.
+/// Returns the mean interval in seconds at which `chat` moves `CHAT_BYTE_SHARE` of the bytes.
 fn compute_chat_interval(scenario: &Scenario, chat: &Workload) -> f64 {
-    let exits = scenario
-        .nodes
-        .iter()
-        .filter(|group| group.roles.contains(&Role::Exit));
+    let exits = scenario.nodes.iter().filter(|group| {
+        group.roles.contains(&Role::Exit)
+            && group.labels.iter().any(|label| label == SATURATED_LABEL)
+    });
     let exit_rate: u64 = exits
         .filter_map(|group| Some(group.uplink?.as_bytes_per_second() * group.count as u64))
         .sum();
     let compute_mean = |Bounds(Size(min), Size(max))| (min + max) as f64 / 2.0;
     let exchange_bytes = compute_mean(chat.request_size) + compute_mean(chat.response_size);
-    let chat_rate = exit_rate as f64 * PAYLOAD_SHARE * (1.0 - BULK_BYTE_SHARE);
+    let chat_rate = exit_rate as f64 * PAYLOAD_SHARE * CHAT_BYTE_SHARE;
     (exchange_bytes * chat.count as f64 / chat_rate).max(MIN_CHAT_INTERVAL_SECONDS)
 }
 
@@ -284,10 +273,11 @@ fn apportion_count<T>(
     })
 }
 
-/// Returns `count` evenly spaced quantiles of the capacity in Mbit/s, in ascending order.
-fn list_capacities(count: usize) -> impl Iterator<Item = f64> {
+/// Returns `count` evenly spaced `quantiles` of the capacity in Mbit/s, in ascending order.
+fn list_capacities(count: usize, quantiles: &Range<f64>) -> impl Iterator<Item = f64> {
     (0..count).map(move |index| {
-        let quantile = (index as f64 + 0.5) / count as f64;
+        let step = (quantiles.end - quantiles.start) / count as f64;
+        let quantile = quantiles.start + step * (index as f64 + 0.5);
         let upper_index = CAPACITY_QUANTILES.partition_point(|point| point.0 < quantile);
         let [lower, upper] = [upper_index - 1, upper_index].map(|index| CAPACITY_QUANTILES[index]);
         lower.1 * (upper.1 / lower.1).powf((quantile - lower.0) / (upper.0 - lower.0))
@@ -365,7 +355,7 @@ mod tests {
                 .iter()
                 .map(|workload| workload.count)
                 .collect();
-            assert_eq!(flow_counts[..3].iter().sum::<usize>(), client_count);
+            assert_eq!(flow_counts[..4].iter().sum::<usize>(), client_count);
             assert_eq!(
                 flow_counts[0] + flow_counts[1],
                 (client_count * 8 + 50) / 100
