@@ -113,6 +113,9 @@ fn generate_scenario(arguments: &GenerateArguments) -> Scenario {
     );
     scenario.nodes.extend(split_by_region(&server));
     add_clients(&mut scenario, arguments);
+    if arguments.machine_failures.is_none() {
+        add_fetches(&mut scenario, arguments);
+    }
     add_faults(&mut scenario, arguments);
     scenario
 }
@@ -179,7 +182,10 @@ fn add_clients(scenario: &mut Scenario, arguments: &GenerateArguments) {
         }
         scenario.workloads.push(workload);
     }
-    // New circuits under load, which exercise admission.
+}
+
+/// New circuits under load exercise admission. After machine failures the resumes do that.
+fn add_fetches(scenario: &mut Scenario, arguments: &GenerateArguments) {
     scenario.workloads.push(Workload {
         name: "fetch".to_owned(),
         kind: WorkloadKind::Fetch,

@@ -18,6 +18,9 @@ use crate::timeline::Timeline;
 /// A relay is saturated if it has used this share of its uplink over the whole loaded phase.
 const MIN_SATURATED_PERCENT: f64 = 85.0;
 
+/// Later idle exchanges would still be in flight when the load starts, and inflate the idle p99.
+const IDLE_END_MARGIN: Duration = Duration::from_secs(1);
+
 /// The `network` object of `report.json`.
 #[derive(Debug, Serialize)]
 pub struct NetworkReport {
@@ -243,6 +246,7 @@ fn group_flows_by_saturation(
 ) -> BTreeMap<usize, Vec<FlowSamples>> {
     let timeline = Timeline::new(&scenario.phases);
     let paths = trace_flows(records, timeline.idle.start);
+    let idle = timeline.idle.start..timeline.idle.end.saturating_sub(IDLE_END_MARGIN);
     let mut flows = HashMap::<_, FlowSamples>::new();
     for workload in scenario
         .workloads
@@ -250,7 +254,7 @@ fn group_flows_by_saturation(
         .filter(|workload| workload.kind == WorkloadKind::Interactive)
     {
         let workload_records = super::get_undisrupted_records(records, history, &workload.name);
-        for (phase_index, period) in [&timeline.idle, &timeline.loaded].into_iter().enumerate() {
+        for (phase_index, period) in [&idle, &timeline.loaded].into_iter().enumerate() {
             for exchange in select_exchanges(workload_records, period) {
                 let flow = (workload.name.as_str(), exchange.flow_index);
                 if paths

@@ -36,15 +36,13 @@ pub(super) fn start_network(
         })
         .collect();
     announce_endpoints(daemons, network, get_identity);
-    for index in 0..daemons.len() {
-        daemons[index].node.set_key("authorities", &authorities);
-        if !experiment.scenario.skip_history && daemons[index].get_kind() != NodeKind::Authority {
-            daemons[index]
-                .node
-                .set_key("history_file", HISTORY_FILE_NAME);
+    for daemon in daemons.iter_mut() {
+        daemon.node.set_key("authorities", &authorities);
+        if !experiment.scenario.skip_history && daemon.get_kind() != NodeKind::Authority {
+            daemon.node.set_key("history_file", HISTORY_FILE_NAME);
         }
-        restrict_path(&mut daemons[index], network, get_identity);
-        configure_daemon(&mut daemons[index], experiment.scheduler);
+        restrict_path(daemon, network, get_identity);
+        configure_daemon(daemon, experiment.scheduler);
     }
     let relay_count = network.list_hosts(NodeKind::Relay).count();
     if experiment.scenario.cold_start {
