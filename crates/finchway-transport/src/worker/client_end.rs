@@ -95,6 +95,17 @@ impl ClientEnd {
         self.send_event(StreamEvent::OpenFailed(reason));
     }
 
+    /// Reports a closing stream as opened if its data may have reached the destination. A failure
+    /// reply would tell the application that it can safely repeat the request.
+    pub(super) fn confirm_possible_open(&mut self, connection: &mut Connection, now: Instant) {
+        if self.first_sent_at.is_some()
+            && let Some((_, success_reply)) = self.request.take()
+        {
+            connection.write_reply(&success_reply, now);
+            self.send_event(StreamEvent::Opened);
+        }
+    }
+
     /// Checks that the far end confirms each attachment once, before any other use of it.
     pub(super) fn check_message(
         &mut self,

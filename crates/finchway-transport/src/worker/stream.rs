@@ -176,6 +176,10 @@ impl Worker {
             self.send_reset(attachment.channel, attachment.id, reason);
         }
         let mut stream = self.remove_stream(key);
+        if let (Side::Client(client), Some(connection)) = (&mut stream.side, &mut stream.connection)
+        {
+            client.confirm_possible_open(connection, self.now);
+        }
         stream.record_change(
             &mut self.history,
             result.map_or_else(StreamChange::Reset, |()| StreamChange::Finished),

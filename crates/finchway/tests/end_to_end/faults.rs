@@ -89,6 +89,31 @@ fn killed_exit_resets_both_applications() {
     }
 }
 
+#[test]
+fn request_that_may_have_been_delivered_gets_no_failure_reply() {
+    let (testnet, server) = (Testnet::start_minimal(), start_echo_server());
+    let _first_stream = testnet.open_stream(server);
+    let exit_pid = testnet.manifest.relays[EXIT].pid;
+    send_signal(exit_pid, Signal::STOP);
+    let mut stream = TcpStream::connect(testnet.get_proxy_address()).unwrap();
+    stream
+        .write_all(format!("CONNECT {server} HTTP/1.1\r\n\r\nrequest").as_bytes())
+        .unwrap();
+    wait_until("the stream is attached", || {
+        testnet
+            .list_used_circuits()
+            .iter()
+            .any(|circuit| circuit.stream_count == 2)
+    });
+    send_signal(exit_pid, Signal::KILL);
+    let mut response = Vec::new();
+    assert_eq!(
+        stream.read_to_end(&mut response).unwrap_err().kind(),
+        ErrorKind::ConnectionReset
+    );
+    assert!(response.starts_with(b"HTTP/1.1 200"));
+}
+
 /// Asserts the checks that do not depend on the machine's speed.
 #[test]
 fn seeded_random_faults_lose_and_repeat_nothing() {
