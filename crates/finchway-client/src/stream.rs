@@ -23,6 +23,9 @@ const MAX_REJECTED_EXITS: usize = 3;
 /// How long an unconfirmed open is repeated at the same exit before another may serve it.
 const REOPEN_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Lets the data path report a circuit's other bulk streams, so that they do not follow the rest.
+const EVACUATION_DELAY: Duration = Duration::from_millis(200);
+
 pub struct StreamDriver {
     manager: Arc<CircuitManager>,
     key: IsolationKey,
@@ -76,8 +79,9 @@ impl StreamDriver {
                     Err(_) if self.lease.is_some() => self.next_lease = None,
                     Err(error) => return Err(self.convert_lease_error(error)),
                 },
-                Some(()) = OptionFuture::from(movable_lease.map(Lease::wait_for_draining_relay)) => {
-                    self.request_circuit(Purpose::Resume, Duration::ZERO);
+                Some(purpose) = OptionFuture::from(movable_lease.map(Lease::wait_for_move)) => {
+                    let delay = (purpose == Purpose::Evacuate).then_some(EVACUATION_DELAY);
+                    self.request_circuit(purpose, delay.unwrap_or_default());
                 }
                 Some(()) = OptionFuture::from(self.deadline.map(sleep_until)) => {
                     return Err(self.diagnose_timeout());
@@ -161,7 +165,11 @@ impl StreamDriver {
             .lease
             .as_ref()
             .is_some_and(|lease| !lease.reserve_for_bulk());
-        if is_shared && self.next_lease.is_none() {
+        let should_move = match self.next_lease {
+            None => is_shared,
+            Some(_) => self.requirement.purpose == Purpose::Evacuate,
+        };
+        if should_move {
             self.request_circuit(Purpose::SeparateBulk, Duration::ZERO);
         }
     }

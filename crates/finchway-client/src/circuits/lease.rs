@@ -5,17 +5,19 @@ use std::sync::Arc;
 use finchway_protocol::onion::Report;
 use finchway_transport::Circuit;
 use tokio::time::Instant;
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::{
-    CircuitManager, IsolationKey, Requirement, Route, State, builder::BuiltCircuit, health::Cause,
-    route::EXIT_POSITION,
+    CircuitManager, IsolationKey, Purpose, Requirement, Route, State, builder::BuiltCircuit,
+    health::Cause, route::EXIT_POSITION,
 };
 
 /// The pool's reference to a circuit. The circuit closes once it and all leases are dropped.
 pub struct PooledCircuit {
     pub route: Route,
     handle: Arc<Circuit>,
+    /// Cancelled when all streams should leave the circuit.
+    evacuation: CancellationToken,
     monitor: AbortOnDropHandle<Option<()>>,
 }
 
@@ -24,13 +26,31 @@ pub struct Lease {
     pub circuit: Arc<Circuit>,
     pub route: Route,
     id: u64,
+    evacuation: CancellationToken,
     manager: Arc<CircuitManager>,
 }
 
 impl Lease {
-    /// Keeps other streams off the circuit. Returns `false` if it is already shared.
+    /// Keeps other streams off the circuit, or returns `false` if it is already shared.
+    ///
+    /// The caller then moves, and so do the other streams: its cells stay queued at the relays, where
+    /// they drain at a bulk circuit's share and would delay everything behind them for seconds.
     pub fn reserve_for_bulk(&self) -> bool {
-        self.manager.state.lock().pool.reserve_for_bulk(self.id)
+        let pool = &mut self.manager.state.lock().pool;
+        let is_reserved = pool.reserve_for_bulk(self.id);
+        if !is_reserved {
+            pool.retire_circuit(self.id);
+            self.evacuation.cancel();
+        }
+        is_reserved
+    }
+
+    /// Returns once the stream should leave this circuit, with the purpose of the next one.
+    pub async fn wait_for_move(&self) -> Purpose {
+        tokio::select! {
+            () = self.wait_for_draining_relay() => Purpose::Resume,
+            () = self.evacuation.cancelled() => Purpose::Evacuate,
+        }
     }
 
     /// Records the circuit's teardown, so that the caller's next path avoids the cause even if the
@@ -53,7 +73,7 @@ impl Lease {
 
     /// Returns once a hop announces its shutdown, unless that hop is the far end: the stream cannot
     /// leave its far end, and so keeps the circuit for as long as it lasts.
-    pub async fn wait_for_draining_relay(&self) {
+    async fn wait_for_draining_relay(&self) {
         match self.circuit.wait_draining().await {
             Some(position) if usize::from(position) + 1 < self.route.hops.len() => {
                 self.manager.handle_draining(self.id, &self.route, position);
@@ -108,6 +128,7 @@ impl CircuitManager {
             circuit: circuit.handle.clone(),
             route: circuit.route.clone(),
             id,
+            evacuation: circuit.evacuation.clone(),
             manager: self.clone(),
         })
     }
@@ -120,8 +141,10 @@ impl CircuitManager {
     ) -> Lease {
         let (circuit, route) = (Arc::new(built.handle), built.route);
         let pool = &mut self.state.lock().pool;
-        let id = pool.insert_circuit(Some(key.clone()), Instant::now(), |id| {
-            self.start_monitor(id, circuit.clone(), route.clone())
+        let evacuation = CancellationToken::new();
+        let id = pool.insert_circuit(Some(key.clone()), Instant::now(), |id| PooledCircuit {
+            evacuation: evacuation.clone(),
+            ..self.start_monitor(id, circuit.clone(), route.clone())
         });
         if is_bulk {
             pool.reserve_for_bulk(id);
@@ -130,6 +153,7 @@ impl CircuitManager {
             circuit,
             route,
             id,
+            evacuation,
             manager: self.clone(),
         }
     }
@@ -154,6 +178,7 @@ impl CircuitManager {
         PooledCircuit {
             route,
             handle,
+            evacuation: CancellationToken::new(),
             monitor: AbortOnDropHandle::new(self.tasks.spawn_task(monitor)),
         }
     }

@@ -49,6 +49,8 @@ pub enum Purpose {
     /// As a resume, to a circuit that no other stream uses. It repeats the previous route if it
     /// can, which shows the stream to no further relay.
     SeparateBulk,
+    /// As [`Self::SeparateBulk`], for the streams that it leaves behind. They share the new circuit.
+    Evacuate,
 }
 
 /// What a stream needs of its next circuit.
@@ -238,9 +240,11 @@ impl State {
     fn find_repeatable_path(&self, query: &Query<'_>) -> Option<Path> {
         let route = query.requirement.previous_route.as_ref()?;
         let mut components = route.iter_steps().flat_map(Step::list_components);
-        let is_repeatable = query.requirement.purpose == Purpose::SeparateBulk
-            && components
-                .all(|component| self.health.is_usable(component, Duration::MAX, query.now));
+        let is_repeatable = matches!(
+            query.requirement.purpose,
+            Purpose::SeparateBulk | Purpose::Evacuate
+        ) && components
+            .all(|component| self.health.is_usable(component, Duration::MAX, query.now));
         is_repeatable.then(|| route.relays.clone())
     }
 

@@ -66,9 +66,14 @@ fn sustained_bulk_moves_to_its_own_circuit() {
     let [interactive, bulk] = [(); 2].map(|()| testnet.open_stream(server));
     wait_until("the streams are separated", || {
         assert_echoes(&bulk, &PAYLOAD[..1 << 20]);
-        list_stream_counts(&testnet) == [1, 1]
+        let is_moving = testnet
+            .list_used_circuits()
+            .iter()
+            .any(|circuit| circuit.state == CircuitState::Retired);
+        !is_moving && list_stream_counts(&testnet) == [1, 1]
     });
-    let circuits = testnet.list_used_circuits();
+    let mut circuits = testnet.list_used_circuits();
+    circuits.sort_by_key(|circuit| circuit.state == CircuitState::Bulk);
     assert_eq!(
         [circuits[0].state, circuits[1].state],
         [CircuitState::Active, CircuitState::Bulk]
