@@ -43,5 +43,5 @@ scheduler, and the point of building cells late is that there is none.
 ## Timers
 
 A timer per link, channel and stream would be re-armed on most cells. Instead a 20 ms tick visits a slice
-of each table. The cost is precision (a heartbeat timeout fires up to 100 ms late), which the 4 s timeout
+of each table. The cost is precision (a heartbeat timeout fires up to 100 ms late), which the timeout
 allows for. It also spreads heartbeats evenly for free.

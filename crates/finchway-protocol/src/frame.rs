@@ -18,7 +18,7 @@ use crate::{
 pub const MAX_FRAME_SIZE: usize = CellSize::Large.to_bytes() + 9;
 
 /// A link with circuits sends a heartbeat after this long without a write.
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(1500);
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(1250);
 
 /// Names a circuit on one link.
 ///

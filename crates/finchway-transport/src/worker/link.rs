@@ -28,8 +28,8 @@ use crate::{
 };
 
 /// A link with circuits is dead after this long without a frame. It tolerates a 2 s pause of the
-/// peer, and leaves most of a second for the teardown to reach both ends within 5 s.
-const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(4);
+/// peer, and leaves over a second for the teardown and the resume to complete within 5 s.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(3700);
 
 /// The initiator closes a link after this long without a circuit, and the acceptor a minute later.
 const UNUSED_TIMEOUT: Duration = Duration::from_secs(120);
