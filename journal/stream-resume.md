@@ -39,3 +39,8 @@ restarted when that token closed: only opens older than that are rejected.
 
 Resetting as soon as a socket fails would drop the end of a complete response whenever a late byte from the client
 (a TLS `close_notify`, say) hits the closed server. So data read before a failure is passed on first.
+
+Acknowledging on receipt (see [credit.md](credit.md)) opened a hole that the independent check found: an application
+that had not yet read a 150 kB response got 29 kB and a reset when the exit was killed, although the client had
+acknowledged all of it. The client now delivers everything that it holds before any reset, however long the application
+takes. The one exception is an application that is blocked in a write and does not read; it would hang for ever.

@@ -98,10 +98,14 @@ impl Stream {
         }
     }
 
-    /// Resets the stream if it is not closed yet. If it never opened, the application has seen no
+    /// Resets the stream, once the application has read what was received.
+    ///
+    /// If it never opened, the application has seen no
     /// reply, and its socket is returned for the caller to write a failure reply.
     pub async fn abort(mut self) -> Option<tokio::net::TcpStream> {
-        self.post_reset();
+        self.shared.post_to_stream(self.locator, |worker, key| {
+            worker.fail_stream(key, ResetReason::ConnectionReset);
+        });
         while !matches!(self.receive_event().await, StreamEvent::Closed(_)) {}
         if self.has_opened {
             return None;
@@ -111,17 +115,13 @@ impl Stream {
         drop(self);
         tokio::net::TcpStream::from_std(Arc::into_inner(socket)?).ok()
     }
-
-    fn post_reset(&self) {
-        self.shared.post_to_stream(self.locator, |worker, key| {
-            worker.close_stream(key, Err(ResetReason::ConnectionReset));
-        });
-    }
 }
 
 impl Drop for Stream {
     fn drop(&mut self) {
-        self.post_reset();
+        self.shared.post_to_stream(self.locator, |worker, key| {
+            worker.close_stream(key, Err(ResetReason::ConnectionReset));
+        });
     }
 }
 

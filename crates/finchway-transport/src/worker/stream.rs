@@ -170,6 +170,21 @@ impl Worker {
         }
     }
 
+    /// Gives the stream up. What it has acknowledged still reaches the local socket before the reset.
+    pub fn fail_stream(&mut self, key: Key, reason: ResetReason) {
+        let stream = &mut *self.streams[key];
+        let has_received = stream.receiver.get_received_offset() > 0;
+        if !stream.connection.as_mut().is_some_and(|connection| {
+            has_received && connection.record_remote_failure(reason, self.now)
+        }) {
+            return self.close_stream(key, Err(reason));
+        }
+        if let Some(attachment) = self.detach_stream(key) {
+            self.send_reset(attachment.channel, attachment.id, reason);
+        }
+        self.update_stream(key);
+    }
+
     /// Closes the stream. An error resets both the local socket and, if attached, the peer.
     pub fn close_stream(&mut self, key: Key, result: Result<(), ResetReason>) {
         if let (Some(attachment), Err(reason)) = (self.detach_stream(key), result) {
@@ -374,8 +389,8 @@ impl Worker {
         if stream.is_finished() {
             return self.close_stream(key, Ok(()));
         }
-        if stream.is_failure_flushed(self.now) {
-            return self.close_stream(key, Err(ResetReason::ConnectionReset));
+        if let Some(reason) = stream.find_flushed_failure(self.now) {
+            return self.close_stream(key, Err(reason));
         }
         let charge = Charge {
             used: stream.sender.get_allocated_bytes()
@@ -407,7 +422,7 @@ impl Worker {
             .detached_since
             .is_some_and(|since| now - since >= RESUME_WINDOW)
         {
-            return self.close_stream(key, Err(ResetReason::ResumeTimeout));
+            return self.fail_stream(key, ResetReason::ResumeTimeout);
         }
         match stream.receiver.get_unacknowledged_bytes() {
             0 => stream.last_acknowledged_at = now,
@@ -431,17 +446,14 @@ impl Worker {
     fn handle_reset(&mut self, key: Key, reason: ResetReason) {
         self.detach_stream(key);
         let stream = &mut *self.streams[key];
-        match (&mut stream.side, &mut stream.connection, reason) {
+        match (&mut stream.side, reason) {
             (Side::Client(client), ..) if reason.is_open_failure() && !client.has_opened() => {
                 client.report_open_failure(reason);
-            }
-            (_, Some(connection), ResetReason::ConnectionReset) => {
-                connection.record_remote_failure(self.now)
             }
             (.., ResetReason::Completed) if stream.receiver.is_end_delivered() => {
                 self.close_stream(key, Ok(()))
             }
-            _ => self.close_stream(key, Err(reason)),
+            _ => self.fail_stream(key, reason),
         }
     }
 

@@ -12,7 +12,10 @@ use finchway_scheduler::priority::{FlowId, Source};
 use mio::event::Event;
 use socket2::SockRef;
 
-use super::{FlowOwner, IO_BUFFER_SIZE, SocketOwner, Worker, stream::StreamState};
+use super::{
+    FlowOwner, IO_BUFFER_SIZE, SocketOwner, Worker,
+    stream::{Side, StreamState},
+};
 use crate::{
     Pacing,
     receive_buffer::{KERNEL_BUFFER_BYTES, ReceiveBuffer},
@@ -59,8 +62,8 @@ enum Failure {
     Local,
     /// The socket failed after its peer had closed it, so its unread bytes are complete.
     LocalAfterEnd,
-    /// The socket at the other end of the stream failed.
-    Remote,
+    /// The other end of the stream has failed, or cannot be reached.
+    Remote(ResetReason),
 }
 
 impl Connection {
@@ -101,9 +104,13 @@ impl Connection {
         }
     }
 
-    pub fn record_remote_failure(&mut self, now: Instant) {
+    /// Returns whether the socket can still take the data that has been received.
+    pub fn record_remote_failure(&mut self, reason: ResetReason, now: Instant) -> bool {
         self.is_read_finished = true;
-        self.failure = Some((Failure::Remote, now));
+        matches!(
+            self.failure.get_or_insert((Failure::Remote(reason), now)),
+            (Failure::Remote(_), _)
+        )
     }
 
     pub fn close_gracefully(self) {
@@ -123,6 +130,8 @@ impl Connection {
             io::ErrorKind::BrokenPipe => Failure::LocalAfterEnd,
             _ => Failure::Local,
         };
+        self.failure
+            .take_if(|(failure, _)| matches!(failure, Failure::Remote(_)));
         self.failure.get_or_insert((failure, now));
         self.is_readable = true;
         self.is_writable = false;
@@ -130,37 +139,33 @@ impl Connection {
 }
 
 impl StreamState {
-    /// Returns whether the stream has failed, and has passed on the data that preceded the failure
-    /// or run out of time for it. Complete data gets more time for as long as it moves.
-    pub fn is_failure_flushed(&self, now: Instant) -> bool {
-        let Some(
-            connection @ Connection {
-                failure: Some((failure, failed_at)),
-                ..
-            },
-        ) = &self.connection
-        else {
-            return false;
+    /// Returns the reason if the stream has failed, and has passed on the data that preceded the
+    /// failure or run out of time for it. Complete data gets more time for as long as it moves.
+    pub fn find_flushed_failure(&self, now: Instant) -> Option<ResetReason> {
+        let connection = self.connection.as_ref()?;
+        let (failure, failed_at) = connection.failure?;
+        let has_timed_out = |has_complete_data: bool| {
+            now - failed_at >= FLUSH_TIMEOUT
+                && (!has_complete_data || now - self.last_progress_at >= FLUSH_TIMEOUT)
         };
-        let (is_flushed, has_complete_data) = if *failure == Failure::Remote {
-            let is_delivered = self.receiver.get_undelivered_bytes() == 0;
-            (
-                is_delivered && connection.read_unconfirmed_bytes() == 0,
-                !is_delivered && self.receiver.is_ended(),
-            )
-        } else {
-            let is_sent = self.sender.get_unsent_bytes() == 0 && !self.sender.has_messages();
-            (
-                is_sent && connection.is_read_finished,
-                *failure == Failure::LocalAfterEnd,
-            )
+        let Failure::Remote(reason) = failure else {
+            let is_sent = connection.is_read_finished
+                && self.sender.get_unsent_bytes() == 0
+                && !self.sender.has_messages();
+            return (is_sent || has_timed_out(failure == Failure::LocalAfterEnd))
+                .then_some(ResetReason::ConnectionReset);
         };
-        let waiting_since = if has_complete_data {
-            self.last_progress_at.max(*failed_at)
-        } else {
-            *failed_at
+        let is_delivered =
+            self.receiver.get_undelivered_bytes() == 0 && connection.read_unconfirmed_bytes() == 0;
+        // The client has acknowledged its undelivered data, so it waits for the application without
+        // a limit, unless that is itself blocked in a write.
+        let may_discard = || match self.side {
+            Side::Client(_) => rustix::io::ioctl_fionread(&connection.socket)
+                .is_ok_and(|byte_count| byte_count as usize >= MIN_READ_SIZE),
+            Side::Far(_) => true,
         };
-        is_flushed || now - waiting_since >= FLUSH_TIMEOUT
+        (is_delivered || (has_timed_out(self.receiver.is_ended()) && may_discard()))
+            .then_some(reason)
     }
 
     pub fn can_deliver_data(&self) -> bool {

@@ -206,3 +206,23 @@ async fn restarted_exit_resets_a_resumed_stream() {
         StreamEvent::Closed(Err(ResetReason::UnknownToken))
     );
 }
+
+#[tokio::test]
+async fn received_data_precedes_the_reset_of_an_abandoned_stream() {
+    let network = Network::start(&DataPathSettings::default()).await;
+    let circuit = network.build_circuit().await;
+    let (stream, mut application, mut server) = network.open_stream(&circuit).await;
+    let download = generate_payload(4, 250 << 10);
+    server.write_all(&download).await.unwrap();
+    wait_until(|| network.client.get_status().received_bytes >= 250 << 10).await;
+
+    let abort = tokio::spawn(stream.abort());
+    wait_until(|| network.relays[2].data_path.get_status().stream_count == 0).await;
+    let mut received = Vec::new();
+    let error = application.read_to_end(&mut received).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::ConnectionReset);
+    // `received_bytes` includes the overhead of cells and TLS.
+    assert!(received.len() >= 210 << 10, "{} bytes", received.len());
+    assert!(download.starts_with(&received));
+    assert!(abort.await.unwrap().is_none());
+}
