@@ -17,7 +17,7 @@ Cells show bulk Mbit/s and the interactive added p99 in ms.
 | `typing-1000` (typing p50) | not run | 30.0, 2,557 | 32.1, 75 |
 
 Scaled to equal link use, the invalid run carries 37.3 Mbit/s: 11% less than with both sizes, and below 0.80 of the link.
-`home-relay` agrees, at 9% less.
+`home-relay` agrees, at 9% less. (Its delays at that commit include a bug; see [destination-windows.md](destination-windows.md).)
 
 ## Decision
 

@@ -25,6 +25,10 @@ memory and not 256 or more.
 One consequence was not obvious. A slow download that is read 16 KiB at a time never exceeds the low-rate bucket. So
 bytes are now counted when they reach the kernel (`FIONREAD`), which also charges their ACKs at the right time.
 
+That change caused a regression which we first overlooked: `home-relay` went from 12 to 81 ms of added p99. An upload
+that waits for stream credit leaves its circuit idle, and when the credit came, its bytes had been counted long ago, so it
+ran as interactive. A stream with a backlog now marks its circuit when it gets credit; the figure is 12 ms again.
+
 ## Result
 
 Commit `dd8c120`, with and without `FINCHWAY_PRIORITY_VARIANT=wide-windows`, two seeds, 4 vCPUs. The wide runs also

@@ -85,6 +85,10 @@ impl ReceiveBuffer {
         self.count_arrivals(rustix::io::ioctl_fionread(socket).unwrap_or(0) as usize)
     }
 
+    pub fn get_unread_bytes(&self) -> usize {
+        self.unread_bytes
+    }
+
     pub fn get_chargeable_bytes(&self) -> usize {
         self.unread_bytes.saturating_sub(KERNEL_BUFFER_BYTES)
     }

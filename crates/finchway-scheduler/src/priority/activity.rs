@@ -42,13 +42,14 @@ pub enum Source {
     Local,
     /// A previous hop, without the backlogged flag.
     Hop,
-    BackloggedHop,
+    /// An origin, here or before a previous hop, that is known to be backlogged.
+    Backlogged,
 }
 
 impl Source {
     pub fn from_hop(is_backlogged: bool) -> Self {
         if is_backlogged {
-            Self::BackloggedHop
+            Self::Backlogged
         } else {
             Self::Hop
         }
@@ -92,7 +93,7 @@ impl Activity {
                     || (is_large_burst && !surge.admit_burst(byte_count, now))
             }
             Source::Hop => false,
-            Source::BackloggedHop => true,
+            Source::Backlogged => true,
         };
         if is_backlogged {
             self.bulk_until = now + BULK_HOLD;

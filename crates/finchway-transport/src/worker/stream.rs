@@ -345,6 +345,15 @@ impl Worker {
                     stream.last_progress_at = self.now;
                 }
                 stream.sender.handle_acknowledgement(offset, credit)?;
+                // While the stream waited for this credit, its circuit looked idle.
+                if credit > 0
+                    && stream.has_send_backlog()
+                    && let Some(attachment) = &stream.attachment
+                {
+                    let flow = self.channels[attachment.channel].flow;
+                    self.scheduler
+                        .record_arrival(flow, 0, Source::Backlogged, self.now);
+                }
             }
             StreamMessage::ReturnCredit(byte_count) => {
                 stream.receiver.handle_returned_credit(byte_count)?

@@ -38,6 +38,8 @@ const READ_SIZE_SPREAD: usize = 16 * 1024;
 /// peer acknowledges that amount promptly.
 const MIN_RESEND_BUFFER: usize = ACKNOWLEDGEMENT_THRESHOLD as usize;
 
+const LOW_RATE_BURST_BYTES: usize = 16 * 1024;
+
 /// Even one byte costs a whole cell, unless it joins bytes that are still unsent.
 const MIN_ARRIVAL_BYTES: usize = CellSize::Small.to_bytes();
 
@@ -166,6 +168,15 @@ impl StreamState {
         };
         (is_delivered || (has_timed_out(self.receiver.is_ended()) && may_discard()))
             .then_some(reason)
+    }
+
+    /// Returns whether more than a low-rate burst waits here and in the kernel.
+    pub fn has_send_backlog(&self) -> bool {
+        let unread_bytes = self
+            .connection
+            .as_ref()
+            .map_or(0, |connection| connection.receive_buffer.get_unread_bytes());
+        unread_bytes > 0 && self.sender.get_unsent_bytes() + unread_bytes > LOW_RATE_BURST_BYTES
     }
 
     pub fn can_deliver_data(&self) -> bool {
