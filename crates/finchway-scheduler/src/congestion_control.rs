@@ -41,14 +41,19 @@ impl CongestionControlSelector {
         if sample.in_flight_segments >= sample.cwnd_segments {
             self.limited_run.get_or_insert((now, now)).1 = now;
         }
-        let selection = match self.limited_run {
-            Some((first, latest)) if latest - first >= LIMITED_TIMEOUT => {
-                CongestionControl::HostDefault
+        let is_limited = self
+            .limited_run
+            .is_some_and(|(first, latest)| latest - first >= LIMITED_TIMEOUT);
+        self.selection = match self.selection {
+            CongestionControl::Reno if is_limited => CongestionControl::HostDefault,
+            CongestionControl::HostDefault if now - lost_at >= LOSS_FREE_TIMEOUT => {
+                CongestionControl::Reno
             }
-            None if now - lost_at >= LOSS_FREE_TIMEOUT => CongestionControl::Reno,
-            _ => self.selection,
+            _ => return None,
         };
-        (std::mem::replace(&mut self.selection, selection) != selection).then_some(selection)
+        // Each selection gets its full timeout.
+        (self.limited_run, self.lost_at) = (None, Some(now));
+        Some(self.selection)
     }
 }
 
@@ -77,7 +82,7 @@ mod tests {
             changes,
             [
                 (55, CongestionControl::HostDefault),
-                (250, CongestionControl::Reno)
+                (255, CongestionControl::Reno)
             ]
         );
     }

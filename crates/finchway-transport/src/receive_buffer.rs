@@ -22,6 +22,9 @@ const NARROW_WINDOW_BYTES: usize = 16 * 1024;
 /// A stream that has received less than this was not limited by the narrow window.
 const MIN_BYTES_TO_WIDEN: usize = NARROW_WINDOW_BYTES / 2;
 
+/// The window widens in steps, because each step arrives as one burst in this node's downlink.
+const ARRIVED_BYTES_PER_WINDOW_BYTE: usize = 5;
+
 /// The kernel's buffer for each direction of a stream's socket, outside `max_queue_memory`.
 ///
 /// A nearby peer's receive buffer stays at this size. A distant peer needs autotuning to reach its
@@ -42,6 +45,11 @@ pub async fn connect_destination(address: SocketAddr) -> io::Result<tokio::net::
         enable_buffer_autotuning(&socket)?;
     }
     socket.connect(address).await
+}
+
+fn resize_window(socket: &TcpStream, byte_count: usize) -> io::Result<()> {
+    SockRef::from(socket).set_recv_buffer_size(byte_count / 2)?;
+    set_window_clamp(socket, byte_count)
 }
 
 #[derive(Default)]
@@ -70,7 +78,10 @@ impl ReceiveBuffer {
         if self.is_wide || self.arrived_bytes < MIN_BYTES_TO_WIDEN {
             return Ok(());
         }
-        self.widen_window(socket)
+        match 2 * NARROW_WINDOW_BYTES + self.arrived_bytes / ARRIVED_BYTES_PER_WINDOW_BYTE {
+            KERNEL_BUFFER_BYTES.. => self.widen_window(socket),
+            byte_count => resize_window(socket, byte_count),
+        }
     }
 
     /// Returns how many of `byte_count` bytes that were just read are new arrivals.
@@ -102,8 +113,7 @@ impl ReceiveBuffer {
 
     fn widen_window(&mut self, socket: &TcpStream) -> io::Result<()> {
         self.is_wide = true;
-        SockRef::from(socket).set_recv_buffer_size(KERNEL_BUFFER_BYTES / 2)?;
-        set_window_clamp(socket, KERNEL_BUFFER_BYTES)?;
+        resize_window(socket, KERNEL_BUFFER_BYTES)?;
         if read_tcp_info(socket)?.min_rtt >= NEARBY_RTT {
             // An older kernel keeps the fixed size.
             let _ = enable_buffer_autotuning(socket);

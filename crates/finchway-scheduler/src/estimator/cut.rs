@@ -8,6 +8,8 @@ use super::{DelaySample, RESTART_RATIO};
 const DRAIN_LOOP_COUNT: u32 = 3;
 /// Lowest share of the link rate while a queue drains.
 const MIN_DRAIN_RATIO: f64 = 0.5;
+/// A smaller fall of the drain rate is an error of measurement.
+const EFFECTIVE_RATIO: f64 = 0.88;
 /// The resolution of a delay sample.
 const DELAY_ERROR: Duration = Duration::from_millis(1);
 
@@ -20,6 +22,9 @@ pub(super) struct Cut {
     /// The rate of the traffic that built the queue.
     sent_rate: f64,
     peak_delay: Duration,
+    peak_drain_rate: f64,
+    /// Whether the traffic has fallen. TCP's windows may have held it below the new rate already.
+    pub is_effective: bool,
     /// The sample that revealed the queue.
     first_sample: DelaySample,
 }
@@ -39,6 +44,8 @@ impl Cut {
             sent_rate,
 
             peak_delay: Duration::ZERO,
+            peak_drain_rate: 0.0,
+            is_effective: false,
         }
     }
 
@@ -49,6 +56,8 @@ impl Cut {
         queue_delay: Duration,
         loop_delay: Duration,
     ) -> f64 {
+        self.peak_drain_rate = self.peak_drain_rate.max(drain_rate);
+        self.is_effective = drain_rate < EFFECTIVE_RATIO * self.peak_drain_rate;
         // A slower link builds a proportionally longer queue before the cut takes effect. Without
         // this bound, a delay with another cause makes `drain_rate` follow each cut down to zero.
         self.peak_delay = self.peak_delay.max(queue_delay);

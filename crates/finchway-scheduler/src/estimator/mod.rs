@@ -68,7 +68,7 @@ const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_UPDATE_LATENESS: Duration = Duration::from_millis(20);
 
 /// Share of the capacity claimed against another sender.
-const COMPETING_SHARE: f64 = 0.5;
+const COMPETING_SHARE: f64 = 0.55;
 /// The capacity cannot be measured beside another sender, and after this time it is out of date.
 const CAPACITY_LIFETIME: Duration = Duration::from_secs(120);
 /// Relative growth per second against another sender while the capacity is unknown.
@@ -191,13 +191,11 @@ impl UplinkEstimator {
 
         let loss_interval = Duration::from_millis(250) + self.filter.mean_rtt;
         let has_excess_loss = self.loss.detect_excess_loss(counters, loss_interval, now);
-        // On a link far below the initial rate, TCP's windows bound the queue and so the first cut.
-        let is_cut_ineffective = !self.is_binding()
-            && self.history.capacity.is_none()
+        let is_cut_overdue = !self.is_binding()
             && self
                 .congestion
                 .as_ref()
-                .is_some_and(|congestion| congestion.get_duration() > 2 * loss_interval);
+                .is_some_and(|congestion| congestion.get_duration() > loss_interval);
         match self.phase {
             Phase::Grow { .. }
                 if has_excess_loss && now - self.history.measured_at > 2 * loss_interval =>
@@ -210,7 +208,9 @@ impl UplinkEstimator {
             Phase::Drain(cut) if self.filter.is_stale(now) => {
                 self.restart_growth(cut.link_rate, now)
             }
-            Phase::Drain(ref mut cut) if has_excess_loss || is_cut_ineffective => {
+            Phase::Drain(ref mut cut)
+                if has_excess_loss || (is_cut_overdue && !cut.is_effective) =>
+            {
                 cut.limit_to_delivered_rate(self.loss.delivered_rate);
                 self.base_delay.end_constant_run();
             }
@@ -399,9 +399,10 @@ impl UplinkEstimator {
         self.phase = Phase::Drain(cut);
 
         let has_capacity = self.history.capacity.is_some();
-        if self
-            .base_delay
-            .adopt_constant_delay(delay, threshold, loop_delay, has_capacity, now)
+        if (cut.is_effective || self.is_binding())
+            && self
+                .base_delay
+                .adopt_constant_delay(delay, threshold, loop_delay, has_capacity, now)
         {
             self.undo_cut(cut);
         }
