@@ -11,7 +11,7 @@ use std::{
 
 use finchway_protocol::{
     reason::{ResetReason, TeardownReason},
-    stream::ACKNOWLEDGEMENT_THRESHOLD,
+    stream::{ACKNOWLEDGEMENT_DELAY, ACKNOWLEDGEMENT_THRESHOLD},
 };
 
 use super::Worker;
@@ -30,9 +30,8 @@ const MAX_BATCHED_SOCKETS: usize = 100;
 /// Bounds a lag sample, so that one pause of the process is not taken for overload.
 const MAX_LAG_SAMPLE: Duration = Duration::from_millis(100);
 
-/// Holders of less memory are closed last: an interactive stream is acknowledged lazily, so its few
-/// bytes look old.
-const SMALL_HOLDING_BYTES: usize = ACKNOWLEDGEMENT_THRESHOLD as usize;
+/// Holders of no more than an interactive burst are closed last.
+const SMALL_HOLDING_BYTES: usize = 20 * 1024;
 
 const MEMORY_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -148,6 +147,10 @@ impl Worker {
             .collect();
         holders.sort_by_cached_key(|&(waiting_since, used, ref holder)| {
             let wait = self.now.saturating_duration_since(waiting_since);
+            // `used` is a buffer's capacity, which is up to twice its content.
+            let is_acknowledged_lazily = (used as u64) < 2 * ACKNOWLEDGEMENT_THRESHOLD;
+            let normal_wait =
+                NORMAL_WAIT + ACKNOWLEDGEMENT_DELAY * u32::from(is_acknowledged_lazily);
             let transferred_bytes = match *holder {
                 MemoryHolder::Channel(_) => 0,
                 MemoryHolder::Stream(key) => {
@@ -157,7 +160,7 @@ impl Worker {
             };
             (
                 used < SMALL_HOLDING_BYTES,
-                Reverse(wait.max(NORMAL_WAIT)),
+                Reverse(wait.saturating_sub(normal_wait)),
                 transferred_bytes,
                 waiting_since,
             )
