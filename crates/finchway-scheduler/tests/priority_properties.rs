@@ -24,7 +24,7 @@ const WRITE_SIZE: usize = 4096;
 const STEP: Duration = Duration::from_millis(20);
 /// More cells than any test sends.
 const ENDLESS_CELL_COUNT: usize = 1 << 22;
-/// The uplink rate for which a relay admits one circuit.
+/// Below the uplink rate for which a relay admits one circuit.
 const RATE_PER_CIRCUIT: u64 = 2560;
 
 struct Flow {

@@ -7,9 +7,9 @@ use std::time::Duration;
 use finchway_protocol::reason::RefusalReason;
 use finchway_transport::Load;
 
-/// Five small cells a second. If every circuit wakes at once, each of three hops serves them all
-/// within a third of a second, TLS and TCP overhead included.
-const UPLINK_RATE_PER_CIRCUIT: u64 = 2560;
+/// Seven small cells a second. If every circuit wakes at once, the requests, the ACKs to their
+/// destinations and a first cell each still cross three hops within a second.
+const UPLINK_RATE_PER_CIRCUIT: u64 = 3584;
 
 /// Priority cannot shorten a queue that low-rate circuits form among themselves.
 const MAX_INTERACTIVE_PERCENT: u64 = 70;
@@ -137,7 +137,7 @@ mod tests {
         resources.load.uplink_capacity = Some(6_250_000);
         assert_eq!(
             resources.compute_circuit_capacity(),
-            (2441, RefusalReason::Bandwidth)
+            (1743, RefusalReason::Bandwidth)
         );
         resources.load.queue_memory = 500 << 20;
         assert_eq!(

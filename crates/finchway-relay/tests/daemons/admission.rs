@@ -56,7 +56,7 @@ async fn max_circuits_is_a_ceiling() {
 
 #[tokio::test]
 async fn the_uplink_limits_circuits() {
-    let limit = |settings: &mut RelaySettings| settings.data_path.bandwidth_rate = Some(128_000);
+    let limit = |settings: &mut RelaySettings| settings.data_path.bandwidth_rate = Some(50 * 3584);
     assert_eq!(
         check_capacity_limit(RefusalReason::Bandwidth, limit).await,
         50

@@ -80,7 +80,7 @@ async fn run_case(case: Case, network: &Network) -> Result<()> {
             return stall::stall_link(network, LinkStall::ZeroWindow, 1000).await;
         }
         Case::MaxCircuits => Flood::new("max_circuits = 500", 5000),
-        Case::Bandwidth => Flood::new("", 24_410),
+        Case::Bandwidth => Flood::new("", 17_430),
         Case::Memory => Flood::new("max_queue_memory = '8 MiB'", 17_000),
         Case::InteractiveLoad => Flood {
             typing_count: 18,
