@@ -63,7 +63,7 @@ const RELAYS_PER_SERVER: usize = 13;
 #[derive(Debug, clap::Args)]
 pub struct GenerateArguments {
     /// The number of relays
-    #[arg(long, value_name = "N", default_value_t = 6500, value_parser = parse_count(20, 65_000))]
+    #[arg(long, value_name = "N", default_value_t = 6500, value_parser = parse_count(34, 65_000))]
     relays: usize,
     /// The number of clients, each with one long-lived stream
     #[arg(long, value_name = "N", default_value_t = 60_000, value_parser = parse_count(100, 150_000))]
@@ -352,7 +352,7 @@ mod tests {
 
     #[test]
     fn every_size_has_the_requested_counts_and_the_minimum_uplink() {
-        for (relay_count, client_count) in [(20, 100), (77, 1234), (6500, 60_000)] {
+        for (relay_count, client_count) in [(34, 100), (77, 1234), (6500, 60_000)] {
             let scenario = load_scenario(relay_count, client_count, 10);
             let rates = list_sorted_megabits(&scenario);
             assert_eq!((rates.len(), rates[0]), (relay_count, MIN_UPLINK_MEGABITS));

@@ -190,6 +190,27 @@ mod tests {
     }
 
     #[test]
+    fn machine_faults_hit_all_daemons_of_distinct_machines() {
+        let text = r#"
+            nodes = [{ name = "relay", count = 60 }, { name = "server", kind = "server", count = 20 }]
+            machine_faults = [{ at = "1 s", kind = "kill", percent = 10 }, { at = "2 s", kind = "cut", percent = 1 }]
+        "#;
+        let mut kinds_by_machine = [const { Vec::new() }; 20];
+        for fault in build_schedule(
+            &toml::from_str(text).unwrap(),
+            1,
+            Placement { machine_count: 20 },
+        ) {
+            let node_index: usize = fault.node.strip_prefix("relay").unwrap().parse().unwrap();
+            kinds_by_machine[node_index % 20].push(fault.kind);
+        }
+        kinds_by_machine.sort();
+        let expected = [FaultKind::Kill, FaultKind::Kill, FaultKind::Cut].map(|kind| [kind; 3]);
+        assert!(kinds_by_machine[16].is_empty());
+        assert_eq!(kinds_by_machine[17..], expected);
+    }
+
+    #[test]
     fn random_faults_respect_max_concurrent_and_never_share_a_node() {
         let schedule = build_schedule(&create_scenario(), 1, ONE_MACHINE);
         assert!(schedule.len() > 100);

@@ -77,6 +77,7 @@ impl<'a> Disruptions<'a> {
                         disruptions.extend(attachment.faults.iter().map(|&(position, fault)| {
                             attachment.assess_fault(position, fault, &load)
                         }));
+                        disruptions.extend(attachment.find_loss_while_detached(topology, &load));
                     }
                 }
             }
@@ -228,6 +229,30 @@ impl<'a> Attachment<'a> {
                 .filter(|_| !has_survived),
             flow,
         }
+    }
+
+    /// Returns the fault, if any, that ended the stream's client or far end after this stay and
+    /// before the next, when no circuit connected the stream to it.
+    fn find_loss_while_detached(
+        &self,
+        topology: &Topology<'a>,
+        load: &LoadIndex<'a>,
+    ) -> Option<Disruption<'a>> {
+        self.later_changes
+            .first()
+            .filter(|change| change.kind == StreamChange::Detached)?;
+        let end_time = self
+            .later_changes
+            .get(1)
+            .map_or(self.history_end_time, |change| change.time);
+        let faults = topology.list_faults_on_path(&self.path).into_iter();
+        faults
+            .filter(|(_, fault)| (self.period.end..end_time).contains(&fault.period.start))
+            .map(|(position, fault)| Disruption {
+                teardown_delay: None,
+                ..self.assess_fault(position, fault, load)
+            })
+            .find(Disruption::is_fatal)
     }
 
     /// A later fault on the same circuit can swallow the teardown, so the delay counts from the last.
