@@ -261,13 +261,18 @@ impl State {
         })
     }
 
+    /// A stream that is open outlasts the absence of its exits from the directory, so only a new
+    /// one fails for lack of an exit.
     fn select_path(&mut self, query: &Query<'_>) -> Result<Option<Path>, LeaseError> {
+        let is_new_stream = query.requirement.purpose == Purpose::Open;
         for avoidance in AVOIDANCE_LEVELS {
             match self.select_path_avoiding(query, avoidance) {
                 Ok(path) if self.may_use_guard(path[0].identity) => return Ok(Some(path)),
                 Ok(_) | Err(PathError::NoPath) => {}
-                Err(PathError::NoDirectory) => return Ok(None),
-                Err(PathError::NoExitAllows) => return Err(LeaseError::NoExitAllows),
+                Err(PathError::NoExitAllows) if is_new_stream => {
+                    return Err(LeaseError::NoExitAllows);
+                }
+                Err(PathError::NoDirectory | PathError::NoExitAllows) => return Ok(None),
             }
         }
         let rejected_exits = &query.requirement.rejected_exits;
@@ -275,7 +280,10 @@ impl State {
             is_relay_usable: &|relay| !rejected_exits.contains(relay),
             ..query.requirement.to_path_request(query.view)
         };
-        if !rejected_exits.is_empty() && self.selector.select_path(query.view, &request).is_err() {
+        if is_new_stream
+            && !rejected_exits.is_empty()
+            && self.selector.select_path(query.view, &request).is_err()
+        {
             return Err(LeaseError::NoExitAllows);
         }
         Ok(None)

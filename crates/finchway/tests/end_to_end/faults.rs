@@ -114,6 +114,27 @@ fn request_that_may_have_been_delivered_gets_no_failure_reply() {
     assert!(response.starts_with(b"HTTP/1.1 200"));
 }
 
+#[test]
+fn stream_to_an_endpoint_waits_until_an_exit_allows_it_again() {
+    let service_address = start_echo_server();
+    let testnet = Testnet::start_with_endpoint(service_address);
+    let stream = testnet.open_stream("service.finch:1");
+    let exit = testnet.get_node("exit0");
+    edit_config(exit, r#"exit_policy = ["accept 127.0.0.0/8:1"]"#);
+    send_signal(exit.pid, Signal::KILL);
+    wait_until("the exit exits", || !is_running(exit.pid));
+    let restarted_exit = BackgroundProcess::start_daemon("relay", &exit.config);
+    // The request is held until the client has the new policy.
+    let mut connect = testnet.create_connect_command("service.finch", 1);
+    assert_contains(&connect.read_error(1), "exit policy");
+    // Longer than the resume's backoff, so that it meets the new policy too.
+    thread::sleep(Duration::from_secs(1));
+
+    edit_config(exit, r#"exit_policy = ["accept 127.0.0.0/8:*"]"#);
+    send_signal(restarted_exit.get_pid(), Signal::HUP);
+    assert_echoes(&stream, b"resumed");
+}
+
 /// Asserts the checks that do not depend on the machine's speed.
 #[test]
 fn seeded_random_faults_lose_and_repeat_nothing() {

@@ -117,7 +117,7 @@ impl Testnet {
     }
 
     /// Opens a stream with HTTP CONNECT.
-    pub fn open_stream(&self, destination: SocketAddr) -> TcpStream {
+    pub fn open_stream(&self, destination: impl std::fmt::Display) -> TcpStream {
         let mut stream = TcpStream::connect(self.get_proxy_address()).unwrap();
         stream.set_read_timeout(Some(TIMEOUT)).unwrap();
         stream.set_write_timeout(Some(TIMEOUT)).unwrap();
