@@ -27,6 +27,8 @@ pub struct StreamReceiver {
     received_offset: u64,
     delivered_offset: u64,
     acknowledged_offset: u64,
+    /// The highest `acknowledged_offset` on any circuit. The peer may reject a lower one.
+    max_acknowledged_offset: u64,
     /// The acknowledgeable offset when the last acknowledgement was written.
     reported_offset: u64,
     is_ended: bool,
@@ -43,6 +45,7 @@ impl StreamReceiver {
             received_offset: 0,
             delivered_offset: 0,
             acknowledged_offset: 0,
+            max_acknowledged_offset: 0,
             reported_offset: 0,
             is_ended: false,
             acknowledges_on_receipt: false,
@@ -121,13 +124,16 @@ impl StreamReceiver {
         unconfirmed_bytes: u64,
         writer: &mut PayloadWriter<'_>,
     ) {
-        let offset = self.get_acknowledgeable_offset()
-            - unconfirmed_bytes.min(self.get_unacknowledged_bytes());
+        let offset = self
+            .get_acknowledgeable_offset()
+            .saturating_sub(unconfirmed_bytes)
+            .max(self.max_acknowledged_offset);
         let credit = self.unsent_credit;
         let has_news = offset > self.acknowledged_offset || credit > 0;
         let message = Message::Stream(id, StreamMessage::Acknowledge { offset, credit });
         if !has_news || writer.append_message(&message) {
             self.acknowledged_offset = offset;
+            self.max_acknowledged_offset = offset;
             self.reported_offset = self.get_acknowledgeable_offset();
             self.unsent_credit = 0;
         }

@@ -274,3 +274,41 @@ proptest! {
         prop_assert!(model.receiver.handle_data(&[0; WINDOW as usize + 1]).is_err());
     }
 }
+
+#[test]
+fn acknowledgement_does_not_regress_when_the_socket_fails_after_a_resume() {
+    use Operation::*;
+
+    let mut model = Model::new(0);
+    let byte_count = WINDOW as usize;
+    let transfer = [
+        Push(byte_count),
+        Send {
+            payload_size: 2000,
+            cell_count: 3,
+        },
+        Receive { cell_count: 3 },
+        Deliver(byte_count),
+    ];
+    let acknowledgement = [SendAcknowledgement, ReceiveAcknowledgement];
+    for operation in [
+        &transfer[..],
+        &[Confirm(WINDOW.into())],
+        &acknowledgement,
+        &[Resume],
+        &transfer,
+    ]
+    .concat()
+    {
+        model.apply_operation(&operation);
+    }
+    let mut payload = vec![0; 32];
+    model.receiver.write_acknowledgement(
+        STREAM_ID,
+        u64::MAX,
+        &mut PayloadWriter::new(&mut payload),
+    );
+    model.acknowledgement_payloads.push_back(payload);
+    model.apply_operation(&ReceiveAcknowledgement);
+    assert_eq!(model.sender.get_acknowledged_offset(), u64::from(WINDOW));
+}
