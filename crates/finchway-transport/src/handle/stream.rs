@@ -1,4 +1,4 @@
-use std::{io, net::TcpStream, sync::Arc};
+use std::{io, net::TcpStream, sync::Arc, time::Duration};
 
 use finchway_protocol::{
     message::{StreamToken, Target},
@@ -150,6 +150,8 @@ impl PendingStream {
         pacing: Pacing,
         permit: Permit,
     ) -> io::Result<()> {
+        // If the stream has been reset meanwhile, the destination must not see an end of file.
+        SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
         let socket = Arc::new(socket.into_std()?);
         self.rejection = None;
         self.shared.post_to_stream(self.token, move |worker, key| {

@@ -10,7 +10,7 @@ use std::{
 use finchway_protocol::{cell::CellSize, reason::ResetReason, stream::ACKNOWLEDGEMENT_THRESHOLD};
 use finchway_scheduler::priority::{FlowId, Source};
 use mio::event::Event;
-use socket2::SockRef;
+use socket2::{SockRef, TcpKeepalive};
 
 use super::{
     FlowOwner, IO_BUFFER_SIZE, SocketOwner, Worker,
@@ -46,6 +46,10 @@ const MIN_ARRIVAL_BYTES: usize = CellSize::Small.to_bytes();
 /// How long data that preceded a failure may wait to be passed on before the reset follows.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A peer that has closed its socket looks like one that has closed only its sending direction. If
+/// the stream then stays silent, only a keepalive probe shows that the peer is gone.
+const HALF_CLOSED_KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(30));
+
 pub(super) struct Connection {
     socket: Arc<TcpStream>,
     pacing: Pacing,
@@ -54,6 +58,7 @@ pub(super) struct Connection {
     is_readable: bool,
     is_writable: bool,
     is_read_finished: bool,
+    has_keepalive: bool,
     failure: Option<(Failure, Instant)>,
     pub receive_buffer: ReceiveBuffer,
 }
@@ -77,6 +82,7 @@ impl Connection {
             is_readable: false,
             is_writable: true,
             is_read_finished: false,
+            has_keepalive: false,
             failure: None,
             receive_buffer: ReceiveBuffer::default(),
         }
@@ -113,6 +119,13 @@ impl Connection {
             self.failure.get_or_insert((Failure::Remote(reason), now)),
             (Failure::Remote(_), _)
         )
+    }
+
+    pub fn enable_keepalive(&mut self) {
+        self.has_keepalive = self.has_keepalive
+            || SockRef::from(&self.socket)
+                .set_tcp_keepalive(&HALF_CLOSED_KEEPALIVE)
+                .is_ok();
     }
 
     pub fn close_gracefully(self) {

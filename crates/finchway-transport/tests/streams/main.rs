@@ -226,3 +226,34 @@ async fn received_data_precedes_the_reset_of_an_abandoned_stream() {
     assert!(download.starts_with(&received));
     assert!(abort.await.unwrap().is_none());
 }
+
+#[tokio::test]
+async fn stream_reset_while_connecting_is_no_end_of_file() {
+    let network = Network::start(&DataPathSettings::default()).await;
+    let (circuit, exit) = (network.build_circuit().await, &network.relays[2]);
+    let connect_guard = exit.connect_lock.lock().await;
+    let (mut stream, _application) = network.create_stream(b"partial").await;
+    stream.attach_to(&circuit);
+    wait_until(|| exit.data_path.get_status().stream_count == 1).await;
+    drop(stream);
+    wait_until(|| exit.data_path.get_status().stream_count == 0).await;
+    drop(connect_guard);
+
+    let (mut server, _) = network.destination.accept().await.unwrap();
+    let error = server.read(&mut [0]).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::ConnectionReset);
+}
+
+/// The kernel answers probes for a closed socket for a minute, so this checks only that they start.
+#[tokio::test]
+async fn application_that_sent_its_end_of_file_is_probed() {
+    let network = Network::start(&DataPathSettings::default()).await;
+    let (socket, application) = network::connect_sockets().await;
+    let observed_socket = socket2::SockRef::from(&socket).try_clone().unwrap();
+    let circuit = network.build_circuit().await;
+    let mut stream = network.create_stream_for(socket, b"");
+    stream.attach_to(&circuit);
+    assert!(!observed_socket.keepalive().unwrap());
+    drop(application);
+    wait_until(|| observed_socket.keepalive().unwrap()).await;
+}

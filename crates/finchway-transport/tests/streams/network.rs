@@ -30,6 +30,8 @@ pub struct Relay {
     pub data_path: DataPath,
     /// One per extension, so that successive circuits land on different workers.
     pub outbound_links: Mutex<Vec<Link>>,
+    /// A test holds this to delay connections to destinations.
+    pub connect_lock: tokio::sync::Mutex<()>,
     address: SocketAddr,
     identity: Identity,
     onion_key: OnionKey,
@@ -70,21 +72,18 @@ impl Network {
 
     /// Returns a detached stream to `destination`, and the application's socket.
     pub async fn create_stream(&self, early_data: &[u8]) -> (Stream, TcpStream) {
-        let listener = bind_listener().await;
-        let application = TcpStream::connect(listener.local_addr().unwrap())
-            .await
-            .unwrap();
-        let (socket, _) = listener.accept().await.unwrap();
+        let (socket, application) = connect_sockets().await;
+        (self.create_stream_for(socket, early_data), application)
+    }
+
+    pub fn create_stream_for(&self, socket: TcpStream, early_data: &[u8]) -> Stream {
         let target = Target {
             host: "127.0.0.1".into(),
             port: self.destination.local_addr().unwrap().port(),
         };
-        (
-            self.client
-                .create_stream(socket, target, early_data.to_vec(), Vec::new())
-                .unwrap(),
-            application,
-        )
+        self.client
+            .create_stream(socket, target, early_data.to_vec(), Vec::new())
+            .unwrap()
     }
 
     /// Returns an open stream with the application's and the destination's socket.
@@ -113,6 +112,7 @@ impl Relay {
         let relay = Arc::new(Self {
             data_path: DataPath::start(settings).unwrap(),
             outbound_links: Mutex::default(),
+            connect_lock: Default::default(),
             address: listener.local_addr().unwrap(),
             identity: key.get_identity(),
             onion_key: OnionKey::generate(),
@@ -159,6 +159,7 @@ impl Relay {
                 }
                 CircuitEvent::Message(message) => panic!("unexpected {message:?}"),
                 CircuitEvent::StreamRequested(pending) => {
+                    drop(self.connect_lock.lock().await);
                     match TcpStream::connect((pending.target.host.as_str(), pending.target.port))
                         .await
                     {
@@ -195,4 +196,13 @@ async fn open_link(data_path: &DataPath, address: SocketAddr, identity: Identity
 
 async fn bind_listener() -> TcpListener {
     TcpListener::bind("127.0.0.1:0").await.unwrap()
+}
+
+pub async fn connect_sockets() -> (TcpStream, TcpStream) {
+    let listener = bind_listener().await;
+    let application = TcpStream::connect(listener.local_addr().unwrap())
+        .await
+        .unwrap();
+    let (socket, _) = listener.accept().await.unwrap();
+    (socket, application)
 }
