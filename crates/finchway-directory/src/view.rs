@@ -37,8 +37,11 @@ impl NetworkView {
             .chunk_by(|first, second| first.entry.record.identity == second.entry.record.identity)
             .filter_map(|votes| count_votes(votes, majority))
             .filter(|entry| {
-                let mut addresses = entry.record.addresses.iter();
-                addresses.all(|address| settings.allows_address(address))
+                let addresses = &entry.record.addresses;
+                !addresses.is_empty()
+                    && addresses
+                        .iter()
+                        .all(|address| settings.allows_address(address))
             });
         Self::from_entries(entries.collect(), settings.testing_network)
     }

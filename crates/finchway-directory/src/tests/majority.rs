@@ -172,3 +172,13 @@ async fn saved_lists_survive_a_restart_unless_damaged() {
         assert_eq!(open_store().get_view().get_relay_count(), 0, "byte {index}");
     }
 }
+
+#[test]
+fn relay_without_an_address_is_not_used() {
+    let record = RelayRecord {
+        addresses: Vec::new(),
+        ..create_record(0)
+    };
+    let view = combine_lists(vec![vec![create_entry(record, 100)]], 1);
+    assert_eq!(view.get_relay_count(), 0);
+}
