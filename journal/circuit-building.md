@@ -37,7 +37,7 @@ instead would make some stream pay for each probe.
 
 ## One probe for all waiting streams
 
-Failures are kept per relay and per link, not per stream. 600 streams wanted a circuit each, and the
+Failures are kept per relay and per link, not per stream. 600 streams needed a circuit each, and the
 three middles had room for 60:
 
 | Retry policy | Refusals in the run |

@@ -17,6 +17,9 @@ pub struct Rate {
 }
 
 impl Rate {
+    /// A lower rate cannot carry one interactive session, and is most likely a wrong unit.
+    pub const MIN_FOR_NODE: Self = Self::from_bits_per_second(64_000);
+
     pub const fn from_bits_per_second(bits_per_second: u64) -> Self {
         Self { bits_per_second }
     }

@@ -4,6 +4,7 @@ mod manifest;
 mod network;
 
 use std::{
+    collections::HashSet,
     fs,
     path::{Path, PathBuf},
     str::FromStr,
@@ -12,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use clap::value_parser;
+use clap::{error::ErrorKind, value_parser};
 use finchway_config::{Address, Rate};
 use finchway_scheduler::SchedulerKind;
 use signal_hook::{
@@ -41,7 +42,7 @@ pub struct UpArguments {
     #[arg(long = "authorities", value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..=15))]
     authority_count: u16,
     /// Each relay's bandwidth_rate, such as "50 Mbit/s"
-    #[arg(long, value_name = "RATE")]
+    #[arg(long, value_name = "RATE", value_parser = parse_bandwidth_rate)]
     bandwidth_rate: Option<Rate>,
     /// Every node's scheduler: paced (the default), kist or fifo
     #[arg(long, value_name = "NAME")]
@@ -49,6 +50,25 @@ pub struct UpArguments {
     /// Start an endpoint that forwards NAME.finch to the service at ADDRESS; repeatable
     #[arg(long = "endpoint", value_name = "NAME=ADDRESS")]
     endpoints: Vec<EndpointArgument>,
+}
+
+impl UpArguments {
+    fn check_endpoint_names(&self) -> Result<(), clap::Error> {
+        let mut names = HashSet::new();
+        for EndpointArgument { name, .. } in &self.endpoints {
+            if !names.insert(name.to_ascii_lowercase()) {
+                let message = format!("--endpoint names {name} more than once\n");
+                return Err(clap::Error::raw(ErrorKind::ValueValidation, message));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn parse_bandwidth_rate(text: &str) -> Result<Rate> {
+    let (rate, minimum) = (text.parse()?, Rate::MIN_FOR_NODE);
+    ensure!(minimum <= rate, "expected at least {minimum}");
+    Ok(rate)
 }
 
 #[derive(Clone, Debug)]
@@ -69,15 +89,18 @@ impl FromStr for EndpointArgument {
             (1..=63).contains(&name.len()) && name.bytes().all(is_label_byte),
             "NAME must be 1 to 63 letters, digits, hyphens or underscores"
         );
+        let forward: Address = address.parse()?;
+        ensure!(forward.0.port() != 0, "the port of ADDRESS must not be 0");
         Ok(Self {
             name: name.to_owned(),
-            forward: address.parse()?,
+            forward,
         })
     }
 }
 
 /// Runs the network until SIGINT or SIGTERM.
 pub fn run_local_network(arguments: &UpArguments) -> Result<()> {
+    arguments.check_endpoint_names()?;
     let mut signals = Signals::new([SIGINT, SIGTERM, SIGCHLD])?;
     let output_directory = &arguments.output_directory;
     let _lock = lock_directory(output_directory)?;

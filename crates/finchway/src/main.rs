@@ -30,6 +30,9 @@ fn main() -> ExitCode {
 }
 
 fn report_error(error: anyhow::Error) -> ExitCode {
+    if let Some(usage_error) = error.downcast_ref::<clap::Error>() {
+        usage_error.exit();
+    }
     let io_error_kind = error.downcast_ref().map(io::Error::kind);
     // As in `finchway status | head -1`, where a message would be noise.
     let is_output_closed =

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Config, KindConfig,
-    sections::{MIN_RATE, check_minimum, locate_invalid_setting},
+    sections::{check_minimum, locate_invalid_setting},
     warn_unless_loopback,
 };
 
@@ -46,7 +46,7 @@ impl KindConfig for RelayConfig {
             file,
             "advertised_bandwidth",
             relay.advertised_bandwidth,
-            MIN_RATE,
+            Rate::MIN_FOR_NODE,
         )?;
         let settings = RelaySettings {
             listen: relay.listen.0.clone(),

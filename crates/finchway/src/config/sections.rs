@@ -11,8 +11,6 @@ use finchway_scheduler::SchedulerKind;
 use finchway_transport::DataPathSettings;
 use serde::{Deserialize, Serialize};
 
-/// A lower rate cannot carry one interactive session, and is most likely a wrong unit.
-pub const MIN_RATE: Rate = Rate::from_bits_per_second(64_000);
 const MIN_QUEUE_MEMORY: Size = Size(1 << 20);
 const MAX_WORKER_THREADS: usize = 64;
 
@@ -95,7 +93,12 @@ impl Default for DataPathConfig {
 impl DataPathConfig {
     pub(super) fn parse(file: &ConfigFile, is_testing_network: bool) -> Result<Self, ConfigError> {
         let mut config: Self = file.parse()?;
-        check_minimum(file, "bandwidth_rate", config.bandwidth_rate, MIN_RATE)?;
+        check_minimum(
+            file,
+            "bandwidth_rate",
+            config.bandwidth_rate,
+            Rate::MIN_FOR_NODE,
+        )?;
         check_minimum(
             file,
             "max_queue_memory",

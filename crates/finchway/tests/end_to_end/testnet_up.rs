@@ -69,3 +69,23 @@ fn keeps_a_directory_that_it_did_not_create() {
     assert_contains(&command.read_error(1), "cannot create node directory");
     assert!(existing_path.exists());
 }
+
+#[test]
+fn rejects_bad_usage_before_it_creates_anything() {
+    let directory = tempfile::tempdir().unwrap();
+    let output_directory = directory.path().join("network");
+    for (arguments, expected_message) in [
+        (&["--bandwidth-rate=1 kbit/s"][..], "at least 64 kbit/s"),
+        (&["--endpoint=git=127.0.0.1:0"], "port"),
+        (
+            &["--endpoint=git=127.0.0.1:1", "--endpoint=Git=127.0.0.1:2"],
+            "more than once",
+        ),
+    ] {
+        let mut command = create_command(FINCHWAY);
+        command.args(["testnet", "up"]).args(arguments);
+        command.arg("--output-directory").arg(&output_directory);
+        assert_contains(&command.read_error(2), expected_message);
+        assert!(!output_directory.exists());
+    }
+}
