@@ -11,7 +11,7 @@
 //! | `channel` | Queues, credit and onion layers of open circuits |
 //! | `setup`, `teardown` | The start and the end of a channel |
 //! | `multiplexer` | Streams into cells and back, where a circuit ends |
-//! | `stream`, `stream_io` | The life cycle of a stream, and its socket |
+//! | `stream_state`, `stream`, `stream_io` | A stream, its life cycle, and its socket |
 //! | `client_end`, `far_end` | Open and resume |
 //! | `write_path` | What is written next |
 //! | `maintenance` | The timer and the memory limit |
@@ -26,6 +26,7 @@ mod setup;
 mod sockets;
 mod stream;
 mod stream_io;
+mod stream_state;
 mod teardown;
 mod write_path;
 
@@ -45,7 +46,7 @@ use self::{
     link::LinkState,
     maintenance::MaintenanceTimer,
     sockets::{SocketOwner, Sockets},
-    stream::StreamState,
+    stream_state::StreamState,
     write_path::FlowOwner,
 };
 use crate::{

@@ -100,8 +100,8 @@ impl Stream {
 
     /// Resets the stream, once the application has read what was received.
     ///
-    /// If it never opened, the application has seen no
-    /// reply, and its socket is returned for the caller to write a failure reply.
+    /// If it never opened, the application has seen no reply, and its socket is returned for the
+    /// caller to write a failure reply.
     pub async fn abort(mut self) -> Option<tokio::net::TcpStream> {
         self.shared.post_to_stream(self.locator, |worker, key| {
             worker.fail_stream(key, ResetReason::ConnectionReset);

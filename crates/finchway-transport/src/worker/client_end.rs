@@ -20,8 +20,8 @@ use tokio::sync::mpsc;
 use super::{
     Worker,
     channel::Channel,
-    stream::{Side, StreamState},
     stream_io::Connection,
+    stream_state::{Side, StreamState},
 };
 use crate::{
     MAX_STREAMS_PER_CIRCUIT, Pacing, StreamEvent, history::StreamChange, shared::Address,

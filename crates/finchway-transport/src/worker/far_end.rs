@@ -15,8 +15,8 @@ use finchway_protocol::{
 
 use super::{
     Worker,
-    stream::{Side, StreamState},
     stream_io::Connection,
+    stream_state::{Side, StreamState},
 };
 use crate::{
     CircuitEvent, Pacing, PendingStream, Permit, shared::Address, stream_registry::Retention,

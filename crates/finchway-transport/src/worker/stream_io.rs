@@ -14,7 +14,7 @@ use socket2::{SockRef, TcpKeepalive};
 
 use super::{
     FlowOwner, IO_BUFFER_SIZE, SocketOwner, Worker,
-    stream::{Side, StreamState},
+    stream_state::{Side, StreamState},
 };
 use crate::{
     Pacing,

@@ -1,0 +1,144 @@
+//! What a stream consists of, and which messages it has to send.
+
+use std::{mem, time::Instant};
+
+use finchway_protocol::{
+    message::{Message, PayloadWriter, StreamId, StreamMessage, StreamToken},
+    stream::{DOWNLOAD_WINDOW, StreamReceiver, StreamSender, UPLOAD_WINDOW},
+};
+
+use super::{ClientEnd, far_end::FarEnd, stream_io::Connection};
+use crate::{
+    history::{Event, History, StreamChange, StreamOffsets, derive_stream_name},
+    memory::Charge,
+    table::Key,
+};
+
+pub(super) struct StreamState {
+    /// The stream's name in the registry. At the far end it is the client's token.
+    pub locator: StreamToken,
+    pub epoch: u32,
+    pub side: Side,
+    pub sender: StreamSender,
+    pub receiver: StreamReceiver,
+    /// `None` while the far end is connecting.
+    pub connection: Option<Connection>,
+    pub attachment: Option<Attachment>,
+    /// Since when the stream has been without a confirmed attachment.
+    pub detached_since: Option<Instant>,
+    /// When a byte last left one of the buffers.
+    pub last_progress_at: Instant,
+    pub last_acknowledged_at: Instant,
+    pub is_acknowledgement_due: bool,
+    pub charge: Charge,
+}
+
+pub(super) enum Side {
+    Client(Box<ClientEnd>),
+    Far(FarEnd),
+}
+
+pub(super) struct Attachment {
+    pub channel: Key,
+    pub id: StreamId,
+    /// The open or its confirmation, until it is sent.
+    pub first_message: Option<StreamMessage<'static>>,
+    /// The client does not know yet where to resume.
+    pub is_awaiting_resume_point: bool,
+    /// The stream is in its multiplexer's `ready_streams`.
+    pub is_ready: bool,
+}
+
+impl StreamState {
+    pub fn new(locator: StreamToken, side: Side, now: Instant) -> Box<Self> {
+        let (send_window, receive_window) = match side {
+            Side::Client(_) => (UPLOAD_WINDOW, DOWNLOAD_WINDOW),
+            Side::Far(_) => (DOWNLOAD_WINDOW, UPLOAD_WINDOW),
+        };
+        let mut receiver = StreamReceiver::new(receive_window, now);
+        if let Side::Client(_) = side {
+            receiver.acknowledge_on_receipt();
+        }
+        Box::new(Self {
+            locator,
+            epoch: 0,
+            side,
+            sender: StreamSender::new(send_window, now),
+            receiver,
+            connection: None,
+            attachment: None,
+            detached_since: Some(now),
+            last_progress_at: now,
+            last_acknowledged_at: now,
+            is_acknowledgement_due: false,
+            charge: Charge::default(),
+        })
+    }
+
+    pub fn record_change(&self, history: &mut History, change: StreamChange) {
+        history.record_event(|| {
+            let (token, is_client) = match &self.side {
+                Side::Client(client) => (client.token, true),
+                Side::Far(_) => (self.locator, false),
+            };
+            let offsets = StreamOffsets {
+                sent: self.sender.get_sent_offset(),
+                acknowledged: self.sender.get_acknowledged_offset(),
+                received: self.receiver.get_received_offset(),
+                delivered: self.receiver.get_delivered_offset(),
+            };
+            let application = self.connection.as_ref().filter(|_| is_client);
+            Event::Stream {
+                stream: derive_stream_name(token),
+                is_client,
+                application_port: application.and_then(Connection::get_peer_port),
+                change,
+                offsets,
+            }
+        });
+    }
+
+    pub fn has_messages(&self) -> bool {
+        let (Some(attachment), Some(_)) = (&self.attachment, &self.connection) else {
+            return false;
+        };
+        let has_acknowledgement =
+            self.is_acknowledgement_due || self.receiver.is_acknowledgement_due();
+        attachment.first_message.is_some()
+            || (!attachment.is_awaiting_resume_point
+                && (has_acknowledgement || self.sender.has_messages()))
+    }
+
+    pub fn write_messages(&mut self, writer: &mut PayloadWriter<'_>, now: Instant) {
+        let (Some(attachment), Some(connection)) = (&mut self.attachment, &self.connection) else {
+            return;
+        };
+        attachment.is_ready = false;
+        let id = attachment.id;
+        attachment
+            .first_message
+            .take_if(|message| writer.append_message(&Message::Stream(id, message.clone())));
+        if attachment.first_message.is_some() || attachment.is_awaiting_resume_point {
+            return;
+        }
+        if mem::take(&mut self.is_acknowledgement_due) || self.receiver.has_unreported_progress() {
+            // The far end acknowledges only what the destination's TCP has acknowledged, and the
+            // client nothing that it can no longer deliver.
+            let unconfirmed_bytes = match self.side {
+                Side::Client(_) if connection.has_failed() => u64::MAX,
+                Side::Client(_) => 0,
+                Side::Far(_) => connection.read_unconfirmed_bytes(),
+            };
+            self.receiver
+                .write_acknowledgement(id, unconfirmed_bytes, writer);
+            self.last_acknowledged_at = now;
+        }
+        self.sender.write_messages(id, writer, now);
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.sender.is_finished()
+            && self.receiver.is_end_delivered()
+            && self.receiver.get_unacknowledged_bytes() == 0
+    }
+}
