@@ -119,7 +119,7 @@ async fn serve_connections(listener: TcpListener, acceptor: Acceptor, publisher:
         tokio::spawn(async move {
             if let Ok(accepted) = acceptor.accept(socket).await {
                 publisher
-                    .serve(accepted.stream, accepted.peer_identity)
+                    .serve_connection(accepted.stream, accepted.peer_identity)
                     .await;
             }
         });

@@ -48,7 +48,7 @@ impl ExitPolicy {
     pub const REJECT_ALL: Self = Self { rules: Vec::new() };
 
     /// Returns whether an exit whose host has `own_addresses` may connect to `destination`.
-    pub fn allows(&self, destination: SocketAddr, own_addresses: &[IpAddr]) -> bool {
+    pub fn allows_destination(&self, destination: SocketAddr, own_addresses: &[IpAddr]) -> bool {
         let address = destination.ip().to_canonical();
         let is_named_by = |rule: &ExitRule| {
             if is_private_address(address) {

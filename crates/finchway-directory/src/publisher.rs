@@ -96,7 +96,7 @@ struct PublisherState {
 
 impl Publisher {
     /// Starts publishing on the current tokio runtime. The relay must already listen, and must pass
-    /// its directory connections to [`Self::serve`], because the authorities connect back at once.
+    /// its directory connections to [`Self::serve_connection`], because the authorities connect back at once.
     pub fn start(
         directory_settings: DirectorySettings,
         settings: DescriptorSettings,
@@ -186,7 +186,7 @@ impl Publisher {
     }
 
     /// Answers one directory connection, or closes it at once if too many are open.
-    pub async fn serve(&self, stream: TlsStream, peer_identity: Option<Identity>) {
+    pub async fn serve_connection(&self, stream: TlsStream, peer_identity: Option<Identity>) {
         let Ok(address) = stream.get_ref().0.peer_addr() else {
             return;
         };

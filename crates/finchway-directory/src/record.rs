@@ -43,7 +43,7 @@ impl RelayRecord {
                 Some(address) => {
                     let own_addresses: Vec<_> = self.addresses.iter().map(SocketAddr::ip).collect();
                     self.exit_policy
-                        .allows((address, port).into(), &own_addresses)
+                        .allows_destination((address, port).into(), &own_addresses)
                 }
             }
     }

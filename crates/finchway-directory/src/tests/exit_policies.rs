@@ -14,7 +14,7 @@ fn assert_decisions(policy: &ExitPolicy, allowed: &[&str], rejected: &[&str]) {
     for (destinations, expected) in [(allowed, true), (rejected, false)] {
         for destination in destinations {
             assert_eq!(
-                policy.allows(destination.parse().unwrap(), &own_addresses),
+                policy.allows_destination(destination.parse().unwrap(), &own_addresses),
                 expected,
                 "{destination}"
             );

@@ -202,7 +202,7 @@ impl Network {
             listener: host
                 .listen(async move |accepted| {
                     publisher
-                        .serve(accepted.stream, accepted.peer_identity)
+                        .serve_connection(accepted.stream, accepted.peer_identity)
                         .await
                 })
                 .await,

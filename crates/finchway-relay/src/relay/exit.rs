@@ -41,7 +41,8 @@ impl Exit {
     pub fn allows_address(&self, address: SocketAddr, listed_addresses: &[IpAddr]) -> bool {
         let ip = address.ip().to_canonical();
         let is_own = listed_addresses.contains(&ip) || self.own_addresses.contains(ip);
-        self.policy.allows(address, is_own.then_some(ip).as_slice())
+        self.policy
+            .allows_destination(address, is_own.then_some(ip).as_slice())
     }
 
     /// Connects to exactly the addresses that were checked, so a second DNS answer changes nothing.

@@ -111,7 +111,7 @@ impl Hop for RelayState {
                     .await
             }
             Service::Directory if self.quota.get_level() == QuotaLevel::Exhausted => {}
-            Service::Directory => self.publisher.serve(stream, peer_identity).await,
+            Service::Directory => self.publisher.serve_connection(stream, peer_identity).await,
         }
     }
 

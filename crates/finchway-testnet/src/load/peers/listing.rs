@@ -126,7 +126,7 @@ async fn answer_tests(
             && accepted.service == Service::Directory
         {
             publisher
-                .serve(accepted.stream, accepted.peer_identity)
+                .serve_connection(accepted.stream, accepted.peer_identity)
                 .await;
             drop(slot.take());
         }
