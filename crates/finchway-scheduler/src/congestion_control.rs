@@ -13,7 +13,7 @@ const LOSS_FREE_TIMEOUT: Duration = Duration::from_secs(20);
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub enum CongestionControl {
     /// While nothing is lost, Reno keeps its window at twice the bytes in flight and never holds
-    /// a cell back. BBR paces, and stops for 200 ms every 10 s; CUBIC leaves slow start on jitter.
+    /// a cell back. BBR paces, and stops for 200 ms every 10 s.
     #[default]
     Reno,
     /// On a lossy path Reno is the slowest, so the host's own choice takes over.
@@ -29,6 +29,10 @@ pub struct CongestionControlSelector {
 }
 
 impl CongestionControlSelector {
+    pub fn get_selection(&self) -> CongestionControl {
+        self.selection
+    }
+
     pub fn record_loss(&mut self, now: Instant) {
         self.lost_at = Some(now);
     }

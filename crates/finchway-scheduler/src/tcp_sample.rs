@@ -50,6 +50,12 @@ impl TcpSample {
         )
     }
 
+    /// Returns whether bytes wait although the windows admit them. The kernel is then pacing the
+    /// socket, or a queue on this host is full (TCP Small Queues).
+    pub fn is_held_by_host(&self) -> bool {
+        (1..=self.compute_free_window_bytes()).contains(&self.unsent_bytes)
+    }
+
     /// Returns the write limit of Tor's KIST scheduler with `KISTSockBufSizeFactor 1`: the free
     /// congestion window plus one spare window (`update_socket_info_impl` in `scheduler_kist.c`).
     pub fn compute_kist_limit(&self) -> usize {

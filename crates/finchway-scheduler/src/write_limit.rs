@@ -82,7 +82,12 @@ impl WriteLimit {
         let paced_bytes = (sample.pacing_rate as f64 * UNSENT_DURATION.as_secs_f64()) as usize;
         // One ACK releases several segments. If fewer are queued, TCP spends its window on short ones.
         let refill_bytes = (sample.cwnd_segments / 4).min(MAX_REFILL_SEGMENTS) * sample.mss;
-        let queue_bytes = sample.compute_free_window_bytes()
+        let sendable_bytes = if sample.is_held_by_host() {
+            0
+        } else {
+            sample.compute_free_window_bytes()
+        };
+        let queue_bytes = sendable_bytes
             + paced_bytes
                 .max(refill_bytes)
                 .clamp(MIN_UNSENT_BYTES, MAX_UNSENT_BYTES);
@@ -90,8 +95,9 @@ impl WriteLimit {
         self.bulk_bytes = queue_bytes
             .min(free_cap_bytes)
             .saturating_sub(sample.unsent_bytes);
-        self.interactive_bytes =
-            (queue_bytes + INTERACTIVE_UNSENT_BYTES).saturating_sub(sample.unsent_bytes);
+        self.interactive_bytes = (queue_bytes.max(sample.compute_free_window_bytes())
+            + INTERACTIVE_UNSENT_BYTES)
+            .saturating_sub(sample.unsent_bytes);
         self.sampled_at = now;
     }
 
@@ -177,6 +183,19 @@ mod tests {
             MIN_UNSENT_BYTES + INTERACTIVE_UNSENT_BYTES
         );
         assert!(limit.schedule_retry(&sample, now).wait_for_writable);
+    }
+
+    #[test]
+    fn free_window_grants_no_bulk_bytes_while_the_host_holds_bytes_back() {
+        let (limit, now) = create_limit(
+            &TcpSample {
+                unsent_bytes: 3000,
+                ..create_slow_sample(2)
+            },
+            usize::MAX,
+        );
+        assert_eq!(limit.get_granted_bytes(Urgency::Bulk, now), 0);
+        assert!(limit.get_granted_bytes(Urgency::Interactive, now) >= INTERACTIVE_UNSENT_BYTES);
     }
 
     #[test]

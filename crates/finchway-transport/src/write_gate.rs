@@ -230,7 +230,7 @@ impl WriteGate {
         };
         // `now` predates the write, and the difference would be measured as queueing delay.
         let probe = Probe::new(
-            &socket.sample,
+            &socket.get_probe_sample(),
             queued_bytes,
             write_bytes,
             self.uplink.get_original_bytes(),

@@ -1,6 +1,6 @@
 //! One reduction of the rate, from the detection of a queue until it has drained.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::{DelaySample, RESTART_RATIO};
 
@@ -57,7 +57,7 @@ impl Cut {
         loop_delay: Duration,
     ) -> f64 {
         self.peak_drain_rate = self.peak_drain_rate.max(drain_rate);
-        self.is_effective = drain_rate < EFFECTIVE_RATIO * self.peak_drain_rate;
+        self.is_effective |= drain_rate < EFFECTIVE_RATIO * self.peak_drain_rate;
         // A slower link builds a proportionally longer queue before the cut takes effect. Without
         // this bound, a delay with another cause makes `drain_rate` follow each cut down to zero.
         self.peak_delay = self.peak_delay.max(queue_delay);
@@ -65,6 +65,11 @@ impl Cut {
         self.link_rate = drain_rate.max(min_link_rate);
         let ratio = RESTART_RATIO - queue_delay.div_duration_f64(DRAIN_LOOP_COUNT * loop_delay);
         self.link_rate * ratio.max(MIN_DRAIN_RATIO)
+    }
+
+    /// Returns whether `timeout` has passed and the traffic has not fallen.
+    pub fn is_overdue(&self, timeout: Duration, now: Instant) -> bool {
+        !self.is_effective && now - self.first_sample.sent_at > timeout
     }
 
     /// A queue that cannot grow does not show by its delay how slow the link is.

@@ -66,6 +66,12 @@ impl LinkHistory {
         (self.latest_rate, self.measured_at) = (link_rate, now);
     }
 
+    /// Raises a capacity that was measured too low on a link that has not queued since.
+    pub fn record_queue_free_rate(&mut self, rate: f64) {
+        self.capacity = self.capacity.map(|capacity| capacity.max(rate));
+        self.max_rate = self.max_rate.max(rate);
+    }
+
     /// Returns the highest measurement, for a link too noisy for two of them to agree.
     pub fn get_unconfirmed_capacity(&self) -> Option<f64> {
         (self.measurement_count >= 3).then_some(self.max_rate)

@@ -191,11 +191,11 @@ impl UplinkEstimator {
 
         let loss_interval = Duration::from_millis(250) + self.filter.mean_rtt;
         let has_excess_loss = self.loss.detect_excess_loss(counters, loss_interval, now);
-        let is_cut_overdue = !self.is_binding()
-            && self
-                .congestion
-                .as_ref()
-                .is_some_and(|congestion| congestion.get_duration() > loss_interval);
+        if self.congestion.is_none() {
+            self.history
+                .record_queue_free_rate(self.loss.delivered_rate.min(self.rate) / MAX_DRIFT_RATIO);
+        }
+        let is_binding = self.is_binding();
         match self.phase {
             Phase::Grow { .. }
                 if has_excess_loss && now - self.history.measured_at > 2 * loss_interval =>
@@ -209,7 +209,7 @@ impl UplinkEstimator {
                 self.restart_growth(cut.link_rate, now)
             }
             Phase::Drain(ref mut cut)
-                if has_excess_loss || (is_cut_overdue && !cut.is_effective) =>
+                if has_excess_loss || (!is_binding && cut.is_overdue(2 * loss_interval, now)) =>
             {
                 cut.limit_to_delivered_rate(self.loss.delivered_rate);
                 self.base_delay.end_constant_run();
@@ -334,7 +334,7 @@ impl UplinkEstimator {
         let jitter_margin = self
             .filter
             .compute_noise_margin()
-            .saturating_sub(2 * self.compute_transmission_time());
+            .saturating_sub(self.compute_transmission_time() / 2);
         jitter_margin.max(self.get_scheduling_margin())
     }
 

@@ -64,7 +64,7 @@ fn rate_follows_a_link_that_slows_and_recovers() {
 
 #[test]
 fn jitter_costs_little_throughput() {
-    for (jitter_seconds, min_share, max_p99_delay_ms) in [(0.01, 0.95, 20.0), (0.03, 0.75, 70.0)] {
+    for (jitter_seconds, min_share, max_p99_delay_ms) in [(0.01, 0.95, 25.0), (0.03, 0.9, 70.0)] {
         for mut simulation in create_settled_simulations() {
             simulation.jitter_seconds = jitter_seconds;
             simulation.run_for(15);
@@ -141,4 +141,14 @@ fn light_load_measures_no_capacity_and_does_not_grow_the_rate() {
         (estimator.get_capacity(), estimator.get_rate()),
         (None, 1_250_000)
     );
+}
+
+#[test]
+fn capacity_rises_without_a_queue() {
+    let mut simulation = Simulation::new(10.0, 20);
+    simulation.run_for(12);
+    simulation.link_rate = 1000.0 * MBIT;
+    simulation.senders[0].offered_rate = 100.0 * MBIT;
+    simulation.run_for(10);
+    assert!(simulation.senders[0].estimator.get_capacity().unwrap() as f64 > 80.0 * MBIT);
 }
