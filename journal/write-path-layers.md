@@ -1,0 +1,36 @@
+# What each layer of the write path gains
+
+`scenarios/slow-client.toml`: 30 clients saturate a 50 Mbit/s guard, and one more saturates its own 1 Mbit/s downlink.
+Commit `d955c5c` with a temporary patch that turns layers off; one run of 20 s each, 4 vCPUs, cubic. The delay line was up
+to 4.1 ms late at p99. Delays are added p50 / p99 in ms.
+
+| Layers | Chat | Slow client's chat | Uplink FIFO p50 | Bulk, Mbit/s |
+|---|---|---|---|---|
+| None | 1,121 / 2,355 | 2,297 / 2,987 | 97 | 42.5 |
+| Only the write limit | 312 / 585 | 393 / 716 | 98 | 42.3 |
+| Only the in-flight cap | 70 / 87 | 150 / 185 | 14 | 41.1 |
+| Only the pacer | 54 / 81 | 1,902 / 2,390 | 0.7 | 40.5 |
+| Only priority | 1,200 / 2,755 | 7,462 / 14,550 | 97 | 42.4 |
+| All but the write limit | 2.8 / 8.9 | 26 / 41 | 0.7 | 40.7 |
+| All but the in-flight cap | 2.1 / 11 | 497 / 1,057 | 0.7 | 40.8 |
+| All but the pacer | 27 / 35 | 39 / 60 | 13 | 41.2 |
+| All but priority | 68 / 114 | 150 / 209 | 0.7 | 41.4 |
+| **All** | 0.7 / 3.7 | 24 / 37 | 0.7 | 41.0 |
+
+- Priority alone gains nothing: without a limit, no queue forms where it applies.
+- The write limit, the idea that the design began with, gains nothing measurable in a steady state once the cap and the
+  pacer exist. It stays because it alone bounds a socket whose peer has stopped or whose path loses packets.
+- The cap alone does better than we expected, but with three segments per socket as its minimum it cannot scale: the design
+  prototype measured 315 ms at 300 sockets.
+- Together they cost 3.5% of the goodput.
+
+## The in-flight cap
+
+The prototype used 1.25 x delivery rate x RTT. That grows a quarter per round trip, 6 s to fill 100 Mbit/s at 200 ms, and
+yields to any delay that is not its own. We built a delay-based window instead. The hard part is telling whose queue it is.
+
+| Rule | Result |
+|---|---|
+| Suspend the cap for 15 s if the delivery rate halves and the delay stays (`079b6a9`) | Fired behind the 1 Mbit/s client, where one round's rate is mostly noise: 485 / 1,095 ms, as with no cap |
+| Double the cap for four round trips and compare the RTT, with exponential backoff (`9573003`) | 27 / 93 ms. But after two tests of its own queue, a socket waited up to a minute to notice a competitor: 38% use in the unit test |
+| Test only after the cap has halved, and lower the reference after each negative test (`62352e1`) | 24 / 37 ms, and over 85% use |
