@@ -6,6 +6,7 @@ mod circuits;
 mod config;
 mod connect;
 mod faults;
+mod many_machines;
 mod observability;
 mod signals;
 mod startup_errors;
