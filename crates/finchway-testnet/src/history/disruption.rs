@@ -260,12 +260,10 @@ impl<'a> Attachment<'a> {
         let breaks_circuit = match fault.kind {
             FaultKind::Terminate => false,
             FaultKind::ChangeAddress => true,
+            // A build that the fault delayed can complete afterwards, with the restarted process too.
+            _ if self.completion_time > fault.period.end => false,
             kind => {
-                kind.ends_process()
-                    || fault.period.end
-                        >= self
-                            .completion_time
-                            .max(fault.period.start + MAX_TEARDOWN_DELAY)
+                kind.ends_process() || fault.period.end >= fault.period.start + MAX_TEARDOWN_DELAY
             }
         };
         let faults = self.faults.iter().map(|(_, fault)| fault);
