@@ -98,3 +98,24 @@ timer, and the last reset came after up to 2.2 s; waking all of them gave 0.3 to
 `fast-socks5` rejects an empty password and credentials that are not UTF-8, and logs passwords and
 destinations at debug level. Credentials here only separate circuits, so any bytes must do. The proxy
 uses `socks5-proto`, which only parses.
+
+## Who leaves a shared circuit?
+
+At first only a bulk stream moved. Its obsolete cells stay queued on the old circuit, and a chat stream
+behind them once got no byte for 8 s on a machine that was short of CPU. Now the remaining streams move
+as well. The evidence for the gain is weak:
+
+| Case | Only bulk moves | All move |
+|---|---|---|
+| Chat shares a circuit with six stopped transfers: p99 (one run, busy machine) | 452 ms | 183 ms |
+| 40 shared downloads start beside 100 others: added p99 including the first 2 s (two runs) | 116, 382 ms | 249, 308 ms |
+| `shared-circuit.toml`: added p99 | 11.6 ms | 14.5 ms |
+| `page-load.toml`: p50 | 1,332 ms | 1,306 ms |
+
+It stays because it costs nothing measurable, and bounds the worst case by a build instead of a queue.
+
+## The heartbeat timeout
+
+With a heartbeat every 1.5 s and a timeout of 4 s, the worst resume took 4.76 s on quiet machines, and
+5.02 to 5.37 s on busy ones. The timeout has to exceed the interval plus a tolerated pause of 2 s, so
+margin costs heartbeats: 1.25 s and 3.7 s gain 300 ms for 20% more of them (9decbc8).

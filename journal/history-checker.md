@@ -24,7 +24,7 @@ each stream's path through the relays' records, links the stream to its flow by 
 port, and excuses only that flow. Even so, most exchanges of that scenario are excused (6,400 to 7,700
 in the first runs), which is why the single-fault scenarios carry the latency figures.
 
-The checker was wrong five times:
+The checker was wrong seven times:
 
 | Symptom | Cause | Change |
 |---|---|---|
@@ -33,6 +33,8 @@ The checker was wrong five times:
 | Recovery "after 49 s" | A fault that the circuit survived was blamed for a later resume, and excused the flow until then | Stricter (8b56cf2) |
 | A 1.3 s gap "without a fault" | A cut exit's own connection to the destination was still in TCP's backoff | Excused like a link (8b56cf2) |
 | 3,990 acknowledged bytes "lost" | Since 888f942 a client acknowledges on receipt, and the load had closed its socket at the end of the run | A client's buffer counts while the stream is open, and at a connection reset |
+| None: a review by another model found that a 30 s stall after a survived fault would pass | A gap that overlapped an excused period was dropped whole | Only the overlap is excused (8da2c2e) |
+| Teardown "after 17 s", just after the same relay's next kill | By all signs the first row again, for a relay that had restarted | The same rule for kills |
 
 ## Can it fail?
 
@@ -63,6 +65,7 @@ The last two each appeared in one of eight seeds, and neither in any scripted sc
 
 A link was cut for 2.8 s, and its other end was paused during the cut. When the cut ended, the paused
 host's kernel retransmitted old data, which restarted the heartbeat timeout: the teardown came 6,654 ms
-after the pause. Frames carry no time, so old data looks like new. A shorter timeout after a long
+after the pause. Two more of 2,177 faults had the same overlap, and took 6.9 and 7.0 s.
+Frames carry no time, so old data looks like new. A shorter timeout after a long
 silence would cover most of this, but would tear links down after two harmless pauses in a row. A
 timestamp in every write would cover all of it, at a cost on every link for a rare double fault.
