@@ -22,7 +22,7 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Window bytes per byte drained within one round trip.
 const WINDOW_GAIN: f32 = 3.0;
 
-/// The window also covers the longest recent stall of the link, , up to one loss recovery,
+/// The window also covers the longest recent stall of the link, up to one loss recovery,
 /// so that a stall on one hop does not idle the other hops.
 const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const STALL_TIME_CONSTANT: Duration = Duration::from_secs(5);

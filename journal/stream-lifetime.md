@@ -1,0 +1,37 @@
+# When a stream ends
+
+A review of the code found four cases in which a stream ended too late, too early or in the wrong way.
+
+## An application that has left
+
+`close` and `shutdown(SHUT_WR)` send the same FIN, so the client must keep a stream open after an end of
+file. If the destination then neither sends nor closes, nothing ends the stream. Six such streams were
+all still open after 100 s, each holding two descriptors and keeping its circuit open.
+
+| Option | Result |
+|---|---|
+| A timeout after a half-close | Not built: it would reset a request whose answer takes longer |
+| TCP keepalive on every stream socket | Not built: it would reset the idle session of a suspended peer |
+| Keepalive from the end of file | Built first, and dropped unmeasured: an upload that still waits for a slow destination would be reset |
+| Keepalive once the other end has acknowledged the end of file | Chosen. Five of five streams closed between 100 and 111 s |
+
+The first probe, at 30 s, is still answered by the peer's kernel, which keeps a closed socket for 60 s.
+The second follows 75 s later and gets a reset. Short streams end before the option is set.
+
+## An open stream without an exit
+
+"No exit allows the destination" was final for a resume as for a new stream. A stream to an endpoint was
+therefore reset if, after a fault, the directory briefly listed exits but none that allowed the endpoint.
+Now only a new stream fails at once; an open one waits for its resume window.
+
+## A reset during the connect
+
+`SO_LINGER` 0 was set when a socket joined the event loop. If the client had reset the stream while the exit
+was connecting, the socket never joined, and the destination read a clean, empty stream. The option is now set
+before the hand-over.
+
+## A socket that fails right after a resume
+
+A resume repeats the last acknowledgement by starting from offset 0. If the socket then failed, nothing could
+be confirmed, and offset 0 was sent with the pending credit. The peer takes a falling offset for a protocol
+violation and closes the circuit under all its streams. The receiver now remembers its highest acknowledgement.
