@@ -1,0 +1,81 @@
+# Independent check of the promises
+
+A model that had written none of the code did this check. It drove the release binary from outside,
+with its own throwaway applications, servers, delay line and checker, and used neither the project's
+load generator nor its history checker. That harness is not in the repository.
+
+## Method
+
+Twenty scenarios: four on `testnet up`, with and without `--bandwidth-rate` and `--endpoint`, and
+sixteen with a network namespace per daemon. Those have 4 to 50 Mbit/s uplinks with a 300 ms FIFO, a
+65 ms path and one to four workers. Both ends of each connection record what they send and receive,
+and compare every byte with a seeded payload.
+
+The traffic mixes saturating downloads and uploads, probes, idle streams, stopped readers, and short
+requests with optimistic data, half-close in either order and resets. Faults hit relays, authorities,
+clients and endpoints: SIGKILL, SIGINT, SIGTERM, SIGSTOP, one- and two-way cuts, one cut link, an address
+change, and restarts with old or empty data directories.
+
+The machine was a shared 32-core AMD EPYC. A latency miss counts only if the generator's own p99
+lateness was at most 6 ms.
+
+## Promises and results
+
+Figures are from the last of four full runs, on 2a3de05, unless a row says otherwise. Of its 374
+checks, 349 passed, 16 failed and 9 were invalid because of lateness.
+
+| Promise | Result |
+|---|---|
+| P1: in order, once, unaltered. No request arrives twice | Held in all four runs: 1,225 random faults, 41,072 connections, 44 GB |
+| P2: acknowledged bytes are never lost | Held, after the fix of finding 7 |
+| P2: both ends see a teardown within 5 s | Held in 24 of 24 faults |
+| Data flows again within 1 s of a kill or SIGTERM, and 5 s of a pause or cut | At most 0.94 s and 4.66 s |
+| Streams survive guards and middles, and with an endpoint the exit | Held in all four runs. In one, short of CPU, 7 of 1,574 opens reached the 30 s timeout |
+| A stream survives 60 s without its exit or client | Survived 50 s; reset at both ends in a 75 s outage |
+| A broken stream never ends cleanly | Once violated, before the first byte: finding 11 |
+| P3: added p99 under 50 ms, measured here over the whole path | Steady: 14 to 34 ms at 10 Mbit/s; 41 to 56 ms at 30 Mbit/s with four workers, in a repeat on quieter cores. In that repeat, at most 46 ms beside another relay's fault, and up to 90 ms just after a 2 s pause. Findings 8 to 10 |
+| P4: progress every second | Findings 1 and 12. Also one gap of 1.11 s while 80 transfers started, and one of 1.15 s under CPU contention |
+| P5: a full relay refuses | Of 1,000 opens, 89 to 168 were admitted and the rest got reply 1 after 30 s. Another client was still served |
+| A 2 s pause closes no link | Held |
+| A stopped reader blocks no other stream | Held, after the fix of finding 3 |
+| RSS stays near `max_queue_memory` | At most 38 MiB with a 16 MiB budget and 160 stopped readers |
+| Different credentials or destinations never share a circuit | Held, also after resumes |
+| SOCKS replies 1, 2, 4, 5 and 6; a failure reply means that nothing was delivered | Held, after the fix of finding 4 |
+| A local outage changes no guard. The network runs without authorities. One with an old or empty disk removes no relay | Held |
+| Logs and metrics name no client address or destination | Held at the default log level |
+
+No daemon panicked or exited by itself. Not checked: the 10 ms refusal delay and single cells, which
+applications cannot see; packet loss; IPv6; overload of descriptors, handshakes or the CPU.
+
+## Findings
+
+| | Finding | State at 2a3de05 |
+|---|---|---|
+| 1 | When all 89 circuits that a 2 Mbit/s relay had admitted woke at once, they waited up to 1.9 s | 1.22 s. 32cbae1 admits fewer; not yet checked |
+| 2 | A saturated 4 Mbit/s relay admitted 1,000 circuits, which then stalled for 6.8 s | Seen once, with the bottleneck of finding 8 |
+| 3 | A chat stream stalled for up to 8 s after the bulk streams on its circuit had moved away | Fixed by 42d0ae5 |
+| 4 | With optimistic data, the proxy replied "connection refused" to requests that the server had read | Fixed by 8205a52 |
+| 5 | Under CPU contention a resume took up to 5.37 s | 4.66 s with 9decbc8 |
+| 6 | An application's reset that is lost in a fault reaches the server only after the 60 s resume window | Open; breaks no promise |
+| 7 | When its exit was killed, a client discarded a complete response that the application had not read yet | Fixed by 5cf8997 |
+| 8 | With the bottleneck on the relay's own host, the estimate stayed 17% or more above the link, and added p99 was 100 to 440 ms | 87 to 154 ms. 1530107 addresses it; not yet checked |
+| 9 | Delay jitter from CPU contention lowers the estimates: 30 Mbit/s links carried 14 to 40% | Open |
+| 10 | During a burst of 1,000 opens on a 2 or 4 Mbit/s path, another client's added p99 was 250 to 290 ms | Open |
+| 11 | An exit was killed just after connecting, and the server saw a clean end of file. `SO_LINGER` is set only after `connect` | Open |
+| 12 | Seconds after a 2 s pause has ended, one download stalls for 1.4 to 2.8 s. The exit's kernel drops received segments (`TCPRcvQDrop`), so the server is probably in retransmission backoff | Open |
+
+Finding 8 was an accident. The harness first shaped packets before IP forwarding, where they are still
+charged to the sending socket, so TCP Small Queues kept the FIFO near 11 ms and the rest waited in the
+relay. The first guess, BBR's pacing, was wrong. One scenario keeps that setup.
+
+## Changes to fault tests
+
+These were reviewed by reading.
+
+| Commit | Verdict |
+|---|---|
+| 09a3442 | Its narrower fault window is stricter. But it compared a fault's end with the stream's attachment instead of the circuit's completion, which excused a broken spare circuit |
+| 8b56cf2 | The guard test is as strict. But a survived fault gave no recovery sample, and a gap that only overlapped an excused period was dropped whole, so a 30 s stall could pass. It also excused TCP backoff at an endpoint, whose local connection is not cut |
+| 8da2c2e | Repairs those three rules |
+| e4a8afe | As strict: a client's unread bytes are excused only while the stream is open or at a connection reset |
+| 52d335f | As strict: it excuses only a fatal fault of the stream's own client or far end |
