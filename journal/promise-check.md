@@ -79,3 +79,4 @@ These were reviewed by reading.
 | 8da2c2e | Repairs those three rules |
 | e4a8afe | As strict: a client's unread bytes are excused only while the stream is open or at a connection reset |
 | 52d335f | As strict: it excuses only a fatal fault of the stream's own client or far end |
+| e9ee503 | As strict: a circuit that was completed after a restart runs through the new process |
