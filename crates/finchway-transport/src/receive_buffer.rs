@@ -38,6 +38,8 @@ pub async fn connect_destination(address: SocketAddr) -> io::Result<tokio::net::
         SocketAddr::V4(_) => TcpSocket::new_v4()?,
         SocketAddr::V6(_) => TcpSocket::new_v6()?,
     };
+    // A crash right after the handshake must not look like an empty request.
+    SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
     // A size that is fixed during the handshake also fixes a small window scale, so the narrow
     // window needs a kernel that can undo it (Linux 5.15).
     if !address.ip().is_loopback() && enable_buffer_autotuning(&socket).is_ok() {
