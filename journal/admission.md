@@ -1,0 +1,104 @@
+# Admission and the bounds on peers
+
+Figures are from `cargo bench --bench overload` on two vCPUs unless stated.
+
+## Where the decision runs
+
+A refusal must take under 10 ms at ten times the capacity. Behind the handshake queue it would wait as
+long as admitted requests do, 150-230 ms at the median in `handshake-backlog`. So the data-path thread
+decides from counters: p99 5-8 ms at 100,000 requests a second on one core, under 6 ms for the other
+resources. Each count is a value that is released when dropped, so no error path can leak one.
+
+## How many circuits fit an uplink
+
+The slowest first byte, when all circuits start a download at once on shaped 10 Mbit/s uplinks
+(`scenarios/wake-all.toml`):
+
+| Version | Longest wait |
+|---|---|
+| 2,560 bytes/s per circuit, 440 downloads, first attempts | 1.9-19 s |
+| The estimator no longer stays low after a cut | 3.3-3.6 s |
+| Experiment: destinations' receive buffers fixed at 64 KB | 3.2 s |
+| Experiment: at 16 KB | 1.3 s |
+| Narrow initial windows toward destinations (c8ea0c2) | 1.0-1.3 s |
+| 3,584 bytes/s per circuit, 325 downloads (32cbae1) | 0.81-0.96 s |
+
+In the first three rows, and in one run of each of the last two, the emulator's delay line ran late,
+so those figures are only indicative.
+
+We had counted only cells, and on loopback with a configured rate that looked right (0.5-0.8 s). But
+each server fills the exit's 128 KB receive buffer at once. About 36 ACKs for each of 430 sockets are
+1 MB, or 0.8 s of the exit's uplink, and they bypass the pacer. The experiments showed that the window
+had to be very small to help. What remained was the requests, the first flights' ACKs and one round of
+cells in sequence, and only fewer circuits shorten that.
+
+## One client's share
+
+A fixed cap per client is too low for a proxy with thousands of users or too high for a home relay. An
+equal split needs to take circuits back. The rule `held <= 7 x free` needs neither: of 64 circuits, a
+first greedy client gets 56 and a second 7.
+
+Applying the rule to previous hops looked symmetric, but a middle behind one guard would then refuse
+the second client exactly when the first had taken its share. Only guards apply it.
+
+With eight greedy clients the pool never quite fills, so the first flood reported all 4,543 refusals
+as `peer_share`, although `max_circuits` was what an operator would have to raise. The reason is now
+`peer_share` only for a client that holds most of what is in use.
+
+## A full exit must still resume streams
+
+In the 6,500-relay run a stream was lost because its middle died and its exit, which had measured its
+uplink only after admitting more circuits than that allowed, refused 746 replacements. The exit cannot
+tell a resume from a new user before the handshake. Raising its limit by the number of detached
+streams would hand those slots to whichever spare circuit came first.
+
+So while it has detached streams, a full exit admits circuits on which nothing but a resume works. An
+unused one closes after 4 s, which frees its slot for the next attempt.
+
+## Stopped readers closed an exit
+
+With `max_queue_memory` at 32 MiB, fewer than 200 stopped readers made the exit reject every new
+stream. Windows could grow to 75% of the budget, and admission added per-socket state and refused at
+80%, so optional growth alone reached the threshold. Growth now stops at 50% (f971999), which was
+enough for the case to pass. Clients now also acknowledge on receipt, so the exit no longer keeps a
+copy of a stopped reader's window.
+
+## Oldest first closed the wrong streams
+
+When 1,000 streams that never acknowledge opened at once, the exit reached its limit and reset the
+*healthy* downloads: their last acknowledgement was older than every new stream. Waits of normal
+length now tie, and the stream that has transferred least goes first (102861a). The defect returned
+when holders below 48 KiB were exempted, which exempted the flood (fixed in a290474). Only the
+benchmark noticed either time.
+
+In that case the exit's peak RSS is 57-59 MiB with glibc's allocator and 80-84 MiB with mimalloc;
+`MIMALLOC_PURGE_DELAY=0` gave 68 MiB in one run.
+
+## Unfinished TLS handshakes
+
+Refusing connections at a full backlog lets silent peers lock everyone out, and evicting at once fails
+a burst of real peers. The first version evicted the oldest after 0.5 s and meanwhile left new
+connections in the kernel's queue. That queue has no limit per address, and 4,000 silent connections
+delayed the next one by 3.4 s. Connections are now accepted at once, and take a slot only when a whole
+ClientHello has arrived (72d8c74): under 1 ms, for 5 MiB. A peer that sends one and then stalls can
+still add 0.5 s per 512 connections, which takes four addresses.
+
+## Extending only to listed relays
+
+Lists differ between nodes, so trusting the client's address would fail fewer builds. It would also
+let anyone make a non-exit connect anywhere, and use an exit as a one-hop proxy. Relays use their own
+list, keep delisted relays for an hour, and download early after a miss.
+
+## Still open
+
+- On a 2 Mbit/s middle, a burst that builds all its circuits at once adds 230-290 ms to another
+  client's p99. Their first cells are low-rate traffic too, and only the number of circuits is
+  limited, not the rate at which they start.
+- `event_loop_lag` is an average, so about a quarter of a flood was still admitted by a guard that
+  was stopped 90% of the time.
+
+## Fuzzing
+
+No target found a defect. First runs, of 2 minutes each: `frame` 1.9 million inputs, `message` 3.3,
+`onion` 2.1, `directory` 2.2, `proxy` 1.8, `handshake` 0.28 and `tls` 0.09; `data_path` ran 55,371 in
+10 minutes. It starts threads and two TLS sessions per input, so it deserves the longest runs.
