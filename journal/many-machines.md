@@ -1,0 +1,63 @@
+# Running one scenario on many machines
+
+A network of 6,500 relays and 60,000 clients holds over 600,000 links. The harness had to spread it
+over machines without root and without an agent, and keep its load, faults and history checker.
+
+## Packets between machines
+
+| Option | Outcome |
+|---|---|
+| Real addresses and one port for each relay | Not built. Shaping for each relay needs root on the machine's own interface |
+| VXLAN between the cores | Not built. Creating the device needs root in the machine's own namespace |
+| The delay line sends remote frames over UDP | Chosen. The socket is opened before the process leaves the machine's namespace |
+
+The delay line already holds every frame in user space, so regional delays became a table lookup
+there. The price is CPU. On virtual machines whose own network is also a user-space tunnel, 13,400
+packets a second took 79% of 4 cores, of which the daemons used 1.1 cores. We had estimated 80 µs a
+packet for the emulation and measured about 160.
+
+Each datagram carries a sequence number and a timestamp. Without them the first runs would have
+looked like a scheduler defect: at 73% CPU the tunnel's p99 lateness was 38 ms, and flows that crossed
+no saturated relay had the same added p99 (133 ms) as those that crossed one (129 ms).
+
+## Staying in step
+
+A start time on the command line would need synchronized clocks and a guess at the cold start's
+length. Machines instead pass four barriers over TCP: before the daemons start, before the first
+phase, before the servers stop and before the daemons stop. The last two keep a fast machine's exit
+out of a slow machine's records. Identity keys derive from the seed, so no key is exchanged.
+
+## Which relays saturate
+
+| Design | Result |
+|---|---|
+| Free paths for bulk flows, which saturates every exit and the relays that advertise 4 times their rate (`beb4926`) | 695 packets a second for each relay. 200 relays took 73% of 40 cores; 360 starved them, and exits used 31% of their uplinks |
+| Bulk clients restricted to the slowest 9% of the relays (`4f4e336`) | 257 packets a second for each relay, 42% CPU at 4.7 relays a core, and the subset's median use is 95% |
+
+The first is closer to reality, and needs 2.7 times the packets. With
+the second, most of the cost is there before the bulk load starts: CPU is at 36% in the idle phase.
+
+## Measuring added delay
+
+Loaded p99 minus idle p99 hides queueing when paths differ. With round trips from 40 to 760 ms, it
+gave 43 ms, a pass, for a run in which the same difference over each flow's own idle median was
+132 ms. At full size the two are 25 ms (probes) and 64 ms. The report has both, and the target
+applies to the second.
+
+That figure can flatter too. In one run the idle p99 rose to 56 ms for an unknown reason, against
+15 ms in the next run, and the added p99 across one relay read 25 ms. Read the loaded column as well.
+
+## Size of the records
+
+A share is postcard in Zstandard, with exchange times as differences in units of 10 µs and cell
+digests cut to 14 bits. The steps were not measured separately, except that Zstandard takes one share
+from 998 to 410 kB (xz: 361 kB). A full run gives 68 MB, or 97 MB with machine failures, and
+merges in 18 to 26 s. Our estimate was 55 MB.
+
+## netem
+
+The development kernel lacks netem, so that path ran once on Debian's 6.1.0-61 under QEMU's software
+emulation, from an initramfs with BusyBox, iproute2 and the binary. The scenario had delay, jitter,
+loss, tbf below netem and a rate change, under `paced` and `fifo`. Six netem disciplines were in use,
+the delay line was not, and every byte was correct. The bare path's median was 191 and 312 ms for 132
+configured: the emulated CPUs were too slow for any timing, and the reports said so.
