@@ -36,6 +36,8 @@ pub struct HistoryReport {
     pub fault_count: usize,
     /// Streams whose exit, endpoint or client a fault ended. They are expected to be reset.
     pub lost_stream_count: u64,
+    /// Streams that could have been resumed, and were not.
+    pub unresumed_stream_count: usize,
     /// Exchanges that `latency` leaves out because a fault had hit their stream.
     pub disrupted_exchange_count: usize,
     #[serde(flatten)]
@@ -64,6 +66,7 @@ impl HistoryReport {
         Some(Self {
             fault_count: records.faults.len(),
             lost_stream_count: disruptions.count_lost_streams(),
+            unresumed_stream_count: disruptions.count_unresumed_streams(),
             disrupted_exchange_count: undisrupted_workloads.iter().map(count_excluded).sum(),
             integrity: IntegrityReport::new(&topology, records),
             faults: FaultTiming::new(&disruptions, &records.faults),

@@ -126,7 +126,7 @@ pub fn publish_report(
         ("report.json", serde_json::to_string_pretty(&report)?),
         ("report.html", html::render_page(&report, records)?),
     ];
-    // The shares of a run on several machines already hold its records, in a twentieth of the size.
+    // The shares of a run on several machines already hold its records, far more compactly.
     if experiment.machine_count.is_none() {
         let file = RecordsFile {
             version: FORMAT_VERSION,

@@ -1,7 +1,7 @@
 //! The file in which one machine stores its records: a version line, then postcard in Zstandard.
 //!
 //! The shares of a large run are copied to one machine, so they are small: see
-//! `journal/many-machines.md` for what each step of the encoding saves.
+//! `journal/many-machines.md` for the sizes.
 
 use std::collections::BTreeMap;
 use std::fs;

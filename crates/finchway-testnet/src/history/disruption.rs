@@ -86,13 +86,25 @@ impl<'a> Disruptions<'a> {
     }
 
     pub fn count_lost_streams(&self) -> u64 {
-        let lost = self
+        self.collect_streams(Disruption::is_fatal).len() as u64
+    }
+
+    /// Counts the streams that ended after a long detachment although both their ends were alive.
+    pub fn count_unresumed_streams(&self) -> usize {
+        let lost_streams = self.collect_streams(Disruption::is_fatal);
+        self.collect_streams(Disruption::has_ended_detached)
+            .difference(&lost_streams)
+            .count()
+    }
+
+    fn collect_streams(&self, predicate: impl Fn(&Disruption<'a>) -> bool) -> HashSet<u64> {
+        let disruptions = self
             .0
             .iter()
-            .filter(|disruption| disruption.stream.is_client && disruption.is_fatal());
-        lost.map(|disruption| disruption.stream.name)
-            .collect::<HashSet<_>>()
-            .len() as u64
+            .filter(|disruption| disruption.stream.is_client && predicate(disruption));
+        disruptions
+            .map(|disruption| disruption.stream.name)
+            .collect()
     }
 
     /// Removes from each flow's records the periods in which a fault on its own circuit delayed it.
@@ -119,6 +131,14 @@ impl<'a> Disruptions<'a> {
 }
 
 impl Disruption<'_> {
+    /// Half the resume window counts, because the end of a run resets a stream before it times out.
+    fn has_ended_detached(&self) -> bool {
+        matches!(
+            self.stream.changes[..],
+            [.., previous, last] if previous.kind == StreamChange::Detached && last.is_final() && last.time - previous.time >= RESUME_WINDOW / 2
+        )
+    }
+
     fn is_fatal(&self) -> bool {
         let duration = self.fault.period.end - self.fault.period.start;
         self.is_at_stream_end && (self.fault.kind.ends_process() || duration >= RESUME_WINDOW)

@@ -3,6 +3,7 @@
 
 use std::{fs, path::PathBuf, time::Duration};
 
+use finchway_protocol::{reason::ResetReason, stream::RESUME_WINDOW};
 use finchway_transport::history::{Direction, Event, Record, StreamChange};
 
 use super::NodeHistory;
@@ -161,6 +162,25 @@ fn request_that_two_far_ends_deliver_violates_p2() {
         .streams
         .extend_from_within(..1);
     assert_failures(&records, &["P2: no acknowledged byte"]);
+}
+
+#[test]
+fn stream_that_is_never_resumed_violates_p2() {
+    let mut records = load_records();
+    let histories = records.histories.values_mut();
+    for stream in histories.flat_map(|history| &mut history.streams) {
+        let changes = &mut stream.changes;
+        if let Some(index) = changes
+            .iter()
+            .position(|change| change.kind == StreamChange::Detached)
+        {
+            changes.truncate(index + 2);
+            changes[index + 1].offsets = changes[index].offsets;
+            changes[index + 1].time += RESUME_WINDOW;
+            changes[index + 1].kind = StreamChange::Reset(ResetReason::ResumeTimeout);
+        }
+    }
+    assert_failures(&records, &["P2: history.unresumed", "P2: history.recovery"]);
 }
 
 #[test]

@@ -17,10 +17,11 @@ pub const MAX_ADDED_LATENCY_MS: f64 = 50.0;
 /// The bound of promise P4.
 const MAX_PROGRESS_GAP_MS: f64 = 1000.0;
 
-const HISTORY_LIMITS: [(&str, f64); 7] = [
+const HISTORY_LIMITS: [(&str, f64); 8] = [
     ("history.teardown.max_ms", 5000.0),
     ("history.recovery_after_kill.max_ms", 1000.0),
     ("history.recovery_after_timeout.max_ms", 5000.0),
+    ("history.unresumed_stream_count", 0.0),
     ("history.false_teardown_count", 0.0),
     ("history.write_wait.max_ms", MAX_PROGRESS_GAP_MS),
     ("history.admission_delay.max_ms", 1000.0),
@@ -28,8 +29,9 @@ const HISTORY_LIMITS: [(&str, f64); 7] = [
 ];
 
 /// The promise that a target belongs to, by a part of its path.
-const PROMISE_LABELS: [(&str, &str); 7] = [
+const PROMISE_LABELS: [(&str, &str); 8] = [
     ("history.teardown", "P2: "),
+    ("history.unresumed", "P2: "),
     ("history.recovery", "P2: "),
     (".added_p99_ms", "P3: "),
     (".longest_gap_ms", "P4: "),
