@@ -21,7 +21,10 @@ use finchway_protocol::{
     reason::{RefusalReason, ResetReason},
 };
 use finchway_transport::{frame_stream::FrameStream, tls::TlsStream};
-use tokio::task::JoinSet;
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    task::JoinSet,
+};
 
 /// Identifiers are reduced to a few values, so that operations meet on the same objects.
 #[derive(Arbitrary, Debug)]
@@ -228,6 +231,8 @@ impl PeerLink {
 }
 
 async fn run_operations(operations: Vec<(bool, u8, Operation)>) -> io::Result<()> {
+    // Rust's own entry point ignores SIGPIPE, and libFuzzer's does not.
+    drop(signal(SignalKind::pipe())?);
     let mut tasks = JoinSet::new();
     let mut links: Vec<_> = node::start_node(&mut tasks)
         .await
