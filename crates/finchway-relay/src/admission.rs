@@ -34,6 +34,9 @@ const MAX_DESCRIPTORS_PER_CIRCUIT: usize = 3 * finchway_transport::MAX_STREAMS_P
 /// Holds a burst of 1,000 requests from one client, and takes one thread about 0.1 s.
 const MAX_HANDSHAKE_BACKLOG: usize = 1280;
 
+/// Resume attempts beyond one per detached stream, since other clients' circuits take some too.
+const SPARE_RESUME_ATTEMPTS: usize = 128;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct AdmissionStatus {
     /// How many circuits may be open under the present load.
@@ -48,6 +51,8 @@ pub struct CircuitLeases {
     pub circuit: Lease,
     /// Outlives a circuit that closes while its handshake is still queued.
     pub handshake: Lease,
+    /// Present if the node is full, and the circuit may only resume streams.
+    pub resume_attempt: Option<Lease>,
 }
 
 pub struct Admission {
@@ -57,6 +62,7 @@ pub struct Admission {
     max_connections_per_address: usize,
     circuits: Pool,
     handshakes: Pool,
+    resume_attempts: Pool,
     descriptors: Pool,
 }
 
@@ -79,6 +85,7 @@ impl Admission {
             },
             circuits: Pool::default(),
             handshakes: Pool::default(),
+            resume_attempts: Pool::default(),
             descriptors: Pool::default(),
         })
     }
@@ -104,6 +111,23 @@ impl Admission {
         Ok(CircuitLeases {
             circuit: acquire_from(&self.circuits, resources.compute_circuit_capacity())?,
             handshake: acquire_from(&self.handshakes, backlog_limit)?,
+            resume_attempt: None,
+        })
+    }
+
+    /// Admits a circuit to a full node that has detached streams, which have nowhere else to go.
+    pub fn admit_resume_attempt(&self) -> Option<CircuitLeases> {
+        let resources = self.get_resources();
+        let max_attempts = match resources.load.detached_stream_count {
+            0 => return None,
+            stream_count => stream_count + SPARE_RESUME_ATTEMPTS,
+        };
+        let acquire_from =
+            |pool: &Pool, capacity| pool.acquire_lease(None, capacity, capacity).ok();
+        Some(CircuitLeases {
+            circuit: acquire_from(&self.circuits, resources.max_circuits.unwrap_or(usize::MAX))?,
+            handshake: acquire_from(&self.handshakes, MAX_HANDSHAKE_BACKLOG)?,
+            resume_attempt: Some(acquire_from(&self.resume_attempts, max_attempts)?),
         })
     }
 

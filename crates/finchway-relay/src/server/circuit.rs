@@ -3,10 +3,17 @@
 use std::{
     io, iter,
     sync::{Arc, Weak},
+    time::Duration,
 };
 
-use finchway_protocol::{frame::CreateRequest, identity::Identity, reason::RefusalReason};
-use finchway_transport::{Circuit, CircuitAcceptor, Link, Permit, tls::TlsStream};
+use finchway_protocol::{
+    frame::CreateRequest,
+    identity::Identity,
+    message::ControlMessage,
+    reason::{RefusalReason, ResetReason},
+};
+use finchway_transport::{Circuit, CircuitAcceptor, CircuitEvent, Link, Permit, tls::TlsStream};
+use tokio::time::{Instant, timeout_at};
 
 use super::Hop;
 use crate::{
@@ -17,6 +24,9 @@ use crate::{
 /// A batch wakes the other threads once and its replies share a write; see
 /// `journal/circuit-handshake.md`. It delays the first reply by about 1.5 ms, and only under load.
 const MAX_BATCH_SIZE: usize = 16;
+
+/// How long a circuit to a full node has for resuming a stream.
+const RESUME_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The other end of a link.
 pub struct Peer {
@@ -63,12 +73,18 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
         // clients behind that relay, and a greedy client would come through another one.
         let holder = (request.position == position::GUARD).then_some(self.peer.holder);
         let server = hop.get_server();
-        let leases = server.admission.admit_circuit(holder)?;
+        let leases = match server.admission.admit_circuit(holder) {
+            Err(reason) if request.position >= position::EXIT => {
+                server.admission.admit_resume_attempt().ok_or(reason)?
+            }
+            result => result?,
+        };
         let mut queue = server.pending_handshakes.lock();
         let starts_batch = queue.len().is_multiple_of(MAX_BATCH_SIZE);
         queue.push_back(PendingHandshake {
             request,
             circuit,
+            resume_attempt: leases.resume_attempt,
             _backlog_lease: leases.handshake,
         });
         drop(queue);
@@ -84,6 +100,7 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
 pub struct PendingHandshake {
     request: CreateRequest,
     circuit: Circuit,
+    resume_attempt: Option<Lease>,
     _backlog_lease: Lease,
 }
 
@@ -98,27 +115,43 @@ async fn complete_handshakes(hop: Arc<impl Hop>) {
     };
     batch.retain(|pending| pending.circuit.get_teardown().is_none());
     let mut answers = Vec::new();
-    for PendingHandshake {
-        request, circuit, ..
-    } in batch
-    {
-        match hop.answer_handshake(&request) {
-            Ok((keys, reply)) => answers.push((circuit, reply, keys, request.position)),
-            Err(_) => circuit.refuse(RefusalReason::Handshake),
+    for pending in batch {
+        match hop.answer_handshake(&pending.request) {
+            Ok((keys, reply)) => answers.push((pending, reply, keys)),
+            Err(_) => pending.circuit.refuse(RefusalReason::Handshake),
         }
     }
     Circuit::accept_all(
         answers
             .iter()
-            .map(|(circuit, reply, keys, _)| (circuit, *reply, keys)),
+            .map(|(pending, reply, keys)| (&pending.circuit, *reply, keys)),
     );
     let hop = hop.clone();
     server.tasks.spawn_control(async move {
-        for (circuit, _, keys, position) in answers {
-            let task = hop
-                .clone()
-                .serve_circuit(circuit, position, keys.transcript_hash);
-            hop.get_server().tasks.spawn_control(task);
+        let tasks = &hop.get_server().tasks;
+        for (pending, _, keys) in answers {
+            let (circuit, position) = (pending.circuit, pending.request.position);
+            match pending.resume_attempt {
+                Some(lease) => tasks.spawn_control(serve_resume_attempt(circuit, lease)),
+                None => tasks.spawn_control(hop.clone().serve_circuit(
+                    circuit,
+                    position,
+                    keys.transcript_hash,
+                )),
+            }
         }
     });
+}
+
+/// Rejects new work. The data path resumes streams by itself, and once the handle is dropped it
+/// closes the circuit unless a stream is attached.
+async fn serve_resume_attempt(circuit: Circuit, _lease: Lease) {
+    let deadline = Instant::now() + RESUME_ATTEMPT_TIMEOUT;
+    while let Ok(Ok(event)) = timeout_at(deadline, circuit.receive_event()).await {
+        match event {
+            CircuitEvent::StreamRequested(stream) => stream.reject(ResetReason::Overloaded),
+            CircuitEvent::Message(ControlMessage::Authenticate { .. }) => {}
+            CircuitEvent::Message(_) => circuit.close(),
+        }
+    }
 }

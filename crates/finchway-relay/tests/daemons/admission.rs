@@ -1,10 +1,10 @@
 //! An overloaded relay names its reason, and the circuits that it has admitted keep working.
 
-use finchway_protocol::reason::{ExtendFailure, RefusalReason};
+use finchway_protocol::reason::{ExtendFailure, RefusalReason, ResetReason};
 use finchway_relay::RelaySettings;
 use finchway_transport::Circuit;
 
-use crate::support::{Network, extend_circuit, get_failure, wait_until};
+use crate::support::{Network, extend_circuit, get_failure, run_with_timeout, wait_until};
 
 /// Builds circuits of `hop_count` hops for one client until a relay refuses one.
 async fn build_until_refused(network: &Network, hop_count: usize) -> (Vec<Circuit>, ExtendFailure) {
@@ -79,4 +79,39 @@ async fn a_greedy_client_leaves_room_for_the_next() {
     assert_eq!(failure, ExtendFailure::Refused(RefusalReason::PeerShare));
     let (second_circuits, _) = build_until_refused(&network, 3).await;
     assert_eq!([first_circuits.len(), second_circuits.len()], [56, 7]);
+}
+
+#[tokio::test]
+async fn a_full_exit_admits_circuits_only_for_resuming_its_streams() {
+    let mut network = Network::start().await;
+    let (lost_circuit, mut stream) = network.open_echo_stream().await;
+    let mut idle_circuits = Vec::new();
+    for _ in 0..40 {
+        idle_circuits.push(network.build_circuit(3).await);
+    }
+    network.relays[2].reload_with(|settings| settings.data_path.bandwidth_rate = Some(100_000));
+    let (mut circuit, exit) = (
+        network.build_circuit(2).await,
+        network.relays[2].get_record(),
+    );
+    let failure = get_failure(extend_circuit(&mut circuit, &exit).await);
+    assert_eq!(failure, ExtendFailure::Refused(RefusalReason::Bandwidth));
+
+    lost_circuit.close();
+    run_with_timeout(async {
+        while extend_circuit(&mut circuit, &exit).await.is_err() {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            circuit = network.build_circuit(2).await;
+        }
+    })
+    .await;
+    let unused_circuit = network.build_circuit(3).await;
+    let result = network
+        .client
+        .open_stream(&unused_circuit, network.echo_address)
+        .await;
+    assert_eq!(result.err(), Some(ResetReason::Overloaded));
+    stream.attach_to(&circuit).await.unwrap();
+    run_with_timeout(unused_circuit.wait_closed()).await;
+    stream.check_echo(5000).await;
 }
