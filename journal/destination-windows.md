@@ -43,3 +43,5 @@ overloaded the delay line (61 to 263 ms late at p99), so they overstate the gain
 
 One download still reached 87.4 Mbit/s of plain TCP's 95.0. What remains is the servers' first flights, which no
 receiver can refuse: up to 27 ms in the exit's FIFO for 100 downloads at 50 Mbit/s.
+
+The window now widens in steps, and its buffer is never fixed; see [downlinks](downlinks.md).

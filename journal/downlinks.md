@@ -33,5 +33,16 @@ with 50 Mbit/s downlinks, a server 10 ms away, and ten more flows that fetch 100
 | Widened by a quarter of the bytes received | 39, 56 | 13, 16 | 89, 90 |
 | **Widened by a fifth, from the start** (`d955c5c`) | 36 | 16 | 82 |
 
-Widening in steps made an idle 1 MiB fetch about 50 ms slower, and costs more round trips to a distant server. Some runs
-of this load, in both designs, had one bulk gap of 1.1 to 1.6 s, which we have not explained.
+Widening in steps made an idle 1 MiB fetch about 50 ms slower, and costs more round trips to a distant server.
+
+### A small fixed buffer drops segments
+
+Some of those runs had one bulk gap of 1.1 to 1.6 s, and one download stalled for 2.75 s after a pause of the exit. The
+exit's kernel counted hundreds of `TCPRcvQDrop`: it offers a window from an estimate of the overhead per segment, and
+with a fixed `SO_RCVBUF` it drops what does not fit. The server then backs off for as long as the buffer stays full.
+
+| Buffer | Kernel drops in 25 s | Added p99, ms | Downlink FIFO p99, ms |
+|---|---|---|---|
+| Fixed at each step | 625 | 49 | 11 |
+| Autotuned | 0 | 95, 112 | 51, 53 |
+| **Autotuned, and set back to the step after each read** | 0 | 58 | 18 |

@@ -58,21 +58,20 @@ fn resize_window(socket: &TcpStream, byte_count: usize) -> io::Result<()> {
 pub(crate) struct ReceiveBuffer {
     is_wide: bool,
     arrived_bytes: usize,
+    /// What underruns have added to a narrow window.
+    added_window_bytes: usize,
     /// Bytes in the buffer that are already counted as arrived.
     unread_bytes: usize,
 }
 
 impl ReceiveBuffer {
-    /// Keeps a narrow window from growing by itself, and bounds any other.
+    /// Bounds a window that did not start narrow.
     pub fn bound_size(&mut self, socket: &TcpStream) -> io::Result<()> {
-        let options = SockRef::from(socket);
-        if self.is_wide {
-            Ok(())
-        } else if options.recv_buffer_size()? <= 2 * NARROW_WINDOW_BYTES {
-            options.set_recv_buffer_size(NARROW_WINDOW_BYTES)
-        } else {
-            self.widen_window(socket)
+        // The server's first flight may already have enlarged a narrow buffer.
+        if self.is_wide || SockRef::from(socket).recv_buffer_size()? <= 2 * self.get_narrow_size() {
+            return Ok(());
         }
+        self.widen_window(socket)
     }
 
     /// Call when the stream has sent everything that has arrived.
@@ -80,10 +79,25 @@ impl ReceiveBuffer {
         if self.is_wide || self.arrived_bytes < MIN_BYTES_TO_WIDEN {
             return Ok(());
         }
-        match 2 * NARROW_WINDOW_BYTES + self.arrived_bytes / ARRIVED_BYTES_PER_WINDOW_BYTE {
-            KERNEL_BUFFER_BYTES.. => self.widen_window(socket),
-            byte_count => resize_window(socket, byte_count),
+        self.added_window_bytes = self.arrived_bytes / ARRIVED_BYTES_PER_WINDOW_BYTE;
+        if self.get_narrow_size() < KERNEL_BUFFER_BYTES {
+            return self.restore_size(socket);
         }
+        self.widen_window(socket)
+    }
+
+    /// Undoes the growth of a narrow window that a read has caused.
+    ///
+    /// Turning autotuning off would be simpler. But the kernel then drops segments whose overhead
+    /// exceeds the buffer, and the peer waits for a retransmission timeout.
+    pub fn restore_size(&self, socket: &TcpStream) -> io::Result<()> {
+        if self.is_wide || self.arrived_bytes < MIN_BYTES_TO_WIDEN {
+            return Ok(());
+        }
+        resize_window(socket, self.get_narrow_size())?;
+        // An older kernel keeps the fixed size.
+        let _ = enable_buffer_autotuning(socket);
+        Ok(())
     }
 
     /// Returns how many of `byte_count` bytes that were just read are new arrivals.
@@ -104,6 +118,10 @@ impl ReceiveBuffer {
 
     pub fn get_chargeable_bytes(&self) -> usize {
         self.unread_bytes.saturating_sub(KERNEL_BUFFER_BYTES)
+    }
+
+    fn get_narrow_size(&self) -> usize {
+        2 * NARROW_WINDOW_BYTES + self.added_window_bytes
     }
 
     fn count_arrivals(&mut self, buffered_bytes: usize) -> usize {

@@ -346,6 +346,9 @@ impl Worker {
                 Ok(Some(byte_count)) => {
                     sender.push_data(&self.read_buffer[..byte_count]);
                     new_bytes += connection.receive_buffer.record_read(byte_count);
+                    if let Err(error) = connection.receive_buffer.restore_size(&connection.socket) {
+                        connection.record_error(&error, self.now);
+                    }
                 }
                 Err(error) => {
                     connection.is_read_finished = true;
