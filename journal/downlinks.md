@@ -45,4 +45,4 @@ with a fixed `SO_RCVBUF` it drops what does not fit. The server then backs off f
 |---|---|---|---|
 | Fixed at each step | 625 | 49 | 11 |
 | Autotuned | 0 | 95, 112 | 51, 53 |
-| **Autotuned, and set back to the step after each read** | 0 | 58 | 18 |
+| **Autotuned, and set back to the step after each read** (`5c035f9`) | 0 | 58, 63, 68 | 17-23 |

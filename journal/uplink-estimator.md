@@ -60,4 +60,7 @@ of 95 Mbit/s.
 - Of 17 random topologies (`finchway testnet random`), seeds 3, 4, 5, 9, 10 and 11 missed 50 ms in their last runs, with
   60-91 ms (before `d955c5c`). Where we looked, the queue was in an exit's downlink; see [downlinks](downlinks.md).
 - From a cold start on loopback, the first MiB takes 0.17 s against 0.01 s under `fifo`. From then on they are equal.
+- A queue in a neighbour's uplink delays our ACKs, and a relay with few links takes it for its own. When 1,000 downloads
+  started, a guard fell from 25 to 3 Mbit/s and needed 2 s to recover. In the 6,500-relay run, 1% of the saturated
+  5 Mbit/s relays ended at 2.2 Mbit/s or less, and writes waited up to 4.4 s at the onset of load. We have not traced those.
 - Untested: fq_codel, and real paths.

@@ -5,6 +5,7 @@
 mod base_delay;
 mod congestion;
 mod cut;
+mod growth;
 mod history;
 mod lateness;
 mod loss;
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 use base_delay::BaseDelay;
 use congestion::Congestion;
 use cut::Cut;
+use growth::ACCELERATION_DELAY;
 use history::LinkHistory;
 use lateness::TimerLateness;
 use loss::LossMonitor;
@@ -40,20 +42,6 @@ const MAX_TRANSMISSION_SECONDS: f64 = 0.045;
 
 /// Share of the measured link rate at which growth restarts.
 const RESTART_RATIO: f64 = 0.97;
-/// Relative growth per second near the measured link rate.
-const BASE_GROWTH: f64 = 0.03;
-/// Seconds of growth without a queue after which the link must have become faster.
-const ACCELERATION_DELAY: f64 = 1.4;
-/// Seconds in which the growth doubles from then on.
-const ACCELERATION_PERIOD: f64 = 0.2;
-/// Bound on the queue that growth builds within one loop delay.
-const MAX_OVERSHOOT: Duration = Duration::from_millis(10);
-const MAX_GROWTH: f64 = 2.0;
-/// Until the capacity is known: bound on the relative growth in one RTT plus [`PROBING_DELAY`].
-const MAX_GROWTH_PER_RTT: f64 = 0.2;
-const PROBING_DELAY: Duration = Duration::from_millis(10);
-/// Share of the distance to the confirmed link rate that is regained per loop delay.
-const RECOVERY_GAIN: f64 = 0.1;
 
 /// Time constant of the average that tells whether the pacer limits the traffic.
 const BINDING_TIME_CONSTANT: Duration = Duration::from_millis(100);
@@ -61,8 +49,6 @@ const MIN_BINDING_RATIO: f64 = 0.7;
 const MIN_SATURATED_RATIO: f64 = 0.96;
 /// A rate further above the confirmed link rate than this means that the link has become faster.
 const MAX_DRIFT_RATIO: f64 = 1.15;
-/// Relative decrease per second of a rate that has drifted.
-const BURST_DECAY: f64 = 0.1;
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(4);
 /// An update that is overdue by more than this follows idle time.
 const MAX_UPDATE_LATENESS: Duration = Duration::from_millis(20);
@@ -71,8 +57,6 @@ const MAX_UPDATE_LATENESS: Duration = Duration::from_millis(20);
 const COMPETING_SHARE: f64 = 0.55;
 /// The capacity cannot be measured beside another sender, and after this time it is out of date.
 const CAPACITY_LIFETIME: Duration = Duration::from_secs(120);
-/// Relative growth per second against another sender while the capacity is unknown.
-const COMPETING_GROWTH: f64 = 1.5;
 const MAX_COMPETING_LOSS_RATIO: f64 = 0.1;
 const COMPETE_DURATION: Duration = Duration::from_secs(3);
 const VERIFY_RATIO: f64 = 0.85;
@@ -188,7 +172,11 @@ impl UplinkEstimator {
         self.binding_ratio =
             self.binding_ratio * compute_decay(elapsed) + 1.0 - compute_decay(binding_duration);
         self.grow_rate(binding_duration.as_secs_f64());
+        self.advance_phase(counters, elapsed, now);
+    }
 
+    /// Makes the transitions that depend on loss or on time, and not on a delay sample.
+    fn advance_phase(&mut self, counters: UplinkCounters, elapsed: Duration, now: Instant) {
         let loss_interval = Duration::from_millis(250) + self.filter.mean_rtt;
         let has_excess_loss = self.loss.detect_excess_loss(counters, loss_interval, now);
         if self.congestion.is_none() {
@@ -336,43 +324,6 @@ impl UplinkEstimator {
             .compute_noise_margin()
             .saturating_sub(self.compute_transmission_time() / 2);
         jitter_margin.max(self.get_scheduling_margin())
-    }
-
-    fn grow_rate(&mut self, binding_seconds: f64) {
-        let growth = match self.phase {
-            // Until the first queue, short bursts raise the rate too.
-            Phase::Grow { growth_seconds }
-                if self.is_saturated() || growth_seconds.is_infinite() =>
-            {
-                self.phase = Phase::Grow {
-                    growth_seconds: growth_seconds + binding_seconds,
-                };
-                let doubling_count =
-                    (growth_seconds - ACCELERATION_DELAY).max(0.0) / ACCELERATION_PERIOD;
-                self.bound_growth(BASE_GROWTH * doubling_count.exp2())
-            }
-            Phase::Grow { .. } if self.is_bursting_above_link() => -BURST_DECAY,
-            Phase::Grow { .. } => self.bound_growth(0.0),
-            Phase::Compete { .. } if self.is_binding() && self.compute_claimed_rate().is_none() => {
-                COMPETING_GROWTH
-            }
-            _ => return,
-        };
-        self.set_rate(self.rate * (1.0 + growth * binding_seconds));
-    }
-
-    /// Applies a lower and an upper bound to a relative `growth` per second.
-    fn bound_growth(&self, growth: f64) -> f64 {
-        let loop_seconds = self.filter.compute_loop_delay().as_secs_f64();
-        // A single low measurement may have been a stall, so return quickly to the confirmed rate.
-        let shortfall = RESTART_RATIO * self.history.confirmed_rate / self.rate - 1.0;
-        let max_growth = match self.history.capacity {
-            Some(_) => (2.0 * MAX_OVERSHOOT.as_secs_f64() / loop_seconds.powi(2)).min(MAX_GROWTH),
-            None => MAX_GROWTH_PER_RTT / (self.filter.mean_rtt + PROBING_DELAY).as_secs_f64(),
-        };
-        growth
-            .max(RECOVERY_GAIN * shortfall / loop_seconds)
-            .min(max_growth)
     }
 
     /// Cuts the rate, until the cut shows that `delay` is not a queue.

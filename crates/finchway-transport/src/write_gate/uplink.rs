@@ -92,8 +92,8 @@ impl Uplink {
         self.pacer.charge_unpaced_traffic(byte_count as usize, now);
     }
 
-    /// Advances the estimator. Returns the delay that all sockets share, or `None` while another sender fills
-    /// the uplink's FIFO.
+    /// Advances the estimator. Returns the delay that all sockets share, or `None` while another
+    /// sender fills the uplink's FIFO.
     pub(super) fn update_estimate(
         &self,
         samples: impl Iterator<Item = DelaySample>,
@@ -115,7 +115,12 @@ impl Uplink {
         }
         for sample in samples {
             estimator.handle_delay_sample(sample, now);
-            tracing::trace!(delay = ?sample.queue_delay, rate = estimator.get_rate(), shared_delay = ?estimator.get_shared_delay(), "probe completed");
+            tracing::trace!(
+                delay = ?sample.queue_delay,
+                rate = estimator.get_rate(),
+                shared_delay = ?estimator.get_shared_delay(),
+                "probe completed"
+            );
         }
         self.pacer.set_rate(estimator.get_rate());
         estimator.get_shared_delay()
