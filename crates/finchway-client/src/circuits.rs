@@ -90,6 +90,8 @@ struct State {
     guard_links: GuardLinks,
     health: Health,
     stall_timer: StallTimer,
+    /// When a resume last found no usable path.
+    resume_blocked_at: Option<Instant>,
     pool: Pool<IsolationKey, PooledCircuit>,
     /// Streams that could share a circuit take turns, so that a burst of them builds only one. The
     /// required exit is part of the key, so that no stream waits for an exit that it does not need.
@@ -199,6 +201,7 @@ impl State {
             guard_links: GuardLinks::default(),
             health: Health::default(),
             stall_timer: StallTimer::default(),
+            resume_blocked_at: None,
             pool: Pool::new(Instant::now()),
             build_locks: HashMap::new(),
         }

@@ -34,6 +34,10 @@ const AVOIDANCE_LEVELS: [Avoidance; 4] = [
     },
 ];
 
+/// While a resume waits for a path, other builds leave a failed node alone for this long. It exceeds
+/// the longest backoff, so the resume gets the probes, and with them any capacity that becomes free.
+const RESUME_PRIORITY_TIME: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Copy)]
 struct Avoidance {
     node: Duration,
@@ -206,15 +210,35 @@ impl Query<'_> {
 impl State {
     /// Returns `None` if every suitable path has to wait for a backoff or for the directory.
     pub fn plan_build(&mut self, query: &Query<'_>) -> Result<Option<Plan>, LeaseError> {
+        let plan = self.find_plan(query)?;
+        if plan.is_none() && query.requirement.purpose == Purpose::Resume {
+            self.resume_blocked_at = Some(query.now);
+        }
+        Ok(plan)
+    }
+
+    fn get_min_avoidance(&self, query: &Query<'_>) -> Duration {
+        let is_resume_waiting = self
+            .resume_blocked_at
+            .is_some_and(|time| query.now - time < RESUME_PRIORITY_TIME);
+        if is_resume_waiting && query.requirement.purpose != Purpose::Resume {
+            RESUME_PRIORITY_TIME
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    fn find_plan(&mut self, query: &Query<'_>) -> Result<Option<Plan>, LeaseError> {
         let requirement = query.requirement;
         if let Some(far_end) = requirement.get_far_end() {
             if self.health.is_absent_since(far_end, requirement.start_time) {
                 return Err(LeaseError::FarEndAbsent);
             }
-            if !self
-                .health
-                .is_usable(Component::Node(far_end), Duration::ZERO, query.now)
-            {
+            if !self.health.is_usable(
+                Component::Node(far_end),
+                self.get_min_avoidance(query),
+                query.now,
+            ) {
                 return Ok(None);
             }
         }
@@ -265,7 +289,8 @@ impl State {
     /// one fails for lack of an exit.
     fn select_path(&mut self, query: &Query<'_>) -> Result<Option<Path>, LeaseError> {
         let is_new_stream = query.requirement.purpose == Purpose::Open;
-        for avoidance in AVOIDANCE_LEVELS {
+        for mut avoidance in AVOIDANCE_LEVELS {
+            avoidance.node = avoidance.node.max(self.get_min_avoidance(query));
             match self.select_path_avoiding(query, avoidance) {
                 Ok(path) if self.may_use_guard(path[0].identity) => return Ok(Some(path)),
                 Ok(_) | Err(PathError::NoPath) => {}
