@@ -1,6 +1,6 @@
 //! Teardown in both directions, and the announcement of a shutdown.
 
-use std::mem;
+use std::{mem, time::Duration};
 
 use finchway_protocol::{
     ProtocolError,
@@ -14,6 +14,9 @@ use super::{
     channel::{Channel, Role},
 };
 use crate::{BuildError, history::Event, memory::Charge, table::Key};
+
+/// A circuit carries one announcement, which is lost if it overtakes this hop's handshake reply.
+const ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(1);
 
 /// Where a teardown came from, and therefore who already knows about it.
 pub(super) enum Origin {
@@ -33,7 +36,11 @@ impl Worker {
 
     pub fn announce_shutdown(&mut self) {
         for key in self.channels.collect_key_slice(0, 1) {
-            if self.channels[key].is_inbound {
+            let channel = &mut self.channels[key];
+            let is_new = channel.get_multiplexer().is_some_and(|end| {
+                end.streams.is_empty() && self.now - end.handshake_at < ANNOUNCEMENT_DELAY
+            });
+            if channel.is_inbound && !is_new {
                 self.send_draining(key, None);
             }
         }
