@@ -5,6 +5,7 @@
 //! then checks cells and acknowledged bytes, and `timing` measures teardown, recovery and refusal.
 
 mod disruption;
+mod exclusion;
 mod integrity;
 mod paths;
 mod summary;
