@@ -1,5 +1,6 @@
 //! `finchway testnet plot`: the latency of several runs in one chart.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -12,7 +13,7 @@ use super::FORMAT_VERSION;
 use super::latency::select_exchanges;
 use super::plot::{Series, compute_latency_cdf, draw_svg};
 use crate::experiment::Experiment;
-use crate::records::Records;
+use crate::records::WorkloadRecords;
 use crate::timeline::Timeline;
 
 #[derive(Debug, clap::Args)]
@@ -39,8 +40,12 @@ fn load_series(directory: &Path, workload_name: &str) -> Result<Series> {
     struct ReportFile {
         experiment: Experiment,
     }
+    #[derive(Deserialize)]
+    struct RecordsFile {
+        workloads: BTreeMap<String, WorkloadRecords>,
+    }
     let ReportFile { experiment } = read_json_file(&directory.join("report.json"))?;
-    let records: Records = read_json_file(&directory.join("records.json"))?;
+    let records: RecordsFile = read_json_file(&directory.join("records.json"))?;
     let workload = records
         .workloads
         .get(workload_name)
