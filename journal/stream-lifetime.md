@@ -28,7 +28,7 @@ Now only a new stream fails at once; an open one waits for its resume window.
 
 `SO_LINGER` 0 was set when a socket joined the event loop. If the client had reset the stream while the exit
 was connecting, the socket never joined, and the destination read a clean, empty stream. The option is now set
-before the hand-over.
+before the connect.
 
 ## A socket that fails right after a resume
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The pacer must run just under a link rate that nobody tells it. The design prototype did that with 13 rules, tuned on one
-sender with an endless backlog. We wanted fewer rules, and answers to its open problems: route changes, jitter, steep
+sender with an endless backlog. The aim was fewer rules, and answers to its open problems: route changes, jitter, steep
 drops and fast links.
 
 We did not get fewer. The first version (`079b6a9`) had one growth phase in place of two and no per-socket exclusions, and

@@ -1,4 +1,4 @@
-use std::{io, net::TcpStream, sync::Arc, time::Duration};
+use std::{io, net::TcpStream, sync::Arc};
 
 use finchway_protocol::{
     message::{StreamToken, Target},
@@ -144,14 +144,15 @@ pub struct PendingStream {
 
 impl PendingStream {
     /// Connects the stream to `socket`. `permit` lives as long as the stream, attached or not.
+    ///
+    /// `socket` must come from [`connect_destination`](crate::receive_buffer::connect_destination),
+    /// so that it is reset if the stream has closed meanwhile.
     pub fn accept(
         mut self,
         socket: tokio::net::TcpStream,
         pacing: Pacing,
         permit: Permit,
     ) -> io::Result<()> {
-        // If the stream has been reset meanwhile, the destination must not see an end of file.
-        SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
         let socket = Arc::new(socket.into_std()?);
         self.rejection = None;
         self.shared.post_to_stream(self.token, move |worker, key| {

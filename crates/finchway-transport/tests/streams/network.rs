@@ -12,6 +12,7 @@ use finchway_protocol::{
 use finchway_transport::{
     Circuit, CircuitAcceptor, CircuitEvent, DataPath, DataPathSettings, Link, Pacing, Permit,
     Stream,
+    receive_buffer::connect_destination,
     tls::{Acceptor, Connector, Service},
 };
 use parking_lot::Mutex;
@@ -160,9 +161,9 @@ impl Relay {
                 CircuitEvent::Message(message) => panic!("unexpected {message:?}"),
                 CircuitEvent::StreamRequested(pending) => {
                     drop(self.connect_lock.lock().await);
-                    match TcpStream::connect((pending.target.host.as_str(), pending.target.port))
-                        .await
-                    {
+                    let address =
+                        SocketAddr::new(pending.target.host.parse().unwrap(), pending.target.port);
+                    match connect_destination(address).await {
                         Ok(socket) => pending.accept(socket, Pacing::Paced, Box::new(())).unwrap(),
                         Err(_) => pending.reject(ResetReason::ConnectionRefused),
                     }
