@@ -16,7 +16,7 @@ Four things corrupted the first measurements:
 | Symptom | Cause | Fix |
 |---|---|---|
 | The network went silent and the run hung, without a log line | The first `SO_RXQ_OVFL` message of the delay line's packet socket trips the hardened user copy check of Linux 7.3, which kills the thread | `PACKET_STATISTICS` |
-| The delay line was 48 ms late | One thread ran the TCP stacks of both sides, and see the next row | `PACKET_FANOUT` |
+| The delay line was 48 ms late | One thread ran the TCP stacks of both sides; the next row contributed too | `PACKET_FANOUT` |
 | Everything was 90 ms late at p99 | Sampling `ss` forked a 600 MiB process each second | Spawn without a fork: 5 ms |
 | Idle p99 of 170 ms, which made "added" delay negative | 120 Mbit/s of low-rate traffic met the pacer's initial 10 Mbit/s | Start it 4 s before the idle phase |
 
@@ -121,4 +121,6 @@ The higher RSS probably comes from credit windows that now cover a stall; we did
   congestion window for low-rate cells should remove it, and would slow the window's growth.
 - With bbr as the host's default, one core fills only 55% of the link.
 - With 250,000 circuits the cost per cell holds, but p99 is 31-36 ms against 6-8. The tick visits 10,000
-  channels at once there, which is the first suspect.
+  channels at once there, which is the first suspect. With 25,000 it is 7 ms, at 2.60 Gbit/s (one run).
+- When the peers close all 25,000 circuits at the end of a run, exchanges in flight take up to 600 ms.
+  We did not separate the relay's part of that from the peers'.

@@ -11,5 +11,6 @@ mod observability;
 mod signals;
 mod startup_errors;
 mod support;
+mod testnet_peers;
 mod testnet_run;
 mod testnet_up;
