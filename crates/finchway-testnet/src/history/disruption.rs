@@ -75,10 +75,7 @@ impl<'a> Disruptions<'a> {
                     if let Some(attachment) =
                         Attachment::new(topology, node, stream, index, history.end_time)
                     {
-                        disruptions.extend(attachment.faults.iter().map(|&(position, fault)| {
-                            attachment.assess_fault(position, fault, &load)
-                        }));
-                        disruptions.extend(attachment.find_loss_while_detached(topology, &load));
+                        disruptions.extend(attachment.assess_faults(topology, &load));
                     }
                 }
             }
@@ -222,6 +219,22 @@ impl<'a> Attachment<'a> {
             history_end_time,
             faults,
         })
+    }
+
+    fn assess_faults(&self, topology: &Topology<'a>, load: &LoadIndex<'a>) -> Vec<Disruption<'a>> {
+        let loss = self.find_loss_while_detached(topology, load);
+        // The history of a client that was killed while detached has no outcome to measure.
+        let has_outcome = loss.as_ref().is_none_or(|loss| loss.position > 0);
+        let faults = self.faults.iter();
+        let disruptions = faults
+            .map(|&(position, fault)| self.assess_fault(position, fault, load))
+            .chain(loss);
+        disruptions
+            .map(|disruption| Disruption {
+                recovery_time: disruption.recovery_time.filter(|_| has_outcome),
+                ..disruption
+            })
+            .collect()
     }
 
     fn assess_fault(
