@@ -44,8 +44,9 @@ gave 43 ms, a pass, for a run in which the same difference over each flow's own 
 132 ms. At full size the two are 25 ms (probes) and 64 ms. The report has both, and the target
 applies to the second.
 
-That figure can flatter too. In one run the idle p99 rose to 56 ms for an unknown reason, against
-15 ms in the next run, and the added p99 across one relay read 25 ms. Read the loaded column as well.
+That figure can flatter too. In both `paced` runs without failures on 50 machines the idle p99 was
+55 to 57 ms for an unknown reason, against 15 to 29 ms in the other large runs, and the added p99 across
+one relay read only 25 and 9 ms. We do not count those as passes. Read the loaded column as well.
 
 ## Size of the records
 

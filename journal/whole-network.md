@@ -6,14 +6,17 @@ flow's own idle median, for flows that cross a saturated relay.
 
 | Machines × cores | Relays, clients | Scheduler | Last client ready | CPU, median machine | Tunnel lateness p99 | Excess p50 / p99 | Longest write wait |
 |---|---|---|---|---|---|---|---|
+| 1 × 8 | 500, 1,000 | paced | 19 s | 90% | | starved | 1.5 s |
 | 10 × 4, free bulk paths | 360, 3,300 | paced | 11 s | 79% | 124 ms | starved | 2.6 s |
 | 10 × 4, free bulk paths | 200, 1,850 | paced | 8 s | 73% | 38 ms | 29 / 142 ms | under 0.5 s |
 | 50 × 8 | 1,900, 17,500 | paced | 20 s | 44% | 11 ms | 17 / 100 ms | 1.6 s |
+| 50 × 8, at `f6a269d` | 1,900, 17,500 | paced | 17 s | 45% | 11 ms | 17 / 78 ms | 1.4 s |
 | 50 × 8 | 1,900, 17,500 | kist | 25 s | 42% | 13 ms | 662 / 10,734 ms | 24.9 s |
 | 174 × 8 | 6,500, 60,000 | paced | 55 s | 42% | 15 ms | 12 / 89 ms | 3.1 s |
 | 174 × 8 | 6,500, 60,000 | kist | 57 s | 42% | 14 ms | 502 / 8,377 ms | 17.9 s |
 
 The full-size runs are of `f68bf9f`. Details marked * come from 153 of the 174 machines.
+The 500 relays of one machine took 4 GiB and delivered every byte, but its delay line was 284 ms late.
 
 ## What held
 
@@ -33,11 +36,22 @@ circuits, and a detached stream timed out after 60 s with both ends alive. The c
 on P2: it excuses one reset for each lost stream and does not match them. The 60 s in the recovery
 column gave it away, and `history.unresumed_stream_count` now checks it directly.
 
+Since `f6a269d` a full exit admits resumes. The full-size run was not repeated. On 50 machines with
+failures, neither the earlier nor the later build left a stream unresumed, so that size does not test the change:
+
+| One run each | Resumes | Slowest teardown | Slowest recovery | Added p99 | Longest unexplained bulk gap |
+|---|---|---|---|---|---|
+| `f68bf9f` | 9,183 | 4.32 s | 27 s | 90 ms | 9.9 s |
+| `f6a269d` | 9,199 | 4.04 s | 17 s | 143 ms | 12.7 s |
+
+The 12.7 s gap coincides with a pause or cut, but the checker found no fault on that flow's path. The
+full-size run had such a gap of 58 s. We traced neither.
+
 **Write waits of seconds (P4).** Two patterns account for most of the 282 waits over 1 s.*
 
 - When all bulk flows start at once, probes have a p99 of 1.07 s for the first seconds, and about 60
-  waits exceed 1 s. The likely cause is that the estimate starts at 10 Mbit/s, twice these uplinks,
-  so the FIFO overflows and a link waits for retransmission timeouts. We did not confirm it.
+  waits exceed 1 s. The likely cause is that the estimate is then 11 to 18 Mbit/s on these 5 Mbit/s
+  uplinks, so the FIFO overflows and a link waits for retransmission timeouts. We did not confirm it.
 - One guard of 195 had over 200 waits of 1 to 3 s within 12 s. The cause is unknown. The saturated
   relays' final estimates had a median of 4.8 Mbit/s, a p10 of 3.5 and a minimum of 1.2, so an
   estimate that falls too low under jitter is the first suspect.
@@ -50,7 +64,7 @@ Separating the two needs machines with less jitter.
 **Refusal p99 of 93 ms (P5).** A refusal is timed at the neighbour, so it includes both saturated
 FIFOs (p99 11 to 24 ms) and two crossings of the tunnel. We did not separate these from the relay's share.
 
-Three links were torn down without a fault. None of the teardowns* was a timeout, and the cause is unknown.
+Three links were torn down without a fault, and one in a run on 50 machines. The cause is unknown.
 
 ## Other observations
 
