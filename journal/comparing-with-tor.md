@@ -1,7 +1,7 @@
 # Comparing with Tor
 
 The tables in `docs/performance.md` are from commit 32cbae1, with Tor 0.4.9.11 on the same scenario
-files. The CPU table is from f68bf9f. This entry records how we kept the comparison fair, and what it
+files. The ten-vCPU cross-traffic runs are from 1d1373d. This entry records how we kept the comparison fair, and what it
 does not show.
 
 ## Added latency is the wrong number for Tor
