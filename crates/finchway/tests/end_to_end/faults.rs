@@ -166,7 +166,10 @@ fn seeded_random_faults_lose_and_repeat_nothing() {
     let report: Value = serde_json::from_slice(&report).unwrap();
     let checks = report["checks"].as_array().unwrap().iter();
     let untimed_checks: Vec<_> = checks
-        .filter(|check| { let name = check["name"].as_str().unwrap(); !name.contains("<=") || name.contains("unresumed_stream_count") })
+        .filter(|check| {
+            let name = check["name"].as_str().unwrap();
+            !name.contains("<=") || name.contains("unresumed_stream_count")
+        })
         .collect();
     assert!(untimed_checks.len() >= 5);
     assert!(
