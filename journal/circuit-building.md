@@ -118,4 +118,5 @@ It stays because it costs nothing measurable, and bounds the worst case by a bui
 
 With a heartbeat every 1.5 s and a timeout of 4 s, the worst resume took 4.76 s on quiet machines, and
 5.02 to 5.37 s on busy ones. The timeout has to exceed the interval plus a tolerated pause of 2 s, so
-margin costs heartbeats: 1.25 s and 3.7 s gain 300 ms for 20% more of them (9decbc8).
+margin costs heartbeats: 1.25 s and 3.7 s gain 300 ms for 20% more of them (9decbc8). The worst of nine
+runs on a busy machine is now 4.69 s.
