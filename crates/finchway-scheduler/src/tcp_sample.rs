@@ -9,7 +9,6 @@ pub struct TcpSample {
     pub mss: usize,
     /// Congestion window, in segments.
     pub cwnd_segments: usize,
-    pub is_in_slow_start: bool,
     /// Segments sent and not cumulatively acknowledged.
     pub unacked_segments: usize,
     /// Segments that count against the congestion window (`tcp_packets_in_flight`).

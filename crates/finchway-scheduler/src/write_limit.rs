@@ -16,10 +16,6 @@ const MAX_REFILL_SEGMENTS: usize = 6;
 const MAX_UNSENT_BYTES: usize = 128 * 1024;
 /// Interactive bytes that may wait unsent behind the bulk bytes: one low-rate burst.
 const INTERACTIVE_UNSENT_BYTES: usize = 16 * 1024;
-/// Segments of the congestion window that bulk leaves free in slow start, so that an interactive
-/// cell does not wait a round trip. In slow start a window that is over half used still grows.
-const RESERVED_SEGMENTS: usize = 4;
-const MIN_RESERVE_RTT: Duration = Duration::from_millis(5);
 /// Largest number of bytes that interactive writes can earn for the progress floor.
 const MAX_FLOOR_CREDIT_BYTES: usize = 4096;
 /// Age at which a sample stops granting bulk bytes: TCP shrinks the window of an idle socket
@@ -96,19 +92,7 @@ impl WriteLimit {
                 .max(refill_bytes)
                 .clamp(MIN_UNSENT_BYTES, MAX_UNSENT_BYTES);
         let free_cap_bytes = in_flight_cap_bytes.saturating_sub(sample.compute_in_flight_bytes());
-        let bulk_queue_bytes = if sample.is_in_slow_start
-            && sample.min_rtt >= MIN_RESERVE_RTT
-            && sample.cwnd_segments > 2 * RESERVED_SEGMENTS
-            && !sample.is_held_by_host()
-        {
-            let free_segments = sample
-                .cwnd_segments
-                .saturating_sub(sample.in_flight_segments + RESERVED_SEGMENTS);
-            queue_bytes.min(free_segments * sample.mss)
-        } else {
-            queue_bytes
-        };
-        self.bulk_bytes = bulk_queue_bytes
+        self.bulk_bytes = queue_bytes
             .min(free_cap_bytes)
             .saturating_sub(sample.unsent_bytes);
         self.interactive_bytes = (queue_bytes.max(sample.compute_free_window_bytes())

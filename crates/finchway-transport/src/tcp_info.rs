@@ -43,7 +43,6 @@ pub fn read_tcp_info(socket: &TcpStream) -> io::Result<TcpSample> {
     };
     Ok(TcpSample {
         mss: info.tcpi_snd_mss.max(1) as usize,
-        is_in_slow_start: info.tcpi_snd_cwnd < info.tcpi_snd_ssthresh,
         cwnd_segments: info.tcpi_snd_cwnd as usize,
         unacked_segments: info.tcpi_unacked as usize,
         in_flight_segments: (info.tcpi_unacked + info.tcpi_retrans)
