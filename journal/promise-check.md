@@ -21,8 +21,9 @@ lateness was at most 6 ms.
 
 ## Promises and results
 
-Figures are from the last of four full runs, on 2a3de05, unless a row says otherwise. Of its 374
-checks, 349 passed, 16 failed and 9 were invalid because of lateness.
+Figures are from the fourth full run, on 2a3de05, unless a row says otherwise. Of its 374
+checks, 349 passed, 16 failed and 9 were invalid because of lateness. The
+[repeat](#repeat-after-the-fixes) has the later state.
 
 | Promise | Result |
 |---|---|
@@ -80,3 +81,59 @@ These were reviewed by reading.
 | e4a8afe | As strict: a client's unread bytes are excused only while the stream is open or at a connection reset |
 | 52d335f | As strict: it excuses only a fatal fault of the stream's own client or far end |
 | e9ee503 | As strict: a circuit that was completed after a restart runs through the new process |
+| d233ecb | Stricter: a stream that is never resumed fails the run. But the test suite skips checks with `<=` in their name, and so skipped this one. e4c638a asserts it in the seeded fault test |
+| 0bd1589 | Moves code unchanged |
+| dc66fcd | Slightly weaker: it drops the recovery sample of a client that was killed while detached, however long the stream had waited. The time until the kill would be a valid lower bound |
+| 0b49416, ae55a49, ca48e8d, f6a269d | Add tests and remove no assertion |
+| 8d8884a | As strict: the test relay now connects with the product's function |
+| 32cbae1 | Same bound, lighter load: `wake-all` has 325 downloads instead of 440, following the lower admission limit |
+| 1530107 | Not a fault test. The simulated delay bound at 10 ms of jitter went from 20 to 25 ms; the throughput bound at 30 ms went from 75 to 90% |
+
+## Repeat after the fixes
+
+The whole harness ran once on e4c638a, with the same limits, seed and workloads, at default process
+priority and with bbr as the host's congestion control. Of 374 checks, 365 passed, 9 failed and none
+was invalid. The run had 388 faults, 14,772 connections and 19 GB. The machine was quieter than
+before, so not every improvement is due to a fix. Five timed scenarios at a time still kept six cores
+about 90% busy.
+
+| Promise | Result |
+|---|---|
+| P1, and no false end of file, hang or crash | Held |
+| P2 | Held. Teardown within 5 s in 24 of 24 faults. Data flowed again within 0.72 s of a kill or SIGTERM, and 4.64 s of a pause or cut |
+| P3, over the whole path | Missed in 9 of 30 periods, listed below |
+| P4 | Held; the longest gap was 0.91 s |
+| P5 | Of 1,000 opens, 61 to 117 were admitted and the rest got reply 1. Another client was still served |
+| The other rows of the first table | Held |
+
+| Uplink | Period | Added p99 of the worst class, ms |
+|---|---|--:|
+| 10 Mbit/s | Steady | 72 |
+| | From 1 s after a 2 s pause of the guard / exit / client | 68 / 52 / 63 |
+| 10 Mbit/s, bottleneck on the relay's host | Steady | 51 |
+| | Beside the kill of another middle | 60 |
+| | From 1 s after a 2 s pause of the middle | 75 |
+| 30 Mbit/s, four workers | From 1 s after a 2 s pause of the guard | 54 |
+| 4 Mbit/s | During 1,000 opens | 127 |
+
+P3 bounds one relay and these figures cover three, so they do not show which relay, if any, exceeded
+50 ms. The steady 72 ms comes from one episode of 0.2 s. The other 10 Mbit/s network, on the same cores,
+had slow probes at that moment too, which suggests the host as the cause; the generator was not late.
+
+| Finding | State at e4c638a |
+|---|---|
+| 1 | Passed: 0.91 s with 61 admitted circuits |
+| 2 | Not seen: 117 admitted, longest gap 0.55 s. The flood was not repeated with the bottleneck on the relay's host |
+| 3, 4, 5, 7 | Still fixed |
+| 6 | Open; no check covers it |
+| 8 | Mostly fixed: 13 to 75 ms, as with the bottleneck one hop away |
+| 9 | Not seen: the payload was 86% of 30 Mbit/s. These cores had no contention, so it stays open |
+| 10 | Open: 127 ms at 4 Mbit/s, in the burst's first second. 30 ms at 2 Mbit/s |
+| 11 | 45fafb6 sets `SO_LINGER` before `connect`. Not seen, but it had occurred only once in four runs |
+| 12 | Not seen after 5c035f9: no gap over 0.26 s after 12 pauses |
+| 13 (new) | While 80 or 160 transfers with stopped readers start, chat has a round-trip p99 of 269 or 177 ms, with a p50 of 90 ms. It was 197 and 171 ms on 2a3de05. The harness records this figure without a bound |
+
+Besides the omissions listed above, these documented rules are not checked: a full exit that admits
+resumes, the priority of resumes over new streams, the rate limit on resumes, the keepalive of a
+half-closed stream, HTTP CONNECT statuses, `monthly_quota`, most per-peer limits, and the teardown time
+when faults overlap.
