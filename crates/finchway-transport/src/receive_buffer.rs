@@ -68,7 +68,10 @@ impl ReceiveBuffer {
     /// Bounds a window that did not start narrow.
     pub fn bound_size(&mut self, socket: &TcpStream) -> io::Result<()> {
         // The server's first flight may already have enlarged a narrow buffer.
-        if self.is_wide || SockRef::from(socket).recv_buffer_size()? <= 2 * self.get_narrow_size() {
+        let is_narrow = SockRef::from(socket).recv_buffer_size()? <= 2 * self.get_narrow_size();
+        // Within one host a single segment can exceed a narrow buffer.
+        let is_same_host = matches!((socket.local_addr(), socket.peer_addr()), (Ok(local), Ok(peer)) if local.ip() == peer.ip());
+        if self.is_wide || (is_narrow && !is_same_host) {
             return Ok(());
         }
         self.widen_window(socket)
