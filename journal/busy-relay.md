@@ -117,8 +117,10 @@ The higher RSS probably comes from credit windows that now cover a stall; we did
 ## Open
 
 - Added p99 is 14 ms, not 10 (it was 8-10 in one series whose idle p99 was higher). The distribution
-  has a second peak one link RTT above the first, with 2% of the exchanges. Reserving part of each
-  congestion window for low-rate cells should remove it, and would slow the window's growth.
+  has a second peak one link RTT above the first, with 2% of the exchanges. We expected four segments of each
+  congestion window, reserved for low-rate cells in slow start, to remove it (`05b5996`). They did not: in three
+  alternating runs the added p99 was 8.9-10.5 ms with them and 9.5-10.8 without. Random scenario 105 gained
+  (35-65 against 50-135 ms) and 102 lost (98-124 against 58-87), so the reserve is removed.
 - With bbr as the host's default, one core fills only 55% of the link.
 - With 250,000 circuits the cost per cell holds, but p99 is 31-36 ms against 6-8. The tick visits 10,000
   channels at once there, which is the first suspect. With 25,000 it is 7 ms, at 2.60 Gbit/s (one run).

@@ -45,3 +45,23 @@ One download still reached 87.4 Mbit/s of plain TCP's 95.0. What remains is the 
 receiver can refuse: up to 27 ms in the exit's FIFO for 100 downloads at 50 Mbit/s.
 
 The window now widens in steps, and its buffer is never fixed; see [downlinks](downlinks.md).
+
+## Four ways to hold a window down
+
+Setting the size back after each read (`5c035f9`) stalled downloads from a server with almost no RTT for 2.4 to 3.6 s
+(`cross-traffic-30` under bbr). Such a server probably fills the grown window before it is set back. A server within 1 ms
+is now left to autotuning, and the guard's downloads had gaps of 58 to 63 ms in three runs.
+
+That sent us back to the alternatives. Runs are on 8 vCPUs. Random scenario 101 has 53 downloads through an exit with a
+symmetric 13 Mbit/s link; most `wake-all` runs overloaded the delay line.
+
+| Window | Scenario 101, added p99, ms | `wake-all` gap, ms | Other |
+|---|---|---|---|
+| Only autotuned | 3,031 to 11,561 (3 runs) | 811, 894 | `typing-1000` adds 120 and 467 ms |
+| Fixed buffer | 74 to 128 (6 runs) | not run | The kernel drops segments; see [downlinks](downlinks.md) |
+| Buffer of twice the window, with a clamp | 89 to 175 (6 runs) | 1,086, 1,832 | |
+| The same, from the first read on | 84 to 194, and once 3,003 (6 runs) | 1,083 to 1,630 | No drops |
+| **Set back after each read** | 80 to 106 in 3 runs, 746 to 5,478 in 6 | 818, 922 | |
+
+None is good everywhere. We kept the last, because it alone keeps the progress promise on an exit whose downlink is faster
+than its uplink. An exit with a slow, symmetric link needs one budget over all destination windows, which is not built.

@@ -27,7 +27,7 @@ const ARRIVED_BYTES_PER_WINDOW_BYTE: usize = 5;
 
 /// The kernel's buffer for each direction of a stream's socket, outside `max_queue_memory`.
 ///
-/// A nearby peer's receive buffer stays at this size. A distant peer needs autotuning to reach its
+/// A receive buffer stays at this size within one host. Other peers need autotuning to reach their
 /// rate, so unread bytes beyond this size are charged to the stream.
 pub(crate) const KERNEL_BUFFER_BYTES: usize = 256 * 1024;
 const NEARBY_RTT: Duration = Duration::from_millis(1);
@@ -67,14 +67,19 @@ pub(crate) struct ReceiveBuffer {
 impl ReceiveBuffer {
     /// Bounds a window that did not start narrow.
     pub fn bound_size(&mut self, socket: &TcpStream) -> io::Result<()> {
+        if self.is_wide {
+            return Ok(());
+        }
         // The server's first flight may already have enlarged a narrow buffer.
         let is_narrow = SockRef::from(socket).recv_buffer_size()? <= 2 * self.get_narrow_size();
         // Within one host a single segment can exceed a narrow buffer.
         let is_same_host = matches!((socket.local_addr(), socket.peer_addr()), (Ok(local), Ok(peer)) if local.ip() == peer.ip());
-        if self.is_wide || (is_narrow && !is_same_host) {
-            return Ok(());
+        if !is_narrow || is_same_host {
+            return self.widen_window(socket);
         }
-        self.widen_window(socket)
+        // Downloads from a nearby server stall if their window is set back, so it is only autotuned.
+        self.is_wide = read_tcp_info(socket)?.min_rtt < NEARBY_RTT;
+        Ok(())
     }
 
     /// Call when the stream has sent everything that has arrived.
