@@ -91,47 +91,56 @@ These were reviewed by reading.
 
 ## Repeat after the fixes
 
-The whole harness ran once on e4c638a, with the same limits, seed and workloads, at default process
-priority and with bbr as the host's congestion control. Of 374 checks, 365 passed, 9 failed and none
-was invalid. The run had 388 faults, 14,772 connections and 19 GB. The machine was quieter than
-before, so not every improvement is due to a fix. Five timed scenarios at a time still kept six cores
-about 90% busy.
+The whole harness ran once on e4c638a, and once on 92616af after two more changes to destination receive
+windows. Limits, seed and workloads were unchanged, process priority was the default, and the host's
+congestion control was bbr. The machine was quieter than before, so not every improvement is due to a
+fix. Five timed scenarios at a time still kept six cores about 90% busy.
 
-| Promise | Result |
-|---|---|
-| P1, and no false end of file, hang or crash | Held |
-| P2 | Held. Teardown within 5 s in 24 of 24 faults. Data flowed again within 0.72 s of a kill or SIGTERM, and 4.64 s of a pause or cut |
-| P3, over the whole path | Missed in 9 of 30 periods, listed below |
-| P4 | Held; the longest gap was 0.91 s |
-| P5 | Of 1,000 opens, 61 to 117 were admitted and the rest got reply 1. Another client was still served |
-| The other rows of the first table | Held |
+| | e4c638a | 92616af |
+|---|---|---|
+| Checks passed / failed / invalid | 365 / 9 / 0 | 372 / 2 / 0 |
+| Faults, connections, bytes | 388, 14,772, 19 GB | 380, 14,712, 18 GB |
+| P1, and no false end of file, hang or crash | Held | Held |
+| P2: no acknowledged byte lost; teardown within 5 s | Held; 24 of 24 | Held; 24 of 24 |
+| P2: slowest resume after a kill or SIGTERM / a pause or cut | 0.72 / 4.64 s | 0.91 / 4.65 s |
+| P3 over the whole path: periods missed | 9 of 30 | 2 of 30 |
+| P4: longest gap | 0.91 s | 0.89 s |
+| P5: admitted of 1,000 opens. The rest got reply 1, and another client was served | 61 to 117 | 62 to 132 |
+| The other rows of the first table | Held | Held |
 
-| Uplink | Period | Added p99 of the worst class, ms |
-|---|---|--:|
-| 10 Mbit/s | Steady | 72 |
-| | From 1 s after a 2 s pause of the guard / exit / client | 68 / 52 / 63 |
-| 10 Mbit/s, bottleneck on the relay's host | Steady | 51 |
-| | Beside the kill of another middle | 60 |
-| | From 1 s after a 2 s pause of the middle | 75 |
-| 30 Mbit/s, four workers | From 1 s after a 2 s pause of the guard | 54 |
-| 4 Mbit/s | During 1,000 opens | 127 |
+Every failed check was P3. These are all of them, as the worst class's added p99 in ms:
+
+| Uplink | Period | e4c638a | 92616af |
+|---|---|--:|--:|
+| 10 Mbit/s | Steady | **72** | 23 |
+| | From 1 s after a 2 s pause of the guard / exit / client | **68 / 52 / 63** | 27 / 23 / 7 |
+| 10 Mbit/s, bottleneck on the relay's host | Steady | **51** | 27 |
+| | Beside the kill of another middle | **60** | 29 |
+| | From 1 s after a 2 s pause of the middle | **75** | 23 |
+| 30 Mbit/s, four workers | From 1 s after a 2 s pause of the guard | **54** | **76** |
+| 4 Mbit/s | During 1,000 opens | **127** | **272** |
 
 P3 bounds one relay and these figures cover three, so they do not show which relay, if any, exceeded
 50 ms. The steady 72 ms comes from one episode of 0.2 s. The other 10 Mbit/s network, on the same cores,
 had slow probes at that moment too, which suggests the host as the cause; the generator was not late.
 
-| Finding | State at e4c638a |
+One run per commit cannot separate the two changes from noise. They address stalled downloads that the
+project's own scenarios found. This harness did not show those stalls on e4c638a, so it does not verify
+their fix.
+
+| Finding | State at 92616af, with figures from both runs |
 |---|---|
-| 1 | Passed: 0.91 s with 61 admitted circuits |
-| 2 | Not seen: 117 admitted, longest gap 0.55 s. The flood was not repeated with the bottleneck on the relay's host |
+| 1 | Passed: 0.91 and 0.89 s, with 61 and 62 admitted circuits |
+| 2 | Not seen: at most 132 admitted, longest gap 0.55 s. The flood was not repeated with the bottleneck on the relay's host |
 | 3, 4, 5, 7 | Still fixed |
 | 6 | Open; no check covers it |
-| 8 | Mostly fixed: 13 to 75 ms, as with the bottleneck one hop away |
-| 9 | Not seen: the payload was 86% of 30 Mbit/s. These cores had no contention, so it stays open |
-| 10 | Open: 127 ms at 4 Mbit/s, in the burst's first second. 30 ms at 2 Mbit/s |
+| 8 | Fixed by 1530107: 13 to 75 and 14 to 48 ms, close to the figures with the bottleneck one hop away |
+| 9 | Not seen: the payload was 85 to 86% of 30 Mbit/s. These cores had no contention, so it stays open |
+| 10 | Open: 127 and 272 ms at 4 Mbit/s. 30 and 20 ms with a configured rate of 2 Mbit/s |
 | 11 | 45fafb6 sets `SO_LINGER` before `connect`. Not seen, but it had occurred only once in four runs |
-| 12 | Not seen after 5c035f9: no gap over 0.26 s after 12 pauses |
-| 13 (new) | While 80 or 160 transfers with stopped readers start, chat has a round-trip p99 of 269 or 177 ms, with a p50 of 90 ms. It was 197 and 171 ms on 2a3de05. The harness records this figure without a bound |
+| 12 | Not seen after 5c035f9: no gap over 0.26 s after 24 pauses |
+| 13 (new) | Open. Beside 80 or 160 transfers whose readers have stopped, chat has a round-trip p99 of 166 to 269 ms and a p50 of 90 ms. The p99 was 171 to 197 ms on 2a3de05. The harness records this figure without a bound |
+| 14 (new) | Open. Added p99 can still exceed 50 ms a second after a 2 s pause has ended: 6 of 24 pauses, up to 76 ms |
 
 Besides the omissions listed above, these documented rules are not checked: a full exit that admits
 resumes, the priority of resumes over new streams, the rate limit on resumes, the keepalive of a
