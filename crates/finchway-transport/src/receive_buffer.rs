@@ -87,7 +87,12 @@ impl ReceiveBuffer {
         if self.is_wide || self.arrived_bytes < MIN_BYTES_TO_WIDEN {
             return Ok(());
         }
-        self.added_window_bytes = self.arrived_bytes / ARRIVED_BYTES_PER_WINDOW_BYTE;
+        let added_window_bytes = self.arrived_bytes / ARRIVED_BYTES_PER_WINDOW_BYTE;
+        // An idle stream gets here on every maintenance pass.
+        if added_window_bytes == self.added_window_bytes {
+            return Ok(());
+        }
+        self.added_window_bytes = added_window_bytes;
         if self.get_narrow_size() < KERNEL_BUFFER_BYTES {
             return self.restore_size(socket);
         }
