@@ -49,6 +49,11 @@ pub async fn connect_destination(address: SocketAddr) -> io::Result<tokio::net::
     socket.connect(address).await
 }
 
+/// Returns the bytes that wait in the kernel to be read from `socket`.
+pub(crate) fn read_buffered_byte_count(socket: &TcpStream) -> usize {
+    rustix::io::ioctl_fionread(socket).unwrap_or(0) as usize
+}
+
 fn resize_window(socket: &TcpStream, byte_count: usize) -> io::Result<()> {
     SockRef::from(socket).set_recv_buffer_size(byte_count / 2)?;
     set_window_clamp(socket, byte_count)
@@ -56,7 +61,8 @@ fn resize_window(socket: &TcpStream, byte_count: usize) -> io::Result<()> {
 
 #[derive(Default)]
 pub(crate) struct ReceiveBuffer {
-    is_wide: bool,
+    /// The window is no longer held narrow: it has its full size, or is left to autotuning.
+    is_unrestricted: bool,
     arrived_bytes: usize,
     /// What underruns have added to a narrow window.
     added_window_bytes: usize,
@@ -67,7 +73,7 @@ pub(crate) struct ReceiveBuffer {
 impl ReceiveBuffer {
     /// Bounds a window that did not start narrow.
     pub fn bound_size(&mut self, socket: &TcpStream) -> io::Result<()> {
-        if self.is_wide {
+        if self.is_unrestricted {
             return Ok(());
         }
         // The server's first flight may already have enlarged a narrow buffer.
@@ -78,13 +84,13 @@ impl ReceiveBuffer {
             return self.widen_window(socket);
         }
         // Downloads from a nearby server stall if their window is set back, so it is only autotuned.
-        self.is_wide = read_tcp_info(socket)?.min_rtt < NEARBY_RTT;
+        self.is_unrestricted = read_tcp_info(socket)?.min_rtt < NEARBY_RTT;
         Ok(())
     }
 
     /// Call when the stream has sent everything that has arrived.
     pub fn handle_underrun(&mut self, socket: &TcpStream) -> io::Result<()> {
-        if self.is_wide || self.arrived_bytes < MIN_BYTES_TO_WIDEN {
+        if self.is_unrestricted || self.arrived_bytes < MIN_BYTES_TO_WIDEN {
             return Ok(());
         }
         let added_window_bytes = self.arrived_bytes / ARRIVED_BYTES_PER_WINDOW_BYTE;
@@ -104,7 +110,7 @@ impl ReceiveBuffer {
     /// Turning autotuning off would be simpler. But the kernel then drops segments whose overhead
     /// exceeds the buffer, and the peer waits for a retransmission timeout.
     pub fn restore_size(&self, socket: &TcpStream) -> io::Result<()> {
-        if self.is_wide || self.arrived_bytes < MIN_BYTES_TO_WIDEN {
+        if self.is_unrestricted || self.arrived_bytes < MIN_BYTES_TO_WIDEN {
             return Ok(());
         }
         resize_window(socket, self.get_narrow_size())?;
@@ -122,7 +128,7 @@ impl ReceiveBuffer {
 
     /// Returns the new arrivals among the bytes that the stream is not reading yet.
     pub fn measure_unread_bytes(&mut self, socket: &TcpStream) -> usize {
-        self.count_arrivals(rustix::io::ioctl_fionread(socket).unwrap_or(0) as usize)
+        self.count_arrivals(read_buffered_byte_count(socket))
     }
 
     pub fn get_unread_bytes(&self) -> usize {
@@ -145,7 +151,7 @@ impl ReceiveBuffer {
     }
 
     fn widen_window(&mut self, socket: &TcpStream) -> io::Result<()> {
-        self.is_wide = true;
+        self.is_unrestricted = true;
         resize_window(socket, KERNEL_BUFFER_BYTES)?;
         if read_tcp_info(socket)?.min_rtt >= NEARBY_RTT {
             // An older kernel keeps the fixed size.

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Pacing,
-    receive_buffer::{KERNEL_BUFFER_BYTES, ReceiveBuffer},
+    receive_buffer::{KERNEL_BUFFER_BYTES, ReceiveBuffer, read_buffered_byte_count},
     table::Key,
     tcp_info::read_unacknowledged_bytes,
     tls_session::allow_would_block,
@@ -45,6 +45,9 @@ const MIN_ARRIVAL_BYTES: usize = CellSize::Small.to_bytes();
 
 /// How long data that preceded a failure may wait to be passed on before the reset follows.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// An application with this many unread bytes in a failed stream is taken to be blocked in a write.
+const BLOCKED_WRITER_BYTES: usize = 24 * 1024;
 
 /// A peer that has closed its socket looks like one that has closed only its sending direction. If
 /// the stream then stays silent, only a keepalive probe shows that the peer is gone.
@@ -175,8 +178,7 @@ impl StreamState {
         // The client has acknowledged its undelivered data, so it waits for the application without
         // a limit, unless that is itself blocked in a write.
         let may_discard = || match self.side {
-            Side::Client(_) => rustix::io::ioctl_fionread(&connection.socket)
-                .is_ok_and(|byte_count| byte_count as usize >= MIN_READ_SIZE),
+            Side::Client(_) => read_buffered_byte_count(&connection.socket) >= BLOCKED_WRITER_BYTES,
             Side::Far(_) => true,
         };
         (is_delivered || (has_timed_out(self.receiver.is_ended()) && may_discard()))
