@@ -2,8 +2,6 @@
 //!
 //! The encoding is postcard's, so the order of variants and fields is part of the wire format.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -16,9 +14,6 @@ use crate::{
 
 /// The largest frame: a large cell with its type, circuit identifier, flag and length.
 pub const MAX_FRAME_SIZE: usize = CellSize::Large.to_bytes() + 9;
-
-/// A link with circuits sends a heartbeat after this long without a write.
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(1250);
 
 /// Names a circuit on one link.
 ///
@@ -37,8 +32,8 @@ pub struct CreateRequest {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Frame<'a> {
-    /// Shows that the sender's data path is running.
-    Heartbeat,
+    /// Shows that the sender's data path was running `elapsed_ms` after its previous heartbeat.
+    Heartbeat { elapsed_ms: u32 },
     Cell {
         circuit_id: CircuitId,
         /// The data's origin offers more than a low rate. Behind a bottleneck a download may arrive
@@ -104,7 +99,7 @@ impl<'a> Frame<'a> {
 
     pub fn get_circuit_id(&self) -> Option<CircuitId> {
         match *self {
-            Self::Heartbeat => None,
+            Self::Heartbeat { .. } => None,
             Self::Cell { circuit_id, .. }
             | Self::Credit { circuit_id, .. }
             | Self::ReturnCredit { circuit_id, .. }

@@ -8,6 +8,7 @@ mod error;
 pub mod frame;
 pub mod handshake;
 pub mod identity;
+pub mod liveness;
 pub mod message;
 pub mod onion;
 pub mod reason;

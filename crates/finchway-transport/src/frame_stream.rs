@@ -1,12 +1,13 @@
-//! A link without the data path, so without credit, heartbeats or checks.
+//! A link without the data path, so without credit, timers or checks.
 //!
 //! Tests, fuzz targets and benchmarks use it to act as a peer that does not follow the protocol.
 
-use std::io;
+use std::{io, time::Instant};
 
 use finchway_protocol::{
     cell::{Cell, CellSize},
     frame::{CircuitId, Frame, MAX_FRAME_SIZE},
+    liveness::HeartbeatSender,
     message::{Message, PayloadWriter},
     onion::Onion,
 };
@@ -20,6 +21,7 @@ pub struct FrameStream {
     /// How much of `input` has been returned as frames.
     consumed_length: usize,
     output: Vec<u8>,
+    heartbeats: HeartbeatSender,
 }
 
 impl FrameStream {
@@ -29,6 +31,7 @@ impl FrameStream {
             input: Vec::with_capacity(8 * MAX_FRAME_SIZE),
             consumed_length: 0,
             output: Vec::new(),
+            heartbeats: HeartbeatSender::new(Instant::now()),
         }
     }
 
@@ -36,6 +39,12 @@ impl FrameStream {
         let mut buffer = [0; MAX_FRAME_SIZE];
         let length = frame.encode(&mut buffer);
         self.output.extend(&buffer[..length]);
+    }
+
+    pub fn queue_heartbeat(&mut self) {
+        if let Some(heartbeat) = self.heartbeats.take_heartbeat(Instant::now()) {
+            self.queue_frame(&heartbeat);
+        }
     }
 
     pub fn queue_cell(&mut self, circuit_id: CircuitId, cell: &[u8]) {
@@ -65,8 +74,11 @@ impl FrameStream {
         self.queue_cell(circuit_id, &cell);
     }
 
-    /// Cancel-safe.
+    /// Sends the queued frames, with a heartbeat as in any write of the data path. Cancel-safe.
     pub async fn flush_frames(&mut self) -> io::Result<()> {
+        if !self.output.is_empty() {
+            self.queue_heartbeat();
+        }
         while !self.output.is_empty() {
             let byte_count = self.stream.write(&self.output).await?;
             self.output.drain(..byte_count);

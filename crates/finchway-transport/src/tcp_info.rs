@@ -9,7 +9,8 @@ use finchway_scheduler::TcpSample;
 /// `TCP_CA_Recovery` in `linux/tcp.h`; the only higher state is `TCP_CA_Loss`.
 const TCP_CA_RECOVERY: u8 = 3;
 
-fn read_raw_tcp_info(socket: &TcpStream) -> io::Result<libc::tcp_info> {
+/// Reads `TCP_INFO`. The newest field used, `tcpi_snd_wnd`, requires Linux 5.4.
+pub fn read_tcp_info(socket: &TcpStream) -> io::Result<TcpSample> {
     // SAFETY: `tcp_info` contains only integers, for which zero is a valid value.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut length = size_of_val(&info) as libc::socklen_t;
@@ -23,19 +24,6 @@ fn read_raw_tcp_info(socket: &TcpStream) -> io::Result<libc::tcp_info> {
             &raw mut length,
         )
     })?;
-    Ok(info)
-}
-
-/// Returns the time since the kernel last received data on `socket`, whenever that data was read.
-pub fn read_receive_idle_time(socket: &TcpStream) -> io::Result<Duration> {
-    Ok(Duration::from_millis(
-        read_raw_tcp_info(socket)?.tcpi_last_data_recv.into(),
-    ))
-}
-
-/// Reads `TCP_INFO`. The newest field used, `tcpi_snd_wnd`, requires Linux 5.4.
-pub fn read_tcp_info(socket: &TcpStream) -> io::Result<TcpSample> {
-    let info = read_raw_tcp_info(socket)?;
     let min_rtt_micros = if info.tcpi_min_rtt == u32::MAX {
         0
     } else {

@@ -38,7 +38,7 @@ fn generate_frame() -> impl Strategy<Value = Frame<'static>> {
         .prop_flat_map(|circuit_id| {
             let generate_report = || vec(any::<u8>(), 0..66).prop_map(SealedReport);
             prop_oneof![
-                Just(Frame::Heartbeat),
+                any::<u32>().prop_map(|elapsed_ms| Frame::Heartbeat { elapsed_ms }),
                 (any::<bool>(), generate_slice(select(&[512, 2048][..]))).prop_map(
                     move |(is_backlogged, cell)| Frame::Cell {
                         circuit_id,

@@ -49,7 +49,7 @@ fn frames_match_their_vectors() {
         handshake: [0xab; _],
     };
     for (frame, vector) in [
-        (Frame::Heartbeat, "00"),
+        (Frame::Heartbeat { elapsed_ms: 1250 }, "00e209"),
         (
             Frame::Cell {
                 circuit_id,

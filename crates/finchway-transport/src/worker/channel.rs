@@ -153,7 +153,7 @@ impl Worker {
                 self.tear_down_channel(key, TeardownReason::Neighbor, Origin::Neighbor(report));
             }
             Frame::Draining { report, .. } => self.handle_draining(key, report)?,
-            Frame::Heartbeat | Frame::Create { .. } => {
+            Frame::Heartbeat { .. } | Frame::Create { .. } => {
                 unreachable!("the link handles these frames")
             }
         }

@@ -10,7 +10,8 @@ use std::{
 
 use finchway_protocol::{
     ProtocolError,
-    frame::{CircuitId, Frame, HEARTBEAT_INTERVAL},
+    frame::{CircuitId, Frame},
+    liveness::{HEARTBEAT_TIMEOUT, HeartbeatSender, PeerLiveness},
     reason::TeardownReason,
 };
 use finchway_scheduler::priority::{FlowId, LOW_RATE_BYTES_PER_SECOND, Source};
@@ -22,14 +23,11 @@ use tokio::sync::watch;
 use super::{FlowOwner, SocketOwner, Worker, maintenance::TICK, teardown::Origin};
 use crate::{
     CircuitAcceptor, Link, Pacing,
+    receive_buffer::read_buffered_byte_count,
     table::Key,
-    tcp_info::{read_receive_idle_time, read_unacknowledged_bytes},
+    tcp_info::read_unacknowledged_bytes,
     tls_session::{TlsSession, allow_would_block},
 };
-
-/// A link with circuits is dead after this long without a frame. It tolerates a 2 s pause of the
-/// peer, and leaves over a second for the teardown and the resume to complete within 5 s.
-const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(3700);
 
 /// The initiator closes a link after this long without a circuit, and the acceptor a minute later.
 const UNUSED_TIMEOUT: Duration = Duration::from_secs(120);
@@ -60,9 +58,8 @@ pub(super) struct LinkState {
     pub control_bytes: VecDeque<u8>,
     pub control_flow: FlowId,
     pub last_written_at: Instant,
-    last_received_at: Instant,
-    /// When the link last went from no circuit to one. The peer owed no heartbeats until then.
-    activated_at: Instant,
+    heartbeats: HeartbeatSender,
+    peer: PeerLiveness,
     last_used_at: Instant,
     peak_channel_count: usize,
     partial_frame: Vec<u8>,
@@ -76,20 +73,31 @@ pub(super) struct LinkState {
 impl LinkState {
     pub fn insert_channel(&mut self, circuit_id: CircuitId, key: Key, now: Instant) {
         if self.channels.is_empty() {
-            self.activated_at = now;
+            self.peer = PeerLiveness::new(now);
         }
         self.last_used_at = now;
         self.channels.insert(circuit_id, key);
         self.peak_channel_count = self.peak_channel_count.max(self.channels.len());
     }
 
-    /// Once a heartbeat is overdue this asks the kernel, because `last_received_at` is wrong in
-    /// either direction if this process was paused: input may be unread, or may have been read late.
+    /// Adds a heartbeat to the next write, unless the previous one is recent.
+    pub fn queue_heartbeat(&mut self, now: Instant) {
+        if let Some(heartbeat) = self.heartbeats.take_heartbeat(now) {
+            self.queue_control_frame(&heartbeat);
+        }
+    }
+
+    /// Returns the encoded length of `frame`.
+    fn queue_control_frame(&mut self, frame: &Frame<'_>) -> usize {
+        let mut buffer = [0; MAX_CONTROL_FRAME_SIZE];
+        let length = frame.encode(&mut buffer);
+        self.control_bytes.extend(&buffer[..length]);
+        length
+    }
+
+    /// After a pause of this process, the peer's heartbeats may still be unread.
     fn is_peer_silent(&self, now: Instant) -> bool {
-        now - self.last_received_at >= HEARTBEAT_TIMEOUT / 2
-            && now - self.activated_at >= HEARTBEAT_TIMEOUT
-            && read_receive_idle_time(&self.session.socket).unwrap_or(Duration::MAX)
-                >= HEARTBEAT_TIMEOUT
+        self.peer.has_timed_out(now) && read_buffered_byte_count(&self.session.socket) == 0
     }
 
     /// Returns whether the peer may have missed the teardown of the link's last circuits.
@@ -136,8 +144,8 @@ impl Worker {
             control_bytes: VecDeque::new(),
             control_flow: self.scheduler.add_flow(socket_index, FlowOwner::Socket),
             last_written_at: self.now,
-            last_received_at: self.now,
-            activated_at: self.now,
+            heartbeats: HeartbeatSender::new(self.now),
+            peer: PeerLiveness::new(self.now),
             last_used_at: self.now,
             peak_channel_count: 0,
             partial_frame: Vec::new(),
@@ -179,9 +187,7 @@ impl Worker {
         frame: &Frame<'_>,
         delay: Duration,
     ) {
-        let mut buffer = [0; MAX_CONTROL_FRAME_SIZE];
-        let length = frame.encode(&mut buffer);
-        self.links[key].control_bytes.extend(&buffer[..length]);
+        let length = self.links[key].queue_control_frame(frame);
         match delay.checked_sub(TICK) {
             Some(delay) => {
                 _ = self
@@ -265,11 +271,12 @@ impl Worker {
         if link.is_peer_silent(now) {
             return self.close_link(key, TeardownReason::LinkTimeout);
         }
-        if now - link.last_written_at >= HEARTBEAT_INTERVAL && link.control_bytes.is_empty() {
+        if now >= link.heartbeats.get_due_time() && link.control_bytes.is_empty() {
             link.control_bytes.shrink_to(MAX_CONTROL_FRAME_SIZE);
             link.partial_frame.shrink_to_fit();
             self.statistics.heartbeat_count += 1;
-            self.send_control_frame(key, &Frame::Heartbeat);
+            link.queue_heartbeat(now);
+            self.schedule_control_flow(key, 0);
         }
     }
 
@@ -303,7 +310,7 @@ impl Worker {
             match allow_would_block((&*link.session.socket).read(&mut self.read_buffer))? {
                 Some(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
                 Some(byte_count) => {
-                    link.last_received_at = self.now;
+                    link.peer.record_input(self.now);
                     byte_count
                 }
                 None => 0,
@@ -323,6 +330,9 @@ impl Worker {
     fn handle_frames(&mut self, key: Key, mut input: &[u8]) -> Result<(), ProtocolError> {
         while let Some(frame) = Frame::decode(&mut input)? {
             match frame {
+                Frame::Heartbeat { elapsed_ms } => {
+                    self.links[key].peer.record_heartbeat(elapsed_ms, self.now)
+                }
                 Frame::Create {
                     circuit_id,
                     request,

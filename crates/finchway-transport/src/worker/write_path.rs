@@ -153,6 +153,7 @@ impl Worker {
     ) -> usize {
         let (socket, rate) = (self.links[key].socket_index, self.shard_rate);
         let mut length = 0;
+        self.links[key].queue_heartbeat(self.now);
         if !self.links[key].control_bytes.is_empty() {
             length = self.serve_control_flow(key, &mut buffer[..limit.max(MAX_FRAME_SIZE)]);
         }

@@ -106,7 +106,7 @@ pub async fn stall_link(network: &Network, stall: LinkStall, circuit_count: u32)
 
 pub async fn send_heartbeats(link: &mut FrameStream) -> Result<()> {
     loop {
-        link.queue_frame(&Frame::Heartbeat);
+        link.queue_heartbeat();
         link.flush_frames().await?;
         sleep(Duration::from_secs(1)).await;
     }
@@ -161,7 +161,7 @@ pub async fn build_circuit(
 
 fn parse_reply(frame: Frame<'_>, onion: &mut Onion) -> Result<Option<HandshakeReply>> {
     match frame {
-        Frame::Heartbeat => Ok(None),
+        Frame::Heartbeat { .. } => Ok(None),
         Frame::Created { reply, .. } => Ok(Some(reply)),
         Frame::Cell { cell, .. } => {
             match Message::decode(&mut onion.open_cell(&mut cell.to_vec())?)? {

@@ -7,10 +7,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use finchway_protocol::cell::CellSize;
 use finchway_protocol::credit::{CIRCUIT_WINDOW, ReceiveWindow, SendCredit};
-use finchway_protocol::frame::{
-    CircuitId, CreateRequest, Frame, HEARTBEAT_INTERVAL, MAX_FRAME_SIZE,
-};
+use finchway_protocol::frame::{CircuitId, CreateRequest, Frame, MAX_FRAME_SIZE};
 use finchway_protocol::handshake::REPLY_SIZE;
+use finchway_protocol::liveness::HeartbeatSender;
 use finchway_transport::tcp_info::read_tcp_info;
 use finchway_transport::tls::TlsStream;
 use foldhash::HashMap;
@@ -46,6 +45,7 @@ pub struct PeerLink<'a> {
     ready_channels: VecDeque<CircuitId>,
     acknowledgement_timers: VecDeque<(Instant, CircuitId)>,
     output: Output,
+    heartbeats: HeartbeatSender,
     round_trip: Duration,
     now: Instant,
 }
@@ -118,6 +118,7 @@ impl<'a> PeerLink<'a> {
             ready_channels: VecDeque::new(),
             acknowledgement_timers: VecDeque::new(),
             output: Output::default(),
+            heartbeats: HeartbeatSender::new(Instant::now()),
             now: Instant::now(),
         })
     }
@@ -125,7 +126,6 @@ impl<'a> PeerLink<'a> {
     /// Runs until the link fails. A relay always reads its links, so a write cannot deadlock.
     pub async fn exchange_frames(&mut self) -> Result<()> {
         let mut input = Vec::new();
-        let mut last_written_at = self.now;
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             let has_output = self.output.length > 0 || !self.ready_channels.is_empty();
@@ -140,24 +140,19 @@ impl<'a> PeerLink<'a> {
                     self.stream.consume(length);
                     self.handle_frames(&mut input)?;
                 }
-                () = &mut timer => timer.as_mut().reset(self.run_timers(last_written_at).into()),
-                () = tokio::task::consume_budget(), if has_output => {
-                    if self.write_output().await? {
-                        last_written_at = self.now;
-                    }
-                }
+                () = &mut timer => timer.as_mut().reset(self.run_timers().into()),
+                () = tokio::task::consume_budget(), if has_output => self.write_output().await?,
             }
         }
     }
 
     /// Returns when to call this again. A later acknowledgement timer cannot be due before that.
-    fn run_timers(&mut self, last_written_at: Instant) -> Instant {
+    fn run_timers(&mut self) -> Instant {
         self.now = Instant::now();
-        let mut heartbeat_at = last_written_at + HEARTBEAT_INTERVAL;
-        if heartbeat_at <= self.now {
-            self.output.push_frame(&Frame::Heartbeat);
-            heartbeat_at = self.now + HEARTBEAT_INTERVAL;
+        if self.heartbeats.get_due_time() <= self.now {
+            self.push_heartbeat();
         }
+        let heartbeat_at = self.heartbeats.get_due_time();
         while let Some((due_at, id)) = self
             .acknowledgement_timers
             .pop_front_if(|(due_at, _)| *due_at <= self.now)
@@ -174,8 +169,13 @@ impl<'a> PeerLink<'a> {
         heartbeat_at.min(acknowledgement_at.unwrap_or(heartbeat_at))
     }
 
-    /// Returns whether anything was written.
-    async fn write_output(&mut self) -> Result<bool> {
+    fn push_heartbeat(&mut self) {
+        if let Some(heartbeat) = self.heartbeats.take_heartbeat(self.now) {
+            self.output.push_frame(&heartbeat);
+        }
+    }
+
+    async fn write_output(&mut self) -> Result<()> {
         self.now = Instant::now();
         while self.output.length < MAX_WRITE_BYTES
             && let Some(id) = self.ready_channels.pop_front()
@@ -189,10 +189,12 @@ impl<'a> PeerLink<'a> {
             }
             self.ready_channels.extend(channel.is_ready.then_some(id));
         }
+        if self.output.length > 0 {
+            self.push_heartbeat();
+        }
         let length = std::mem::take(&mut self.output.length);
         self.stream.write_all(&self.output.bytes[..length]).await?;
-        self.stream.flush().await?;
-        Ok(length > 0)
+        Ok(self.stream.flush().await?)
     }
 
     fn handle_command(&mut self, command: Command) -> Result<()> {

@@ -1,0 +1,131 @@
+//! Heartbeats, and the decision that the process at the other end of a link has stopped.
+//!
+//! Input alone proves nothing about the present: after a cut, the kernel of a paused process
+//! retransmits what that process wrote seconds ago. So each heartbeat states how long after the
+//! previous one it was written, and the receiver dates it by that. See `journal/liveness.md`.
+
+use std::time::{Duration, Instant};
+
+use crate::frame::Frame;
+
+/// A link with circuits writes a heartbeat at least this often.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(1250);
+
+/// A write that happens anyway includes a heartbeat if the previous one is this old.
+const PIGGYBACK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A peer is dead when its latest heartbeat is this old. That tolerates a 2 s pause, and leaves over
+/// a second for the teardown and the resume to complete within 5 s.
+pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(3700);
+
+/// Newer heartbeats may be queued behind old input, so a link stays open while input keeps arriving.
+const INPUT_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The path's delay, or the offset between the clocks, may grow by this fraction of the elapsed time.
+const DRIFT_DIVISOR: u32 = 10;
+
+pub struct HeartbeatSender {
+    last_sent_at: Instant,
+}
+
+impl HeartbeatSender {
+    pub fn new(now: Instant) -> Self {
+        Self { last_sent_at: now }
+    }
+
+    /// Returns when a heartbeat needs a write of its own.
+    pub fn get_due_time(&self) -> Instant {
+        self.last_sent_at + HEARTBEAT_INTERVAL
+    }
+
+    /// Returns the heartbeat, if any, that a write at `now` has to include.
+    pub fn take_heartbeat(&mut self, now: Instant) -> Option<Frame<'static>> {
+        let elapsed = now - self.last_sent_at;
+        (elapsed >= PIGGYBACK_INTERVAL).then(|| {
+            self.last_sent_at = now;
+            Frame::Heartbeat {
+                elapsed_ms: elapsed.as_millis().try_into().unwrap_or(u32::MAX),
+            }
+        })
+    }
+}
+
+pub struct PeerLiveness {
+    /// The latest time, on this node's clock, at which the newest heartbeat can have been written.
+    alive_at: Instant,
+    last_input_at: Instant,
+}
+
+impl PeerLiveness {
+    /// The peer owes heartbeats from `now` on.
+    pub fn new(now: Instant) -> Self {
+        Self {
+            alive_at: now,
+            last_input_at: now,
+        }
+    }
+
+    pub fn record_input(&mut self, now: Instant) {
+        self.last_input_at = now;
+    }
+
+    pub fn record_heartbeat(&mut self, elapsed_ms: u32, now: Instant) {
+        let elapsed = Duration::from_millis(elapsed_ms.into());
+        self.alive_at = now.min(self.alive_at + elapsed + elapsed / DRIFT_DIVISOR);
+    }
+
+    /// Valid only if the link has no unread input.
+    pub fn has_timed_out(&self, now: Instant) -> bool {
+        now - self.alive_at >= HEARTBEAT_TIMEOUT && now - self.last_input_at >= INPUT_TIMEOUT
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the millisecond at which the receiver declares the sender dead. Each of `writes` is
+    /// a time on the sender's clock, and the time of arrival.
+    fn find_timeout_ms(writes: impl IntoIterator<Item = (u64, u64)>) -> u64 {
+        let start = Instant::now();
+        let to_instant = |time_ms| start + Duration::from_millis(time_ms);
+        let (mut sender, mut peer) = (HeartbeatSender::new(start), PeerLiveness::new(start));
+        let mut writes = writes.into_iter().peekable();
+        let has_timed_out = |&time_ms: &u64| {
+            while let Some((sent_ms, _)) = writes.next_if(|write| write.1 <= time_ms) {
+                peer.record_input(to_instant(time_ms));
+                if let Some(Frame::Heartbeat { elapsed_ms }) =
+                    sender.take_heartbeat(to_instant(sent_ms))
+                {
+                    peer.record_heartbeat(elapsed_ms, to_instant(time_ms));
+                }
+            }
+            peer.has_timed_out(to_instant(time_ms))
+        };
+        (0..).step_by(10).find(has_timed_out).unwrap()
+    }
+
+    #[test]
+    fn retransmitted_heartbeat_counts_from_when_it_was_written() {
+        assert_eq!(find_timeout_ms([(1000, 1000), (2000, 4600)]), 5800);
+        assert_eq!(find_timeout_ms([(1000, 1000), (1010, 4600)]), 5100);
+    }
+
+    #[test]
+    fn consecutive_two_second_pauses_are_tolerated() {
+        let writes = [3400, 6800].map(|time_ms| (time_ms, time_ms));
+        assert_eq!(find_timeout_ms(writes), 6800 + 3700);
+    }
+
+    #[test]
+    fn slow_clock_of_the_sender_is_tolerated() {
+        let writes = (1..=1000).map(|index| (index * 1250, index * 1300));
+        assert_eq!(find_timeout_ms(writes), 1_300_000 + 3700);
+    }
+
+    #[test]
+    fn long_queue_is_tolerated_while_it_delivers() {
+        let writes = (1..=100).map(|index| (index * 100, index * 300));
+        assert_eq!(find_timeout_ms(writes), 30_000 + 500);
+    }
+}
