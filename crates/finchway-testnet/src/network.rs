@@ -5,6 +5,7 @@
 //! ```
 
 mod delay_line;
+mod delay_queue;
 mod fault;
 mod frame;
 mod host;
@@ -81,12 +82,8 @@ impl Network {
         let has_netem = Namespace::create()?
             .run_batch("tc", "qdisc add dev lo root netem\n")
             .is_ok();
-        let routes = Routes {
-            regions: Arc::new(RegionDelays::new(scenario)),
-            tunnel: tunnel.clone(),
-        };
         let delay_line = (!has_netem || tunnel.is_some() || !scenario.region_delays.is_empty())
-            .then(|| start_delay_line(&core, &hosts, scenario, seed, routes))
+            .then(|| start_delay_line(&core, &hosts, scenario, seed, tunnel.clone()))
             .transpose()?;
         let network = Self {
             hosts: hosts.iter().filter(|host| host.is_local).cloned().collect(),
@@ -195,31 +192,17 @@ fn start_delay_line(
     hosts: &[Arc<Host>],
     scenario: &Scenario,
     seed: u64,
-    routes: Routes,
+    tunnel: Option<Arc<Tunnel>>,
 ) -> Result<DelayLine> {
-    let bypass_devices = hosts.iter().filter_map(|host| {
-        let link = host
-            .get_link()
-            .filter(|_| host.node.group.share_link_with.is_none())?;
-        let is_never_impaired = link.shaping.lock().impairment == Impairment::default()
-            && !scenario
-                .changes
-                .iter()
-                .any(|change| host.node.matches(&change.node));
-        is_never_impaired.then(|| link.core_device.clone())
+    let impaired_devices = hosts.iter().filter_map(|host| {
+        let link = host.get_link()?;
+        let mut changes = scenario.changes.iter();
+        let is_impaired = link.shaping.lock().impairment != Impairment::default()
+            || changes.any(|change| host.node.matches(&change.node));
+        is_impaired.then_some(link.core_device.as_str())
     });
-    core.run_batch("ip", &wiring::format_delay_line_commands(bypass_devices))?;
-    // One thread forwards about 25,000 frames a second, the traffic of ten busy hosts.
-    // A relay among peers sends more.
-    let has_peers = hosts.iter().any(|host| host.node.group.peers.is_some());
-    let thread_count = if has_peers {
-        3
-    } else {
-        hosts
-            .len()
-            .div_ceil(10)
-            .min(std::thread::available_parallelism()?.get().div_ceil(2))
-            .min(4) as u64
-    };
-    core.enter(|| DelayLine::start(wiring::DELAY_LINE_DEVICE, seed, thread_count, routes))
+    core.run_batch("ip", &wiring::format_delay_line_commands(impaired_devices))?;
+    let devices = hosts.iter().map(|host| Some(&host.get_link()?.core_device));
+    let routes = core.enter(|| Routes::resolve(devices, tunnel))?;
+    core.enter(|| DelayLine::start(seed, RegionDelays::new(scenario), routes))
 }

@@ -1,11 +1,10 @@
 //! Delay, jitter and loss in user space, for kernels without netem.
 //!
-//! The core routes packets into a veth pair. A packet socket on the far end reads each frame and
-//! writes it back when it is due. The due time derives from the kernel's receive timestamp, so a
-//! late read adds no delay. A packet socket, unlike TUN, needs no access to a device file.
+//! A packet socket in the core reads the frames that the core's IP stack ignores, and writes each
+//! to its destination's access link when it is due. The due time derives from the kernel's receive
+//! timestamp, so a late read adds no delay. A packet socket, unlike TUN, needs no device file.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashMap};
+use std::collections::HashMap;
 use std::io::IoSliceMut;
 use std::net::Ipv4Addr;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -17,26 +16,25 @@ use anyhow::{Context, Result};
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, poll};
 use nix::sys::socket::{
-    AddressFamily, ControlMessageOwned, MsgFlags, SockFlag, SockProtocol, SockType, bind,
-    getsockopt, recvmsg, send, setsockopt, socket, sockopt,
+    AddressFamily, ControlMessageOwned, LinkAddr, MsgFlags, SockFlag, SockProtocol, SockType,
+    getsockopt, recvmsg, sendto, setsockopt, socket, sockopt,
 };
 use nix::sys::time::TimeSpec;
 use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
 use parking_lot::Mutex;
-use rand::rngs::Xoshiro256PlusPlus;
-use rand::{RngExt, SeedableRng};
+use socket2::{SockFilter, SockRef};
 
+use super::delay_queue::DelayQueue;
 use super::frame::{MAX_FRAME_BYTES, SOCKET_BUFFER_BYTES, get_node_index, read_addresses};
 use super::regions::RegionDelays;
 use super::shaping::Impairment;
 use super::tunnel::Tunnel;
 use crate::records::DelayLineRecords;
 
-/// Frames due within this time leave together. It equals the kernel's default timer slack, so
-/// the error is centered on zero.
-const RELEASE_TOLERANCE: Duration = Duration::from_micros(50);
 /// The longest sleep while frames are queued, which is also the shortest accurate delay.
 const MAX_SLEEP: Duration = Duration::from_micros(400);
+/// A thread forwards 60,000 frames a second, because it also runs each receiver's TCP input.
+const MAX_THREAD_COUNT: usize = 4;
 const MAX_READS_PER_ITERATION: usize = 64;
 const IDLE_POLL_TIMEOUT_MS: u16 = 100;
 
@@ -69,10 +67,10 @@ sockopt_impl!(
 );
 
 /// What depends on a frame's destination.
-#[derive(Clone, Default)]
 pub struct Routes {
-    pub regions: Arc<RegionDelays>,
-    pub tunnel: Option<Arc<Tunnel>>,
+    /// The core's interface toward each node, by node index. `None` for a node on another machine.
+    interfaces: Vec<Option<LinkAddr>>,
+    tunnel: Option<Arc<Tunnel>>,
 }
 
 /// A handle to the delay line's threads, which end when the handle is dropped.
@@ -81,31 +79,32 @@ pub struct DelayLine {
 }
 
 impl DelayLine {
-    /// Attaches to `device` in the calling thread's network namespace.
-    pub fn start(device: &str, seed: u64, thread_count: u64, routes: Routes) -> Result<Self> {
+    /// Attaches to all interfaces of the calling thread's network namespace.
+    pub fn start(seed: u64, regions: RegionDelays, routes: Routes) -> Result<Self> {
+        let (regions, routes) = (Arc::new(regions), Arc::new(routes));
+        let thread_count = thread::available_parallelism()?.get().div_ceil(2);
         let mut queues = Vec::new();
-        for index in 0..thread_count {
-            let socket =
-                open_packet_socket(device).context("cannot open the delay line's socket")?;
-            setsockopt(&socket, PacketFanout, &(libc::PACKET_FANOUT_HASH << 16))?;
-            let queue = Arc::new(Mutex::new(DelayQueue::new(
-                seed ^ (index << 32),
-                routes.clone(),
-            )));
+        for index in 0..thread_count.min(MAX_THREAD_COUNT) as u64 {
+            let socket = open_packet_socket().context("cannot open the delay line's socket")?;
+            let queue = DelayQueue::new(seed ^ (index << 32), Arc::clone(&regions));
+            let queue = Arc::new(Mutex::new(queue));
             queues.push(Arc::clone(&queue));
             // A second reader of the tunnel would reorder frames.
-            if let Some(tunnel) = routes.tunnel.as_ref().filter(|_| index == 0) {
-                let (socket, tunnel) = (socket.try_clone()?, Arc::downgrade(tunnel));
-                spawn_thread("tunnel", move || deliver_tunneled_frames(&socket, &tunnel))?;
+            if routes.tunnel.is_some() && index == 0 {
+                let (socket, routes) = (socket.try_clone()?, Arc::downgrade(&routes));
+                spawn_thread("tunnel", move || deliver_tunneled_frames(&socket, &routes))?;
             }
-            spawn_thread("delay-line", move || forward_frames(&socket, &queue))?;
+            let routes = Arc::clone(&routes);
+            spawn_thread("delay-line", move || {
+                forward_frames(&socket, &queue, &routes)
+            })?;
         }
         Ok(Self { queues })
     }
 
     pub fn set_impairment(&self, source: Ipv4Addr, impairment: Impairment) {
         for queue in &self.queues {
-            queue.lock().sources.entry(source).or_default().impairment = impairment;
+            queue.lock().set_impairment(source, impairment);
         }
     }
 
@@ -123,78 +122,35 @@ impl DelayLine {
     }
 }
 
-#[derive(Default)]
-struct Source {
-    impairment: Impairment,
-    last_due_time: Duration,
-}
-
-/// Frames ordered by due time. Times are offsets from the Unix epoch, as in kernel timestamps.
-struct DelayQueue {
-    routes: Routes,
-    sources: HashMap<Ipv4Addr, Source>,
-    /// Due time, sequence number and frame.
-    frames: BinaryHeap<Reverse<(Duration, u64, Vec<u8>)>>,
-    next_sequence_number: u64,
-    rng: Xoshiro256PlusPlus,
-    records: DelayLineRecords,
-}
-
-impl DelayQueue {
-    fn new(seed: u64, routes: Routes) -> Self {
-        Self {
-            routes,
-            sources: HashMap::new(),
-            frames: BinaryHeap::new(),
-            next_sequence_number: 0,
-            rng: Xoshiro256PlusPlus::seed_from_u64(seed),
-            records: DelayLineRecords::default(),
-        }
-    }
-
-    fn push_frame(&mut self, addresses: [Ipv4Addr; 2], frame: &[u8], arrival_time: Duration) {
-        let source = self.sources.entry(addresses[0]).or_default();
-        let Impairment {
-            delay,
-            jitter,
-            loss_percent,
-        } = source.impairment;
-        if self.rng.random_bool(loss_percent / 100.0) {
-            return;
-        }
-        let due_time = arrival_time + delay + jitter.mul_f64(self.rng.random());
-        source.last_due_time = source.last_due_time.max(due_time);
-        self.frames.push(Reverse((
-            source.last_due_time + self.routes.regions.get_delay(addresses),
-            self.next_sequence_number,
-            frame.to_vec(),
-        )));
-        self.next_sequence_number += 1;
-    }
-
-    fn get_next_due_time(&self) -> Option<Duration> {
-        self.frames.peek().map(|Reverse((due_time, ..))| *due_time)
-    }
-
-    fn pop_due_frame(&mut self, now: Duration) -> Option<Vec<u8>> {
-        let due_time = self
-            .get_next_due_time()
-            .filter(|&time| time <= now + RELEASE_TOLERANCE)?;
-        self.records.lateness.record(now.saturating_sub(due_time));
-        self.frames.pop().map(|Reverse((.., frame))| frame)
-    }
-}
-
 impl Routes {
-    /// Passes `frame` to the core of its destination's machine. Returns `false` if it is dropped.
-    fn send_frame(&self, socket: &OwnedFd, frame: &[u8]) -> bool {
-        let node_index = read_addresses(frame).map(|[_, destination]| get_node_index(destination));
-        match self.tunnel.as_ref().zip(node_index) {
-            Some((tunnel, index)) if tunnel.is_remote(index) => {
-                tunnel.send_frame(frame, index).is_ok()
+    /// `devices` names each node's interface in the calling thread's network namespace.
+    pub fn resolve<'a>(
+        devices: impl Iterator<Item = Option<&'a String>>,
+        tunnel: Option<Arc<Tunnel>>,
+    ) -> Result<Self> {
+        let addresses: HashMap<_, _> = nix::ifaddrs::getifaddrs()?
+            .filter_map(|entry| Some((entry.interface_name, *entry.address?.as_link_addr()?)))
+            .collect();
+        let interfaces = devices
+            .map(|device| addresses.get(device?).copied())
+            .collect();
+        Ok(Self { interfaces, tunnel })
+    }
+
+    /// Fails if the emulation drops `frame`. A frame without a route is discarded, as by a router.
+    fn send_frame(&self, socket: &OwnedFd, frame: &[u8]) -> Result<()> {
+        let [_, destination] = read_addresses(frame).context("the frame has no IPv4 header")?;
+        let node_index = get_node_index(destination);
+        match (self.interfaces.get(node_index), &self.tunnel) {
+            (Some(Some(interface)), _) => {
+                sendto(socket.as_raw_fd(), frame, interface, MsgFlags::empty())?;
             }
-            _ => send(socket.as_raw_fd(), frame, MsgFlags::empty()).is_ok(),
+            (Some(None), Some(tunnel)) => {
+                tunnel.send_frame(frame, node_index)?;
+            }
+            _ => {}
         }
+        Ok(())
     }
 }
 
@@ -213,11 +169,13 @@ fn spawn_thread(
 }
 
 /// The sending machine has already delayed these frames.
-fn deliver_tunneled_frames(socket: &OwnedFd, tunnel: &Weak<Tunnel>) -> Result<()> {
+fn deliver_tunneled_frames(socket: &OwnedFd, routes: &Weak<Routes>) -> Result<()> {
     let mut buffer = [0; MAX_FRAME_BYTES];
-    while let Some(tunnel) = tunnel.upgrade() {
+    while let Some(routes) = routes.upgrade()
+        && let Some(tunnel) = &routes.tunnel
+    {
         if let Some(frame) = tunnel.receive_frame(&mut buffer)?
-            && send(socket.as_raw_fd(), frame, MsgFlags::empty()).is_err()
+            && routes.send_frame(socket, frame).is_err()
         {
             tunnel.record_drop();
         }
@@ -225,7 +183,7 @@ fn deliver_tunneled_frames(socket: &OwnedFd, tunnel: &Weak<Tunnel>) -> Result<()
     Ok(())
 }
 
-fn open_packet_socket(device: &str) -> Result<OwnedFd> {
+fn open_packet_socket() -> Result<OwnedFd> {
     let flags = SockFlag::SOCK_CLOEXEC | SockFlag::SOCK_NONBLOCK;
     let socket = socket(
         AddressFamily::Packet,
@@ -236,15 +194,31 @@ fn open_packet_socket(device: &str) -> Result<OwnedFd> {
     setsockopt(&socket, PacketVirtioHeader, &true)?;
     setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
     setsockopt(&socket, sockopt::RcvBuf, &SOCKET_BUFFER_BYTES)?;
-    let address = nix::ifaddrs::getifaddrs()?
-        .filter(|interface| interface.interface_name == device)
-        .find_map(|interface| interface.address?.as_link_addr().copied())
-        .with_context(|| format!("interface {device} does not exist"))?;
-    bind(socket.as_raw_fd(), &address)?;
+    SockRef::from(&socket).attach_filter(&create_frame_filter())?;
+    setsockopt(&socket, PacketFanout, &(libc::PACKET_FANOUT_HASH << 16))?;
     Ok(socket)
 }
 
-fn forward_frames(socket: &OwnedFd, shared_queue: &Arc<Mutex<DelayQueue>>) -> Result<()> {
+/// Accepts only frames for another MAC address. The core's IP stack forwards the others.
+fn create_frame_filter() -> [SockFilter; 4] {
+    use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET};
+    let packet_type_offset = (libc::SKF_AD_OFF + libc::SKF_AD_PKTTYPE).cast_unsigned();
+    [
+        (BPF_LD | BPF_ABS, 0, packet_type_offset),
+        (BPF_JMP | BPF_JEQ, 1, libc::PACKET_OTHERHOST.into()),
+        (BPF_RET, 0, u32::MAX),
+        (BPF_RET, 0, 0),
+    ]
+    .map(|(opcode, jump_if_false, operand)| {
+        SockFilter::new(opcode as u16, 0, jump_if_false, operand)
+    })
+}
+
+fn forward_frames(
+    socket: &OwnedFd,
+    shared_queue: &Arc<Mutex<DelayQueue>>,
+    routes: &Routes,
+) -> Result<()> {
     let mut frame_buffer = vec![0; MAX_FRAME_BYTES];
     let mut control_buffer = nix::cmsg_space!(TimeSpec);
     while Arc::strong_count(shared_queue) > 1 {
@@ -257,8 +231,7 @@ fn forward_frames(socket: &OwnedFd, shared_queue: &Arc<Mutex<DelayQueue>>) -> Re
             queue.records.drop_count += u64::from(getsockopt(socket, PacketStatistics)?.tp_drops);
         }
         while let Some(frame) = queue.pop_due_frame(SystemTime::UNIX_EPOCH.elapsed()?) {
-            let is_sent = queue.routes.send_frame(socket, &frame);
-            queue.records.drop_count += u64::from(!is_sent);
+            queue.records.drop_count += u64::from(routes.send_frame(socket, &frame).is_err());
         }
         let next_due_time = queue.get_next_due_time();
         drop(queue);
@@ -314,48 +287,4 @@ fn read_frame(
         queue.push_frame(addresses, frame, arrival_time);
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const SOURCE: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
-
-    /// Queues 10,000 numbered frames that arrive at time zero with a delay of 10 to 15 ms.
-    fn fill_queue(loss_percent: f64) -> DelayQueue {
-        let mut queue = DelayQueue::new(1, Routes::default());
-        let [delay, jitter] = [10, 5].map(Duration::from_millis);
-        queue.sources.entry(SOURCE).or_default().impairment = Impairment {
-            delay,
-            jitter,
-            loss_percent,
-        };
-        for number in 0..10_000_u16 {
-            queue.push_frame([SOURCE; 2], &number.to_be_bytes(), Duration::ZERO);
-        }
-        queue
-    }
-
-    fn drain_queue(queue: &mut DelayQueue, now_ms: u64) -> Vec<Vec<u8>> {
-        std::iter::from_fn(|| queue.pop_due_frame(Duration::from_millis(now_ms))).collect()
-    }
-
-    #[test]
-    fn jitter_is_bounded_and_preserves_order() {
-        let mut queue = fill_queue(0.0);
-        assert!(drain_queue(&mut queue, 9).is_empty());
-        let frames = drain_queue(&mut queue, 15);
-        assert_eq!(frames.len(), 10_000);
-        assert!(frames.is_sorted());
-    }
-
-    #[test]
-    fn loss_drops_the_configured_share() {
-        let frame_count = drain_queue(&mut fill_queue(10.0), 15).len();
-        assert!(
-            (8_850..9_150).contains(&frame_count),
-            "frame_count {frame_count}"
-        );
-    }
 }

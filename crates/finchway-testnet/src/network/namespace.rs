@@ -51,7 +51,7 @@ impl Namespace {
         Ok(())
     }
 
-    /// Enables IPv4 forwarding, including for packets that return from the delay line.
+    /// Enables IPv4 forwarding without the per-packet lookups that a router does not need.
     pub fn enable_forwarding(&self) -> Result<()> {
         let settings = [
             ("ip_forward", "1"),

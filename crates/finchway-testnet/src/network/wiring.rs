@@ -13,10 +13,9 @@ use super::shaping::{DOWNLINK_DEVICE, UPLINK_DEVICE};
 use super::{AccessLink, Attachment, Namespace, Shaping};
 use crate::scenario::{Node, Scenario};
 
-/// The end of the delay line's veth pair to which its packet socket attaches.
-pub const DELAY_LINE_DEVICE: &str = "delay1";
-
 const MAC_ADDRESS: &str = "02:00:00:00:00:01";
+/// No frame is sent to this address, so the IP stack ignores an interface that has it.
+const UNUSED_MAC_ADDRESS: &str = "02:00:00:00:00:02";
 const GATEWAY_ADDRESS: &str = "192.0.2.1";
 
 /// Creates the namespace of `node`, and connects it to `core`.
@@ -73,17 +72,16 @@ pub fn attach_node(
     Ok(Attachment { namespace, link })
 }
 
-/// Returns the core's commands that divert all packets through the delay line, except those that
-/// arrive on `bypass_devices`.
-pub fn format_delay_line_commands(bypass_devices: impl Iterator<Item = String>) -> String {
-    let mut commands = format_veth_pair("delay0", DELAY_LINE_DEVICE);
-    // With a different MAC address the IP stack ignores the frames, and only the socket reads them.
-    commands += &format!("link set dev {DELAY_LINE_DEVICE} address 02:00:00:00:00:02 up\n");
-    commands += &format_route("delay0", "default table 100");
-    for device in ["delay0".to_owned()].into_iter().chain(bypass_devices) {
-        commands += &format!("rule add priority 1000 iif {device} lookup main\n");
+/// Returns the core's commands that leave two kinds of packets to the delay line: those that arrive
+/// on `impaired_devices`, and those without a route, whose destination may be on another machine.
+pub fn format_delay_line_commands<'a>(impaired_devices: impl Iterator<Item = &'a str>) -> String {
+    let mut commands = format_veth_pair("remote0", "remote1") + &format_route("remote0", "default");
+    for device in impaired_devices.chain(["remote1"]) {
+        // A change of the address deletes the interface's neighbour entries.
+        commands += &format!("link set dev {device} address {UNUSED_MAC_ADDRESS} up\n");
+        commands += &format_gateway_entry(device);
     }
-    commands + "rule add priority 2000 lookup 100\n"
+    commands
 }
 
 /// The router, not the host, splits large segments into packets. The host's TCP therefore sizes and
@@ -124,7 +122,12 @@ pub fn format_route(device: &str, route: &str) -> String {
         "link set dev lo up\n\
          link set dev {device} addrgenmode none\n\
          link set dev {device} up\n\
-         neighbour replace {GATEWAY_ADDRESS} lladdr {MAC_ADDRESS} dev {device} nud permanent\n\
-         route add {route} via {GATEWAY_ADDRESS} dev {device} onlink\n"
+         {}\
+         route add {route} via {GATEWAY_ADDRESS} dev {device} onlink\n",
+        format_gateway_entry(device)
     )
+}
+
+fn format_gateway_entry(device: &str) -> String {
+    format!("neighbour replace {GATEWAY_ADDRESS} lladdr {MAC_ADDRESS} dev {device} nud permanent\n")
 }
