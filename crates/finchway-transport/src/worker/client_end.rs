@@ -148,7 +148,7 @@ impl ClientEnd {
         }
     }
 
-    fn is_pinned(&self) -> bool {
+    pub(super) fn is_pinned(&self) -> bool {
         self.has_opened() || self.first_sent_at.is_some()
     }
 }

@@ -42,6 +42,7 @@ impl Worker {
     /// Gives the stream up. What it has acknowledged still reaches the local socket before the reset.
     pub fn fail_stream(&mut self, key: Key, reason: ResetReason) {
         let stream = &mut *self.streams[key];
+        stream.has_lost_peer = true;
         let has_received = stream.receiver.get_received_offset() > 0;
         if !stream.connection.as_mut().is_some_and(|connection| {
             has_received && connection.record_remote_failure(reason, self.now)
@@ -142,6 +143,7 @@ impl Worker {
             id,
             first_message: Some(first_message),
             is_awaiting_resume_point,
+            is_reset: false,
             is_ready: false,
         });
         let channel = &self.channels[channel];
@@ -268,8 +270,12 @@ impl Worker {
             return self.close_stream(key, Ok(()));
         }
         if let Some(reason) = stream.find_flushed_failure(self.now) {
-            return self.close_stream(key, Err(reason));
+            if !stream.needs_reset_confirmation() {
+                return self.close_stream(key, Err(reason));
+            }
+            self.request_reset(key, reason);
         }
+        let stream = &mut *self.streams[key];
         let charge = Charge {
             used: stream.sender.get_allocated_bytes()
                 + stream.receiver.get_allocated_bytes()
@@ -327,8 +333,25 @@ impl Worker {
         self.update_stream(key);
     }
 
+    /// Sends a reset once per attachment. The stream resumes as usual until the far end confirms it.
+    fn request_reset(&mut self, key: Key, reason: ResetReason) {
+        let stream = &mut *self.streams[key];
+        if let Some(attachment) = &mut stream.attachment
+            && attachment.is_open()
+        {
+            attachment.is_reset = true;
+            stream.detached_since.get_or_insert(self.now);
+            let (channel, id) = (attachment.channel, attachment.id);
+            self.send_reset(channel, id, reason);
+        }
+    }
+
     fn handle_reset(&mut self, key: Key, reason: ResetReason) {
-        self.detach_stream(key);
+        if let Some(attachment) = self.detach_stream(key)
+            && let Side::Far(_) = self.streams[key].side
+        {
+            self.send_reset(attachment.channel, attachment.id, reason);
+        }
         let stream = &mut *self.streams[key];
         match (&mut stream.side, reason) {
             (Side::Client(client), ..) if reason.is_open_failure() && !client.has_opened() => {

@@ -24,8 +24,10 @@ pub(super) struct StreamState {
     /// `None` while the far end is connecting.
     pub connection: Option<Connection>,
     pub attachment: Option<Attachment>,
-    /// Since when the stream has been without a confirmed attachment.
+    /// Since when the stream has been without a confirmed attachment, or its reset unconfirmed.
     pub detached_since: Option<Instant>,
+    /// The other end has reset the stream, or cannot be reached any more.
+    pub has_lost_peer: bool,
     /// When a byte last left one of the buffers.
     pub last_progress_at: Instant,
     pub last_acknowledged_at: Instant,
@@ -45,8 +47,17 @@ pub(super) struct Attachment {
     pub first_message: Option<StreamMessage<'static>>,
     /// The client does not know yet where to resume.
     pub is_awaiting_resume_point: bool,
+    /// The client has sent its reset on this circuit.
+    pub is_reset: bool,
     /// The stream is in its multiplexer's `ready_streams`.
     pub is_ready: bool,
+}
+
+impl Attachment {
+    /// Returns whether messages other than `first_message` may be sent.
+    pub fn is_open(&self) -> bool {
+        self.first_message.is_none() && !self.is_awaiting_resume_point && !self.is_reset
+    }
 }
 
 impl StreamState {
@@ -68,6 +79,7 @@ impl StreamState {
             connection: None,
             attachment: None,
             detached_since: Some(now),
+            has_lost_peer: false,
             last_progress_at: now,
             last_acknowledged_at: now,
             is_acknowledgement_due: false,
@@ -105,8 +117,7 @@ impl StreamState {
         let has_acknowledgement =
             self.is_acknowledgement_due || self.receiver.is_acknowledgement_due();
         attachment.first_message.is_some()
-            || (!attachment.is_awaiting_resume_point
-                && (has_acknowledgement || self.sender.has_messages()))
+            || (attachment.is_open() && (has_acknowledgement || self.sender.has_messages()))
     }
 
     pub fn write_messages(&mut self, writer: &mut PayloadWriter<'_>, now: Instant) {
@@ -118,7 +129,7 @@ impl StreamState {
         attachment
             .first_message
             .take_if(|message| writer.append_message(&Message::Stream(id, message.clone())));
-        if attachment.first_message.is_some() || attachment.is_awaiting_resume_point {
+        if !attachment.is_open() {
             return;
         }
         if mem::take(&mut self.is_acknowledgement_due) || self.receiver.has_unreported_progress() {
@@ -134,6 +145,15 @@ impl StreamState {
             self.last_acknowledged_at = now;
         }
         self.sender.write_messages(id, writer, now);
+    }
+
+    /// Returns whether a lost reset would leave the destination's connection open. A far end needs
+    /// no confirmation, because a client that misses a reset resumes and gets it then.
+    pub fn needs_reset_confirmation(&self) -> bool {
+        let has_ended = self.sender.is_finished() && self.receiver.is_ended();
+        matches!(&self.side, Side::Client(client) if client.is_pinned())
+            && !self.has_lost_peer
+            && !has_ended
     }
 
     pub fn is_finished(&self) -> bool {

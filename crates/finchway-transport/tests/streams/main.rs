@@ -8,6 +8,7 @@ use finchway_protocol::{
     identity::IdentityKey,
     onion::Report,
     reason::{ResetReason, TeardownReason},
+    stream::RESUME_WINDOW,
 };
 use finchway_transport::{DataPathSettings, Stream, StreamEvent};
 use network::{Network, Relay};
@@ -34,6 +35,10 @@ async fn exchange_payload(mut socket: TcpStream, payload: &[u8]) -> Vec<u8> {
     };
     tokio::try_join!(write, reader.read_to_end(&mut received)).unwrap();
     received
+}
+
+fn reset_socket(socket: TcpStream) {
+    socket.set_zero_linger().unwrap();
 }
 
 async fn wait_until(mut condition: impl FnMut() -> bool) {
@@ -142,10 +147,7 @@ async fn destination_reset_follows_its_data_and_is_no_end_of_file() {
     let circuit = network.build_circuit().await;
     let (mut stream, mut application, mut server) = network.open_stream(&circuit).await;
     server.write_all(b"partial").await.unwrap();
-    socket2::SockRef::from(&server)
-        .set_linger(Some(Duration::ZERO))
-        .unwrap();
-    drop(server);
+    reset_socket(server);
 
     assert_eq!(
         stream.receive_event().await,
@@ -158,6 +160,37 @@ async fn destination_reset_follows_its_data_and_is_no_end_of_file() {
         (error.kind(), &received[..]),
         (ErrorKind::ConnectionReset, &b"partial"[..])
     );
+}
+
+#[tokio::test]
+async fn application_reset_reaches_the_destination_across_a_fault_or_move() {
+    let network = Network::start(&DataPathSettings::default()).await;
+    for is_fault in [true, false] {
+        let (circuit, next_circuit) =
+            (network.build_circuit().await, network.build_circuit().await);
+        let (mut stream, application, mut server) = network.open_stream(&circuit).await;
+        if is_fault {
+            circuit.close();
+            stream.receive_event().await;
+            reset_socket(application);
+            // Lets the client see the reset while the stream is detached.
+            sleep(Duration::from_millis(100)).await;
+            stream.attach_to(&next_circuit);
+        } else {
+            stream.attach_to(&next_circuit);
+            reset_socket(application);
+        }
+        let result = tokio::time::timeout(RESUME_WINDOW / 2, server.read(&mut [0])).await;
+        assert_eq!(
+            result.unwrap().unwrap_err().kind(),
+            ErrorKind::ConnectionReset
+        );
+        assert_eq!(stream.receive_event().await, StreamEvent::Opened);
+        assert_eq!(
+            stream.receive_event().await,
+            StreamEvent::Closed(Err(ResetReason::ConnectionReset))
+        );
+    }
 }
 
 #[tokio::test]
