@@ -73,17 +73,16 @@ impl RelayState {
     }
 
     pub async fn enforce_quota(self: Arc<Self>) {
-        let mut previous_level = QuotaLevel::Available;
         loop {
             self.quota
                 .record_traffic(self.uplink.get_traffic_bytes())
                 .await;
             let level = self.quota.get_level();
             self.publisher.set_withdrawn(level != QuotaLevel::Available);
-            if level == QuotaLevel::Draining && level != previous_level {
+            if level == QuotaLevel::Draining {
+                // Repeated, because an announcement skips circuits that are still being built.
                 self.server.data_path.announce_shutdown();
             }
-            previous_level = level;
             tokio::time::sleep(self.quota.compute_poll_interval()).await;
         }
     }

@@ -125,6 +125,21 @@ async fn run_during_shutdown(relay: &TestRelay, future: impl Future<Output = ()>
 }
 
 #[tokio::test]
+async fn a_nearly_used_quota_is_announced_on_a_new_circuit() {
+    let mut network = Network::start().await;
+    network.relays[1].reload_with(|settings| settings.monthly_quota = Some(1 << 30));
+    let (_circuit, mut stream) = network.open_echo_stream().await;
+    stream.check_echo(4 << 20).await;
+    // The relay counts its traffic every 250 ms.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+
+    let circuit = network.build_circuit(2).await;
+    let used_bytes = network.relays[1].get_status().quota.unwrap().used_bytes;
+    network.relays[1].reload_with(|settings| settings.monthly_quota = Some(used_bytes * 101 / 100));
+    assert_eq!(run_with_timeout(circuit.wait_draining()).await, Some(1));
+}
+
+#[tokio::test]
 async fn the_quota_closes_links_and_survives_a_crash() {
     const QUOTA: u64 = 1_000_000;
     let mut network = Network::start().await;
