@@ -93,9 +93,16 @@ struct State {
     /// When a resume last found no usable path.
     resume_blocked_at: Option<Instant>,
     pool: Pool<IsolationKey, PooledCircuit>,
-    /// Streams that could share a circuit take turns, so that a burst of them builds only one. The
-    /// required exit is part of the key, so that no stream waits for an exit that it does not need.
-    build_locks: HashMap<(IsolationKey, Option<Identity>), Weak<tokio::sync::Mutex<()>>>,
+    /// Streams that could share a circuit take turns, so that a burst of them builds only one.
+    build_locks: HashMap<BuildKey, Weak<tokio::sync::Mutex<()>>>,
+}
+
+/// No stream may wait for a build that can be blocked while its own would succeed.
+#[derive(PartialEq, Eq, Hash)]
+struct BuildKey {
+    isolation: IsolationKey,
+    fixed_exit: Option<Identity>,
+    is_resume: bool,
 }
 
 impl CircuitManager {
@@ -212,8 +219,12 @@ impl State {
         key: &IsolationKey,
         requirement: &Requirement,
     ) -> Arc<tokio::sync::Mutex<()>> {
-        let exit = requirement.get_fixed_exit().map(|exit| exit.identity);
-        let entry = self.build_locks.entry((key.clone(), exit)).or_default();
+        let key = BuildKey {
+            isolation: key.clone(),
+            fixed_exit: requirement.get_fixed_exit().map(|exit| exit.identity),
+            is_resume: requirement.purpose == Purpose::Resume,
+        };
+        let entry = self.build_locks.entry(key).or_default();
         let lock = entry.upgrade().unwrap_or_default();
         *entry = Arc::downgrade(&lock);
         lock

@@ -26,6 +26,8 @@ pub struct CircuitId(pub u32);
 pub struct CreateRequest {
     /// The receiver's position: 0 for a guard, up to 3 for an endpoint.
     pub position: u8,
+    /// The circuit is for a stream that the receiver already has, so even a full one admits it.
+    pub is_resume: bool,
     #[serde(with = "serde_bytes")]
     pub handshake: HandshakeRequest,
 }

@@ -46,6 +46,8 @@ pub enum ControlMessage {
     Extend {
         address: SocketAddr,
         identity: Identity,
+        /// See [`CreateRequest::is_resume`](crate::frame::CreateRequest::is_resume).
+        is_resume: bool,
         #[serde(with = "serde_bytes")]
         handshake: HandshakeRequest,
     },

@@ -34,7 +34,7 @@ const MAX_DESCRIPTORS_PER_CIRCUIT: usize = 3 * finchway_transport::MAX_STREAMS_P
 /// Holds a burst of 1,000 requests from one client, and takes one thread about 0.1 s.
 const MAX_HANDSHAKE_BACKLOG: usize = 1280;
 
-/// Resume attempts beyond one per detached stream, since other clients' circuits take some too.
+/// Resume attempts beyond one per stream, for racing builds and for streams that have just closed.
 const SPARE_RESUME_ATTEMPTS: usize = 128;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -115,17 +115,14 @@ impl Admission {
         })
     }
 
-    /// Admits a circuit to a full node that has detached streams, which have nowhere else to go.
+    /// Admits a circuit to a full node for one of its streams, which have nowhere else to go. Other
+    /// clients may have taken the slot of the lost circuit, so not even `max_circuits` applies.
     pub fn admit_resume_attempt(&self) -> Option<CircuitLeases> {
-        let resources = self.get_resources();
-        let max_attempts = match resources.load.detached_stream_count {
-            0 => return None,
-            stream_count => stream_count + SPARE_RESUME_ATTEMPTS,
-        };
+        let max_attempts = self.data_path.get_load().stream_count + SPARE_RESUME_ATTEMPTS;
         let acquire_from =
             |pool: &Pool, capacity| pool.acquire_lease(None, capacity, capacity).ok();
         Some(CircuitLeases {
-            circuit: acquire_from(&self.circuits, resources.max_circuits.unwrap_or(usize::MAX))?,
+            circuit: acquire_from(&self.circuits, usize::MAX)?,
             handshake: acquire_from(&self.handshakes, MAX_HANDSHAKE_BACKLOG)?,
             resume_attempt: Some(acquire_from(&self.resume_attempts, max_attempts)?),
         })

@@ -172,10 +172,11 @@ impl Hop for EndpointState {
         }
     }
 
-    fn authorize_circuit(&self, _: &Peer, position: u8) -> Result<(), RefusalReason> {
-        if position != position::ENDPOINT {
+    fn authorize_circuit(&self, _: &Peer, request: &CreateRequest) -> Result<(), RefusalReason> {
+        let may_resume_streams = || request.is_resume && self.server.has_streams();
+        if request.position != position::ENDPOINT {
             Err(RefusalReason::Role)
-        } else if self.server.is_shutting_down() && !self.server.has_streams() {
+        } else if self.server.is_shutting_down() && !may_resume_streams() {
             Err(RefusalReason::ShuttingDown)
         } else {
             Ok(())

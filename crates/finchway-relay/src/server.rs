@@ -53,8 +53,8 @@ pub trait Hop: Send + Sync + 'static {
         descriptor: Lease,
     ) -> impl Future<Output = ()> + Send;
 
-    /// Decides whether `peer` may use this node at `position`. Runs on the data-path thread.
-    fn authorize_circuit(&self, peer: &Peer, position: u8) -> Result<(), RefusalReason>;
+    /// Decides whether `peer` may make `request`, whatever the load. Runs on the data-path thread.
+    fn authorize_circuit(&self, peer: &Peer, request: &CreateRequest) -> Result<(), RefusalReason>;
 
     fn answer_handshake(
         &self,
@@ -107,7 +107,7 @@ impl Server {
 
     /// A stream that ends here cannot move, so it may need a new circuit even during shutdown.
     pub fn has_streams(&self) -> bool {
-        self.data_path.get_status().stream_count > 0
+        self.data_path.get_load().stream_count > 0
     }
 
     pub fn get_admission_status(&self) -> AdmissionStatus {

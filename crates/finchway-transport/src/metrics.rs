@@ -22,7 +22,6 @@ pub(crate) struct Statistics {
     pub link_count: u64,
     pub circuit_count: u64,
     pub stream_count: u64,
-    pub detached_stream_count: usize,
     pub kernel_unsent_bytes: u64,
     pub relayed_bytes: u64,
     pub sent_bytes: u64,

@@ -83,6 +83,7 @@ impl PeerMessage {
                 return Message::Control(ControlMessage::Extend {
                     address,
                     identity,
+                    is_resume: false,
                     handshake: [0; _],
                 });
             }
@@ -214,6 +215,7 @@ impl PeerLink {
         self.next_circuit_id += 2;
         let request = CreateRequest {
             position,
+            is_resume: false,
             handshake: [0; _],
         };
         self.frames.queue_frame(&Frame::Create {

@@ -88,6 +88,7 @@ async fn serve_circuit(circuit: Circuit, links: Arc<[Link]>) {
             }) => {
                 let request = CreateRequest {
                     position: 1,
+                    is_resume,
                     handshake,
                 };
                 if let Ok((next, reply)) = select_link(address).request_circuit(request).await {

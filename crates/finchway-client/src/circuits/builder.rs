@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use super::{
-    CircuitManager, LeaseError, Requirement, Route,
+    CircuitManager, Hop, LeaseError, Requirement, Route,
     health::{Cause, Step},
     route::ENDPOINT_POSITION,
     selection::{Plan, Query},
@@ -167,7 +167,26 @@ impl Attempt<'_> {
         // An unfinished circuit is closed at once, also if the build is cancelled, because it
         // occupies capacity that the next attempt may need.
         let mut unfinished = scopeguard::guard(circuit, |circuit| circuit.close());
-        let handshake = unfinished.extend_to(hop.address, hop.identity, &hop.onion_key);
+        let has_stream = self.race.requirement.is_resume_at(hop.identity);
+        // Only a refusal makes the client declare a resume, because the previous hop sees that too.
+        let handshake = async {
+            let Hop {
+                address,
+                identity,
+                onion_key,
+            } = hop;
+            match unfinished
+                .extend_to(address, identity, &onion_key, false)
+                .await
+            {
+                Err(BuildError::Failed(ExtendFailure::Refused(_))) if has_stream => {
+                    unfinished
+                        .extend_to(address, identity, &onion_key, true)
+                        .await
+                }
+                result => result,
+            }
+        };
         let transcript_hash = self.run_handshake(position, handshake).await?;
         scopeguard::ScopeGuard::into_inner(unfinished);
         Some(transcript_hash)

@@ -57,6 +57,13 @@ pub enum Cause {
     NotListening,
 }
 
+impl Cause {
+    /// Returns whether the node has answered, so that its link works.
+    pub fn is_refusal(self) -> bool {
+        matches!(self, Self::Overloaded | Self::Unavailable)
+    }
+}
+
 #[derive(Default)]
 pub struct Health {
     failures: HashMap<Component, Failure>,
@@ -85,9 +92,8 @@ struct Absence {
 
 impl Health {
     pub fn record_failure(&mut self, step: Step, cause: Cause, now: Instant) {
-        let has_answered = matches!(cause, Cause::Overloaded | Cause::Unavailable);
         let blamed = Step {
-            from: step.from.filter(|_| !has_answered),
+            from: step.from.filter(|_| !cause.is_refusal()),
             ..step
         };
         for component in blamed.list_components() {

@@ -138,6 +138,10 @@ impl Requirement {
         endpoint.or(self.get_fixed_exit().map(|exit| exit.identity))
     }
 
+    pub(super) fn is_resume_at(&self, node: Identity) -> bool {
+        self.purpose == Purpose::Resume && self.get_far_end() == Some(node)
+    }
+
     /// Returns a request that accepts every relay and link.
     fn to_path_request(&self, view: &NetworkView) -> PathRequest<'static> {
         let exit = match (self.get_fixed_exit(), self.destination) {
@@ -234,11 +238,12 @@ impl State {
             if self.health.is_absent_since(far_end, requirement.start_time) {
                 return Err(LeaseError::FarEndAbsent);
             }
-            if !self.health.is_usable(
-                Component::Node(far_end),
-                self.get_min_avoidance(query),
-                query.now,
-            ) {
+            // A far end that refuses other circuits still admits a resume.
+            let node = Component::Node(far_end);
+            let expects_admission = requirement.is_resume_at(far_end)
+                && self.health.get_cause(node).is_some_and(Cause::is_refusal);
+            let min_avoidance = self.get_min_avoidance(query);
+            if !expects_admission && !self.health.is_usable(node, min_avoidance, query.now) {
                 return Ok(None);
             }
         }

@@ -54,9 +54,10 @@ fn generate_frame() -> impl Strategy<Value = Frame<'static>> {
                     circuit_id,
                     byte_count
                 }),
-                any::<(u8, [u8; _])>().prop_map(move |(position, handshake)| {
+                any::<(u8, bool, [u8; _])>().prop_map(move |(position, is_resume, handshake)| {
                     let request = CreateRequest {
                         position,
+                        is_resume,
                         handshake,
                     };
                     Frame::Create {
@@ -75,10 +76,11 @@ fn generate_frame() -> impl Strategy<Value = Frame<'static>> {
 
 fn generate_control_message() -> impl Strategy<Value = ControlMessage> {
     prop_oneof![
-        any::<(std::net::IpAddr, u16, [u8; 32], [u8; _])>().prop_map(
-            |(ip, port, identity, handshake)| ControlMessage::Extend {
+        any::<(std::net::IpAddr, u16, [u8; 32], bool, [u8; _])>().prop_map(
+            |(ip, port, identity, is_resume, handshake)| ControlMessage::Extend {
                 address: (ip, port).into(),
                 identity: Identity(identity),
+                is_resume,
                 handshake,
             }
         ),

@@ -46,6 +46,7 @@ fn frames_match_their_vectors() {
     let (circuit_id, byte_count) = (CircuitId(300), 16_384);
     let request = CreateRequest {
         position: 2,
+        is_resume: true,
         handshake: [0xab; _],
     };
     for (frame, vector) in [
@@ -77,7 +78,7 @@ fn frames_match_their_vectors() {
                 circuit_id,
                 request,
             },
-            "04 ac02 02 34 ab*52",
+            "04 ac02 02 01 34 ab*52",
         ),
         (
             Frame::Created {
@@ -120,17 +121,18 @@ fn control_messages_match_their_vectors() {
     let create_extend = |address: &str| ControlMessage::Extend {
         address: address.parse().unwrap(),
         identity,
+        is_resume: true,
         handshake: [0xab; _],
     };
     let refusal = ExtendFailure::Refused(RefusalReason::Bandwidth);
     for (message, vector) in [
         (
             create_extend("192.0.2.1:9001"),
-            "01 00 00 c0000201 a946 cd*32 34 ab*52",
+            "01 00 00 c0000201 a946 cd*32 01 34 ab*52",
         ),
         (
             create_extend("[2001:db8::1]:443"),
-            "01 00 01 20010db8 00*11 01 bb03 cd*32 34 ab*52",
+            "01 00 01 20010db8 00*11 01 bb03 cd*32 01 34 ab*52",
         ),
         (ControlMessage::Extended([0xab; _]), "01 01 30 ab*48"),
         (ControlMessage::ExtendFailed(refusal), "01 02 00 01"),

@@ -112,7 +112,7 @@ mod tests {
             event_loop_lag: Duration::ZERO,
             interactive_rate: 0,
             uplink_capacity: None,
-            detached_stream_count: 0,
+            stream_count: 0,
         },
         circuit_count: 0,
         max_circuits: None,

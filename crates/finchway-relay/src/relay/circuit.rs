@@ -44,11 +44,13 @@ impl RelayState {
                 Ok(CircuitEvent::Message(ControlMessage::Extend {
                     address,
                     identity,
+                    is_resume,
                     handshake,
                 })) if attempt_count < MAX_EXTEND_ATTEMPTS => {
                     attempt_count += 1;
                     let request = CreateRequest {
                         position: position + 1,
+                        is_resume,
                         handshake,
                     };
                     // Boxed, so that the task of a circuit that ends here stays small.

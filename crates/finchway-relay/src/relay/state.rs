@@ -114,9 +114,10 @@ impl Hop for RelayState {
         }
     }
 
-    fn authorize_circuit(&self, peer: &Peer, position: u8) -> Result<(), RefusalReason> {
+    fn authorize_circuit(&self, peer: &Peer, request: &CreateRequest) -> Result<(), RefusalReason> {
         let may_resume_streams = || {
-            position == position::EXIT
+            request.is_resume
+                && request.position == position::EXIT
                 && self.quota.get_level() != QuotaLevel::Exhausted
                 && self.server.has_streams()
         };
@@ -131,7 +132,7 @@ impl Hop for RelayState {
                 .is_some_and(|identity| self.find_relay(&identity).is_some())
         };
         let roles = self.settings.read().roles;
-        match position {
+        match request.position {
             position::GUARD if roles.guard => Ok(()),
             position::MIDDLE if roles.middle && is_from_relay() => Ok(()),
             position::EXIT if roles.exit && is_from_relay() => Ok(()),

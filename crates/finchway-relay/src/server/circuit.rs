@@ -68,13 +68,13 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
         circuit: Circuit,
     ) -> Result<Permit, RefusalReason> {
         let hop = self.hop.upgrade().ok_or(RefusalReason::ShuttingDown)?;
-        hop.authorize_circuit(&self.peer, request.position)?;
+        hop.authorize_circuit(&self.peer, &request)?;
         // Only a guard can tell clients apart. Limiting a relay's share would refuse all the
         // clients behind that relay, and a greedy client would come through another one.
         let holder = (request.position == position::GUARD).then_some(self.peer.holder);
         let server = hop.get_server();
         let leases = match server.admission.admit_circuit(holder) {
-            Err(reason) if request.position >= position::EXIT => {
+            Err(reason) if request.is_resume && request.position >= position::EXIT => {
                 server.admission.admit_resume_attempt().ok_or(reason)?
             }
             result => result?,

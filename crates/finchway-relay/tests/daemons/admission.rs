@@ -94,18 +94,13 @@ async fn a_full_exit_admits_circuits_only_for_resuming_its_streams() {
         network.build_circuit(2).await,
         network.relays[2].get_record(),
     );
+    lost_circuit.close();
+    wait_until(|| network.relays[2].get_status().data_path.circuit_count == 40).await;
     let failure = get_failure(extend_circuit(&mut circuit, &exit).await);
     assert_eq!(failure, ExtendFailure::Refused(RefusalReason::Bandwidth));
 
-    lost_circuit.close();
-    run_with_timeout(async {
-        while extend_circuit(&mut circuit, &exit).await.is_err() {
-            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-            circuit = network.build_circuit(2).await;
-        }
-    })
-    .await;
-    let unused_circuit = network.build_circuit(3).await;
+    let circuit = network.build_resume_circuit().await;
+    let unused_circuit = network.build_resume_circuit().await;
     let result = network
         .client
         .open_stream(&unused_circuit, network.echo_address)

@@ -103,7 +103,7 @@ async fn a_draining_exit_resumes_streams_and_opens_none_until_its_timeout() {
     let use_relay = async {
         assert_eq!(circuit.wait_draining().await, Some(2));
         circuit.close();
-        let circuit = network.build_circuit(3).await;
+        let circuit = network.build_resume_circuit().await;
         stream.attach_to(&circuit).await.unwrap();
         stream.check_echo(5000).await;
         let result = network

@@ -62,6 +62,7 @@ async fn check_only_circuit_closes(mut link: FrameStream) {
     let circuit_id = CircuitId(3);
     let request = CreateRequest {
         position: 200,
+        is_resume: false,
         handshake: [0; _],
     };
     link.queue_frame(&Frame::Create {
@@ -185,7 +186,7 @@ async fn a_malformed_frame_closes_only_its_link() {
     let endless_identifier = vec![2, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff];
     let huge_cell = [&[1, 1, 0, 0xff, 0xff, 0xff, 0x7f][..], &[0; MAX_FRAME_SIZE]].concat();
     let [reused_identifier, even_identifier] =
-        [1, 2].map(|id| [&[4, id, 0, 52][..], &[0; 52]].concat());
+        [1, 2].map(|id| [&[4, id, 0, 0, 52][..], &[0; 52]].concat());
     for bytes in [
         unknown_type,
         endless_identifier,

@@ -33,6 +33,7 @@ async fn a_position_needs_the_role_and_a_listed_previous_hop() {
                 let result = link
                     .request_circuit(CreateRequest {
                         position,
+                        is_resume: false,
                         handshake,
                     })
                     .await;

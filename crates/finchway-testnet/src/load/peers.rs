@@ -197,6 +197,7 @@ fn create_extend(address: SocketAddr, key: &IdentityKey, will_fail: bool) -> Mes
     Message::Control(ControlMessage::Extend {
         address,
         identity: key.get_identity(),
+        is_resume: false,
         handshake: [will_fail.into(); REQUEST_SIZE],
     })
 }

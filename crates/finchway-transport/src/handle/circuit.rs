@@ -81,12 +81,14 @@ impl Circuit {
 
     /// Adds a hop to a client's circuit, and returns the transcript hash of its handshake.
     ///
-    /// The caller sets the timeout, and closes the circuit if it drops the future.
+    /// The caller sets the timeout, and closes the circuit if it drops the future. With `is_resume`,
+    /// a full or draining far end admits the circuit, but opens no new stream on it.
     pub async fn extend_to(
         &mut self,
         address: SocketAddr,
         identity: Identity,
         onion_key: &OnionPublicKey,
+        is_resume: bool,
     ) -> Result<[u8; 32], BuildError> {
         assert!(
             usize::from(self.position) < MAX_HOP_COUNT,
@@ -96,6 +98,7 @@ impl Circuit {
         self.send_message(ControlMessage::Extend {
             address,
             identity,
+            is_resume,
             handshake,
         });
         match self.receive_event().await.map_err(BuildError::Closed)? {

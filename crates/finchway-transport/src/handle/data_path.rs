@@ -54,8 +54,7 @@ pub struct Load {
     pub interactive_rate: u64,
     /// The measured or configured ceiling of the uplink in bytes per second, once there is one.
     pub uplink_capacity: Option<u64>,
-    /// Streams that wait for a new circuit, as of at most 200 ms ago.
-    pub detached_stream_count: usize,
+    pub stream_count: usize,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -186,7 +185,7 @@ impl DataPath {
         for worker in &shared.workers {
             let statistics = worker.statistics.lock();
             load.event_loop_lag = load.event_loop_lag.max(statistics.event_loop_lag);
-            load.detached_stream_count += statistics.detached_stream_count;
+            load.stream_count += statistics.stream_count as usize;
             load.interactive_rate += statistics.interactive_rate as u64;
         }
         load

@@ -45,6 +45,7 @@ impl Link {
         let (mut circuit, reply) = self
             .request_circuit(CreateRequest {
                 position: 0,
+                is_resume: false,
                 handshake,
             })
             .await?;

@@ -112,11 +112,6 @@ impl Worker {
             self.release_free_memory();
         }
         if step.is_multiple_of(STREAM_PERIOD) {
-            let detached_streams = self
-                .streams
-                .iter()
-                .filter(|(_, stream)| stream.attachment.is_none());
-            self.statistics.detached_stream_count = detached_streams.count();
             self.statistics.kernel_unsent_bytes = self.gate.get_kernel_unsent_bytes();
             self.shared.streams.lock().remove_expired_tokens(self.now);
         }

@@ -64,6 +64,7 @@ impl Network {
                     relay.address,
                     relay.identity,
                     &relay.onion_key.get_public_key(),
+                    false,
                 )
                 .await
                 .unwrap();
@@ -147,11 +148,13 @@ impl Relay {
                 CircuitEvent::Message(ControlMessage::Extend {
                     address,
                     identity,
+                    is_resume,
                     handshake,
                 }) => {
                     let link = open_link(&self.data_path, address, identity).await;
                     let request = CreateRequest {
                         position: request.position + 1,
+                        is_resume,
                         handshake,
                     };
                     let (next, reply) = link.request_circuit(request).await.unwrap();

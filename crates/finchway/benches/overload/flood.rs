@@ -197,6 +197,7 @@ fn create_request(network: &Network) -> Result<CreateRequest> {
     let (_, handshake) = Initiator::start(&guard.identity, &guard.onion_key, 0)?;
     Ok(CreateRequest {
         position: 0,
+        is_resume: false,
         handshake,
     })
 }

@@ -137,6 +137,7 @@ pub async fn build_circuit(
         if position == 0 {
             let request = CreateRequest {
                 position,
+                is_resume: false,
                 handshake,
             };
             link.queue_frame(&Frame::Create {
@@ -147,6 +148,7 @@ pub async fn build_circuit(
             let message = Message::Control(ControlMessage::Extend {
                 address,
                 identity,
+                is_resume: false,
                 handshake,
             });
             link.queue_messages(circuit_id, &mut onion, CellSize::Small, &[message]);

@@ -90,6 +90,24 @@ fn killed_exit_resets_both_applications() {
 }
 
 #[test]
+fn streams_resume_at_an_exit_that_has_reached_max_circuits() {
+    let testnet = Testnet::start_minimal();
+    let streams = [(); 3].map(|()| testnet.open_stream(start_echo_server()));
+    let [middle, exit] = [MIDDLE, EXIT].map(|position| &testnet.manifest.relays[position]);
+    edit_config(exit, "max_circuits = 1");
+    send_signal(exit.pid, Signal::HUP);
+    wait_until("the exit is full", || {
+        fetch_status(exit)["relay"]["admission"]["refusal_reason"] == "max_circuits"
+    });
+    send_signal(middle.pid, Signal::KILL);
+    wait_until("the middle exits", || !is_running(middle.pid));
+    let _restarted_middle = BackgroundProcess::start_daemon("relay", &middle.config);
+    for stream in &streams {
+        assert_echoes(stream, b"resumed");
+    }
+}
+
+#[test]
 fn request_that_may_have_been_delivered_gets_no_failure_reply() {
     let (testnet, server) = (Testnet::start_minimal(), start_echo_server());
     let _first_stream = testnet.open_stream(server);

@@ -102,7 +102,8 @@ pub async fn extend_circuit(
     circuit: &mut Circuit,
     relay: &RelayRecord,
 ) -> Result<[u8; 32], BuildError> {
-    run_with_timeout(circuit.extend_to(relay.addresses[0], relay.identity, &relay.onion_key)).await
+    let extend = circuit.extend_to(relay.addresses[0], relay.identity, &relay.onion_key, false);
+    run_with_timeout(extend).await
 }
 
 #[track_caller]

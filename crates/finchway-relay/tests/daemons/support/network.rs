@@ -165,6 +165,13 @@ impl Network {
         circuit
     }
 
+    pub async fn build_resume_circuit(&self) -> Circuit {
+        let (mut circuit, exit) = (self.build_circuit(2).await, self.relays[2].get_record());
+        let extend = circuit.extend_to(exit.addresses[0], exit.identity, &exit.onion_key, true);
+        extend.await.unwrap();
+        circuit
+    }
+
     /// Checks that the relays have released every circuit, and that a new one carries data.
     pub async fn check_recovery(&self) {
         wait_until(|| {

@@ -28,6 +28,7 @@ pub async fn open_raw_link(network: &Network, position: u8) -> (FrameStream, Oni
         Initiator::start(&record.identity, &record.onion_key, position).unwrap();
     let request = CreateRequest {
         position,
+        is_resume: false,
         handshake,
     };
     link.queue_frame(&Frame::Create {

@@ -137,6 +137,7 @@ impl ClientEnd {
             Command::Create(
                 CreateRequest {
                     position,
+                    is_resume: false,
                     handshake,
                 },
                 client,
