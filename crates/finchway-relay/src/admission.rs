@@ -13,10 +13,7 @@ use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
 pub use self::pool::{Holder, Lease};
-use self::{
-    pool::{Pool, Shortage},
-    rules::Resources,
-};
+use self::{pool::Pool, rules::Resources};
 use crate::DaemonError;
 
 /// For listeners, event loops, files, the directory and the metrics and status servers.
@@ -41,7 +38,7 @@ const SPARE_RESUME_ATTEMPTS: usize = 128;
 pub struct AdmissionStatus {
     /// How many circuits may be open under the present load.
     pub circuit_capacity: usize,
-    /// Why the node refuses every new circuit, if it does.
+    /// Why the node refuses every new circuit or connection, if it does.
     pub refusal_reason: Option<RefusalReason>,
     pub descriptor_count: usize,
     pub max_descriptors: usize,
@@ -59,7 +56,7 @@ pub struct Admission {
     data_path: DataPath,
     max_circuits: Mutex<Option<usize>>,
     max_descriptors: usize,
-    max_connections_per_address: usize,
+    testing_network: bool,
     circuits: Pool,
     handshakes: Pool,
     resume_attempts: Pool,
@@ -78,11 +75,7 @@ impl Admission {
             data_path,
             max_circuits: Mutex::new(max_circuits),
             max_descriptors,
-            max_connections_per_address: if testing_network {
-                max_descriptors
-            } else {
-                MAX_CONNECTIONS_PER_ADDRESS
-            },
+            testing_network,
             circuits: Pool::default(),
             handshakes: Pool::default(),
             resume_attempts: Pool::default(),
@@ -102,10 +95,7 @@ impl Admission {
         }
         let acquire_from = |pool: &Pool, (capacity, reason)| {
             pool.acquire_lease(holder, capacity, usize::MAX)
-                .map_err(|shortage| match shortage {
-                    Shortage::Capacity => reason,
-                    Shortage::Share => RefusalReason::PeerShare,
-                })
+                .map_err(|shortage| shortage.to_reason(reason))
         };
         let backlog_limit = (MAX_HANDSHAKE_BACKLOG, RefusalReason::HandshakeBacklog);
         Ok(CircuitLeases {
@@ -128,11 +118,20 @@ impl Admission {
         })
     }
 
-    /// Takes a descriptor for a connection from `holder`, or for one to a listed relay.
-    pub fn admit_connection(&self, holder: Option<Holder>) -> Option<Lease> {
-        let capacity = self.get_resources().compute_link_capacity();
+    /// Takes a descriptor for a connection from `address`.
+    pub fn admit_connection(&self, address: Holder) -> Result<Lease, RefusalReason> {
+        let (capacity, reason) = self.get_resources().compute_incoming_capacity();
+        let holder = (!self.testing_network).then_some(address);
         self.descriptors
-            .acquire_lease(holder, capacity, self.max_connections_per_address)
+            .acquire_lease(holder, capacity, MAX_CONNECTIONS_PER_ADDRESS)
+            .map_err(|shortage| shortage.to_reason(reason))
+    }
+
+    /// Takes a descriptor for a connection to a listed relay.
+    pub fn admit_outgoing_link(&self) -> Option<Lease> {
+        let (capacity, _) = self.get_resources().compute_link_capacity();
+        self.descriptors
+            .acquire_lease(None, capacity, capacity)
             .ok()
     }
 
@@ -151,10 +150,14 @@ impl Admission {
     pub fn get_status(&self) -> AdmissionStatus {
         let resources = self.get_resources();
         let (circuit_capacity, reason) = resources.compute_circuit_capacity();
-        let is_full = resources.circuit_count >= circuit_capacity;
+        let (incoming_capacity, incoming_reason) = resources.compute_incoming_capacity();
+        let refusal_reason = resources
+            .find_overload()
+            .or((resources.circuit_count >= circuit_capacity).then_some(reason))
+            .or((resources.descriptor_count >= incoming_capacity).then_some(incoming_reason));
         AdmissionStatus {
             circuit_capacity,
-            refusal_reason: resources.find_overload().or(is_full.then_some(reason)),
+            refusal_reason,
             descriptor_count: resources.descriptor_count,
             max_descriptors: self.max_descriptors,
         }

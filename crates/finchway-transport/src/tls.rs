@@ -29,6 +29,8 @@ use rustls::{
 };
 use tokio::net::TcpStream;
 
+use crate::connection_refusal::decode_refusal;
+
 pub type TlsStream = tokio_rustls::TlsStream<TcpStream>;
 
 /// The DER bytes that precede the key in an Ed25519 `SubjectPublicKeyInfo` (RFC 8410, section 4).
@@ -109,7 +111,8 @@ impl Connector {
 
         let server_name = ServerName::from(socket.peer_addr()?.ip());
         let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
-        Ok(connector.connect(server_name, socket).await?.into())
+        let result = connector.connect(server_name, socket).await;
+        Ok(result.map_err(decode_refusal)?.into())
     }
 }
 

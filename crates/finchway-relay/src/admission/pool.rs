@@ -9,6 +9,7 @@ use std::{
     },
 };
 
+use finchway_protocol::reason::RefusalReason;
 use ipnet::IpNet;
 use parking_lot::Mutex;
 
@@ -43,8 +44,18 @@ impl Holder {
 pub enum Shortage {
     /// The pool is full, or many holders together have nearly filled it.
     Capacity,
-    /// The holder has most of the used units, and the free ones are kept for others.
+    /// The holder has its maximum or most of the used units, and the free ones are kept for others.
     Share,
+}
+
+impl Shortage {
+    /// `limit_reason` names what set the pool's capacity.
+    pub fn to_reason(self, limit_reason: RefusalReason) -> RefusalReason {
+        match self {
+            Self::Capacity => limit_reason,
+            Self::Share => RefusalReason::PeerShare,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -81,7 +92,7 @@ impl Pool {
             let total = usage.total;
             let held_count = usage.by_holder.entry(holder).or_default();
             if *held_count >= share {
-                let is_dominant = 2 * *held_count > total;
+                let is_dominant = 2 * *held_count > total || *held_count >= max_per_holder;
                 return Err(if is_dominant {
                     Shortage::Share
                 } else {

@@ -20,8 +20,8 @@ const MAX_EVENT_LOOP_LAG: Duration = Duration::from_millis(25);
 /// Between the 50% at which windows stop growing and the 100% at which circuits are torn down.
 const CIRCUIT_MEMORY_PERCENT: u64 = 85;
 
-/// The rest is for new connections, so that their circuits get an explicit refusal.
-const CIRCUIT_DESCRIPTOR_PERCENT: usize = 85;
+/// The rest is for links to next hops, so that connected clients can still build and resume.
+const INCOMING_LINK_PERCENT: usize = 85;
 
 /// Below the limits for circuits, or detached streams could prevent their own resumption.
 const STREAM_DESCRIPTOR_PERCENT: usize = 75;
@@ -74,7 +74,7 @@ impl Resources {
             uplink_capacity,
             ..
         } = self.load;
-        if self.descriptor_count >= self.max_descriptors * CIRCUIT_DESCRIPTOR_PERCENT / 100 {
+        if self.descriptor_count >= self.max_descriptors {
             Some(RefusalReason::Descriptors)
         } else if event_loop_lag > MAX_EVENT_LOOP_LAG {
             Some(RefusalReason::EventLoopLag)
@@ -85,10 +85,20 @@ impl Resources {
         }
     }
 
-    /// Returns how many descriptors may be in use after one is taken for a link.
-    pub fn compute_link_capacity(&self) -> usize {
-        self.max_descriptors
-            .min((self.load.max_queue_memory / SOCKET_STATE_BYTES) as usize)
+    /// Returns how many descriptors may be in use after one is taken for a link, and what sets that limit.
+    pub fn compute_link_capacity(&self) -> (usize, RefusalReason) {
+        let by_memory = (self.load.max_queue_memory / SOCKET_STATE_BYTES) as usize;
+        if by_memory < self.max_descriptors {
+            (by_memory, RefusalReason::Memory)
+        } else {
+            (self.max_descriptors, RefusalReason::Descriptors)
+        }
+    }
+
+    /// As [`Self::compute_link_capacity`], for a connection that a peer has opened.
+    pub fn compute_incoming_capacity(&self) -> (usize, RefusalReason) {
+        let (capacity, reason) = self.compute_link_capacity();
+        (capacity * INCOMING_LINK_PERCENT / 100, reason)
     }
 
     /// Returns how many descriptors may be in use after one is taken for a destination.
@@ -167,10 +177,27 @@ mod tests {
         resources.load.event_loop_lag = Duration::from_millis(30);
         assert_eq!(resources.find_overload(), Some(RefusalReason::EventLoopLag));
         let resources = Resources {
-            descriptor_count: 17_000,
+            descriptor_count: 20_000,
             ..IDLE
         };
         assert_eq!(resources.find_overload(), Some(RefusalReason::Descriptors));
+    }
+
+    #[test]
+    fn incoming_connections_cannot_stop_the_circuits_of_connected_clients() {
+        let (descriptor_count, reason) = IDLE.compute_incoming_capacity();
+        assert_eq!(
+            (descriptor_count, reason),
+            (17_000, RefusalReason::Descriptors)
+        );
+        assert_eq!(
+            Resources {
+                descriptor_count,
+                ..IDLE
+            }
+            .find_overload(),
+            None
+        );
     }
 
     #[test]

@@ -1,10 +1,16 @@
 //! Opens and accepts a relay's links.
 
-use std::{io::ErrorKind, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    io::{self, ErrorKind},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
 
 use finchway_protocol::{identity::Identity, reason::ExtendFailure};
 use finchway_transport::{
     Link,
+    connection_refusal::ConnectionRefusal,
     tls::{Service, TlsStream},
 };
 use tokio::time::timeout;
@@ -74,24 +80,15 @@ impl RelayState {
     ) -> Result<Link, ExtendFailure> {
         let admission = &self.server.admission;
         let (identity, descriptor) = match next_hop {
-            NextHop::Relay(identity) => (identity, admission.admit_connection(None)),
+            NextHop::Relay(identity) => (identity, admission.admit_outgoing_link()),
             NextHop::Endpoint(identity, _) => (identity, admission.admit_destination(circuit)),
         };
         let descriptor = descriptor.ok_or(ExtendFailure::Unreachable)?;
         let connect = self.connector.connect(address, identity, Service::Link);
-        let stream = match timeout(CONNECT_TIMEOUT, connect).await {
-            Ok(Ok(stream)) => stream,
-            // The TLS library reports a different identity as invalid data.
-            Ok(Err(error))
-                if matches!(
-                    error.kind(),
-                    ErrorKind::ConnectionRefused | ErrorKind::InvalidData
-                ) =>
-            {
-                return Err(ExtendFailure::NotListening);
-            }
-            _ => return Err(ExtendFailure::Unreachable),
-        };
+        let stream = timeout(CONNECT_TIMEOUT, connect)
+            .await
+            .map_err(|_| ExtendFailure::Unreachable)?
+            .map_err(classify_connect_error)?;
         let peer = Peer {
             identity: Some(identity),
             holder: Holder::from_address(address.ip()),
@@ -115,5 +112,14 @@ impl RelayState {
                 state.links.remove_closed(next_hop);
             }
         });
+    }
+}
+
+fn classify_connect_error(error: io::Error) -> ExtendFailure {
+    match error.downcast().map_err(|error| error.kind()) {
+        Ok(ConnectionRefusal(reason)) => ExtendFailure::Refused(reason),
+        // The TLS library reports a different identity as invalid data.
+        Err(ErrorKind::ConnectionRefused | ErrorKind::InvalidData) => ExtendFailure::NotListening,
+        Err(_) => ExtendFailure::Unreachable,
     }
 }

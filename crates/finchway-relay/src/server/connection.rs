@@ -9,6 +9,7 @@ use std::{
 
 use finchway_protocol::identity::IdentityKey;
 use finchway_transport::{
+    connection_refusal::refuse_connection,
     listener::{accept_connection, bind_listener},
     tls::{Accepted, Acceptor},
 };
@@ -81,8 +82,16 @@ async fn accept_connections(
     loop {
         let (socket, address) = accept_connection(&listener).await;
         let address = Holder::from_address(address.ip());
-        let Some(descriptor) = server.admission.admit_connection(Some(address)) else {
-            continue;
+        let descriptor = match server.admission.admit_connection(address) {
+            Ok(descriptor) => descriptor,
+            Err(reason) => {
+                server.data_path.count_refusal(reason);
+                // An error means that the peer has already left.
+                let _ = socket
+                    .into_std()
+                    .and_then(|socket| refuse_connection(socket, reason));
+                continue;
+            }
         };
         let (hop, handshaker) = (hop.clone(), handshaker.clone());
         server.tasks.spawn_handshake(async move {

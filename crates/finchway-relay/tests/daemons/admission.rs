@@ -2,7 +2,10 @@
 
 use finchway_protocol::reason::{ExtendFailure, RefusalReason, ResetReason};
 use finchway_relay::RelaySettings;
-use finchway_transport::Circuit;
+use finchway_transport::{
+    Circuit,
+    tls::{Connector, Service},
+};
 
 use crate::support::{Network, extend_circuit, get_failure, run_with_timeout, wait_until};
 
@@ -67,6 +70,25 @@ async fn the_uplink_limits_circuits() {
 async fn memory_limits_circuits() {
     let limit = |settings: &mut RelaySettings| settings.data_path.max_queue_memory = 1 << 20;
     assert!((100..256).contains(&check_capacity_limit(RefusalReason::Memory, limit).await));
+}
+
+#[tokio::test]
+async fn a_connection_past_the_limit_is_refused_with_a_reason() {
+    let mut network = Network::start().await;
+    let guard = &mut network.relays[0];
+    guard.reload_with(|settings| settings.data_path.max_queue_memory = 1 << 20);
+    let (address, identity) = (guard.settings.listen[0], guard.key.get_identity());
+    let mut connections = Vec::new();
+    let error = loop {
+        match Connector::new(None)
+            .connect(address, identity, Service::Link)
+            .await
+        {
+            Ok(connection) if connections.len() < 200 => connections.push(connection),
+            result => break result.unwrap_err(),
+        }
+    };
+    assert_eq!(error.to_string(), "the node refused the connection: memory");
 }
 
 #[tokio::test]

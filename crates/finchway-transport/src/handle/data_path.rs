@@ -9,7 +9,10 @@ use std::{
     time::Duration,
 };
 
-use finchway_protocol::message::{MAX_HOST_LENGTH, Target};
+use finchway_protocol::{
+    message::{MAX_HOST_LENGTH, Target},
+    reason::RefusalReason,
+};
 use finchway_scheduler::{SchedulerKind, shards::Shard};
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
@@ -153,6 +156,13 @@ impl DataPath {
     /// Tells the client of every accepted circuit that this node is about to shut down.
     pub fn announce_shutdown(&self) {
         self.0.shared.post_to_all_workers(Worker::announce_shutdown);
+    }
+
+    /// Counts a refused connection as one refused circuit.
+    pub fn count_refusal(&self, reason: RefusalReason) {
+        self.0
+            .shared
+            .post_to_worker(0, move |worker| worker.count_refusal(reason));
     }
 
     /// Applies `bandwidth_rate` and `max_queue_memory`; the other settings need a restart.

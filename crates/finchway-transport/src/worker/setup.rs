@@ -75,6 +75,10 @@ impl Worker {
         }
     }
 
+    pub fn count_refusal(&mut self, reason: RefusalReason) {
+        self.statistics.refusal_counts[reason as usize] += 1;
+    }
+
     /// Adds a layer to a client's circuit.
     pub fn add_hop(&mut self, key: Key, identity: Identity, keys: &HopKeys) {
         let Some(channel) = self.channels.get_mut(key) else {
@@ -266,7 +270,7 @@ impl Worker {
     }
 
     fn send_refusal(&mut self, link_key: Key, circuit_id: CircuitId, reason: RefusalReason) {
-        self.statistics.refusal_counts[reason as usize] += 1;
+        self.count_refusal(reason);
         self.record_refusal(link_key, circuit_id, Direction::Sent, reason);
         self.send_control_frame(link_key, &Frame::Refused { circuit_id, reason });
     }

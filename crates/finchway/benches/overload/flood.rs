@@ -1,6 +1,6 @@
 //! Floods the guard with circuit requests.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, io, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use finchway_protocol::{
@@ -8,7 +8,7 @@ use finchway_protocol::{
     handshake::Initiator,
 };
 use finchway_testnet::monitor::read_cpu_time;
-use finchway_transport::frame_stream::FrameStream;
+use finchway_transport::{connection_refusal::ConnectionRefusal, frame_stream::FrameStream};
 use rustix::process::Signal;
 use tokio::{
     task::JoinSet,
@@ -26,7 +26,9 @@ const SEND_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy)]
 pub struct Flood {
-    /// Replaces or adds to an uplink of 50 Mbit/s.
+    /// Sets every relay's uplink, which the bystanders saturate.
+    pub relay_config: &'static str,
+    /// Replaces or adds to `relay_config`.
     pub guard_config: &'static str,
     pub request_count: u32,
     pub link_count: u32,
@@ -40,6 +42,7 @@ pub struct Flood {
 impl Flood {
     pub fn new(guard_config: &'static str, request_count: u32) -> Self {
         Self {
+            relay_config: "bandwidth_rate = '50 Mbit/s'",
             guard_config,
             request_count,
             link_count: 8,
@@ -50,28 +53,30 @@ impl Flood {
     }
 
     pub async fn measure_refusals(self, network: &Network) -> Result<()> {
-        network
-            .configure_all_relays("bandwidth_rate = '50 Mbit/s'")
-            .await?;
+        network.configure_all_relays(self.relay_config).await?;
         network.configure_relay(0, self.guard_config).await?;
         let mut bystanders = Bystanders::start(network, self.typing_count).await?;
         let mut senders = Vec::new();
+        let mut latencies = BTreeMap::<_, Durations>::new();
         for _ in 0..self.link_count {
-            if let Ok(link) = network.connect_to_guard().await {
-                senders.push(self.send_requests(link, create_request(network)?));
+            let started_at = Instant::now();
+            match network.connect_to_guard().await {
+                Ok(link) => senders.push(self.send_requests(link, create_request(network)?)),
+                Err(error) => {
+                    let ConnectionRefusal(reason) = error.downcast::<io::Error>()?.downcast()?;
+                    latencies
+                        .entry(reason.into())
+                        .or_default()
+                        .0
+                        .push(started_at.elapsed());
+                }
             }
         }
-        println!(
-            "  {} of {} connections accepted",
-            senders.len(),
-            self.link_count
-        );
         let senders: JoinSet<_> = senders.into_iter().collect();
         tokio::try_join!(
             bystanders.measure_service("during", FLOOD_DURATION),
             self.pause_guard(network)
         )?;
-        let mut latencies = BTreeMap::<_, Durations>::new();
         for result in timeout(FLOOD_DURATION, senders.join_all())
             .await
             .context("a request has no answer")?

@@ -37,6 +37,7 @@ enum Case {
     Memory,
     Descriptors,
     HandshakeBacklog,
+    CpuBound,
     EventLoopLag,
     WakeSlow,
     WakeFast,
@@ -93,6 +94,11 @@ async fn run_case(case: Case, network: &Network) -> Result<()> {
         Case::HandshakeBacklog => Flood {
             closes_circuits: true,
             ..Flood::new("bandwidth_rate = '1 Gbit/s'", 500_000)
+        },
+        Case::CpuBound => Flood {
+            relay_config: "",
+            closes_circuits: true,
+            ..Flood::new("", 250_000)
         },
         Case::EventLoopLag => Flood {
             pauses_guard: true,

@@ -1,0 +1,38 @@
+//! Refuses a connection with a reason, before any public-key work.
+//!
+//! The refusal is a plaintext TLS alert in place of the ServerHello. Like a TCP reset it is not
+//! authenticated, and only makes the initiator try another node.
+
+use std::{
+    io::{self, Write},
+    net::TcpStream,
+};
+
+use finchway_protocol::reason::RefusalReason;
+use strum::VariantArray;
+
+/// Alert descriptions from here up are unassigned. The reason's index is added.
+const FIRST_DESCRIPTION: u8 = 224;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the node refused the connection: {0}")]
+pub struct ConnectionRefusal(pub RefusalReason);
+
+/// Sends the refusal on a socket that has just been accepted, and closes it.
+pub fn refuse_connection(mut socket: TcpStream, reason: RefusalReason) -> io::Result<()> {
+    // The record type "alert", the legacy version, the length, and the level "fatal".
+    let record = [21, 3, 3, 0, 2, 2, FIRST_DESCRIPTION + reason as u8];
+    socket.write_all(&record)
+}
+
+/// Replaces the error of a refused TLS handshake with one that contains a [`ConnectionRefusal`].
+pub(crate) fn decode_refusal(error: io::Error) -> io::Error {
+    if let Some(rustls::Error::AlertReceived(alert)) =
+        error.get_ref().and_then(|cause| cause.downcast_ref())
+        && let Some(index) = u8::from(*alert).checked_sub(FIRST_DESCRIPTION)
+        && let Some(&reason) = RefusalReason::VARIANTS.get(usize::from(index))
+    {
+        return io::Error::other(ConnectionRefusal(reason));
+    }
+    error
+}
