@@ -32,6 +32,8 @@ enum Fault {
     KillDuringResume(usize),
     /// Pauses the exit until its circuits are torn down.
     InterruptExit,
+    /// Drops the relay's packets, and lets its old cells through once the session has resumed.
+    Cut(usize, CutDirection),
 }
 
 #[test]
@@ -70,6 +72,26 @@ fn streams_to_a_server_survive_ten_faults_that_spare_the_exit_process() {
             KillDuringResume(GUARD),
             Kill(MIDDLE),
             Kill(GUARD),
+        ],
+    );
+}
+
+#[test]
+fn streams_survive_ten_faults_that_include_cuts() {
+    use {CutDirection::*, Fault::*};
+    run_faults(
+        ["ssh.finch", "log.finch"],
+        [
+            Cut(GUARD, Both),
+            Kill(MIDDLE),
+            Cut(MIDDLE, Both),
+            Kill(EXIT),
+            Cut(EXIT, Both),
+            Kill(GUARD),
+            Cut(MIDDLE, Inbound),
+            KillDuringResume(MIDDLE),
+            Cut(EXIT, Outbound),
+            Kill(EXIT),
         ],
     );
 }
@@ -208,6 +230,10 @@ fn run_faults([ssh_host, log_host]: [&str; 2], faults: [Fault; 10]) {
         &format!("--endpoint=ssh={}", ssh_server.address),
         &format!("--endpoint=log={}", log.address),
     ]);
+    let has_cut = faults.iter().any(|fault| matches!(fault, Fault::Cut(..)));
+    if has_cut && !Cut::is_permitted(testnet.manifest.relays[0].pid) {
+        return eprintln!("skipped: pidfd_getfd is not permitted");
+    }
     let mut command = create_command("ssh");
     command
         .arg("-F")
@@ -287,6 +313,14 @@ impl<'a> Session<'a> {
                 self.restart_relay(current.0, current.1);
                 self.restart_relay(second.0, second.1);
             }
+            Fault::Cut(position, direction) => {
+                let [(_, pid), ..] = self.list_relays(position);
+                let pids = Vec::from_iter(self.testnet.list_nodes().map(|node| self.get_pid(node)));
+                let mut cut = None;
+                self.echo_during(chunk, || {
+                    cut = Some(Cut::start(pid, pids.into_iter(), direction))
+                });
+            }
             Fault::InterruptExit => {
                 let ([(_, pid), ..], testnet) = (self.list_relays(EXIT), self.testnet);
                 self.echo_during(chunk, || {
@@ -329,14 +363,12 @@ impl<'a> Session<'a> {
                 .get_node(&format!("{}{index}", ["guard", "middle", "exit"][position]))
         });
         relays.sort_by_key(|relay| relay.address != Some(circuits[0].path[position].address));
-        relays.map(|relay| {
-            (
-                relay,
-                self.restarted_relays
-                    .get(&*relay.name)
-                    .map_or(relay.pid, BackgroundProcess::get_pid),
-            )
-        })
+        relays.map(|relay| (relay, self.get_pid(relay)))
+    }
+
+    fn get_pid(&self, node: &ManifestEntry) -> u32 {
+        let restarted_relay = self.restarted_relays.get(&*node.name);
+        restarted_relay.map_or(node.pid, BackgroundProcess::get_pid)
     }
 
     fn restart_relay(&mut self, relay: &'a ManifestEntry, pid: u32) {
