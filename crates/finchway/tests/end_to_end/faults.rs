@@ -175,7 +175,6 @@ fn stream_to_an_endpoint_waits_until_an_exit_allows_it_again() {
     assert_echoes(&stream, b"resumed");
 }
 
-/// Asserts the checks that do not depend on the machine's speed.
 #[test]
 fn seeded_random_faults_lose_and_repeat_nothing() {
     let directory = TempDir::new().unwrap();
@@ -204,18 +203,7 @@ fn seeded_random_faults_lose_and_repeat_nothing() {
     }
     let report = fs::read(directory.path().join("report.json")).expect(&errors);
     let report: Value = serde_json::from_slice(&report).unwrap();
-    let checks = report["checks"].as_array().unwrap().iter();
-    let untimed_checks: Vec<_> = checks
-        .filter(|check| {
-            let name = check["name"].as_str().unwrap();
-            !name.contains("<=") || name.contains("unresumed_stream_count")
-        })
-        .collect();
-    assert!(untimed_checks.len() >= 5);
-    assert!(
-        untimed_checks.iter().all(|check| check["passed"] == true),
-        "{untimed_checks:#?}"
-    );
+    assert_untimed_checks_pass(&report);
     assert!(report["history"]["fault_count"].as_u64() >= Some(8));
     assert!(report["history"]["verified_resume_count"].as_u64() >= Some(8));
 }

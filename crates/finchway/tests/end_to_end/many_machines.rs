@@ -58,11 +58,10 @@ fn shares_of_a_generated_network_merge_into_one_checked_report() {
         "{summary}"
     );
 
-    let summary = read_output(&format!("{partial_merge} 2/machine2.records"));
-    let is_untimed_failure = |line: &str| line.starts_with("FAILED") && !line.contains("<=");
-    assert!(!summary.lines().any(is_untimed_failure), "{summary}");
+    read_output(&format!("{partial_merge} 2/machine2.records"));
     let report: Value =
         serde_json::from_slice(&fs::read(directory.path().join("report.json")).unwrap()).unwrap();
+    assert_untimed_checks_pass(&report);
     assert_eq!(report["network"]["relay_ready_seconds"]["sample_count"], 34);
     for path in [
         "/network/tunnel_packets_per_second",

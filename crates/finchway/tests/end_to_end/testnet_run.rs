@@ -73,8 +73,7 @@ fn run_applies_shaping_and_reports_a_missed_target() {
         summary.contains("FAILED latency.chat.idle_ms.p50 <= 39"),
         "{summary}"
     );
-    let is_untimed_failure = |line: &str| line.starts_with("FAILED") && !line.contains("<=");
-    assert!(!summary.lines().any(is_untimed_failure), "{summary}");
+    assert_untimed_checks_pass(&report);
     assert_eq!(output.status.code(), Some(1));
 
     let page = read_file("report.html");

@@ -45,6 +45,20 @@ pub fn assert_is_payload(bytes: &[u8]) {
     assert!(bytes == *PAYLOAD, "the bytes differ from the payload");
 }
 
+/// Asserts the checks of a `report.json` that hold however slow the machine is.
+#[track_caller]
+pub fn assert_untimed_checks_pass(report: &serde_json::Value) {
+    let checks = report["checks"].as_array().unwrap().iter();
+    let checks =
+        Vec::from_iter(checks.filter(|check| !check["name"].as_str().unwrap().contains("<=")));
+    assert!(checks.len() >= 5);
+    assert!(
+        checks.iter().all(|check| check["passed"] == true),
+        "{checks:#?}"
+    );
+    assert_eq!(report["history"]["unresumed_stream_count"], 0);
+}
+
 pub fn get_packaging_path(relative_path: &str) -> PathBuf {
     [env!("CARGO_MANIFEST_DIR"), "../../packaging", relative_path]
         .iter()
