@@ -223,15 +223,16 @@ impl<'a> Attachment<'a> {
 
     fn assess_faults(&self, topology: &Topology<'a>, load: &LoadIndex<'a>) -> Vec<Disruption<'a>> {
         let loss = self.find_loss_while_detached(topology, load);
-        // The history of a client that was killed while detached has no outcome to measure.
-        let has_outcome = loss.as_ref().is_none_or(|loss| loss.position > 0);
+        // A client that was lost while detached has waited until then.
+        let client_loss = loss.as_ref().filter(|loss| loss.position == 0);
+        let end_time = client_loss.map_or(NEVER, |loss| loss.fault.period.start);
         let faults = self.faults.iter();
         let disruptions = faults
             .map(|&(position, fault)| self.assess_fault(position, fault, load))
             .chain(loss);
         disruptions
             .map(|disruption| Disruption {
-                recovery_time: disruption.recovery_time.filter(|_| has_outcome),
+                recovery_time: disruption.recovery_time.map(|time| time.min(end_time)),
                 ..disruption
             })
             .collect()

@@ -6,10 +6,10 @@ use std::{fs, path::PathBuf, time::Duration};
 use finchway_protocol::{reason::ResetReason, stream::RESUME_WINDOW};
 use finchway_transport::history::{Direction, Event, Record, StreamChange};
 
-use super::NodeHistory;
+use super::{NodeHistory, summary::Change};
 use crate::{
     experiment::Experiment,
-    fault::FaultRecord,
+    fault::{FaultRecord, NEVER},
     records::{Exchange, ExchangeTiming, ProxyConnection, Records, WorkloadRecords},
     report::Report,
     scenario::{FaultKind, Scenario},
@@ -181,6 +181,29 @@ fn stream_that_is_never_resumed_violates_p2() {
         }
     }
     assert_failures(&records, &["P2: history.unresumed", "P2: history.recovery"]);
+}
+
+#[test]
+fn wait_of_a_client_that_is_killed_while_detached_counts_until_the_kill() {
+    for (kill_time_ms, expected) in [(8500, &[][..]), (20_000, &["P2: history.recovery"])] {
+        let mut records = load_records();
+        for history in records.histories.values_mut() {
+            history.end_time = Duration::from_secs(30);
+            for stream in &mut history.streams {
+                let is_detached = |change: &Change| change.kind == StreamChange::Detached;
+                if let Some(index) = stream.changes.iter().position(is_detached) {
+                    stream.changes.truncate(index + 1);
+                }
+            }
+        }
+        records.faults.push(FaultRecord {
+            kind: FaultKind::Kill,
+            node: "client0".to_owned(),
+            peer: None,
+            period: Duration::from_millis(kill_time_ms)..NEVER,
+        });
+        assert_failures(&records, expected);
+    }
 }
 
 #[test]
