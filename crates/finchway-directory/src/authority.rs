@@ -11,6 +11,7 @@ pub mod weights;
 
 use std::{
     net::SocketAddr,
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -36,6 +37,26 @@ pub struct AuthoritySettings {
     pub listen: SocketAddr,
     /// Its `authorities` include this authority.
     pub directory: DirectorySettings,
+}
+
+impl AuthoritySettings {
+    /// Checks that `identity`, whose key is in `data_directory`, is among the authorities.
+    pub fn validate_identity(
+        &self,
+        identity: Identity,
+        data_directory: &Path,
+    ) -> Result<(), DirectoryError> {
+        if self.directory.is_authority(&identity) {
+            return Ok(());
+        }
+        Err(DirectoryError::InvalidSetting {
+            key: "authorities",
+            cause: format!(
+                "does not include this authority's identity {identity}; add it, or restore \
+                 identity.key in {data_directory:?}"
+            ),
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,16 +91,7 @@ impl Authority {
     ) -> Result<Self, DirectoryError> {
         let identity_key = data_directory.load_or_create_identity_key()?;
         let identity = identity_key.get_identity();
-        if !settings.directory.is_authority(&identity) {
-            return Err(DirectoryError::InvalidSetting {
-                key: "authorities",
-                cause: format!(
-                    "does not include this authority's identity {identity}; add it, or restore \
-                     identity.key in {:?}",
-                    data_directory.get_path()
-                ),
-            });
-        }
+        settings.validate_identity(identity, data_directory.get_path())?;
         let listener = bind_listener(settings.listen).map_err(|cause| DirectoryError::Listen {
             address: settings.listen,
             cause,

@@ -44,10 +44,17 @@ pub fn load_or_store_identity_key(
         .and_then(|directory| directory.lock().map(|()| directory))
         .map_err(|cause| StorageError::from_io("lock", data_directory, cause))?;
 
+    match load_identity_key(data_directory)? {
+        Some(key) => Ok(key),
+        None => store_key(&data_directory.join(FILE_NAME), create_key()),
+    }
+}
+
+/// Returns the identity key in `data_directory` if there is one, and writes nothing.
+pub fn load_identity_key(data_directory: &Path) -> Result<Option<IdentityKey>, StorageError> {
     let path = data_directory.join(FILE_NAME);
     match file::load_state(&path, FORMAT_VERSION) {
-        Ok(Some(stored_key)) => verify_key(&path, &stored_key),
-        Ok(None) => store_key(&path, create_key()),
+        Ok(stored_key) => stored_key.map(|key| verify_key(&path, &key)).transpose(),
         Err(StorageError::DamagedState { path, cause }) => {
             Err(StorageError::DamagedKey { path, cause })
         }

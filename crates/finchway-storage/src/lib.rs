@@ -18,7 +18,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 pub use crate::{
     error::StorageError,
-    identity_key::{load_or_create_identity_key, load_or_store_identity_key},
+    identity_key::{load_identity_key, load_or_create_identity_key, load_or_store_identity_key},
 };
 
 /// A data directory that this process has locked. The methods block on disk I/O.

@@ -140,10 +140,22 @@ impl KindConfig for AuthorityConfig {
     type Settings = AuthoritySettings;
 
     fn create_settings(config: &Config<Self>) -> Result<AuthoritySettings, ConfigError> {
-        Ok(AuthoritySettings {
+        let settings = AuthoritySettings {
             listen: config.kind.listen.0,
             directory: config.common.create_directory_settings(&config.file)?,
-        })
+        };
+        let data_directory = &config.common.data_directory;
+        // The file may be checked on another host, or by a user who cannot read the key.
+        if let Ok(Some(key)) = finchway_storage::load_identity_key(data_directory) {
+            let result = settings.validate_identity(key.get_identity(), data_directory);
+            locate_invalid_setting(&config.file, result)?;
+        } else {
+            tracing::warn!(
+                "cannot check that authorities includes this authority, because \
+                 {data_directory:?} has no readable identity.key"
+            );
+        }
+        Ok(settings)
     }
 }
 

@@ -93,6 +93,19 @@ fn errors_name_file_line_key_and_cause() {
 }
 
 #[test]
+fn authority_must_list_itself() {
+    let directory = TempDir::new().unwrap();
+    let key = finchway_storage::load_or_create_identity_key(&directory.path().join("data"));
+    let identity = key.unwrap().get_identity().to_string();
+    let text = format_relay_config("");
+    assert_contains(
+        &create_check_command(&directory, "directory", &text).read_error(2),
+        &format!("node.toml:3: authorities: does not include this authority's identity {identity}"),
+    );
+    create_check_command(&directory, "directory", &text.replace(IDENTITY, &identity)).read_text();
+}
+
+#[test]
 fn family_secret_is_never_printed() {
     let directory = TempDir::new().unwrap();
     for value in [
