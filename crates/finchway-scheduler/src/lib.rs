@@ -1,6 +1,7 @@
 //! Priority, progress floor, write limit, pacer and uplink estimator, without I/O.
 
 mod congestion_control;
+mod downlink;
 mod estimator;
 mod in_flight_cap;
 mod kind;
@@ -12,6 +13,7 @@ mod tcp_sample;
 mod write_limit;
 
 pub use congestion_control::{CongestionControl, CongestionControlSelector};
+pub use downlink::{DownlinkBudget, Invitation};
 pub use estimator::{DelaySample, UplinkCounters, UplinkEstimator};
 pub use in_flight_cap::InFlightCap;
 pub use kind::{SchedulerKind, Urgency};

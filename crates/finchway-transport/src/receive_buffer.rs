@@ -1,50 +1,67 @@
 //! The kernel receive buffer of a stream's socket.
 //!
-//! A server fills whatever window it is offered at once, and the kernel acknowledges all of it
-//! outside the pacer. With default buffers, the ACKs of 100 new downloads occupy a 50 Mbit/s uplink
-//! for 50 ms or more. So a destination starts with a narrow window, which widens only when its
-//! circuit runs out of data. See `journal/destination-windows.md`.
+//! A server obeys no credit: it fills whatever window it is offered at once. So the data path sizes
+//! the buffer itself, in place of the kernel's autotuning. A full buffer then admits exactly as many
+//! bytes as are read, and anything beyond that comes out of the downlink budget.
+//! See `journal/destination-windows.md`.
 
 use std::{
-    io,
+    io, mem,
     net::{SocketAddr, TcpStream},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use socket2::SockRef;
 use tokio::net::TcpSocket;
 
-use crate::tcp_info::{enable_buffer_autotuning, read_tcp_info, set_window_clamp};
+use crate::{
+    Pacing,
+    tcp_info::{read_tcp_info, set_receive_buffer_lock, set_receive_low_water, set_window_clamp},
+};
 
-/// Linux doubles this for its overhead. It admits a server's initial congestion window.
-const NARROW_WINDOW_BYTES: usize = 16 * 1024;
+/// Two segments with slack: the window of a connection that is opened while the budget is empty.
+pub(crate) const MIN_WINDOW_BYTES: usize = 4 * 1024;
 
-/// A stream that has received less than this was not limited by the narrow window.
-const MIN_BYTES_TO_WIDEN: usize = NARROW_WINDOW_BYTES / 2;
+/// Admits a server's initial congestion window, and a low-rate burst.
+pub(crate) const INITIAL_WINDOW_BYTES: usize = 16 * 1024;
 
-/// The window widens in steps, because each step arrives as one burst in this node's downlink.
-const ARRIVED_BYTES_PER_WINDOW_BYTE: usize = 5;
+/// The smallest window of a socket whose traffic does not cross the downlink.
+pub const UNPACED_WINDOW_BYTES: usize = KERNEL_BUFFER_BYTES / 2;
+
+/// Selects a window scale of 7. The kernel rounds each advertised window up to that unit, and with
+/// a coarser one the sum overflows a small buffer.
+const MAX_WINDOW_BYTES: usize = (u16::MAX as usize) << 7;
+
+/// Window bytes per byte read within one round trip.
+const WINDOW_GAIN: f32 = 3.0;
+
+/// Added to the RTT: the time for which this process or its peer may be busy with other sockets.
+const READ_DELAY: Duration = Duration::from_millis(1);
+
+/// With four round trips, the time constant with which a backlogged stream loses a surplus window.
+const SHRINK_TIME_CONSTANT: Duration = Duration::from_millis(750);
 
 /// The kernel's buffer for each direction of a stream's socket, outside `max_queue_memory`.
-///
-/// A receive buffer stays at this size within one host. Other peers need autotuning to reach their
-/// rate, so unread bytes beyond this size are charged to the stream.
+/// Unread bytes beyond it are charged to the stream.
 pub(crate) const KERNEL_BUFFER_BYTES: usize = 256 * 1024;
-const NEARBY_RTT: Duration = Duration::from_millis(1);
 
-/// Connects to a stream's destination with a narrow receive window.
-pub async fn connect_destination(address: SocketAddr) -> io::Result<tokio::net::TcpStream> {
+/// Connects to a stream's destination, and offers it a window of `window_bytes`.
+pub async fn connect_destination(
+    address: SocketAddr,
+    window_bytes: usize,
+) -> io::Result<tokio::net::TcpStream> {
     let socket = match address {
         SocketAddr::V4(_) => TcpSocket::new_v4()?,
         SocketAddr::V6(_) => TcpSocket::new_v6()?,
     };
     // A crash right after the handshake must not look like an empty request.
     SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
-    // A size that is fixed during the handshake also fixes a small window scale, so the narrow
-    // window needs a kernel that can undo it (Linux 5.15).
-    if !address.ip().is_loopback() && enable_buffer_autotuning(&socket).is_ok() {
-        socket.set_recv_buffer_size(NARROW_WINDOW_BYTES as u32)?;
-        enable_buffer_autotuning(&socket)?;
+    // A size that is locked during the handshake also fixes a small window scale, so this needs a
+    // kernel that can unlock it (Linux 5.15).
+    if set_receive_buffer_lock(&socket, false).is_ok() {
+        socket.set_recv_buffer_size(window_bytes as u32)?;
+        set_receive_buffer_lock(&socket, false)?;
+        set_window_clamp(&socket, MAX_WINDOW_BYTES)?;
     }
     socket.connect(address).await
 }
@@ -54,73 +71,100 @@ pub(crate) fn read_buffered_byte_count(socket: &TcpStream) -> usize {
     rustix::io::ioctl_fionread(socket).unwrap_or(0) as usize
 }
 
-fn resize_window(socket: &TcpStream, byte_count: usize) -> io::Result<()> {
-    SockRef::from(socket).set_recv_buffer_size(byte_count / 2)?;
-    set_window_clamp(socket, byte_count)
-}
-
-#[derive(Default)]
 pub(crate) struct ReceiveBuffer {
-    /// The window is no longer held narrow: it has its full size, or is left to autotuning.
-    is_unrestricted: bool,
-    arrived_bytes: usize,
-    /// What underruns have added to a narrow window.
-    added_window_bytes: usize,
+    window_bytes: usize,
+    min_window_bytes: usize,
+    /// The window that the rate of the latest reads requires.
+    needed_bytes: usize,
+    /// The stream has not run out of data since the latest read.
+    is_backlogged: bool,
+    round_trip: Duration,
+    /// Bytes read, decayed with `round_trip` as time constant.
+    recently_read_bytes: f32,
+    last_read_at: Instant,
     /// Bytes in the buffer that are already counted as arrived.
     unread_bytes: usize,
 }
 
 impl ReceiveBuffer {
-    /// Bounds a window that did not start narrow.
-    pub fn bound_size(&mut self, socket: &TcpStream) -> io::Result<()> {
-        if self.is_unrestricted {
-            return Ok(());
+    pub fn new(socket: &TcpStream, pacing: Pacing, now: Instant) -> Self {
+        let min_window_bytes = match (set_receive_buffer_lock(socket, false), pacing) {
+            // An older kernel keeps autotuning.
+            (Err(_), _) => MAX_WINDOW_BYTES,
+            (Ok(()), Pacing::Paced) => MIN_WINDOW_BYTES,
+            (Ok(()), Pacing::Unpaced) => UNPACED_WINDOW_BYTES,
+        };
+        // Linux reserves about half of a buffer for its overhead.
+        let window_bytes = SockRef::from(socket).recv_buffer_size().unwrap_or(0) / 2;
+        let min_rtt = read_tcp_info(socket).map_or(Duration::ZERO, |sample| sample.min_rtt);
+        Self {
+            window_bytes: window_bytes.max(min_window_bytes),
+            min_window_bytes,
+            needed_bytes: 0,
+            is_backlogged: false,
+            round_trip: min_rtt + READ_DELAY,
+            recently_read_bytes: 0.0,
+            last_read_at: now,
+            unread_bytes: 0,
         }
-        // The server's first flight may already have enlarged a narrow buffer.
-        let is_narrow = SockRef::from(socket).recv_buffer_size()? <= 2 * self.get_narrow_size();
-        // Within one host a single segment can exceed a narrow buffer.
-        let is_same_host = matches!((socket.local_addr(), socket.peer_addr()), (Ok(local), Ok(peer)) if local.ip() == peer.ip());
-        if !is_narrow || is_same_host {
-            return self.widen_window(socket);
-        }
-        // Downloads from a nearby server stall if their window is set back, so it is only autotuned.
-        self.is_unrestricted = read_tcp_info(socket)?.min_rtt < NEARBY_RTT;
-        Ok(())
     }
 
-    /// Call when the stream has sent everything that has arrived.
-    pub fn handle_underrun(&mut self, socket: &TcpStream) -> io::Result<()> {
-        if self.is_unrestricted || self.arrived_bytes < MIN_BYTES_TO_WIDEN {
-            return Ok(());
-        }
-        let added_window_bytes = self.arrived_bytes / ARRIVED_BYTES_PER_WINDOW_BYTE;
-        // An idle stream gets here on every maintenance pass.
-        if added_window_bytes == self.added_window_bytes {
-            return Ok(());
-        }
-        self.added_window_bytes = added_window_bytes;
-        if self.get_narrow_size() < KERNEL_BUFFER_BYTES {
-            return self.restore_size(socket);
-        }
-        self.widen_window(socket)
+    pub fn get_window_bytes(&self) -> usize {
+        self.window_bytes
     }
 
-    /// Undoes the growth of a narrow window that a read has caused.
-    ///
-    /// Turning autotuning off would be simpler. But the kernel then drops segments whose overhead
-    /// exceeds the buffer, and the peer waits for a retransmission timeout.
-    pub fn restore_size(&self, socket: &TcpStream) -> io::Result<()> {
-        if self.is_unrestricted || self.arrived_bytes < MIN_BYTES_TO_WIDEN {
-            return Ok(());
+    /// Call before reading: the kernel autotunes a buffer when it is read.
+    pub fn lock_size(&self, socket: &TcpStream) {
+        // These calls fail only on a kernel that keeps autotuning.
+        let _ = match self.window_bytes {
+            ..=UNPACED_WINDOW_BYTES => {
+                SockRef::from(socket).set_recv_buffer_size(self.window_bytes)
+            }
+            _ => set_receive_buffer_lock(socket, true),
+        };
+    }
+
+    /// Call after reading. The kernel can only estimate the overhead of the segments that it invites.
+    /// It drops those that overflow a locked buffer, and their sender then backs off for seconds.
+    pub fn unlock_size(&self, socket: &TcpStream) {
+        let _ = set_receive_buffer_lock(socket, false);
+    }
+
+    /// Call when the stream runs out of data. Returns the window's growth, at most `max_growth`.
+    pub fn handle_underrun(&mut self, socket: &TcpStream, max_growth: usize) -> io::Result<usize> {
+        self.is_backlogged = false;
+        let growth = self
+            .needed_bytes
+            .clamp(INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES)
+            .saturating_sub(self.window_bytes)
+            .min(max_growth);
+        if growth < MIN_WINDOW_BYTES {
+            return Ok(0);
         }
-        resize_window(socket, self.get_narrow_size())?;
-        // An older kernel keeps the fixed size.
-        let _ = enable_buffer_autotuning(socket);
-        Ok(())
+        self.window_bytes += growth;
+        // This enlarges the buffer within the host's limit for TCP (`tcp_rmem`). `SO_RCVBUF` has a
+        // separate limit, by default too small for a distant peer.
+        set_receive_low_water(socket, self.window_bytes)?;
+        set_receive_low_water(socket, 1)?;
+        set_window_clamp(socket, MAX_WINDOW_BYTES)?;
+        Ok(growth)
     }
 
     /// Returns how many of `byte_count` bytes that were just read are new arrivals.
-    pub fn record_read(&mut self, byte_count: usize) -> usize {
+    pub fn record_read(&mut self, byte_count: usize, now: Instant) -> usize {
+        let elapsed = now - mem::replace(&mut self.last_read_at, now);
+        let compute_decay = |time_constant| (-elapsed.div_duration_f32(time_constant)).exp();
+        let earlier_bytes = self.recently_read_bytes * compute_decay(self.round_trip);
+        self.recently_read_bytes = earlier_bytes + byte_count as f32;
+        self.needed_bytes = (WINDOW_GAIN * earlier_bytes) as usize + byte_count;
+        // The kernel merges queued segments and frees them together. So however it is read, a large
+        // buffer reopens in large steps.
+        if mem::replace(&mut self.is_backlogged, true) {
+            let decay = compute_decay(SHRINK_TIME_CONSTANT + 4 * self.round_trip);
+            self.window_bytes = ((self.window_bytes as f32 * decay) as usize)
+                .max(self.needed_bytes)
+                .clamp(self.min_window_bytes, self.window_bytes);
+        }
         let new_bytes = self.count_arrivals(byte_count);
         self.unread_bytes -= byte_count;
         new_bytes
@@ -128,7 +172,18 @@ impl ReceiveBuffer {
 
     /// Returns the new arrivals among the bytes that the stream is not reading yet.
     pub fn measure_unread_bytes(&mut self, socket: &TcpStream) -> usize {
-        self.count_arrivals(read_buffered_byte_count(socket))
+        let new_bytes = self.count_arrivals(read_buffered_byte_count(socket));
+        // The kernel also enlarges an unlocked buffer after packet loss, which would cause more loss.
+        if new_bytes > 0 && self.is_overfull() {
+            self.lock_size(socket);
+            self.unlock_size(socket);
+        }
+        new_bytes
+    }
+
+    /// Returns whether the buffer has shrunk below its contents, so that a read opens no window.
+    pub fn is_overfull(&self) -> bool {
+        self.unread_bytes > 2 * self.window_bytes
     }
 
     pub fn get_unread_bytes(&self) -> usize {
@@ -139,24 +194,9 @@ impl ReceiveBuffer {
         self.unread_bytes.saturating_sub(KERNEL_BUFFER_BYTES)
     }
 
-    fn get_narrow_size(&self) -> usize {
-        2 * NARROW_WINDOW_BYTES + self.added_window_bytes
-    }
-
     fn count_arrivals(&mut self, buffered_bytes: usize) -> usize {
         let new_bytes = buffered_bytes.saturating_sub(self.unread_bytes);
         self.unread_bytes += new_bytes;
-        self.arrived_bytes = self.arrived_bytes.saturating_add(new_bytes);
         new_bytes
-    }
-
-    fn widen_window(&mut self, socket: &TcpStream) -> io::Result<()> {
-        self.is_unrestricted = true;
-        resize_window(socket, KERNEL_BUFFER_BYTES)?;
-        if read_tcp_info(socket)?.min_rtt >= NEARBY_RTT {
-            // An older kernel keeps the fixed size.
-            let _ = enable_buffer_autotuning(socket);
-        }
-        Ok(())
     }
 }

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use finchway_protocol::message::StreamToken;
+use finchway_scheduler::DownlinkBudget;
 
 use crate::{
     DataPathSettings, DataPathStatus,
@@ -30,6 +31,7 @@ pub(crate) struct Address {
 pub(crate) struct Shared {
     pub workers: Vec<WorkerSlot>,
     pub uplink: Arc<Uplink>,
+    pub downlink: DownlinkBudget,
     pub memory: MemoryBudget,
     pub streams: Mutex<StreamRegistry>,
 }
@@ -57,6 +59,7 @@ impl Shared {
                 settings.bandwidth_rate,
                 Instant::now(),
             )),
+            downlink: DownlinkBudget::new(Instant::now()),
             memory: MemoryBudget::new(settings.max_queue_memory),
             streams: Mutex::new(StreamRegistry::new(Instant::now())),
         })

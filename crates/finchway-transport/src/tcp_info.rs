@@ -9,6 +9,9 @@ use finchway_scheduler::TcpSample;
 /// `TCP_CA_Recovery` in `linux/tcp.h`; the only higher state is `TCP_CA_Loss`.
 const TCP_CA_RECOVERY: u8 = 3;
 
+/// From `linux/socket.h`.
+const SOCK_RCVBUF_LOCK: usize = 2;
+
 /// Reads `TCP_INFO`. The newest field used, `tcpi_snd_wnd`, requires Linux 5.4.
 pub fn read_tcp_info(socket: &TcpStream) -> io::Result<TcpSample> {
     // SAFETY: `tcp_info` contains only integers, for which zero is a valid value.
@@ -56,23 +59,34 @@ pub fn read_unacknowledged_bytes(socket: &TcpStream) -> io::Result<usize> {
     Ok(byte_count as usize)
 }
 
-/// Undoes the effect of `SO_RCVBUF` on autotuning, and keeps the present size (`SO_BUF_LOCK`).
-pub(crate) fn enable_buffer_autotuning(socket: &impl AsRawFd) -> io::Result<()> {
-    set_integer_option(socket, libc::SOL_SOCKET, libc::SO_BUF_LOCK, 0)
+/// Turns autotuning of the receive buffer off or on, and keeps its present size (`SO_BUF_LOCK`).
+pub(crate) fn set_receive_buffer_lock(socket: &impl AsRawFd, is_locked: bool) -> io::Result<()> {
+    let value = if is_locked { SOCK_RCVBUF_LOCK } else { 0 };
+    set_integer_option(socket, libc::SOL_SOCKET, libc::SO_BUF_LOCK, value)
 }
 
-/// Sets the largest window that `socket` advertises until autotuning raises it.
-pub(crate) fn set_window_clamp(socket: &TcpStream, byte_count: usize) -> io::Result<()> {
-    let value = byte_count.try_into().map_err(io::Error::other)?;
-    set_integer_option(socket, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, value)
+/// Sets the number of buffered bytes from which `socket` is readable.
+pub(crate) fn set_receive_low_water(socket: &TcpStream, byte_count: usize) -> io::Result<()> {
+    set_integer_option(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, byte_count)
+}
+
+/// Sets the largest window that `socket` advertises until autotuning changes it.
+pub(crate) fn set_window_clamp(socket: &impl AsRawFd, byte_count: usize) -> io::Result<()> {
+    set_integer_option(
+        socket,
+        libc::IPPROTO_TCP,
+        libc::TCP_WINDOW_CLAMP,
+        byte_count,
+    )
 }
 
 fn set_integer_option(
     socket: &impl AsRawFd,
     level: libc::c_int,
     name: libc::c_int,
-    value: libc::c_int,
+    value: usize,
 ) -> io::Result<()> {
+    let value = libc::c_int::try_from(value).map_err(io::Error::other)?;
     let length = size_of_val(&value) as libc::socklen_t;
     // SAFETY: the descriptor is open, and the kernel reads at most `length` bytes from `value`.
     check_status(unsafe {

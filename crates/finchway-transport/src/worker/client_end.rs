@@ -162,7 +162,7 @@ impl Worker {
         early_data: &[u8],
     ) {
         let mut stream = StreamState::new(locator, Side::Client(Box::new(end)), self.now);
-        stream.connection = Some(Connection::new(socket, Pacing::Unpaced));
+        stream.connection = Some(Connection::new(socket, Pacing::Unpaced, self.now));
         stream.sender.push_data(early_data);
         self.insert_stream(stream);
     }

@@ -63,7 +63,7 @@ impl Worker {
             return;
         };
         far_end.permit = Some(permit);
-        stream.connection = Some(Connection::new(socket, pacing));
+        stream.connection = Some(Connection::new(socket, pacing, self.now));
         if self.register_connection(key) {
             self.deliver_stream_data(key);
         }

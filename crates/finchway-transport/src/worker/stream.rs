@@ -215,10 +215,11 @@ impl Worker {
                 if offset > stream.sender.get_acknowledged_offset() {
                     stream.last_progress_at = self.now;
                 }
+                let was_blocked = stream.is_blocked_on_credit();
                 stream.sender.handle_acknowledgement(offset, credit)?;
                 // While the stream waited for this credit, its circuit looked idle.
                 if credit > 0
-                    && stream.has_send_backlog()
+                    && was_blocked
                     && let Some(attachment) = &stream.attachment
                 {
                     let flow = self.channels[attachment.channel].flow;

@@ -1,19 +1,21 @@
 //! A stream's TCP connection to the application or the destination.
 
+mod read;
+
 use std::{
-    io::{self, IoSlice, Read, Write},
+    io::{self, IoSlice, Write},
     net::{Shutdown, TcpStream},
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use finchway_protocol::{cell::CellSize, reason::ResetReason, stream::ACKNOWLEDGEMENT_THRESHOLD};
-use finchway_scheduler::priority::{FlowId, Source};
+use finchway_protocol::reason::ResetReason;
+use finchway_scheduler::priority::FlowId;
 use mio::event::Event;
 use socket2::{SockRef, TcpKeepalive};
 
 use super::{
-    FlowOwner, IO_BUFFER_SIZE, SocketOwner, Worker,
+    FlowOwner, SocketOwner, Worker,
     stream_state::{Side, StreamState},
 };
 use crate::{
@@ -23,25 +25,6 @@ use crate::{
     tcp_info::read_unacknowledged_bytes,
     tls_session::allow_would_block,
 };
-
-/// The socket is read only when fewer bytes than this are unsent, so a slow circuit slows the peer.
-const READ_THRESHOLD: usize = 4 * 1024;
-
-/// Reads follow the circuit's credit, from this size up. It exceeds a low-rate burst, so that the
-/// scheduler recognizes a download before its first cell leaves.
-const MIN_READ_SIZE: usize = 24 * 1024;
-
-/// Fair queueing drains equal streams in step. With equal reads, all their peers would send at once.
-const READ_SIZE_SPREAD: usize = 16 * 1024;
-
-/// Without spare memory, a stream reads nothing while its resend buffer holds this much. The
-/// peer acknowledges that amount promptly.
-const MIN_RESEND_BUFFER: usize = ACKNOWLEDGEMENT_THRESHOLD as usize;
-
-const LOW_RATE_BURST_BYTES: usize = 16 * 1024;
-
-/// Even one byte costs a whole cell, unless it joins bytes that are still unsent.
-const MIN_ARRIVAL_BYTES: usize = CellSize::Small.to_bytes();
 
 /// How long data that preceded a failure may wait to be passed on before the reset follows.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -77,8 +60,9 @@ enum Failure {
 }
 
 impl Connection {
-    pub fn new(socket: Arc<TcpStream>, pacing: Pacing) -> Self {
+    pub fn new(socket: Arc<TcpStream>, pacing: Pacing, now: Instant) -> Self {
         Self {
+            receive_buffer: ReceiveBuffer::new(&socket, pacing, now),
             socket,
             pacing,
             registration: None,
@@ -87,7 +71,6 @@ impl Connection {
             is_read_finished: false,
             has_keepalive: false,
             failure: None,
-            receive_buffer: ReceiveBuffer::default(),
         }
     }
 
@@ -136,8 +119,7 @@ impl Connection {
         let _ = SockRef::from(&self.socket).set_linger(None);
     }
 
-    fn bound_kernel_buffers(&mut self) -> io::Result<()> {
-        self.receive_buffer.bound_size(&self.socket)?;
+    fn bound_send_buffer(&self) -> io::Result<()> {
         // The write gate replaces this with its own limits on a paced socket.
         SockRef::from(&self.socket).set_tcp_notsent_lowat(KERNEL_BUFFER_BYTES as u32)
     }
@@ -185,13 +167,13 @@ impl StreamState {
             .then_some(reason)
     }
 
-    /// Returns whether more than a low-rate burst waits here and in the kernel.
-    pub fn has_send_backlog(&self) -> bool {
-        let unread_bytes = self
-            .connection
-            .as_ref()
-            .map_or(0, |connection| connection.receive_buffer.get_unread_bytes());
-        unread_bytes > 0 && self.sender.get_unsent_bytes() + unread_bytes > LOW_RATE_BURST_BYTES
+    /// Returns whether the stream has no credit, and more data than it has read.
+    pub fn is_blocked_on_credit(&self) -> bool {
+        self.sender.get_sendable_bytes() == 0
+            && self
+                .connection
+                .as_ref()
+                .is_some_and(|connection| connection.receive_buffer.get_unread_bytes() > 0)
     }
 
     pub fn can_deliver_data(&self) -> bool {
@@ -209,7 +191,7 @@ impl Worker {
         let Some(mut connection) = self.streams[key].connection.take() else {
             return true;
         };
-        let registration = connection.bound_kernel_buffers().and_then(|()| {
+        let registration = connection.bound_send_buffer().and_then(|()| {
             self.register_socket(
                 &connection.socket,
                 SocketOwner::Stream(key),
@@ -308,115 +290,5 @@ impl Worker {
             connection.record_error(&error, self.now);
         }
         byte_count
-    }
-
-    /// Reads the socket if the stream is about to run out of data to send.
-    pub(super) fn read_stream_data(&mut self, key: Key) {
-        let StreamState {
-            connection: Some(connection),
-            sender,
-            attachment,
-            ..
-        } = &mut *self.streams[key]
-        else {
-            return;
-        };
-        let mut new_bytes = 0;
-        while connection.is_readable
-            && !connection.is_read_finished
-            && sender.get_unsent_bytes() < READ_THRESHOLD
-        {
-            let channel = attachment
-                .as_ref()
-                .map(|attachment| &self.channels[attachment.channel]);
-            let credit = channel.map_or(0, |channel| channel.credit.get_available());
-            let size = match sender.get_affordable_bytes(self.memory.get_spare_bytes()) {
-                ..MIN_READ_SIZE if sender.get_buffered_bytes() >= MIN_RESEND_BUFFER => break,
-                affordable => credit.min(affordable).clamp(
-                    MIN_READ_SIZE + rand::random_range(0..READ_SIZE_SPREAD),
-                    IO_BUFFER_SIZE,
-                ),
-            };
-            match allow_would_block((&*connection.socket).read(&mut self.read_buffer[..size])) {
-                Ok(None) => connection.is_readable = false,
-                Ok(Some(0)) => {
-                    connection.is_read_finished = true;
-                    if !matches!(connection.failure, Some((Failure::Local, _))) {
-                        sender.push_end();
-                    }
-                }
-                Ok(Some(byte_count)) => {
-                    sender.push_data(&self.read_buffer[..byte_count]);
-                    new_bytes += connection.receive_buffer.record_read(byte_count);
-                    if let Err(error) = connection.receive_buffer.restore_size(&connection.socket) {
-                        connection.record_error(&error, self.now);
-                    }
-                }
-                Err(error) => {
-                    connection.is_read_finished = true;
-                    connection.record_error(&error, self.now);
-                }
-            }
-        }
-        if sender.get_unsent_bytes() == 0
-            && !connection.is_readable
-            && let Err(error) = connection
-                .receive_buffer
-                .handle_underrun(&connection.socket)
-        {
-            connection.record_error(&error, self.now);
-        }
-        self.record_stream_arrival(key, new_bytes);
-    }
-
-    /// Counts bytes when they reach the kernel, not when they are read: that is when their ACKs
-    /// leave, and the rate at which a backlogged stream is read says nothing about its demand.
-    fn count_unread_bytes(&mut self, key: Key) {
-        if let Some(connection) = self
-            .streams
-            .get_mut(key)
-            .and_then(|stream| stream.connection.as_mut())
-            && connection.is_readable
-            && !connection.is_read_finished
-        {
-            let new_bytes = connection
-                .receive_buffer
-                .measure_unread_bytes(&connection.socket);
-            self.record_stream_arrival(key, new_bytes);
-        }
-    }
-
-    fn record_stream_arrival(&mut self, key: Key, byte_count: usize) {
-        if byte_count == 0 {
-            return;
-        }
-        let stream = &self.streams[key];
-        if let Some(Connection {
-            registration: Some((index, Some(_))),
-            ..
-        }) = stream.connection
-        {
-            self.statistics.received_bytes += byte_count as u64;
-            self.gate.record_read(index, byte_count, self.now);
-        }
-        if let Some(channel) = stream
-            .attachment
-            .as_ref()
-            .map(|attachment| attachment.channel)
-        {
-            let starts_cell = stream.sender.get_unsent_bytes() == byte_count;
-            let byte_count = if starts_cell {
-                byte_count.max(MIN_ARRIVAL_BYTES)
-            } else {
-                byte_count
-            };
-            self.scheduler.record_arrival(
-                self.channels[channel].flow,
-                byte_count,
-                Source::Local,
-                self.now,
-            );
-            self.schedule_channel(channel);
-        }
     }
 }

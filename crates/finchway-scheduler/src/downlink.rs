@@ -1,0 +1,116 @@
+//! One budget over everything that a node invites its peers to send.
+//!
+//! A relay forwards what it receives, so on average it needs no more input than its pacer's rate.
+//! But each window that it opens comes back as one burst, and unrelated bursts meet in the
+//! downlink's FIFO. The budget spaces them at the pacer's rate. See `journal/downlinks.md`.
+
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+/// The share of a link that is left for TCP payload beside packet headers and ACKs.
+const PAYLOAD_SHARE: f64 = 0.925;
+
+/// Unused time that the budget retains.
+const DEPTH: Duration = Duration::from_millis(2);
+
+/// How far the growth of windows may run ahead of the rate.
+const GROWTH_OVERDRAFT: Duration = Duration::from_millis(12);
+
+/// How far initial windows may, and the bound of any debt: some invitations cannot be withheld.
+const MAX_OVERDRAFT: Duration = Duration::from_millis(24);
+
+/// Why a peer is invited to send. A later purpose cannot use up the share of an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Invitation {
+    InitialWindow,
+    WindowGrowth,
+    /// Replaces bytes that have left a queue which is not about to run empty.
+    Refill,
+}
+
+/// A token bucket whose state is the time at which all invited bytes will have arrived.
+/// Every `rate` is the pacer's, in bytes per second.
+#[derive(Debug)]
+pub struct DownlinkBudget {
+    epoch: Instant,
+    idle_at_nanos: AtomicU64,
+}
+
+impl DownlinkBudget {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            epoch: now,
+            idle_at_nanos: AtomicU64::new(0),
+        }
+    }
+
+    /// Returns how many bytes may be invited now.
+    pub fn get_available_bytes(&self, invitation: Invitation, rate: u64, now: Instant) -> usize {
+        let overdraft = match invitation {
+            Invitation::InitialWindow => MAX_OVERDRAFT,
+            Invitation::WindowGrowth => GROWTH_OVERDRAFT,
+            Invitation::Refill => Duration::ZERO,
+        };
+        let idle_at = self.limit_idle_time(self.idle_at_nanos.load(Relaxed), now);
+        let available = (now - self.epoch + overdraft).saturating_sub(idle_at);
+        (available.as_secs_f64() * rate as f64 * PAYLOAD_SHARE) as usize
+    }
+
+    /// Charges invited bytes, or refunds them if `byte_count` is negative.
+    pub fn charge_bytes(&self, byte_count: isize, rate: u64, now: Instant) {
+        let cost_nanos = (byte_count as f64 * 1e9 / (rate as f64 * PAYLOAD_SHARE)) as i64;
+        let latest_nanos = (now - self.epoch + MAX_OVERDRAFT).as_nanos() as u64;
+        self.idle_at_nanos
+            .update(Relaxed, Relaxed, |idle_at_nanos| {
+                (self.limit_idle_time(idle_at_nanos, now).as_nanos() as u64)
+                    .saturating_add_signed(cost_nanos)
+                    .min(latest_nanos)
+            });
+    }
+
+    fn limit_idle_time(&self, idle_at_nanos: u64, now: Instant) -> Duration {
+        Duration::from_nanos(idle_at_nanos).max((now - self.epoch).saturating_sub(DEPTH))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// 1,000 payload bytes per millisecond.
+    const RATE: u64 = (1e6 / PAYLOAD_SHARE) as u64;
+
+    fn get_available_kilobytes(budget: &DownlinkBudget, now: Instant) -> [usize; 3] {
+        [
+            Invitation::InitialWindow,
+            Invitation::WindowGrowth,
+            Invitation::Refill,
+        ]
+        .map(|invitation| {
+            budget
+                .get_available_bytes(invitation, RATE, now)
+                .div_ceil(1000)
+        })
+    }
+
+    #[test]
+    fn growth_leaves_room_for_initial_windows() {
+        let budget = DownlinkBudget::new(Instant::now());
+        let now = budget.epoch + Duration::from_secs(60);
+        assert_eq!(get_available_kilobytes(&budget, now), [26, 14, 2]);
+        budget.charge_bytes(14_000, RATE, now);
+        assert_eq!(get_available_kilobytes(&budget, now), [12, 0, 0]);
+    }
+
+    #[test]
+    fn debt_and_refunds_are_bounded() {
+        let budget = DownlinkBudget::new(Instant::now());
+        budget.charge_bytes(1 << 30, RATE, budget.epoch);
+        let now = budget.epoch + MAX_OVERDRAFT;
+        assert_eq!(get_available_kilobytes(&budget, now), [24, 12, 0]);
+        budget.charge_bytes(-1 << 30, RATE, now);
+        assert_eq!(get_available_kilobytes(&budget, now), [26, 14, 2]);
+    }
+}

@@ -1,0 +1,211 @@
+//! When and how much a stream's socket is read. That also sets when and how much its peer sends.
+
+use std::{
+    io::Read,
+    time::{Duration, Instant},
+};
+
+use finchway_protocol::{
+    cell::CellSize,
+    stream::{ACKNOWLEDGEMENT_THRESHOLD, StreamSender},
+};
+use finchway_scheduler::{Invitation, priority::Source};
+
+use super::{Connection, Failure};
+use crate::{
+    Pacing,
+    table::Key,
+    tls_session::allow_would_block,
+    worker::{IO_BUFFER_SIZE, Worker, stream_state::StreamState},
+};
+
+/// The socket is read when fewer bytes than this are unsent, so a slow circuit slows the peer.
+const READ_THRESHOLD: usize = CellSize::Large.to_bytes();
+
+/// Fair queueing drains equal streams in step, and all their peers would send at once. So a paced
+/// socket is read from this threshold on, at a moment when the downlink has room.
+const EARLY_READ_THRESHOLD: usize = 16 * 1024;
+
+/// Reads follow the circuit's credit, from this size up.
+const PREFERRED_READ_SIZE: usize = 32 * 1024;
+
+/// The peer answers a read with a burst of the same size. On a paced socket, that burst takes at
+/// most this long at the pacer's rate.
+const MAX_READ_DURATION: Duration = Duration::from_millis(2);
+
+/// Four segments. Each read may cost the uplink a window update.
+const MIN_READ_SIZE: usize = 6 * 1024;
+
+/// Without spare memory, a stream reads nothing while its resend buffer holds this much. The
+/// peer acknowledges that amount promptly.
+const MIN_RESEND_BUFFER: usize = ACKNOWLEDGEMENT_THRESHOLD as usize;
+
+/// Even one byte costs a whole cell, unless it joins bytes that are still unsent.
+const MIN_ARRIVAL_BYTES: usize = CellSize::Small.to_bytes();
+
+/// The effect of some reads.
+#[derive(Default)]
+struct ReadTotals {
+    /// Bytes that had not been counted as arrived.
+    new_bytes: usize,
+    /// The change in the number of bytes that the peer may send.
+    invited_bytes: isize,
+}
+
+impl Connection {
+    /// Reads once, through `buffer` into `sender`.
+    fn read_into(
+        &mut self,
+        sender: &mut StreamSender,
+        buffer: &mut [u8],
+        totals: &mut ReadTotals,
+        now: Instant,
+    ) {
+        let window_bytes = self.receive_buffer.get_window_bytes();
+        match allow_would_block((&*self.socket).read(buffer)) {
+            Ok(None) => self.is_readable = false,
+            Ok(Some(0)) => {
+                totals.invited_bytes -= window_bytes as isize;
+                self.is_read_finished = true;
+                if !matches!(self.failure, Some((Failure::Local, _))) {
+                    sender.push_end();
+                }
+            }
+            Ok(Some(byte_count)) => {
+                sender.push_data(&buffer[..byte_count]);
+                totals.new_bytes += self.receive_buffer.record_read(byte_count, now);
+                if !self.receive_buffer.is_overfull() {
+                    totals.invited_bytes += byte_count as isize;
+                }
+            }
+            Err(error) => {
+                self.is_read_finished = true;
+                self.record_error(&error, now);
+            }
+        }
+    }
+}
+
+impl Worker {
+    /// Reads the socket if the stream needs data, and widens its window if there is none.
+    pub(in crate::worker) fn read_stream_data(&mut self, key: Key) {
+        let StreamState {
+            connection: Some(connection),
+            sender,
+            attachment,
+            ..
+        } = &mut *self.streams[key]
+        else {
+            return;
+        };
+        if connection.is_read_finished || sender.get_unsent_bytes() >= EARLY_READ_THRESHOLD {
+            return;
+        }
+        let (rate, now) = (self.gate.get_rate(), self.now);
+        let downlink = (connection.pacing == Pacing::Paced).then_some(&self.shared.downlink);
+        let get_budget = |invitation| {
+            downlink.map(|downlink| downlink.get_available_bytes(invitation, rate, now))
+        };
+        let credit = attachment.as_ref().map_or(0, |attachment| {
+            self.channels[attachment.channel].credit.get_available()
+        });
+        let max_burst_bytes = downlink.map_or(usize::MAX, |_| {
+            (rate as f64 * MAX_READ_DURATION.as_secs_f64()) as usize
+        });
+        let max_size = credit.max(PREFERRED_READ_SIZE).min(max_burst_bytes);
+
+        let mut totals = ReadTotals::default();
+        let mut is_due =
+            sender.get_unsent_bytes() < READ_THRESHOLD || get_budget(Invitation::Refill) > Some(0);
+        if is_due && connection.is_readable {
+            connection.receive_buffer.lock_size(&connection.socket);
+            while is_due
+                && let Some(size) =
+                    compute_read_size(sender, max_size, self.memory.get_spare_bytes())
+            {
+                connection.read_into(sender, &mut self.read_buffer[..size], &mut totals, now);
+                is_due = connection.is_readable
+                    && !connection.is_read_finished
+                    && sender.get_unsent_bytes() < READ_THRESHOLD;
+            }
+            connection.receive_buffer.unlock_size(&connection.socket);
+        }
+        if !connection.is_readable && sender.get_unsent_bytes() < READ_THRESHOLD {
+            let max_growth = get_budget(Invitation::WindowGrowth).unwrap_or(usize::MAX);
+            match connection
+                .receive_buffer
+                .handle_underrun(&connection.socket, max_growth)
+            {
+                Ok(growth) => totals.invited_bytes += growth as isize,
+                Err(error) => connection.record_error(&error, now),
+            }
+        }
+        if let Some(downlink) = downlink
+            && totals.invited_bytes != 0
+        {
+            downlink.charge_bytes(totals.invited_bytes, rate, now);
+        }
+        self.record_stream_arrival(key, totals.new_bytes);
+    }
+
+    /// Counts bytes when they reach the kernel, not when they are read: that is when their ACKs
+    /// leave, and the rate at which a backlogged stream is read says nothing about its demand.
+    pub(super) fn count_unread_bytes(&mut self, key: Key) {
+        if let Some(connection) = self
+            .streams
+            .get_mut(key)
+            .and_then(|stream| stream.connection.as_mut())
+            && connection.is_readable
+            && !connection.is_read_finished
+        {
+            let new_bytes = connection
+                .receive_buffer
+                .measure_unread_bytes(&connection.socket);
+            self.record_stream_arrival(key, new_bytes);
+        }
+    }
+
+    fn record_stream_arrival(&mut self, key: Key, byte_count: usize) {
+        if byte_count == 0 {
+            return;
+        }
+        let stream = &self.streams[key];
+        if let Some(Connection {
+            registration: Some((index, Some(_))),
+            ..
+        }) = stream.connection
+        {
+            self.statistics.received_bytes += byte_count as u64;
+            self.gate.record_read(index, byte_count, self.now);
+        }
+        if let Some(channel) = stream
+            .attachment
+            .as_ref()
+            .map(|attachment| attachment.channel)
+        {
+            let starts_cell = stream.sender.get_unsent_bytes() == byte_count;
+            let byte_count = if starts_cell {
+                byte_count.max(MIN_ARRIVAL_BYTES)
+            } else {
+                byte_count
+            };
+            self.scheduler.record_arrival(
+                self.channels[channel].flow,
+                byte_count,
+                Source::Local,
+                self.now,
+            );
+            self.schedule_channel(channel);
+        }
+    }
+}
+
+/// Returns `None` if `spare_memory` admits no read.
+fn compute_read_size(sender: &StreamSender, max_size: usize, spare_memory: usize) -> Option<usize> {
+    let affordable = sender.get_affordable_bytes(spare_memory);
+    (affordable >= MIN_READ_SIZE || sender.get_buffered_bytes() < MIN_RESEND_BUFFER).then(|| {
+        max_size
+            .min(affordable)
+            .clamp(MIN_READ_SIZE, IO_BUFFER_SIZE)
+    })
+}
