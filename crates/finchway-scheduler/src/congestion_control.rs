@@ -16,8 +16,19 @@ pub enum CongestionControl {
     /// a cell back. BBR paces, and stops for 200 ms every 10 s.
     #[default]
     Reno,
-    /// On a lossy path Reno is the slowest, so the host's own choice takes over.
-    HostDefault,
+    /// On a lossy path Reno gets a small fraction of the rate that BBR gets.
+    LossTolerant,
+}
+
+impl CongestionControl {
+    /// Returns the values of `TCP_CONGESTION` in order of preference. An unprivileged process may
+    /// select Reno, BBR if its module is loaded, and the host's default.
+    pub fn get_kernel_names(self) -> &'static [&'static str] {
+        match self {
+            Self::Reno => &["reno"],
+            Self::LossTolerant => &["bbr", "cubic"],
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -49,8 +60,8 @@ impl CongestionControlSelector {
             .limited_run
             .is_some_and(|(first, latest)| latest - first >= LIMITED_TIMEOUT);
         self.selection = match self.selection {
-            CongestionControl::Reno if is_limited => CongestionControl::HostDefault,
-            CongestionControl::HostDefault if now - lost_at >= LOSS_FREE_TIMEOUT => {
+            CongestionControl::Reno if is_limited => CongestionControl::LossTolerant,
+            CongestionControl::LossTolerant if now - lost_at >= LOSS_FREE_TIMEOUT => {
                 CongestionControl::Reno
             }
             _ => return None,
@@ -66,7 +77,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn host_default_is_selected_only_while_loss_limits_the_socket() {
+    fn loss_tolerant_algorithm_is_selected_only_while_loss_limits_the_socket() {
         let mut selector = CongestionControlSelector::default();
         let start = Instant::now();
         let mut changes = Vec::new();
@@ -85,7 +96,7 @@ mod tests {
         assert_eq!(
             changes,
             [
-                (55, CongestionControl::HostDefault),
+                (55, CongestionControl::LossTolerant),
                 (255, CongestionControl::Reno)
             ]
         );

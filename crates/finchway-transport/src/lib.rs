@@ -15,6 +15,7 @@ mod shared;
 mod stream_registry;
 mod table;
 pub mod tcp_info;
+mod tcp_socket;
 pub mod tls;
 mod tls_session;
 mod worker;

@@ -3,7 +3,9 @@
 use std::{io, net::SocketAddr, time::Duration};
 
 use socket2::SockRef;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::tcp_socket::create_socket;
 
 /// Holds a burst of reconnections. The kernel caps it at `net.core.somaxconn`.
 const BACKLOG: u32 = 4096;
@@ -13,13 +15,10 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Binds `address` with `SO_REUSEADDR`. `[::]` accepts IPv4 too, whatever the host's default.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() {
-        TcpSocket::new_v4()?
-    } else {
-        let socket = TcpSocket::new_v6()?;
+    let socket = create_socket(address)?;
+    if address.is_ipv6() {
         SockRef::from(&socket).set_only_v6(false)?;
-        socket
-    };
+    }
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)

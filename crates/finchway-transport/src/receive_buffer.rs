@@ -12,11 +12,11 @@ use std::{
 };
 
 use socket2::SockRef;
-use tokio::net::TcpSocket;
 
 use crate::{
     Pacing,
     tcp_info::{read_tcp_info, set_receive_buffer_lock, set_receive_low_water, set_window_clamp},
+    tcp_socket::create_socket,
 };
 
 /// Two segments with slack: the window of a connection that is opened while the budget is empty.
@@ -50,10 +50,7 @@ pub async fn connect_destination(
     address: SocketAddr,
     window_bytes: usize,
 ) -> io::Result<tokio::net::TcpStream> {
-    let socket = match address {
-        SocketAddr::V4(_) => TcpSocket::new_v4()?,
-        SocketAddr::V6(_) => TcpSocket::new_v6()?,
-    };
+    let socket = create_socket(address)?;
     // A crash right after the handshake must not look like an empty request.
     SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
     // A size that is locked during the handshake also fixes a small window scale, so this needs a

@@ -29,7 +29,10 @@ use rustls::{
 };
 use tokio::net::TcpStream;
 
-use crate::connection_refusal::decode_refusal;
+use crate::{
+    connection_refusal::decode_refusal,
+    tcp_socket::{create_socket, restore_host_congestion_control},
+};
 
 pub type TlsStream = tokio_rustls::TlsStream<TcpStream>;
 
@@ -88,7 +91,7 @@ impl Connector {
         identity: Identity,
         service: Service,
     ) -> io::Result<TlsStream> {
-        let socket = TcpStream::connect(address).await?;
+        let socket = create_socket(address)?.connect(address).await?;
         self.connect_over(socket, identity, service).await
     }
 
@@ -147,11 +150,14 @@ impl Acceptor {
     pub async fn accept(&self, socket: TcpStream) -> io::Result<Accepted> {
         socket.set_nodelay(true)?;
         let stream = self.0.accept(socket).await?;
-        let (_, connection) = stream.get_ref();
+        let (socket, connection) = stream.get_ref();
         let service = Service::ALL
             .into_iter()
             .find(|service| connection.alpn_protocol() == Some(service.as_protocol_name()))
             .ok_or_else(|| io::Error::other("the peer offered no ALPN protocol"))?;
+        if service == Service::Directory {
+            restore_host_congestion_control(socket)?;
+        }
         let peer_key = connection.peer_certificates().and_then(<[_]>::first);
         Ok(Accepted {
             peer_identity: peer_key.and_then(|key| parse_identity(key).ok()),

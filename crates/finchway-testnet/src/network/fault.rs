@@ -6,7 +6,8 @@ use anyhow::{Context, Result};
 
 use super::{
     Attachment, DOWNLINK_DEVICE, Host, NETWORK_ADDRESS, Network, UPLINK_DEVICE,
-    frame::NODE_NUMBER_BITS, wiring::format_route,
+    frame::NODE_NUMBER_BITS,
+    wiring::{format_route, select_congestion_control},
 };
 use crate::{
     fault::FaultRecord,
@@ -88,10 +89,8 @@ impl Network {
         }
         link.router
             .run_batch("ip", &format_address_rules("add", old_address))?;
-        let route = format!(
-            "default src {new_address} congctl {}",
-            scenario.congestion_control
-        );
+        let route_attribute = select_congestion_control(namespace, scenario.congestion_control)?;
+        let route = format!("default src {new_address} {route_attribute}");
         namespace.run_batch(
             "ip",
             &format!("route delete default\n{}", format_route("eth0", &route)),

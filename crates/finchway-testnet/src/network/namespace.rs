@@ -53,13 +53,17 @@ impl Namespace {
 
     /// Enables IPv4 forwarding without the per-packet lookups that a router does not need.
     pub fn enable_forwarding(&self) -> Result<()> {
-        let settings = [
+        self.set_ipv4_sysctls(&[
             ("ip_forward", "1"),
             // A router has no sockets to look up.
             ("ip_early_demux", "0"),
             ("conf/all/rp_filter", "0"),
             ("conf/default/rp_filter", "0"),
-        ];
+        ])
+    }
+
+    /// Sets keys below `net.ipv4` in this namespace.
+    pub fn set_ipv4_sysctls(&self, settings: &[(&str, &str)]) -> Result<()> {
         self.enter(|| {
             settings.iter().try_for_each(|(key, value)| {
                 let path = format!("/proc/sys/net/ipv4/{key}");

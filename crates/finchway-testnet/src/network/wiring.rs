@@ -11,7 +11,7 @@ use anyhow::Result;
 
 use super::shaping::{DOWNLINK_DEVICE, UPLINK_DEVICE};
 use super::{AccessLink, Attachment, Namespace, Shaping};
-use crate::scenario::{Node, Scenario};
+use crate::scenario::{CongestionControl, Node, Scenario};
 
 const MAC_ADDRESS: &str = "02:00:00:00:00:01";
 /// No frame is sent to this address, so the IP stack ignores an interface that has it.
@@ -60,16 +60,29 @@ pub fn attach_node(
     } else {
         ""
     };
+    let route_attribute = select_congestion_control(&namespace, scenario.congestion_control)?;
     let host_commands = format!("address add {address}/32 dev eth0\n")
         + &format_route(
             "eth0",
-            &format!(
-                "default {initial_window} congctl {}",
-                scenario.congestion_control
-            ),
+            &format!("default {initial_window} {route_attribute}"),
         );
     namespace.run_batch("ip", &host_commands)?;
     Ok(Attachment { namespace, link })
+}
+
+/// Makes `algorithm` the default of a host, and returns the attribute that its route needs.
+///
+/// The sysctl of a namespace accepts CUBIC only where that is the machine's default. A route accepts
+/// any algorithm, but unlike the sysctl it overrides what a socket selected before its handshake.
+pub fn select_congestion_control(
+    namespace: &Namespace,
+    algorithm: CongestionControl,
+) -> Result<&'static str> {
+    if matches!(algorithm, CongestionControl::Cubic) {
+        return Ok("congctl cubic");
+    }
+    namespace.set_ipv4_sysctls(&[("tcp_congestion_control", &algorithm.to_string())])?;
+    Ok("")
 }
 
 /// Returns the core's commands that leave two kinds of packets to the delay line: those that arrive

@@ -14,7 +14,7 @@ use finchway_scheduler::{
 use socket2::SockRef;
 
 use super::Uplink;
-use crate::tcp_info::read_tcp_info;
+use crate::{tcp_info::read_tcp_info, tcp_socket::restore_host_congestion_control};
 
 #[derive(Debug)]
 pub(super) struct GatedSocket {
@@ -24,8 +24,6 @@ pub(super) struct GatedSocket {
     pub limit: WriteLimit,
     cap: InFlightCap,
     selector: CongestionControlSelector,
-    /// The name of the congestion control that the socket was created with.
-    default_congestion_control: Vec<u8>,
 }
 
 impl GatedSocket {
@@ -33,7 +31,6 @@ impl GatedSocket {
         stream.set_nodelay(true)?;
         let socket = Self {
             sample: read_tcp_info(&stream)?,
-            default_congestion_control: SockRef::from(&*stream).tcp_congestion()?,
             stream,
             bytes_since_sample: 0,
             limit: WriteLimit::new(now),
@@ -43,6 +40,8 @@ impl GatedSocket {
         if kind == SchedulerKind::Paced {
             SockRef::from(&*socket.stream).set_tcp_notsent_lowat(UNSENT_LOW_WATER_BYTES as u32)?;
             socket.set_congestion_control(CongestionControl::default());
+        } else {
+            restore_host_congestion_control(&socket.stream)?;
         }
         Ok(socket)
     }
@@ -103,13 +102,10 @@ impl GatedSocket {
     }
 
     fn set_congestion_control(&self, selection: CongestionControl) {
-        let name = match selection {
-            CongestionControl::Reno => b"reno".as_slice(),
-            CongestionControl::HostDefault => &self.default_congestion_control,
-        };
-        // Any process may select these two, unless the operator has locked the route's choice.
-        if let Err(error) = SockRef::from(&*self.stream).set_tcp_congestion(name) {
-            tracing::debug!(%error, ?selection, "cannot set TCP_CONGESTION");
+        let socket = SockRef::from(&*self.stream);
+        let mut names = selection.get_kernel_names().iter();
+        if !names.any(|name| socket.set_tcp_congestion(name.as_bytes()).is_ok()) {
+            tracing::debug!(?selection, "the kernel refuses this TCP_CONGESTION");
         }
     }
 }

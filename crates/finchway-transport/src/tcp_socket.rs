@@ -1,0 +1,58 @@
+//! Creates the sockets that may become links or connect to destinations.
+
+use std::{io, net::SocketAddr, os::fd::AsFd};
+
+use socket2::SockRef;
+use tokio::net::TcpSocket;
+
+const INITIAL_CONGESTION_CONTROL: &[u8] = b"reno";
+
+/// Creates a socket for the family of `address` that uses Reno, as do the connections it accepts.
+///
+/// The selection must precede the TCP handshake. A connection that is established under BBR keeps
+/// the kernel's pacing timer under every later algorithm (`sk_pacing_status`, set by `bbr_init`).
+pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    SockRef::from(&socket).set_tcp_congestion(INITIAL_CONGESTION_CONTROL)?;
+    Ok(socket)
+}
+
+/// Undoes the selection of [`create_socket`], for a connection that the pacer does not control.
+pub(crate) fn restore_host_congestion_control(socket: &impl AsFd) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    // Any other algorithm comes from the route's `congctl`, which overrides the host's default too.
+    if socket
+        .tcp_congestion()?
+        .starts_with(INITIAL_CONGESTION_CONTROL)
+    {
+        socket.set_tcp_congestion(&SockRef::from(&TcpSocket::new_v4()?).tcp_congestion()?)?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{listener::bind_listener, receive_buffer::connect_destination};
+
+    fn read_congestion_control(socket: &impl AsFd) -> String {
+        let name = SockRef::from(socket).tcp_congestion().unwrap();
+        String::from_utf8(name).unwrap().replace('\0', "")
+    }
+
+    #[tokio::test]
+    async fn both_ends_are_established_under_reno_and_can_restore_the_default() {
+        let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+        let address = listener.local_addr().unwrap();
+        let connected = connect_destination(address, 16_384).await.unwrap();
+        let expected_default = read_congestion_control(&TcpSocket::new_v4().unwrap());
+        for socket in [connected, listener.accept().await.unwrap().0] {
+            assert_eq!(read_congestion_control(&socket), "reno");
+            restore_host_congestion_control(&socket).unwrap();
+            assert_eq!(read_congestion_control(&socket), expected_default);
+        }
+    }
+}
