@@ -11,10 +11,12 @@ const INITIAL_CAP_BYTES: f64 = 64.0 * 1024.0;
 const MIN_CAP_SEGMENTS: usize = 3;
 /// Shortest interval between two adjustments; otherwise it is one RTT.
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(10);
-/// The queueing delay that the cap converges to.
+/// The queueing delay that the cap converges to, beyond the delay that all sockets share.
 const TARGET_DELAY: Duration = Duration::from_millis(10);
-/// Above this queueing delay the cap is cut at once.
-const TOLERATED_DELAY: Duration = Duration::from_millis(16);
+/// A delay that has converged to the target from above must not count as a standing queue.
+const DEADBAND: Duration = Duration::from_millis(1);
+/// Further above the target than this, the cap is cut at once.
+const TOLERANCE: Duration = Duration::from_millis(6);
 /// Rounds and time for which a queue may outlast cuts before its cause is tested.
 const TEST_AFTER_ROUNDS: u32 = 6;
 const TEST_AFTER_DURATION: Duration = Duration::from_millis(500);
@@ -32,10 +34,11 @@ pub struct InFlightCap {
     /// A slowly decaying maximum of the cap.
     recent_cap_bytes: f64,
     round_started_at: Instant,
-    /// The most bytes in flight in the current round.
+    /// The most bytes in flight after a bulk write of the current round.
     peak_bytes: usize,
-    /// Consecutive rounds that used the cap and saw no queue. Each doubles the increment.
-    clear_round_count: u8,
+    /// Consecutive rounds that reached the cap and saw no queue. Each doubles the increment.
+    /// `None` until the first queue.
+    clear_round_count: Option<u8>,
     /// Delay that does not depend on the cap: jitter, a longer route or a competing flow.
     foreign_delay: Duration,
     queue: Option<StandingQueue>,
@@ -45,7 +48,6 @@ pub struct InFlightCap {
 #[derive(Debug)]
 struct StandingQueue {
     started_at: Instant,
-
     round_count: u32,
     /// While the cap is doubled for a test: the RTT and the bytes in flight before it.
     test_baseline: Option<(Duration, usize)>,
@@ -58,7 +60,7 @@ impl InFlightCap {
             recent_cap_bytes: INITIAL_CAP_BYTES,
             round_started_at: now,
             peak_bytes: 0,
-            clear_round_count: u8::MAX,
+            clear_round_count: None,
             foreign_delay: Duration::ZERO,
             queue: None,
         }
@@ -87,21 +89,28 @@ impl InFlightCap {
             if self.peak_bytes > 2 * sample.mss {
                 self.finish_round(
                     rtt,
-                    rtt.saturating_sub(sample.min_rtt + shared_delay + self.foreign_delay),
+                    rtt.saturating_sub(sample.min_rtt + self.foreign_delay),
+                    TARGET_DELAY + shared_delay,
                     now,
                 );
             }
-            (self.round_started_at, self.peak_bytes) = (now, sample.compute_in_flight_bytes());
+            (self.round_started_at, self.peak_bytes) = (now, 0);
         }
         self.cap_bytes = self.cap_bytes.max((MIN_CAP_SEGMENTS * sample.mss) as f64);
     }
 
-    fn finish_round(&mut self, rtt: Duration, queue_delay: Duration, now: Instant) {
+    fn finish_round(
+        &mut self,
+        rtt: Duration,
+        queue_delay: Duration,
+        target_delay: Duration,
+        now: Instant,
+    ) {
         let has_collapsed = self.queue.is_some() || self.cap_bytes < self.recent_cap_bytes / 2.0;
 
-        if queue_delay <= TARGET_DELAY || !has_collapsed {
+        if queue_delay <= target_delay + DEADBAND || !has_collapsed {
             self.queue = None;
-            return self.adjust_cap(rtt, queue_delay);
+            return self.adjust_cap(rtt, queue_delay, target_delay);
         }
         let queue = self.queue.get_or_insert(StandingQueue {
             started_at: now,
@@ -116,7 +125,7 @@ impl InFlightCap {
                 (queue.test_baseline, queue.round_count) = (Some((rtt, self.peak_bytes)), 0);
                 self.cap_bytes = 2.0 * self.peak_bytes as f64;
             }
-            None => self.adjust_cap(rtt, queue_delay),
+            None => self.adjust_cap(rtt, queue_delay, target_delay),
             Some(_) if queue.round_count < TEST_ROUNDS => {}
             Some((baseline_rtt, baseline_bytes)) => {
                 if rtt > baseline_rtt.mul_f64(OWN_QUEUE_RTT_RATIO) {
@@ -125,27 +134,38 @@ impl InFlightCap {
                     self.recent_cap_bytes /= 2.0;
                 } else if 2 * self.peak_bytes >= 3 * baseline_bytes {
                     self.cap_bytes = self.cap_bytes.max(self.recent_cap_bytes);
-                    self.foreign_delay += queue_delay.mul_f64(FOREIGN_DELAY_GAIN);
+                    self.foreign_delay +=
+                        (queue_delay + TARGET_DELAY - target_delay).mul_f64(FOREIGN_DELAY_GAIN);
                 }
                 self.queue = None;
             }
         }
     }
 
-    fn adjust_cap(&mut self, rtt: Duration, queue_delay: Duration) {
+    fn adjust_cap(&mut self, rtt: Duration, queue_delay: Duration, target_delay: Duration) {
         let peak_bytes = self.peak_bytes as f64;
         let relative_error =
-            (TARGET_DELAY.as_secs_f64() - queue_delay.as_secs_f64()) / rtt.as_secs_f64();
-        if queue_delay > TARGET_DELAY / 2 {
-            self.clear_round_count = 0;
+            (target_delay.as_secs_f64() - queue_delay.as_secs_f64()) / rtt.as_secs_f64();
+        if queue_delay > target_delay / 2 {
+            self.clear_round_count = Some(0);
         }
-        if queue_delay > TOLERATED_DELAY {
-            self.cap_bytes = self.cap_bytes.min(peak_bytes * (1.0 + relative_error));
-        } else if relative_error < 0.0 || 2.0 * peak_bytes >= self.cap_bytes {
-            // Half the error per round, because the RTT shows a change one round late.
-            let gain = 2f64.powi(self.clear_round_count.saturating_sub(1).into()) / 2.0;
-            self.cap_bytes *= (1.0 + gain * relative_error).min(2.0);
-            self.clear_round_count = self.clear_round_count.saturating_add(1);
+        match &mut self.clear_round_count {
+            None if 2.0 * peak_bytes >= self.cap_bytes => self.cap_bytes *= 2.0,
+            None => {}
+            Some(_) if queue_delay > target_delay + TOLERANCE => {
+                self.cap_bytes = self.cap_bytes.min(peak_bytes * (1.0 + relative_error));
+            }
+            Some(count)
+                if queue_delay > target_delay + DEADBAND
+                    || peak_bytes >= self.cap_bytes.floor() =>
+            {
+                // Half the error per round, because the RTT shows a change one round late.
+                let gain = 2f64.powi(count.saturating_sub(1).into()) / 2.0;
+                self.cap_bytes *= (1.0 + gain * relative_error).min(2.0);
+                *count = count.saturating_add(1);
+            }
+            // A cap that grew without being reached would admit the next burst whole.
+            Some(count) => *count = 0,
         }
     }
 }
@@ -160,6 +180,8 @@ mod tests {
         sample: TcpSample,
         link_rate: f64,
         foreign_delay: Duration,
+        /// What the sender offers in a round.
+        offered_bytes: usize,
         now: Instant,
     }
 
@@ -175,6 +197,7 @@ mod tests {
                 sample,
                 link_rate,
                 foreign_delay: Duration::ZERO,
+                offered_bytes: usize::MAX,
                 now,
             }
         }
@@ -186,7 +209,7 @@ mod tests {
             let cwnd_bytes = (self.link_rate * (base_rtt.as_secs_f64() + 0.3)) as usize;
             let mut max_queue_delay = Duration::ZERO;
             while self.now - start < Duration::from_secs(seconds) {
-                let in_flight_bytes = self.cap.get_bytes().min(cwnd_bytes);
+                let in_flight_bytes = self.cap.get_bytes().min(cwnd_bytes).min(self.offered_bytes);
                 let rtt =
                     Duration::from_secs_f64(in_flight_bytes as f64 / self.link_rate).max(base_rtt);
                 max_queue_delay = max_queue_delay.max(rtt - base_rtt);
@@ -219,10 +242,21 @@ mod tests {
             path.run_for(10);
             let (utilization, queue_delay) = path.run_for(30);
             assert!(
-                utilization > 0.95 && queue_delay <= TOLERATED_DELAY,
+                utilization > 0.95 && queue_delay <= TARGET_DELAY + TOLERANCE,
                 "{link_rate} B/s, {rtt_ms} ms: {utilization}, {queue_delay:?}"
             );
         }
+    }
+
+    #[test]
+    fn burst_after_lighter_traffic_builds_no_long_queue() {
+        let mut path = Path::new(1.25e6, 50);
+        path.run_for(10);
+        path.offered_bytes = 60_000;
+        path.run_for(5);
+        path.offered_bytes = usize::MAX;
+        let (_, queue_delay) = path.run_for(5);
+        assert!(queue_delay <= TARGET_DELAY + TOLERANCE, "{queue_delay:?}");
     }
 
     #[test]

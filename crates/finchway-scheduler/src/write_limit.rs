@@ -22,6 +22,7 @@ const MAX_FLOOR_CREDIT_BYTES: usize = 4096;
 /// after one retransmission timeout, which is at least 200 ms.
 const MAX_SAMPLE_AGE: Duration = Duration::from_millis(200);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_micros(500);
+const MAX_REFILL_DELAY: Duration = Duration::from_millis(4);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Why and until when a socket accepts no write.
@@ -104,13 +105,16 @@ impl WriteLimit {
     /// Schedules the next check after `sample` granted nothing.
     ///
     /// The interval grows with the time spent blocked, so a dead socket costs ten reads a second.
+    /// It stays short while ACKs are still expected, since a late refill leaves as one burst.
     pub fn schedule_retry(&mut self, sample: &TcpSample, now: Instant) -> Blocked {
         let blocked_duration = now - *self.blocked_since.get_or_insert(now);
         let ack_interval = sample.smoothed_rtt / sample.in_flight_segments.max(8) as u32;
+        let overdue_duration = blocked_duration.saturating_sub(sample.smoothed_rtt);
+        let backoff = (blocked_duration / 4).min(MAX_REFILL_DELAY + overdue_duration / 4);
         Blocked {
             retry_at: now
                 + ack_interval
-                    .max(blocked_duration / 4)
+                    .max(backoff)
                     .clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL),
             wait_for_writable: sample.unsent_bytes >= UNSENT_LOW_WATER_BYTES / 2,
         }
