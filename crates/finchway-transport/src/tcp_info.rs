@@ -8,6 +8,8 @@ use finchway_scheduler::TcpSample;
 
 /// `TCP_CA_Recovery` in `linux/tcp.h`; the only higher state is `TCP_CA_Loss`.
 const TCP_CA_RECOVERY: u8 = 3;
+/// From `linux/tcp.h`.
+const TCP_RTO_MIN_US: libc::c_int = 45;
 
 /// From `linux/socket.h`.
 const SOCK_RCVBUF_LOCK: usize = 2;
@@ -78,6 +80,15 @@ pub(crate) fn set_window_clamp(socket: &impl AsRawFd, byte_count: usize) -> io::
         libc::TCP_WINDOW_CLAMP,
         byte_count,
     )
+}
+
+/// Sets the least time beyond the RTT after which TCP retransmits. Requires Linux 6.15.
+pub(crate) fn set_min_retransmission_timeout(
+    socket: &TcpStream,
+    timeout: Duration,
+) -> io::Result<()> {
+    let value = timeout.as_micros().try_into().map_err(io::Error::other)?;
+    set_integer_option(socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, value)
 }
 
 fn set_integer_option(

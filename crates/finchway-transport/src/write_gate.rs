@@ -202,7 +202,9 @@ impl WriteGate {
         let sufficient_bytes = socket
             .bytes_since_sample
             .clamp(1, self.uplink.pacer.get_batch_bytes());
-        if socket.limit.get_granted_bytes(urgency, now) < sufficient_bytes {
+        if socket.limit.get_granted_bytes(urgency, now) < sufficient_bytes
+            || socket.selector.is_sample_due(now)
+        {
             socket.refresh_sample(&self.uplink, self.shared_delay, now);
         }
         match socket.limit.get_granted_bytes(urgency, now) {

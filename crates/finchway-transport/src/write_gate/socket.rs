@@ -14,7 +14,10 @@ use finchway_scheduler::{
 use socket2::SockRef;
 
 use super::Uplink;
-use crate::{tcp_info::read_tcp_info, tcp_socket::restore_host_congestion_control};
+use crate::{
+    tcp_info::{read_tcp_info, set_min_retransmission_timeout},
+    tcp_socket::restore_host_congestion_control,
+};
 
 #[derive(Debug)]
 pub(super) struct GatedSocket {
@@ -23,7 +26,7 @@ pub(super) struct GatedSocket {
     pub bytes_since_sample: usize,
     pub limit: WriteLimit,
     cap: InFlightCap,
-    selector: CongestionControlSelector,
+    pub selector: CongestionControlSelector,
 }
 
 impl GatedSocket {
@@ -39,7 +42,8 @@ impl GatedSocket {
         };
         if kind == SchedulerKind::Paced {
             SockRef::from(&*socket.stream).set_tcp_notsent_lowat(UNSENT_LOW_WATER_BYTES as u32)?;
-            socket.set_congestion_control(CongestionControl::default());
+            // The route's `congctl` may have replaced the selection from before the handshake.
+            socket.set_congestion_control(CongestionControl::Reno);
         } else {
             restore_host_congestion_control(&socket.stream)?;
         }
@@ -66,7 +70,14 @@ impl GatedSocket {
         if uplink.kind == SchedulerKind::Paced
             && let Some(selection) = self.selector.handle_sample(&sample, now)
         {
+            // The kernel initializes an algorithm only if it replaces a different one.
+            self.set_congestion_control(CongestionControl::Reno);
             self.set_congestion_control(selection);
+            // An older kernel keeps its default.
+            let _ = set_min_retransmission_timeout(
+                &self.stream,
+                selection.get_min_retransmission_timeout(),
+            );
         }
         let cap_bytes = shared_delay.map_or(usize::MAX, |shared_delay| {
             self.cap.handle_sample(&sample, shared_delay, now);
@@ -81,8 +92,11 @@ impl GatedSocket {
         self.bytes_since_sample += byte_count;
         self.limit.record_write(byte_count, urgency);
         if urgency != Urgency::Interactive {
-            self.cap
-                .record_in_flight(self.sample.compute_in_flight_bytes() + self.bytes_since_sample);
+            self.cap.record_in_flight(
+                self.sample.compute_in_flight_bytes()
+                    + self.sample.unsent_bytes
+                    + self.bytes_since_sample,
+            );
         }
     }
 
