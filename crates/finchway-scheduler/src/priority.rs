@@ -30,6 +30,9 @@ const ROUND_DURATION: Duration = Duration::from_millis(170);
 /// How far behind the first interactive flow another may be, and still share a write.
 const MAX_DEADLINE_ADVANCE: Micros = 100_000;
 
+/// Three small cells build a circuit and open its first stream.
+const SETUP_BYTES: usize = 3 * 512;
+
 /// Tor reconsiders priority after every cell.
 const BASELINE_QUANTUM_BYTES: usize = 2048;
 
@@ -74,6 +77,8 @@ struct Flow<T> {
     /// The socket's virtual time at which the flow's last bulk service ended.
     virtual_finish: u64,
     last_service_bytes: usize,
+    /// What is left of [`SETUP_BYTES`].
+    setup_bytes: usize,
     /// The floor counts no waiting before this time.
     floor_start: Micros,
     /// The flow's rank, and since when it has waited, while it is ready.
@@ -101,9 +106,18 @@ impl<T: Copy> Scheduler<T> {
             activity: Activity::default(),
             virtual_finish: 0,
             last_service_bytes: 0,
+            setup_bytes: 0,
             floor_start: 0,
             waiting: None,
         }))
+    }
+
+    /// Adds the flow of a new circuit. It has no recent traffic and would rank first, so a flood of
+    /// new circuits would delay the open ones. Its first cells rank with the floor instead.
+    pub fn add_circuit_flow(&mut self, socket: usize, owner: T) -> FlowId {
+        let id = self.add_flow(socket, owner);
+        self.flows[id.0].setup_bytes = SETUP_BYTES;
+        id
     }
 
     pub fn remove_flow(&mut self, id: FlowId) {
@@ -231,6 +245,7 @@ impl<T: Copy> Scheduler<T> {
                 .max(start + flow.activity.compute_cost(byte_count));
         }
         flow.last_service_bytes = byte_count;
+        flow.setup_bytes = flow.setup_bytes.saturating_sub(byte_count);
         flow.floor_start = flow.floor_start.max(now + floor::compute_delay(byte_count));
         flow.activity
             .record_service(byte_count, backlog == Backlog::Empty, now);
@@ -297,6 +312,7 @@ impl<T: Copy> Scheduler<T> {
                 flow.virtual_finish
                     .max(self.sockets.get_local_time(flow.socket)),
             ),
+            SchedulerKind::Paced if flow.setup_bytes > 0 => Rank::Floor(now),
             SchedulerKind::Paced => Rank::Deadline(flow.activity.get_deadline().max(1)),
             SchedulerKind::Kist => Rank::Baseline(flow.activity.get_decayed_count_key()),
             SchedulerKind::Fifo => Rank::Baseline(now),

@@ -172,6 +172,22 @@ fn generate_rate() -> impl Strategy<Value = u64> {
     625_000..6_250_000u64
 }
 
+#[test]
+fn a_new_circuit_ranks_between_interactive_and_bulk_for_three_cells() {
+    let now = Instant::now();
+    let mut scheduler = Scheduler::new(SchedulerKind::Paced, now);
+    let id = scheduler.add_circuit_flow(0, ());
+    let urgencies = [(); 4].map(|()| {
+        scheduler.record_arrival(id, CELL_SIZE, Source::Hop, now);
+        scheduler.mark_ready(id, now);
+        let (_, urgency) = scheduler.select_socket().unwrap();
+        scheduler.record_service(id, CELL_SIZE, Backlog::Empty, now);
+        urgency
+    });
+    assert_eq!(urgencies[..3], [Urgency::Floor; 3]);
+    assert_eq!(urgencies[3], Urgency::Interactive);
+}
+
 proptest! {
     #![proptest_config(Config {
         cases: 64,

@@ -242,7 +242,7 @@ impl Worker {
             name,
             flow: self
                 .scheduler
-                .add_flow(link.socket_index, FlowOwner::Channel(key)),
+                .add_circuit_flow(link.socket_index, FlowOwner::Channel(key)),
             is_inbound: permit.is_some(),
             role,
             onion: Onion::default(),
