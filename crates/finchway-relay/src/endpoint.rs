@@ -17,7 +17,6 @@ use finchway_protocol::{
 use finchway_storage::DataDirectory;
 use finchway_transport::{
     Circuit, CircuitEvent, DataPathSettings, DataPathStatus, Pacing, PendingStream,
-    receive_buffer::UNPACED_WINDOW_BYTES,
     tls::{Accepted, Service},
 };
 use parking_lot::RwLock;
@@ -146,7 +145,7 @@ impl EndpointState {
     }
 
     fn forward_stream(&self, stream: PendingStream, circuit: Holder) {
-        let connect = connect_destination(self.settings.read().forward, UNPACED_WINDOW_BYTES);
+        let connect = connect_destination(self.settings.read().forward);
         open_stream(&self.server, stream, circuit, Pacing::Unpaced, connect);
     }
 }

@@ -18,13 +18,12 @@ const DEPTH: Duration = Duration::from_millis(2);
 /// How far the growth of windows may run ahead of the rate.
 const GROWTH_OVERDRAFT: Duration = Duration::from_millis(12);
 
-/// How far initial windows may, and the bound of any debt: some invitations cannot be withheld.
-const MAX_OVERDRAFT: Duration = Duration::from_millis(24);
+/// Some invitations cannot be withheld, so the debt needs a bound.
+const MAX_DEBT: Duration = Duration::from_millis(24);
 
-/// Why a peer is invited to send. A later purpose cannot use up the share of an earlier one.
+/// Why a peer is invited to send. Growth takes precedence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Invitation {
-    InitialWindow,
     WindowGrowth,
     /// Replaces bytes that have left a queue which is not about to run empty.
     Refill,
@@ -49,7 +48,6 @@ impl DownlinkBudget {
     /// Returns how many bytes may be invited now.
     pub fn get_available_bytes(&self, invitation: Invitation, rate: u64, now: Instant) -> usize {
         let overdraft = match invitation {
-            Invitation::InitialWindow => MAX_OVERDRAFT,
             Invitation::WindowGrowth => GROWTH_OVERDRAFT,
             Invitation::Refill => Duration::ZERO,
         };
@@ -61,7 +59,7 @@ impl DownlinkBudget {
     /// Charges invited bytes, or refunds them if `byte_count` is negative.
     pub fn charge_bytes(&self, byte_count: isize, rate: u64, now: Instant) {
         let cost_nanos = (byte_count as f64 * 1e9 / (rate as f64 * PAYLOAD_SHARE)) as i64;
-        let latest_nanos = (now - self.epoch + MAX_OVERDRAFT).as_nanos() as u64;
+        let latest_nanos = (now - self.epoch + MAX_DEBT).as_nanos() as u64;
         self.idle_at_nanos
             .update(Relaxed, Relaxed, |idle_at_nanos| {
                 (self.limit_idle_time(idle_at_nanos, now).as_nanos() as u64)
@@ -82,13 +80,8 @@ mod tests {
     /// 1,000 payload bytes per millisecond.
     const RATE: u64 = (1e6 / PAYLOAD_SHARE) as u64;
 
-    fn get_available_kilobytes(budget: &DownlinkBudget, now: Instant) -> [usize; 3] {
-        [
-            Invitation::InitialWindow,
-            Invitation::WindowGrowth,
-            Invitation::Refill,
-        ]
-        .map(|invitation| {
+    fn get_available_kilobytes(budget: &DownlinkBudget, now: Instant) -> [usize; 2] {
+        [Invitation::WindowGrowth, Invitation::Refill].map(|invitation| {
             budget
                 .get_available_bytes(invitation, RATE, now)
                 .div_ceil(1000)
@@ -96,21 +89,21 @@ mod tests {
     }
 
     #[test]
-    fn growth_leaves_room_for_initial_windows() {
+    fn refills_leave_room_for_growth() {
         let budget = DownlinkBudget::new(Instant::now());
         let now = budget.epoch + Duration::from_secs(60);
-        assert_eq!(get_available_kilobytes(&budget, now), [26, 14, 2]);
-        budget.charge_bytes(14_000, RATE, now);
-        assert_eq!(get_available_kilobytes(&budget, now), [12, 0, 0]);
+        assert_eq!(get_available_kilobytes(&budget, now), [14, 2]);
+        budget.charge_bytes(5_000, RATE, now);
+        assert_eq!(get_available_kilobytes(&budget, now), [9, 0]);
     }
 
     #[test]
     fn debt_and_refunds_are_bounded() {
         let budget = DownlinkBudget::new(Instant::now());
         budget.charge_bytes(1 << 30, RATE, budget.epoch);
-        let now = budget.epoch + MAX_OVERDRAFT;
-        assert_eq!(get_available_kilobytes(&budget, now), [24, 12, 0]);
+        let now = budget.epoch + MAX_DEBT;
+        assert_eq!(get_available_kilobytes(&budget, now), [12, 0]);
         budget.charge_bytes(-1 << 30, RATE, now);
-        assert_eq!(get_available_kilobytes(&budget, now), [26, 14, 2]);
+        assert_eq!(get_available_kilobytes(&budget, now), [14, 2]);
     }
 }

@@ -19,14 +19,14 @@ use crate::{
     tcp_socket::create_socket,
 };
 
-/// Two segments with slack: the window of a connection that is opened while the budget is empty.
-pub(crate) const MIN_WINDOW_BYTES: usize = 4 * 1024;
+/// Two segments with slack: the smallest window, and the smallest step of its growth.
+const MIN_WINDOW_BYTES: usize = 4 * 1024;
 
 /// Admits a server's initial congestion window, and a low-rate burst.
-pub(crate) const INITIAL_WINDOW_BYTES: usize = 16 * 1024;
+const INITIAL_WINDOW_BYTES: usize = 16 * 1024;
 
 /// The smallest window of a socket whose traffic does not cross the downlink.
-pub const UNPACED_WINDOW_BYTES: usize = KERNEL_BUFFER_BYTES / 2;
+const UNPACED_WINDOW_BYTES: usize = KERNEL_BUFFER_BYTES / 2;
 
 /// Selects a window scale of 7. The kernel rounds each advertised window up to that unit, and with
 /// a coarser one the sum overflows a small buffer.
@@ -45,18 +45,15 @@ const SHRINK_TIME_CONSTANT: Duration = Duration::from_millis(750);
 /// Unread bytes beyond it are charged to the stream.
 pub(crate) const KERNEL_BUFFER_BYTES: usize = 256 * 1024;
 
-/// Connects to a stream's destination, and offers it a window of `window_bytes`.
-pub async fn connect_destination(
-    address: SocketAddr,
-    window_bytes: usize,
-) -> io::Result<tokio::net::TcpStream> {
+/// Connects to a stream's destination with a narrow receive window.
+pub async fn connect_destination(address: SocketAddr) -> io::Result<tokio::net::TcpStream> {
     let socket = create_socket(address)?;
     // A crash right after the handshake must not look like an empty request.
     SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
     // A size that is locked during the handshake also fixes a small window scale, so this needs a
     // kernel that can unlock it (Linux 5.15).
     if set_receive_buffer_lock(&socket, false).is_ok() {
-        socket.set_recv_buffer_size(window_bytes as u32)?;
+        socket.set_recv_buffer_size(INITIAL_WINDOW_BYTES as u32)?;
         set_receive_buffer_lock(&socket, false)?;
         set_window_clamp(&socket, MAX_WINDOW_BYTES)?;
     }
@@ -106,8 +103,9 @@ impl ReceiveBuffer {
         }
     }
 
-    pub fn get_window_bytes(&self) -> usize {
-        self.window_bytes
+    /// Returns what growth has added to the window.
+    pub fn get_added_window_bytes(&self) -> usize {
+        self.window_bytes.saturating_sub(INITIAL_WINDOW_BYTES)
     }
 
     /// Call before reading: the kernel autotunes a buffer when it is read.

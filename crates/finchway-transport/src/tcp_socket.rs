@@ -47,7 +47,7 @@ mod tests {
     async fn both_ends_are_established_under_reno_and_can_restore_the_default() {
         let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
         let address = listener.local_addr().unwrap();
-        let connected = connect_destination(address, 16_384).await.unwrap();
+        let connected = connect_destination(address).await.unwrap();
         let expected_default = read_congestion_control(&TcpSocket::new_v4().unwrap());
         for socket in [connected, listener.accept().await.unwrap().0] {
             assert_eq!(read_congestion_control(&socket), "reno");

@@ -137,11 +137,7 @@ impl RelayState {
             return stream.reject(ResetReason::Overloaded);
         }
         let (target, listed_addresses) = (stream.target.clone(), self.get_listed_addresses());
-        let window_bytes = self.server.data_path.reserve_destination_window();
-        let connect = async move {
-            exit.connect_target(&target, &listed_addresses, window_bytes)
-                .await
-        };
+        let connect = async move { exit.connect_target(&target, &listed_addresses).await };
         open_stream(&self.server, stream, circuit, Pacing::Paced, connect);
     }
 

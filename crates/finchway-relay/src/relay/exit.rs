@@ -50,7 +50,6 @@ impl Exit {
         &self,
         target: &Target,
         listed_addresses: &[IpAddr],
-        window_bytes: usize,
     ) -> Result<TcpStream, ResetReason> {
         if !self.policy.allows_some_address(target.port) {
             return Err(ResetReason::NotPermitted);
@@ -64,10 +63,7 @@ impl Exit {
         if allowed_addresses.is_empty() {
             return Err(ResetReason::NotPermitted);
         }
-        connect_any(allowed_addresses, |address| {
-            crate::server::connect_destination(address, window_bytes)
-        })
-        .await
+        connect_any(allowed_addresses, crate::server::connect_destination).await
     }
 }
 

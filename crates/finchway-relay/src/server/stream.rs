@@ -46,11 +46,8 @@ pub fn open_stream(
     });
 }
 
-pub async fn connect_destination(
-    address: SocketAddr,
-    window_bytes: usize,
-) -> Result<TcpStream, ResetReason> {
-    finchway_transport::receive_buffer::connect_destination(address, window_bytes)
+pub async fn connect_destination(address: SocketAddr) -> Result<TcpStream, ResetReason> {
+    finchway_transport::receive_buffer::connect_destination(address)
         .await
         .map_err(|error| classify_connect_error(&error))
 }

@@ -6,25 +6,20 @@ use std::{
         atomic::{AtomicUsize, Ordering},
     },
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use finchway_protocol::{
     message::{MAX_HOST_LENGTH, Target},
     reason::RefusalReason,
 };
-use finchway_scheduler::{Invitation, SchedulerKind, shards::Shard};
+use finchway_scheduler::{SchedulerKind, shards::Shard};
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 
 use super::{CircuitAcceptor, Link, Stream};
 use crate::{
-    metrics::MetricsCollector,
-    receive_buffer::{INITIAL_WINDOW_BYTES, MIN_WINDOW_BYTES},
-    shared::Shared,
-    tls::TlsStream,
-    worker::Worker,
-    write_gate::Uplink,
+    metrics::MetricsCollector, shared::Shared, tls::TlsStream, worker::Worker, write_gate::Uplink,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -182,20 +177,6 @@ impl DataPath {
     /// Registers the metrics under names without the `finchway_` prefix, which `registry` adds.
     pub fn register_metrics(&self, registry: &mut Registry) {
         registry.register_collector(Box::new(MetricsCollector(self.0.shared.clone())));
-    }
-
-    /// Returns the window with which to connect a paced stream to its destination. It is smaller
-    /// while many streams open at once, so that their first flights do not fill the downlink.
-    pub fn reserve_destination_window(&self) -> usize {
-        let Shared {
-            uplink, downlink, ..
-        } = &*self.0.shared;
-        let (rate, now) = (uplink.get_rate(), Instant::now());
-        let window_bytes = downlink
-            .get_available_bytes(Invitation::InitialWindow, rate, now)
-            .clamp(MIN_WINDOW_BYTES, INITIAL_WINDOW_BYTES);
-        downlink.charge_bytes(window_bytes as isize, rate, now);
-        window_bytes
     }
 
     pub fn get_uplink(&self) -> &Uplink {

@@ -166,8 +166,7 @@ impl Relay {
                     drop(self.connect_lock.lock().await);
                     let address =
                         SocketAddr::new(pending.target.host.parse().unwrap(), pending.target.port);
-                    let window_bytes = self.data_path.reserve_destination_window();
-                    match connect_destination(address, window_bytes).await {
+                    match connect_destination(address).await {
                         Ok(socket) => pending.accept(socket, Pacing::Paced, Box::new(())).unwrap(),
                         Err(_) => pending.reject(ResetReason::ConnectionRefused),
                     }

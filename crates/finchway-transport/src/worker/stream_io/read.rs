@@ -61,11 +61,10 @@ impl Connection {
         totals: &mut ReadTotals,
         now: Instant,
     ) {
-        let window_bytes = self.receive_buffer.get_window_bytes();
         match allow_would_block((&*self.socket).read(buffer)) {
             Ok(None) => self.is_readable = false,
             Ok(Some(0)) => {
-                totals.invited_bytes -= window_bytes as isize;
+                totals.invited_bytes -= self.receive_buffer.get_added_window_bytes() as isize;
                 self.is_read_finished = true;
                 if !matches!(self.failure, Some((Failure::Local, _))) {
                     sender.push_end();
