@@ -195,3 +195,55 @@ impl ReceiveBuffer {
         new_bytes
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{Read, Write},
+        net::TcpListener,
+    };
+
+    use super::*;
+
+    async fn connect_pair() -> (TcpStream, TcpStream) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = connect_destination(listener.local_addr().unwrap()).await;
+        let socket = socket.unwrap().into_std().unwrap();
+        socket.set_nonblocking(false).unwrap();
+        (socket, listener.accept().unwrap().0)
+    }
+
+    fn read_buffer_size(socket: &TcpStream) -> usize {
+        SockRef::from(socket).recv_buffer_size().unwrap()
+    }
+
+    #[tokio::test]
+    async fn reads_under_the_lock_do_not_enlarge_the_buffer() {
+        let (socket, mut server) = connect_pair().await;
+        std::thread::spawn(move || server.write_all(&[0; 1 << 20]).unwrap());
+        ReceiveBuffer::new(&socket, Pacing::Paced, Instant::now()).lock_size(&socket);
+        assert_eq!((&socket).read_to_end(&mut Vec::new()).unwrap(), 1 << 20);
+        assert_eq!(read_buffer_size(&socket), 2 * INITIAL_WINDOW_BYTES);
+    }
+
+    #[tokio::test]
+    async fn the_window_grows_within_the_budget_and_shrinks_under_a_backlog() {
+        let (socket, _server) = connect_pair().await;
+        let now = Instant::now();
+        let mut buffer = ReceiveBuffer::new(&socket, Pacing::Paced, now);
+        buffer.record_read(100_000, now);
+        buffer.record_read(100_000, now);
+        assert_eq!(buffer.handle_underrun(&socket, 50_000).unwrap(), 50_000);
+        buffer.handle_underrun(&socket, usize::MAX).unwrap();
+        assert!(read_buffer_size(&socket) >= 400_000);
+
+        // Idle time costs the stream nothing.
+        let now = now + Duration::from_secs(60);
+        buffer.record_read(6_000, now);
+        assert_eq!(buffer.window_bytes, 400_000);
+
+        buffer.record_read(6_000, now + Duration::from_secs(60));
+        buffer.lock_size(&socket);
+        assert_eq!(read_buffer_size(&socket), 2 * 6_000);
+    }
+}
