@@ -44,6 +44,8 @@ pub struct Node {
     pub config: toml::Table,
     /// The program and arguments that `start` runs. A peer system replaces them.
     pub command: Vec<OsString>,
+    /// Lowers the CPU priority of the process.
+    pub niceness: u8,
     process: Option<Child>,
 }
 
@@ -80,6 +82,7 @@ impl Node {
                 data_directory = "data"
                 testing_network = true
             },
+            niceness: 0,
             process: None,
         })
     }
@@ -111,8 +114,15 @@ impl Node {
             .create(true)
             .append(true)
             .open(self.directory.join("log"))?;
-        let process = Command::new(&self.command[0])
-            .args(&self.command[1..])
+        let mut command = self.command.clone();
+        if self.niceness > 0 {
+            command.splice(
+                ..0,
+                ["nice", "-n", &self.niceness.to_string()].map(Into::into),
+            );
+        }
+        let process = Command::new(&command[0])
+            .args(&command[1..])
             .env(EXIT_WITH_PARENT_VARIABLE, "1")
             .env_remove("NOTIFY_SOCKET")
             .stdin(Stdio::null())

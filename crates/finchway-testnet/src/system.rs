@@ -69,9 +69,11 @@ pub fn start_daemons<'a>(
             "{system} does not support clients_per_process"
         );
         let key = experiment.derive_identity_key(&host.node.name);
+        let mut node = Node::create_with_key(directory, &host.node.name, kind, key)?;
+        node.niceness = compute_niceness(host, network);
         daemons.push(Daemon {
             host,
-            node: Node::create_with_key(directory, &host.node.name, kind, key)?,
+            node,
             ready_time: None,
         });
     }
@@ -80,6 +82,19 @@ pub fn start_daemons<'a>(
         System::Tor | System::TorTuned => tor::start_network(&mut daemons, system)?,
     }
     Ok(daemons)
+}
+
+/// Gives a large group of clients the CPU weight of four processes. Hundreds of clients that wake
+/// together would otherwise preempt the delay line and the relays for over 100 ms.
+fn compute_niceness(host: &Host, network: &Network) -> u8 {
+    let client_count = network
+        .hosts
+        .iter()
+        .filter(|member| member.node.group.name == host.node.group.name)
+        .filter(|member| member.node.group.kind == NodeKind::Client)
+        .count();
+    // Each step of niceness divides the weight by 1.25.
+    (client_count as f64 / 4.0).log(1.25) as u8
 }
 
 pub fn collect_ready_times(daemons: &[Daemon]) -> BTreeMap<String, Duration> {
