@@ -4,6 +4,9 @@ use std::ops::{Index, IndexMut};
 
 use slab::Slab;
 
+/// A slice consists of runs of this many adjacent entries, which the CPU prefetches.
+const BLOCK_LENGTH: usize = 32;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Key {
     index: u32,
@@ -80,8 +83,9 @@ impl<T> Table<T> {
 
     /// Returns one of `slice_count` disjoint subsets of the keys; consecutive steps cover them all.
     pub fn collect_key_slice(&self, step: usize, slice_count: usize) -> Vec<Key> {
-        (step % slice_count..self.entries.capacity())
+        (step % slice_count..self.entries.capacity().div_ceil(BLOCK_LENGTH))
             .step_by(slice_count)
+            .flat_map(|block| block * BLOCK_LENGTH..(block + 1) * BLOCK_LENGTH)
             .filter_map(|index| {
                 let &(generation, _) = self.entries.get(index)?;
                 Some(Key {
