@@ -22,6 +22,10 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Window bytes per byte drained within one round trip.
 const WINDOW_GAIN: f32 = 3.0;
 
+/// A 16 KiB burst in cells. It fits the initial window and does not enlarge it: the sender would only
+/// return the surplus, at the cost of a write.
+const LOW_RATE_BURST_BYTES: f32 = 18.0 * 1024.0;
+
 /// The window also covers the longest recent stall of the link, up to one loss recovery,
 /// so that a stall on one hop does not idle the other hops.
 const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
@@ -159,7 +163,13 @@ impl ReceiveWindow {
         let affordable = (self.outstanding + self.queued)
             .max(self.initial_window)
             .saturating_add(u32::try_from(spare_memory).unwrap_or(u32::MAX));
-        let window = ((WINDOW_GAIN * self.recently_drained) as u32)
+        let is_low_rate = self.recently_drained + self.queued as f32 <= LOW_RATE_BURST_BYTES;
+        let growth = if is_low_rate {
+            0.0
+        } else {
+            WINDOW_GAIN * self.recently_drained
+        };
+        let window = (growth as u32)
             .saturating_add(self.initial_window)
             .min(affordable)
             .min(MAX_WINDOW);

@@ -194,6 +194,20 @@ proptest! {
     }
 
     #[test]
+    fn occasional_bursts_leave_no_credit_to_return(
+        round_trip in generate_round_trip(),
+        cell_counts in vec(1..=8usize, 1..20),
+    ) {
+        let mut hop = Hop::new(round_trip, usize::MAX);
+        for cell_count in cell_counts {
+            let burst_bytes = cell_count * LARGE_CELL_SIZE;
+            prop_assert_eq!(hop.run_round_trip(burst_bytes), burst_bytes);
+            hop.advance_time(2 * IDLE_TIMEOUT);
+            prop_assert!(hop.forward_frames.is_empty());
+        }
+    }
+
+    #[test]
     fn grants_cannot_overflow_the_sender(grants in vec(any::<u32>(), 1..8)) {
         let mut sender = SendCredit::new(CIRCUIT_WINDOW, Instant::now());
         for grant in grants {
