@@ -194,15 +194,39 @@ fn start_delay_line(
     seed: u64,
     tunnel: Option<Arc<Tunnel>>,
 ) -> Result<DelayLine> {
-    let impaired_devices = hosts.iter().filter_map(|host| {
-        let link = host.get_link()?;
-        let mut changes = scenario.changes.iter();
-        let is_impaired = link.shaping.lock().impairment != Impairment::default()
-            || changes.any(|change| host.node.matches(&change.node));
-        is_impaired.then_some(link.core_device.as_str())
-    });
+    let impaired_links: Vec<_> = hosts
+        .iter()
+        .filter_map(|host| {
+            let link = host.get_link()?;
+            let mut changes = scenario.changes.iter();
+            let is_impaired = link.shaping.lock().impairment != Impairment::default()
+                || changes.any(|change| host.node.matches(&change.node));
+            is_impaired.then_some(link)
+        })
+        .collect();
+    if let [link] = impaired_links[..]
+        && scenario.nodes.iter().any(|group| group.peers.is_some())
+    {
+        return start_delay_line_before_router(&link.router, hosts.len(), seed);
+    }
+    let impaired_devices = impaired_links.iter().map(|link| link.core_device.as_str());
     core.run_batch("ip", &wiring::format_delay_line_commands(impaired_devices))?;
     let devices = hosts.iter().map(|host| Some(&host.get_link()?.core_device));
     let routes = core.enter(|| Routes::resolve(devices, tunnel))?;
     core.enter(|| DelayLine::start(seed, RegionDelays::new(scenario), routes))
+}
+
+/// A veth pair delivers a packet inside the sender's system call. With the delay first, the CPU time
+/// of the relay under test includes neither its router nor tbf's timer interrupt for each packet.
+fn start_delay_line_before_router(
+    router: &Namespace,
+    node_count: usize,
+    seed: u64,
+) -> Result<DelayLine> {
+    let device = "delayed0".to_owned();
+    router.run_batch("ip", &wiring::format_router_delay_commands(&device))?;
+    router.enter(|| {
+        let routes = Routes::resolve(std::iter::repeat_n(Some(&device), node_count), None)?;
+        DelayLine::start(seed, RegionDelays::default(), routes)
+    })
 }

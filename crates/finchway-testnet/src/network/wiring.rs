@@ -89,12 +89,26 @@ pub fn select_congestion_control(
 /// on `impaired_devices`, and those without a route, whose destination may be on another machine.
 pub fn format_delay_line_commands<'a>(impaired_devices: impl Iterator<Item = &'a str>) -> String {
     let mut commands = format_veth_pair("remote0", "remote1") + &format_route("remote0", "default");
-    for device in impaired_devices.chain(["remote1"]) {
-        // A change of the address deletes the interface's neighbour entries.
-        commands += &format!("link set dev {device} address {UNUSED_MAC_ADDRESS} up\n");
-        commands += &format_gateway_entry(device);
-    }
+    commands.extend(
+        impaired_devices
+            .chain(["remote1"])
+            .map(format_ignored_device),
+    );
     commands
+}
+
+/// Returns a router's commands that leave its host's packets to a delay line, which returns them
+/// through `device`.
+pub fn format_router_delay_commands(device: &str) -> String {
+    format_veth_pair(device, "delayed1")
+        + &format!("link set dev {device} up\nlink set dev delayed1 up\n")
+        + &format_ignored_device(DOWNLINK_DEVICE)
+}
+
+/// A change of the address deletes the interface's neighbour entries.
+fn format_ignored_device(device: &str) -> String {
+    format!("link set dev {device} address {UNUSED_MAC_ADDRESS} up\n")
+        + &format_gateway_entry(device)
 }
 
 /// The router, not the host, splits large segments into packets. The host's TCP therefore sizes and
