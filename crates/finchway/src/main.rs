@@ -4,6 +4,7 @@ mod cli;
 mod config;
 mod connect;
 mod daemon;
+mod huge_pages;
 mod process;
 mod status;
 
@@ -23,6 +24,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 // No thread starts here: `demo` and `testnet run` enter a user namespace, which requires a
 // single-threaded process.
 fn main() -> ExitCode {
+    huge_pages::initialize_allocator();
     let arguments = cli::Arguments::parse();
     process::initialize_logging(arguments.log_level);
     process::raise_descriptor_limit();
