@@ -202,7 +202,11 @@ impl<T: Copy> Scheduler<T> {
             }
             Rank::Floor(_) | Rank::Baseline(_) => true,
         };
-        (is_due && rank.get_urgency() <= urgency).then_some((flow.owner, quantum))
+        // Two rounds' bytes at once halve the writes, if the floor then waits for two rounds.
+        let is_double =
+            matches!(rank, Rank::VirtualTime(_)) && floor::compute_delay(2 * quantum) > 0;
+        let turn_bytes = if is_double { 2 * quantum } else { quantum };
+        (is_due && rank.get_urgency() <= urgency).then_some((flow.owner, turn_bytes))
     }
 
     /// Returns each waiting flow's share of one round, in bytes.
