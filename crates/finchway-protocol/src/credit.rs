@@ -125,6 +125,10 @@ impl ReceiveWindow {
         self.outstanding
     }
 
+    pub fn get_queued_bytes(&self) -> usize {
+        self.queued as usize
+    }
+
     pub fn record_received(&mut self, byte_count: usize) -> Result<(), ProtocolError> {
         let remaining = subtract_credit(self.outstanding, byte_count)?;
         self.queued += self.outstanding - remaining;

@@ -31,6 +31,9 @@ const CREDIT_LOOP_DELAY: Duration = Duration::from_millis(5);
 /// With the progress floor's wait at three hops, this still leaves a gap below one second.
 const MAX_GRANT_DELAY: Duration = Duration::from_millis(200);
 
+/// A shorter queue is always refilled, because the previous hop may be slow too.
+const MIN_COVERING_BYTES: usize = 20 * 1024;
+
 /// Longer waits for a write are recorded in the history.
 const RECORDED_WAIT: Duration = Duration::from_millis(500);
 
@@ -123,6 +126,18 @@ impl Channel {
         }
     }
 
+    /// `turn_bytes` is the size of the circuit's turns, if credit can refill its queue between two.
+    /// Such a circuit gets credit for a few turns at once, when its queue no longer covers the next.
+    fn take_grant(&mut self, spare_memory: usize, turn_bytes: Option<usize>) -> Option<u32> {
+        let Some(turn_bytes) = turn_bytes else {
+            return self.window.take_grant(spare_memory);
+        };
+        if self.window.get_queued_bytes() > turn_bytes.max(MIN_COVERING_BYTES) {
+            return None;
+        }
+        self.window.take_grant(spare_memory.min(2 * turn_bytes))
+    }
+
     fn update_charge(&mut self, memory: &mut MemoryAccount, now: Instant) {
         let used = self.queue.byte_count + self.queue.cells.capacity() * size_of::<QueuedCell>();
         let reserved = self.window.get_reserved_bytes(now);
@@ -195,7 +210,8 @@ impl Worker {
         channel
             .window
             .record_drained(byte_count, round_trip, self.now);
-        let grant = channel.window.take_grant(self.memory.get_spare_bytes());
+        let turn_bytes = (next_wait > 2 * round_trip).then_some(byte_count);
+        let grant = channel.take_grant(self.memory.get_spare_bytes(), turn_bytes);
         channel.update_charge(&mut self.memory, self.now);
         if let Some(byte_count) = grant {
             let (link, circuit_id) = (channel.link, channel.get_circuit_id());
