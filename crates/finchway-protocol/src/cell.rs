@@ -53,6 +53,12 @@ impl Cell {
         Ok(cell)
     }
 
+    /// Empties this thread's pool. Buffers that were reused for ever would stay scattered over the
+    /// pages of a past burst, and the allocator could release none of those.
+    pub fn release_pooled_buffers() {
+        POOLS.with_borrow_mut(|pools| pools.iter_mut().for_each(Vec::clear));
+    }
+
     /// Returns a cell that may hold another circuit's bytes; the caller overwrites all of them.
     fn take_from_pool(size: CellSize) -> Self {
         let buffer = POOLS.with_borrow_mut(|pools| pools[size as usize].pop());

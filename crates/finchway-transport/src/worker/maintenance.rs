@@ -10,6 +10,7 @@ use std::{
 };
 
 use finchway_protocol::{
+    cell::Cell,
     reason::{ResetReason, TeardownReason},
     stream::{ACKNOWLEDGEMENT_DELAY, ACKNOWLEDGEMENT_THRESHOLD},
 };
@@ -93,6 +94,7 @@ impl Worker {
         self.timer.was_active =
             mem::replace(&mut self.timer.relayed_bytes, relayed_bytes) != relayed_bytes;
         self.flush_deferred_links();
+        Cell::release_pooled_buffers();
         self.enforce_memory_limit();
         self.publish_statistics(TICK + lateness, lateness - slack);
         self.history.flush_records();
