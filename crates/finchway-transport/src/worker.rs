@@ -34,6 +34,7 @@ use std::{
     collections::BTreeSet,
     io,
     sync::Arc,
+    thread,
     time::{Duration, Instant},
 };
 
@@ -64,6 +65,8 @@ const IO_BUFFER_SIZE: usize = 128 * 1024;
 
 const MAX_EVENTS_PER_ITERATION: usize = 1024;
 
+const EVENT_BATCH_DURATION: Duration = Duration::from_micros(500);
+
 /// Work for a worker from another thread. The two per-cell commands need no allocation.
 pub(crate) enum Command {
     Call(Box<dyn FnOnce(&mut Worker) + Send>),
@@ -86,6 +89,7 @@ pub(crate) struct Worker {
     index: usize,
     shared: Arc<Shared>,
     is_stopped: bool,
+    is_batching_events: bool,
     /// Refreshed after waiting and after each write.
     now: Instant,
 
@@ -130,6 +134,7 @@ impl Worker {
         Ok(Self {
             index,
             is_stopped: false,
+            is_batching_events: false,
             now,
             sockets: Sockets::new(poll),
             gate: WriteGate::new(shared.uplink.clone()),
@@ -159,6 +164,9 @@ impl Worker {
         let mut commands = Vec::new();
         let mut wake_at = self.now;
         while !self.is_stopped {
+            if self.is_batching_events && wake_at > self.now {
+                thread::sleep(EVENT_BATCH_DURATION);
+            }
             self.sockets.wait_for_events(&mut events, wake_at);
             self.now = Instant::now();
             self.memory.synchronize_with(&self.shared.memory);

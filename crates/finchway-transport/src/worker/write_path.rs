@@ -28,6 +28,10 @@ const MIN_DESTINATION_WRITE: usize = 1448;
 /// The event loop's timer resolution.
 const YIELD_DURATION: Duration = Duration::from_millis(1);
 
+/// While a pacer of 400 Mbit/s or more is the limit, waking for each packet would take a tenth of
+/// the CPU time.
+const MIN_BATCHING_RATE: u64 = 50_000_000;
+
 #[derive(Clone, Copy)]
 pub(super) enum FlowOwner {
     /// A link's control frames, or the data for a destination.
@@ -50,8 +54,11 @@ impl Worker {
         self.scheduler
             .promote_overdue_flows(self.shard_rate, self.now);
 
+        let continue_at = self.write_selected_sockets().err();
+        self.is_batching_events =
+            continue_at > Some(self.now) && self.gate.get_rate() >= MIN_BATCHING_RATE;
         let timeouts = [
-            self.write_selected_sockets().err(),
+            continue_at,
             self.gate.get_next_timeout(),
             self.sockets
                 .get_first_retry_timer()
