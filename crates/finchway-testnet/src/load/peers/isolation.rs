@@ -15,7 +15,7 @@ pub fn start_isolated(start_relay: impl FnOnce() -> Result<()>) -> Result<()> {
     let cpus: Vec<_> = (0..CpuSet::count())
         .filter(|&cpu| affinity.is_set(cpu) == Ok(true))
         .collect();
-    let own_count = cpus.len() - cpus.len().div_ceil(4);
+    let own_count = cpus.len() - (cpus.len() / 4).max(1);
     set_affinity(CALLING_THREAD, &cpus[own_count..])?;
     start_relay()?;
     for entry in fs::read_dir("/proc/self/task")? {
