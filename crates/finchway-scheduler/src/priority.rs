@@ -27,6 +27,10 @@ type Micros = u64;
 /// floor's wait, so the floor acts only when priority withholds service.
 const ROUND_DURATION: Duration = Duration::from_millis(170);
 
+/// A turn that is large enough to delay the floor is this part of a quantum, which saves writes.
+/// Turns stay within two retransmission timeouts: each one halves an idle socket's congestion window.
+const LONG_TURN_PERCENT: usize = 165;
+
 /// How far behind the first interactive flow another may be, and still share a write.
 const MAX_DEADLINE_ADVANCE: Micros = 100_000;
 
@@ -202,10 +206,10 @@ impl<T: Copy> Scheduler<T> {
             }
             Rank::Floor(_) | Rank::Baseline(_) => true,
         };
-        // Two rounds' bytes at once halve the writes, if the floor then waits for two rounds.
-        let is_double =
-            matches!(rank, Rank::VirtualTime(_)) && floor::compute_delay(2 * quantum) > 0;
-        let turn_bytes = if is_double { 2 * quantum } else { quantum };
+        let long_turn_bytes = quantum * LONG_TURN_PERCENT / 100;
+        let is_long =
+            matches!(rank, Rank::VirtualTime(_)) && floor::compute_delay(long_turn_bytes) > 0;
+        let turn_bytes = if is_long { long_turn_bytes } else { quantum };
         (is_due && rank.get_urgency() <= urgency).then_some((flow.owner, turn_bytes))
     }
 

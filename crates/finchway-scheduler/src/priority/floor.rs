@@ -11,7 +11,7 @@ const PROMOTION_WAIT: Micros = 250_000;
 /// each promotion costs a write. The delay runs from the flow's last output and not from its input,
 /// so the delays of several hops do not add up.
 const LARGE_SERVICE_BYTES: usize = 8 * 1024;
-const LARGE_SERVICE_DELAY: Micros = 275_000;
+const LARGE_SERVICE_DELAY: Micros = 225_000;
 
 /// This long after its promotion, a flow may pass interactive flows too.
 const ESCALATION_WAIT: Micros = 100_000;
