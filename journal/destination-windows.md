@@ -63,5 +63,42 @@ symmetric 13 Mbit/s link; most `wake-all` runs overloaded the delay line.
 | The same, from the first read on | 84 to 194, and once 3,003 (6 runs) | 1,083 to 1,630 | No drops |
 | **Set back after each read** | 80 to 106 in 3 runs, 746 to 5,478 in 6 | 818, 922 | |
 
-None is good everywhere. We kept the last, because it alone keeps the progress promise on an exit whose downlink is faster
-than its uplink. An exit with a slow, symmetric link needs one budget over all destination windows, which is not built.
+None is good everywhere. We kept the last for a while, because it alone kept the progress promise on an exit whose
+downlink is faster than its uplink.
+
+## One budget over all windows
+
+All five variants limited each socket by itself, and none touched the cause. A full buffer admits what is read from it, so
+every read comes back as a burst. Reads were 24 to 40 KiB, which is 15 to 25 ms of a 13 Mbit/s link, at random times and at
+95% load. That is a textbook queue, whatever the windows are.
+
+Each row adds to the one above it. Single 15 s runs, two at a time on 4 vCPUs. `exit-downlink` has a symmetric 20 Mbit/s
+exit, a near and a distant server, and long and short downloads.
+
+| Change | Scenario 101: added p99, ms | Exit's uplink use, % | `exit-downlink`: added p99, ms | Use, % |
+|---|--:|--:|--:|--:|
+| Before (`6417650`) | 209 | 84 | 125 | 68 |
+| Reads of 2 ms or 6 KiB; locked buffers that grow out of a budget | 79 | 77 | 97 | 81 |
+| Read early when the budget has room | 72 | 79 | 42 | 88 |
+| Shrink the windows of slow streams | 53 | 86 | 49 | 86 |
+| **Budget net of headers; grow only on underrun; unlock between reads** (`7579e51`) | 38 | 95 | 48 | 87 |
+
+A round trip crosses the exit's downlink twice, so the added p99 is about twice that FIFO's p99 (15 and 20 ms).
+`typing-burst` went from 57-100 ms to 25-30 ms, with one run at 73; a more punctual delay line has a share in that.
+
+What we learned about the kernel (Linux 7.3):
+
+- **Small reads do not give small window updates.** The kernel merges queued segments and frees them together. `ss` showed
+  4,000 unread bytes holding 24,096 of the buffer. We had planned windows that only grow, and this is why they also shrink.
+- **A locked buffer drops segments,** and a sender whose segment is dropped at a zero window backs off exponentially. A
+  window scale of 7 in place of 10 made drops rare (0 to 2 in 25 s, against 625 in an earlier scenario), probably because
+  each advertised window is rounded up to the scale. Locking the buffer only during reads removed them: autotuning runs in
+  `read`, and an unlocked buffer grows by the overflow.
+- **`SO_RCVLOWAT` enlarges a buffer** up to `tcp_rmem`, as autotuning does. So one mechanism covers all window sizes, and the
+  three special cases for nearby peers are gone.
+- **Nothing raises `rcv_ssthresh` but arriving data.** We first gave new connections a 4 KiB window while the budget was empty.
+  Their first 3 kB response then took an extra round trip even 20 s later, which raised the idle p99 and so flattered the
+  added p99. With 4, 8 and 16 KiB, `typing-burst` added 73 and 27, 25 and 27, and 28 and 26 ms. `78d6ac7` removed it.
+
+Not built: spacing out connections. It would shorten the 1 to 2 s for which 53 downloads that start at once fill a 13 Mbit/s
+downlink, but it would also limit a relay that has not yet measured its link to about 150 connections a second.
