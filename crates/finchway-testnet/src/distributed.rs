@@ -7,6 +7,8 @@
 mod barrier;
 mod machine_list;
 mod merge;
+mod outage;
+mod recover;
 mod share;
 
 use std::net::UdpSocket;
@@ -21,6 +23,7 @@ use crate::scenario::Scenario;
 pub use barrier::Barrier;
 pub use machine_list::MachineList;
 pub use merge::{MergeArguments, merge_shares};
+pub use recover::{RecoverArguments, recover_share, remove_manifest, write_manifest};
 pub use share::write_share;
 
 #[derive(Debug, clap::Args)]

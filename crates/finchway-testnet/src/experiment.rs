@@ -10,9 +10,9 @@ use finchway_protocol::identity::IdentityKey;
 use finchway_scheduler::SchedulerKind;
 use serde::{Deserialize, Serialize};
 
-use crate::distributed::{Barrier, Placement};
+use crate::distributed::{Barrier, Placement, write_manifest};
 use crate::network::Network;
-use crate::records::{CapacityRecords, DelayLineRecords, Records};
+use crate::records::{CapacityRecords, DelayLineRecords, MachineRecords, Records, TunnelRecords};
 use crate::scenario::{NodeKind, Scenario};
 use crate::system::{self, System};
 use crate::timeline::{Clock, Timeline};
@@ -76,6 +76,9 @@ impl Experiment {
         let clock = Clock {
             start: Instant::now(),
         };
+        if let Some(machine_index) = network.get_machine_index() {
+            write_manifest(self, machine_index, clock, node_directory)?;
+        }
         let mut records = thread::scope(|scope| {
             let queues =
                 scope.spawn(|| monitor::sample_queues(network, clock, timeline.loaded.end));
@@ -98,14 +101,17 @@ impl Experiment {
                 ))
             });
             let faults = fault::inject_faults(self, network, &mut daemons, clock)?;
-            let [delay_line, tunnel] = join_thread(emulation)?;
+            let (delay_line, tunnel) = join_thread(emulation)?;
             anyhow::Ok(Records {
                 workloads: join_thread(workloads)?,
                 queues: join_thread(queues)?,
                 processes: join_thread(processes),
                 delay_line,
-                tunnel,
-                machines: vec![join_thread(machine)?],
+                machines: vec![MachineRecords {
+                    index: network.get_machine_index().unwrap_or_default(),
+                    tunnel,
+                    ..join_thread(machine)?
+                }],
                 ready_times: system::collect_ready_times(&daemons),
                 capacity: CapacityRecords {
                     samples: relay_samples.map(join_thread).unwrap_or_default(),
@@ -158,12 +164,12 @@ impl Experiment {
         network: &Network,
         timeline: &Timeline,
         clock: Clock,
-    ) -> Result<[DelayLineRecords; 2]> {
+    ) -> Result<(DelayLineRecords, TunnelRecords)> {
         let take_records = || {
-            [
+            (
                 network.take_delay_line_records(),
-                network.take_tunnel_records(),
-            ]
+                network.take_tunnel_records(clock),
+            )
         };
         clock.block_until(timeline.loaded.start);
         take_records();

@@ -22,6 +22,8 @@ pub struct FaultRecord {
     pub kind: FaultKind,
     pub node: String,
     pub peer: Option<String>,
+    /// Present if this is one node's part of a [`MachineOutage`](crate::records::MachineOutage).
+    pub machine_index: Option<usize>,
     pub period: Range<Duration>,
 }
 

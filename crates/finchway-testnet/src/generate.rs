@@ -83,6 +83,9 @@ pub struct GenerateArguments {
     /// Kills this share of the machines under load, then pauses as many, then cuts off as many
     #[arg(long, value_name = "PERCENT", value_parser = parse_count(1, 30))]
     machine_failures: Option<usize>,
+    /// Expects you to kill, pause or cut off real machines under load
+    #[arg(long, conflicts_with = "machine_failures")]
+    external_failures: bool,
 }
 
 pub fn print_generated_scenario(arguments: &GenerateArguments) -> Result<()> {
@@ -113,7 +116,10 @@ fn generate_scenario(arguments: &GenerateArguments) -> Scenario {
     );
     scenario.nodes.extend(split_by_region(&server));
     add_clients(&mut scenario, arguments);
-    if arguments.machine_failures.is_none() {
+    scenario.external_machine_faults = arguments.external_failures;
+    if arguments.machine_failures.is_some() || arguments.external_failures {
+        scenario.phases.loaded = from_seconds(60.0);
+    } else {
         add_fetches(&mut scenario, arguments);
     }
     add_faults(&mut scenario, arguments);
@@ -240,7 +246,6 @@ fn add_faults(scenario: &mut Scenario, arguments: &GenerateArguments) {
                 percent: percent as f64,
                 duration: (!kind.ends_process()).then(|| from_seconds(10.0)),
             }));
-        scenario.phases.loaded = from_seconds(60.0);
     }
 }
 
@@ -320,6 +325,7 @@ mod tests {
             rate_divisor,
             relay_uptime: from_seconds(7200.0),
             machine_failures: Some(5),
+            external_failures: false,
         });
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, toml::to_string(&scenario).unwrap()).unwrap();

@@ -25,9 +25,12 @@ use self::{
     topology::Topology,
 };
 pub use self::{
-    paths::trace_flows,
-    summary::{HISTORY_FILE_NAME, NodeHistory, collect_histories},
+    disruption::FlowName,
+    exclusion::exclude_periods,
+    paths::FlowPaths,
+    summary::{HISTORY_FILE_NAME, NodeHistory, collect_histories, read_history_file},
     timing::ImpactReport,
+    topology::get_backoff_end,
 };
 use crate::records::{Records, WorkloadRecords};
 

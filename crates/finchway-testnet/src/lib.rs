@@ -25,7 +25,7 @@ pub mod timeline;
 pub mod up;
 
 pub use demo::{DemoArguments, run_demo};
-pub use distributed::{MergeArguments, merge_shares};
+pub use distributed::{MergeArguments, RecoverArguments, merge_shares, recover_share};
 pub use generate::{GenerateArguments, print_generated_scenario};
 pub use random::{RandomArguments, print_random_scenario};
 pub use run::{RunArguments, run_scenario};

@@ -21,8 +21,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 
-use crate::records::DelayLineRecords;
+use crate::records::{DelayLineRecords, TunnelRecords};
 use crate::scenario::{Change, NodeKind, Scenario};
+use crate::timeline::Clock;
 use delay_line::{DelayLine, Routes};
 pub use host::{AccessLink, Attachment, Host, Port};
 pub use namespace::Namespace;
@@ -164,11 +165,17 @@ impl Network {
     }
 
     /// Returns the tunnel's statistics since the previous call.
-    pub fn take_tunnel_records(&self) -> DelayLineRecords {
-        self.tunnel
-            .as_deref()
-            .map(Tunnel::take_records)
-            .unwrap_or_default()
+    pub fn take_tunnel_records(&self, clock: Clock) -> TunnelRecords {
+        let records = self
+            .tunnel
+            .as_ref()
+            .map(|tunnel| tunnel.take_records(clock));
+        records.unwrap_or_default()
+    }
+
+    /// Returns `None` in a run without `--machines`.
+    pub fn get_machine_index(&self) -> Option<usize> {
+        Some(self.tunnel.as_ref()?.own_index)
     }
 
     fn install_shaping(&self, host: &Host) -> Result<()> {

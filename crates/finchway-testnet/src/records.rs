@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fault::FaultRecord;
 use crate::history::NodeHistory;
+use crate::scenario::FaultKind;
 
 /// Shorter gaps are not listed in [`WorkloadRecords::gaps`].
 pub const MIN_RECORDED_GAP: Duration = Duration::from_millis(200);
@@ -24,9 +25,10 @@ pub struct Records {
     pub queues: BTreeMap<String, QueueRecords>,
     pub processes: BTreeMap<String, ProcessRecords>,
     pub delay_line: DelayLineRecords,
-    /// The packets that arrived from other machines.
-    pub tunnel: DelayLineRecords,
     pub machines: Vec<MachineRecords>,
+    /// The machines that were killed, of which only `histories` and `faults` remain.
+    pub recovered_machine_count: usize,
+    pub outages: Vec<MachineOutage>,
     /// After a cold start: the time until each daemon was ready.
     pub ready_times: BTreeMap<String, Duration>,
     /// The exit status and last log lines of each daemon that exited unexpectedly.
@@ -130,7 +132,7 @@ pub struct ProcessRecords {
     pub metrics: BTreeMap<String, f64>,
 }
 
-#[derive(Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct DelayLineRecords {
     pub lateness: Lateness,
     /// Packets lost to overload, as opposed to the scenario's `loss_percent`.
@@ -174,16 +176,42 @@ impl DelayLineRecords {
     }
 }
 
-#[derive(Debug, Deserialize, Serialize)]
+#[derive(Debug, Default, Deserialize, Serialize)]
 pub struct MachineRecords {
+    pub index: usize,
     pub cpu_count: usize,
     /// For each second of the run, the share of the time in which those CPUs were not idle.
     pub cpu_loads: Vec<f32>,
+    /// The part of each load in which a virtual CPU waited for its host.
+    pub steal_shares: Vec<f32>,
     pub used_memory_bytes: u64,
+    pub tunnel: TunnelRecords,
+}
+
+/// What arrived from the other machines during the loaded phase.
+#[derive(Debug, Default, Deserialize, Serialize)]
+pub struct TunnelRecords {
+    pub frames: DelayLineRecords,
+    pub silences: Vec<Silence>,
+}
+
+/// A period without a datagram from a machine. The observer's own index denotes its own pause.
+#[derive(Debug, PartialEq, Deserialize, Serialize)]
+pub struct Silence {
+    pub machine_index: usize,
+    pub period: Range<Duration>,
+}
+
+/// A failure of a whole machine that the run did not cause itself.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct MachineOutage {
+    pub machine_index: usize,
+    pub kind: FaultKind,
+    pub period: Range<Duration>,
 }
 
 /// A histogram of how late packets were released.
-#[derive(Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct Lateness {
     /// Counts by lateness in tenths of a millisecond, rounded up.
     pub counts: BTreeMap<u64, u64>,

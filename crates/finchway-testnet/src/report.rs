@@ -91,7 +91,7 @@ impl Report {
             changes: change::summarize_changes(scenario, records, &latency),
             capacity: CapacityReport::new(&records.capacity, scenario),
             network: (scenario.cold_start || experiment.machine_count.is_some())
-                .then(|| NetworkReport::new(scenario, records, history.as_ref())),
+                .then(|| NetworkReport::new(experiment, records, history.as_ref())),
             emulation: EmulationReport::new(records),
             experiment: experiment.clone(),
             latency,

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use finchway_config::{ConfigFile, TimeSpan};
 use finchway_scheduler::SchedulerKind;
 
-use crate::distributed::{MachineArguments, MachineList, write_share};
+use crate::distributed::{MachineArguments, MachineList, remove_manifest, write_share};
 use crate::experiment::Experiment;
 use crate::network::Network;
 use crate::report::publish_report;
@@ -76,6 +76,7 @@ pub fn run_scenario(arguments: RunArguments) -> Result<ExitCode> {
             return publish_report(&experiment, &records, output_directory);
         };
         let path = write_share(&experiment, machines.own_index, records, output_directory)?;
+        remove_manifest(&node_directory)?;
         writeln!(io::stdout(), "{}", path.display())?;
         Ok(ExitCode::SUCCESS)
     })

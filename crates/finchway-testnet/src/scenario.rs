@@ -39,6 +39,8 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     pub random_faults: Vec<RandomFaults>,
     pub machine_faults: Vec<MachineFault>,
+    /// Expects the operator to kill, pause or cut off machines during the loaded phase.
+    pub external_machine_faults: bool,
     /// Turns off the history checker, whose cell digests would count in a measurement of CPU time.
     pub skip_history: bool,
     /// Bounds on report values, keyed by their dotted path in `report.json`.

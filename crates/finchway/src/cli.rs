@@ -16,8 +16,8 @@ use finchway_directory::Authority;
 use finchway_relay::{Endpoint, Relay};
 use finchway_storage::load_or_create_identity_key;
 use finchway_testnet::{
-    DemoArguments, GenerateArguments, MergeArguments, RandomArguments, RunArguments, merge_shares,
-    print_generated_scenario, print_random_scenario,
+    DemoArguments, GenerateArguments, MergeArguments, RandomArguments, RecoverArguments,
+    RunArguments, merge_shares, print_generated_scenario, print_random_scenario, recover_share,
     report::{PlotArguments, print_latency_plot},
     run_demo, run_scenario,
     up::{UpArguments, run_local_network},
@@ -117,6 +117,8 @@ pub enum TestnetCommand {
     Run(RunArguments),
     /// Combine the records of a run on several machines into one checked report
     Merge(MergeArguments),
+    /// Write the records of a machine that was killed during a run on several machines
+    Recover(RecoverArguments),
     /// Print a scenario with the size and proportions of a public relay network
     Generate(GenerateArguments),
     /// Run the clients of a scenario's node that has clients_per_process
@@ -161,6 +163,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Testnet(TestnetCommand::Up(arguments)) => run_local_network(&arguments)?,
         Command::Testnet(TestnetCommand::Run(arguments)) => return run_scenario(arguments),
         Command::Testnet(TestnetCommand::Merge(arguments)) => return merge_shares(arguments),
+        Command::Testnet(TestnetCommand::Recover(arguments)) => recover_share(&arguments)?,
         Command::Testnet(TestnetCommand::Generate(arguments)) => {
             print_generated_scenario(&arguments)?
         }

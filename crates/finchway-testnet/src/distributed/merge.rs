@@ -7,6 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 
+use super::outage::record_outages;
 use super::share::{Share, read_share};
 use crate::records::{Records, WorkloadRecords};
 use crate::report::publish_report;
@@ -30,9 +31,12 @@ pub fn merge_shares(
 ) -> Result<ExitCode> {
     let Share {
         experiment,
-        records,
+        mut records,
         ..
     } = read_shares(&shares)?;
+    if experiment.scenario.external_machine_faults {
+        record_outages(&experiment, &mut records);
+    }
     fs::create_dir_all(&output_directory)
         .with_context(|| format!("cannot create {}", output_directory.display()))?;
     publish_report(&experiment, &records, &output_directory)
@@ -73,12 +77,14 @@ fn add_records(total: &mut Records, addend: Records) {
         queues,
         processes,
         delay_line,
-        tunnel,
         machines,
+        recovered_machine_count,
         ready_times,
         daemon_failures,
         faults,
         histories,
+        // Only the merged records show them.
+        outages: _,
         // A run on several machines has no emulated peers.
         capacity: _,
     } = addend;
@@ -88,7 +94,7 @@ fn add_records(total: &mut Records, addend: Records) {
     total.queues.extend(queues);
     total.processes.extend(processes);
     total.delay_line.add_records(delay_line);
-    total.tunnel.add_records(tunnel);
+    total.recovered_machine_count += recovered_machine_count;
     total.machines.extend(machines);
     total.ready_times.extend(ready_times);
     total.daemon_failures.extend(daemon_failures);

@@ -152,6 +152,7 @@ fn create_record(
         kind,
         node: node.name.clone(),
         peer,
+        machine_index: None,
         period,
     }
 }

@@ -12,7 +12,7 @@ use finchway_transport::history::StreamChange;
 use super::{
     exclusion::exclude_periods,
     summary::{Change, StreamRecord},
-    topology::{Topology, get_effect_end},
+    topology::{Topology, get_backoff_end, get_effect_end},
 };
 use crate::{
     fault::{FaultRecord, NEVER},
@@ -147,12 +147,12 @@ impl Disruption<'_> {
             NEVER
         } else if self.is_at_stream_end
             && self.position == EXIT_POSITION
-            && self.fault.kind != FaultKind::Pause
+            && (self.fault.kind != FaultKind::Pause || self.fault.machine_index.is_some())
         {
             // The exit's connection to the destination survives the cut, with its retransmission backoff.
             self.recovery_time
                 .unwrap_or_default()
-                .max(get_effect_end(self.fault))
+                .max(get_backoff_end(&self.fault.period))
         } else {
             self.recovery_time.unwrap_or(get_effect_end(self.fault))
         };
@@ -295,6 +295,7 @@ impl<'a> Attachment<'a> {
         let breaks_circuit = match fault.kind {
             FaultKind::Terminate => false,
             FaultKind::ChangeAddress => true,
+            FaultKind::Cut if self.is_within_failed_machine(fault) => false,
             // A build that the fault delayed can complete afterwards, with the restarted process too.
             _ if self.completion_time > fault.period.end => false,
             kind => {
@@ -310,6 +311,13 @@ impl<'a> Attachment<'a> {
             .filter(|time| *time <= fault.period.start + MAX_TEARDOWN_DELAY);
         let delay = self.period.end.saturating_sub(start_times.max()?);
         (breaks_circuit && !is_observer_stopped).then_some(delay)
+    }
+
+    fn is_within_failed_machine(&self, fault: &FaultRecord) -> bool {
+        let parts = self.faults.iter().filter(|(_, other)| {
+            other.machine_index == fault.machine_index && other.period == fault.period
+        });
+        fault.machine_index.is_some() && parts.count() == self.path.len()
     }
 
     /// Returns when a client that left the circuit had resumed or closed the stream.

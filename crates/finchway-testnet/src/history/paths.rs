@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use finchway_transport::history::StreamChange;
+use finchway_transport::history::{ChannelName, StreamChange};
 
 use super::{
     disruption::{FlowName, LoadIndex},
@@ -10,32 +10,44 @@ use super::{
 };
 use crate::records::Records;
 
-/// Returns, for each flow, the path that its stream had at `time`, and when it left that path.
-pub fn trace_flows(
-    records: &Records,
-    time: Duration,
-) -> HashMap<FlowName<'_>, (Vec<&str>, Duration)> {
-    let (topology, load) = (Topology::new(records), LoadIndex::new(records));
-    let mut paths = HashMap::new();
-    for (node, history) in &records.histories {
-        paths.extend(history.streams.iter().filter_map(|stream| {
-            let mut attachments = stream
-                .changes
-                .iter()
-                .filter_map(|change| match change.kind {
+pub struct FlowPaths<'a> {
+    topology: Topology<'a>,
+    /// When each flow's stream attached to which of its client's channels, in order.
+    attachments: HashMap<FlowName<'a>, Vec<(Duration, ChannelName)>>,
+}
+
+impl<'a> FlowPaths<'a> {
+    pub fn new(records: &'a Records) -> Self {
+        let load = LoadIndex::new(records);
+        let mut attachments = HashMap::new();
+        for (node, history) in &records.histories {
+            attachments.extend(history.streams.iter().filter_map(|stream| {
+                let changes = stream.changes.iter();
+                let stream_attachments = changes.filter_map(|change| match change.kind {
                     StreamChange::Attached { channel, .. } => Some((change.time, channel)),
                     _ => None,
                 });
-            let (_, channel) = attachments
-                .clone()
-                .rfind(|attachment| attachment.0 <= time)?;
-            let next_attachment = attachments.find(|attachment| attachment.0 > time);
-            let end_time = next_attachment.map_or(Duration::MAX, |attachment| attachment.0);
-            Some((
-                load.find_flow(node, stream)?,
-                (topology.trace_path(channel, true), end_time),
-            ))
-        }));
+                Some((load.find_flow(node, stream)?, stream_attachments.collect()))
+            }));
+        }
+        Self {
+            topology: Topology::new(records),
+            attachments,
+        }
     }
-    paths
+
+    /// Returns the nodes that `flow` crossed at `time`, from its client on, and when it left them.
+    pub fn find_path(
+        &self,
+        flow: FlowName<'a>,
+        time: Duration,
+    ) -> Option<(Vec<&'a str>, Duration)> {
+        let attachments = self.attachments.get(&flow)?;
+        let (earlier, later) =
+            attachments.split_at(attachments.partition_point(|attachment| attachment.0 <= time));
+        Some((
+            self.topology.trace_path(earlier.last()?.1, true),
+            later.first().map_or(Duration::MAX, |next| next.0),
+        ))
+    }
 }

@@ -5,6 +5,7 @@ use std::{
     fs::File,
     io::{BufRead, BufReader, Read},
     ops::Range,
+    path::Path,
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -106,18 +107,25 @@ pub fn collect_histories(
         .filter(|node| node.config.contains_key("history_file"));
     let histories = recording_nodes.map(|node| {
         let path = node.directory.join(HISTORY_FILE_NAME);
-        let read_file = || {
-            // The daemon still appends, so a read after the end could return the tail of a line.
-            let file = File::open(&path)?;
-            let length = file.metadata()?.len();
-            NodeHistory::read(BufReader::new(file.take(length)), start_unix_time, end_time)
-        };
-        Ok((
-            node.name.clone(),
-            read_file().with_context(|| format!("cannot read {}", path.display()))?,
-        ))
+        let history = read_history_file(&path, start_unix_time, end_time)?;
+        Ok((node.name.clone(), history))
     });
     histories.collect()
+}
+
+/// Converts the file's times to offsets from `start_unix_time`.
+pub fn read_history_file(
+    path: &Path,
+    start_unix_time: Duration,
+    end_time: Duration,
+) -> Result<NodeHistory> {
+    let read_file = || {
+        // The daemon still appends, so a read after the end could return the tail of a line.
+        let file = File::open(path)?;
+        let length = file.metadata()?.len();
+        NodeHistory::read(BufReader::new(file.take(length)), start_unix_time, end_time)
+    };
+    read_file().with_context(|| format!("cannot read {}", path.display()))
 }
 
 impl NodeHistory {

@@ -49,6 +49,7 @@ fn load_edited_records(edited_node: &str, edit_record: impl Fn(&mut Record)) -> 
     }
     let period = Duration::from_secs(4)..Duration::from_secs(10);
     records.faults.push(FaultRecord {
+        machine_index: None,
         kind: FaultKind::Pause,
         node: "middle0".to_owned(),
         peer: None,
@@ -197,6 +198,7 @@ fn wait_of_a_client_that_is_killed_while_detached_counts_until_the_kill() {
             }
         }
         records.faults.push(FaultRecord {
+            machine_index: None,
             kind: FaultKind::Kill,
             node: "client0".to_owned(),
             peer: None,
@@ -257,6 +259,7 @@ fn stall_that_outlasts_a_survived_fault_violates_p3() {
         let mut records = load_records();
         let period = Duration::from_secs(9)..Duration::from_millis(9200);
         records.faults.push(FaultRecord {
+            machine_index: None,
             node: "guard0".to_owned(),
             period,
             ..records.faults[0].clone()

@@ -25,6 +25,8 @@ const POSITION_NAMES: [&str; 5] = ["client", "guard", "middle", "exit", "endpoin
 /// A pause of 2 s must tear nothing down. The margin covers the injector's own delay.
 const TOLERATED_PAUSE: Duration = Duration::from_millis(2050);
 
+const MAX_LISTED_TEARDOWNS: usize = 10;
+
 /// What the faults did to the streams that they hit.
 #[derive(Debug, Default, Serialize)]
 pub struct FaultTiming {
@@ -52,6 +54,8 @@ pub struct ImpactReport {
 pub struct LinkTiming {
     /// Links that were declared dead or closed under their circuits.
     pub false_teardown_count: usize,
+    /// Locates some of them in the history files.
+    pub false_teardowns: Vec<String>,
     pub write_wait: WorstCase,
     /// From a circuit request to its acceptance.
     pub admission_delay: WorstCase,
@@ -174,15 +178,17 @@ impl ImpactReport {
 impl LinkTiming {
     pub fn new(topology: &Topology) -> Self {
         let mut timing = Self::default();
-        let (mut refusal_delays, mut failed_links) = (Vec::new(), HashSet::new());
+        let (mut refusal_delays, mut failed_links) = (Vec::new(), BTreeMap::new());
         for end @ ChannelEnd { node, record } in topology.iter_channel_ends() {
             let is_undisturbed = |period: &Range<Duration>| {
                 topology
                     .list_faults_on_link(record.name.link, period)
                     .is_empty()
             };
-            let describe_context =
-                |time: Duration| format!("{:?} at {node}, at {time:.3?}", record.name);
+            let describe_context = |time: Duration| {
+                let peer = topology.get_opposite_end(end).map_or("?", |peer| peer.node);
+                format!("{:?} at {node} toward {peer}, at {time:.3?}", record.name)
+            };
             for wait in record.waits.iter().filter(|wait| is_undisturbed(wait)) {
                 timing
                     .write_wait
@@ -207,12 +213,22 @@ impl LinkTiming {
                 }
                 _ => {}
             }
-            if is_false_teardown(topology, end) {
-                failed_links.insert(record.name.link);
+            if let Some(teardown) = record.teardown
+                && is_false_teardown(topology, end)
+            {
+                let context = describe_context(teardown.time);
+                failed_links.insert(
+                    record.name.link,
+                    format!("{:?} of {context}", teardown.reason),
+                );
             }
         }
         Self {
             false_teardown_count: failed_links.len(),
+            false_teardowns: failed_links
+                .into_values()
+                .take(MAX_LISTED_TEARDOWNS)
+                .collect(),
             refusal_count: refusal_delays.len(),
             refusal_delay_p99_ms: Distribution::from_iter(refusal_delays).p99.max(0.0),
             ..timing

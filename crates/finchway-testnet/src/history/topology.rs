@@ -11,6 +11,8 @@ use crate::{
     scenario::FaultKind,
 };
 
+const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(300);
+
 pub struct Topology<'a> {
     /// Keyed by name and [`ChannelRecord::is_outbound`].
     channels: HashMap<(ChannelName, bool), ChannelEnd<'a>>,
@@ -166,10 +168,14 @@ impl<'a> Topology<'a> {
     }
 }
 
+/// Like [`get_effect_end`], for a plain TCP connection, which survives a cut of any `period`.
+pub fn get_backoff_end(period: &Range<Duration>) -> Duration {
+    period.end + (period.end - period.start) + MIN_RETRANSMISSION_TIMEOUT
+}
+
 /// Returns when a link that survives `fault` carries data again at the latest. TCP doubles its
 /// retransmission timeout, so it can stay silent after a cut for as long as the cut lasted.
 pub fn get_effect_end(fault: &FaultRecord) -> Duration {
-    const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(300);
     const MAX_SURVIVED_DURATION: Duration = Duration::from_secs(4);
 
     let duration = match fault.kind {

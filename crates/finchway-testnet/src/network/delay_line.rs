@@ -140,17 +140,26 @@ impl Routes {
     /// Fails if the emulation drops `frame`. A frame without a route is discarded, as by a router.
     fn send_frame(&self, socket: &OwnedFd, frame: &[u8]) -> Result<()> {
         let [_, destination] = read_addresses(frame).context("the frame has no IPv4 header")?;
-        let node_index = get_node_index(destination);
-        match (self.interfaces.get(node_index), &self.tunnel) {
-            (Some(Some(interface)), _) => {
-                sendto(socket.as_raw_fd(), frame, interface, MsgFlags::empty())?;
-            }
-            (Some(None), Some(tunnel)) => {
-                tunnel.send_frame(frame, node_index)?;
-            }
-            _ => {}
+        if let Some(Some(interface)) = self.interfaces.get(get_node_index(destination)) {
+            sendto(socket.as_raw_fd(), frame, interface, MsgFlags::empty())?;
         }
         Ok(())
+    }
+
+    /// A frame for another machine waits there, and any other in `queue`.
+    fn delay_frame(&self, queue: &mut DelayQueue, frame: &[u8], arrival_time: Duration) {
+        if let Some(addresses) = read_addresses(frame)
+            && let Some(due_time) = queue.draw_due_time(addresses, arrival_time)
+        {
+            let node_index = get_node_index(addresses[1]);
+            match &self.tunnel {
+                Some(tunnel) if tunnel.is_remote(node_index) => {
+                    let result = tunnel.send_frame(frame, node_index, due_time);
+                    queue.records.drop_count += u64::from(result.is_err());
+                }
+                _ => queue.push_frame(frame, due_time),
+            }
+        }
     }
 }
 
@@ -168,16 +177,12 @@ fn spawn_thread(
     Ok(())
 }
 
-/// The sending machine has already delayed these frames.
 fn deliver_tunneled_frames(socket: &OwnedFd, routes: &Weak<Routes>) -> Result<()> {
-    let mut buffer = [0; MAX_FRAME_BYTES];
     while let Some(routes) = routes.upgrade()
         && let Some(tunnel) = &routes.tunnel
     {
-        if let Some(frame) = tunnel.receive_frame(&mut buffer)?
-            && routes.send_frame(socket, frame).is_err()
-        {
-            tunnel.record_drop();
+        if !tunnel.deliver_frames(|frame| routes.send_frame(socket, frame).is_ok())? {
+            thread::sleep(MAX_SLEEP);
         }
     }
     Ok(())
@@ -224,7 +229,8 @@ fn forward_frames(
     while Arc::strong_count(shared_queue) > 1 {
         let mut queue = shared_queue.lock();
         let read_result = (0..MAX_READS_PER_ITERATION).try_for_each(|_| {
-            read_frame(socket, &mut frame_buffer, &mut control_buffer, &mut queue)
+            read_frame(socket, &mut frame_buffer, &mut control_buffer)
+                .map(|(frame, arrival_time)| routes.delay_frame(&mut queue, frame, arrival_time))
         });
         // The socket can have overflowed only if it holds more frames than one iteration reads.
         if read_result.is_ok() {
@@ -262,12 +268,12 @@ fn wait_for_frame(socket: &OwnedFd, next_due_time: Option<Duration>) -> Result<(
     }
 }
 
-fn read_frame(
+/// Returns the frame with its arrival time.
+fn read_frame<'a>(
     socket: &OwnedFd,
-    frame_buffer: &mut [u8],
+    frame_buffer: &'a mut [u8],
     control_buffer: &mut [u8],
-    queue: &mut DelayQueue,
-) -> nix::Result<()> {
+) -> nix::Result<(&'a [u8], Duration)> {
     let mut slices = [IoSliceMut::new(frame_buffer)];
     let message = recvmsg::<()>(
         socket.as_raw_fd(),
@@ -282,9 +288,5 @@ fn read_frame(
         }
     }
     let frame_length = message.bytes;
-    let frame = &frame_buffer[..frame_length];
-    if let Some(addresses) = read_addresses(frame) {
-        queue.push_frame(addresses, frame, arrival_time);
-    }
-    Ok(())
+    Ok((&frame_buffer[..frame_length], arrival_time))
 }

@@ -51,7 +51,12 @@ impl DelayQueue {
         self.sources.entry(source).or_default().impairment = impairment;
     }
 
-    pub fn push_frame(&mut self, addresses: [Ipv4Addr; 2], frame: &[u8], arrival_time: Duration) {
+    /// Returns `None` if the frame is lost.
+    pub fn draw_due_time(
+        &mut self,
+        addresses: [Ipv4Addr; 2],
+        arrival_time: Duration,
+    ) -> Option<Duration> {
         let source = self.sources.entry(addresses[0]).or_default();
         let Impairment {
             delay,
@@ -59,12 +64,16 @@ impl DelayQueue {
             loss_percent,
         } = source.impairment;
         if self.rng.random_bool(loss_percent / 100.0) {
-            return;
+            return None;
         }
         let due_time = arrival_time + delay + jitter.mul_f64(self.rng.random());
         source.last_due_time = source.last_due_time.max(due_time);
+        Some(source.last_due_time + self.regions.get_delay(addresses))
+    }
+
+    pub fn push_frame(&mut self, frame: &[u8], due_time: Duration) {
         self.frames.push(Reverse((
-            source.last_due_time + self.regions.get_delay(addresses),
+            due_time,
             self.next_sequence_number,
             frame.to_vec(),
         )));
@@ -100,7 +109,9 @@ mod tests {
             loss_percent,
         };
         for number in 0..10_000_u16 {
-            queue.push_frame([SOURCE; 2], &number.to_be_bytes(), Duration::ZERO);
+            if let Some(due_time) = queue.draw_due_time([SOURCE; 2], Duration::ZERO) {
+                queue.push_frame(&number.to_be_bytes(), due_time);
+            }
         }
         queue
     }

@@ -1,30 +1,34 @@
 //! Carries the emulated network's frames between machines, one in each UDP datagram.
 //!
-//! Unlike a kernel tunnel, it needs no privilege and leaves nothing behind. Each datagram has a
-//! sequence number and a timestamp, so that a run can report what the real network added.
+//! Unlike a kernel tunnel, it needs no privilege and leaves nothing behind. A frame leaves at once
+//! with its due time, and spends its emulated delay on the receiving machine. The real network's
+//! jitter therefore reaches the daemons only where it exceeds that delay.
+
+mod arrivals;
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Buf;
 use parking_lot::Mutex;
 use socket2::SockRef;
 
+use super::delay_queue::DelayQueue;
 use super::frame::{self, MAX_FRAME_BYTES, SOCKET_BUFFER_BYTES};
 use crate::distributed::Placement;
-use crate::records::DelayLineRecords;
+use crate::records::TunnelRecords;
+use crate::timeline::Clock;
+use arrivals::Arrivals;
 
-/// Bounds how long the receiving thread outlives the network.
-const RECEIVE_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_READS_PER_ITERATION: usize = 64;
 
 pub struct Tunnel {
     socket: UdpSocket,
     peers: Vec<Peer>,
-    own_index: usize,
-    start_time: Instant,
-    statistics: Mutex<Statistics>,
+    pub(super) own_index: usize,
+    receiver: Mutex<Receiver>,
 }
 
 struct Peer {
@@ -32,20 +36,11 @@ struct Peer {
     sent_count: AtomicU64,
 }
 
-/// What has arrived since the last call to [`Tunnel::take_records`].
-struct Statistics {
-    /// By machine index.
-    senders: Vec<Option<Arrivals>>,
-    records: DelayLineRecords,
-}
-
-#[derive(Clone, Copy)]
-struct Arrivals {
-    count: u64,
-    min_sequence_number: u64,
-    max_sequence_number: u64,
-    /// Includes the offset between the two clocks, which cancels out of the lateness.
-    min_transit_us: i64,
+struct Receiver {
+    /// By machine index. This machine's entry follows the calls to [`Tunnel::deliver_frames`].
+    senders: Vec<Arrivals>,
+    queue: DelayQueue,
+    buffer: Vec<u8>,
 }
 
 impl Tunnel {
@@ -55,7 +50,7 @@ impl Tunnel {
         addresses: Vec<SocketAddr>,
         own_index: usize,
     ) -> io::Result<Self> {
-        socket.set_read_timeout(Some(RECEIVE_TIMEOUT))?;
+        socket.set_nonblocking(true)?;
         SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
         SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
         let create_peer = |address| Peer {
@@ -64,10 +59,13 @@ impl Tunnel {
         };
         Ok(Self {
             socket,
-            statistics: Mutex::new(Statistics::new(addresses.len())),
+            receiver: Mutex::new(Receiver {
+                senders: vec![Arrivals::default(); addresses.len()],
+                queue: DelayQueue::new(0, Default::default()),
+                buffer: vec![0; MAX_FRAME_BYTES],
+            }),
             peers: addresses.into_iter().map(create_peer).collect(),
             own_index,
-            start_time: Instant::now(),
         })
     }
 
@@ -75,66 +73,81 @@ impl Tunnel {
         self.get_machine_index(node_index) != self.own_index
     }
 
-    /// Sends `frame` to the machine of the node at `node_index`, without blocking.
-    pub(super) fn send_frame(&self, frame: &[u8], node_index: usize) -> io::Result<usize> {
+    /// Sends `frame` to the machine of the node at `node_index`. `due_time` is a Unix time.
+    pub(super) fn send_frame(
+        &self,
+        frame: &[u8],
+        node_index: usize,
+        due_time: Duration,
+    ) -> io::Result<usize> {
         let peer = &self.peers[self.get_machine_index(node_index)];
         let header = [
-            peer.sent_count
-                .fetch_add(1, Ordering::Relaxed)
-                .to_be_bytes(),
-            self.get_time_us().to_be_bytes(),
+            peer.sent_count.fetch_add(1, Ordering::Relaxed),
+            get_unix_time().as_micros() as u64,
+            due_time.as_micros() as u64,
         ];
-        SockRef::from(&self.socket).send_to_vectored_with_flags(
-            &[header.as_flattened(), frame].map(IoSlice::new),
+        SockRef::from(&self.socket).send_to_vectored(
+            &[header.map(u64::to_be_bytes).as_flattened(), frame].map(IoSlice::new),
             &peer.address.into(),
-            nix::libc::MSG_DONTWAIT,
         )
     }
 
-    /// Returns `None` after a timeout, and for a datagram that is not a frame from its source
-    /// node's machine.
-    pub(super) fn receive_frame<'a>(
+    /// Reads some datagrams, and passes the frames that are due to `deliver_frame`, which returns
+    /// `false` for a drop. Returns whether more datagrams may be waiting.
+    pub(super) fn deliver_frames(
         &self,
-        buffer: &'a mut [u8; MAX_FRAME_BYTES],
-    ) -> io::Result<Option<&'a [u8]>> {
-        match self.socket.recv_from(buffer) {
-            Ok((length, sender)) => Ok(self.decode_datagram(&buffer[..length], sender)),
-            Err(error)
-                if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) =>
-            {
-                Ok(None)
-            }
-            Err(error) => Err(error),
+        mut deliver_frame: impl FnMut(&[u8]) -> bool,
+    ) -> io::Result<bool> {
+        let receiver = &mut *self.receiver.lock();
+        receiver.senders[self.own_index].record_activity(get_unix_time());
+        let read_result = (0..MAX_READS_PER_ITERATION).try_for_each(|_| {
+            let (length, sender) = self.socket.recv_from(&mut receiver.buffer)?;
+            self.queue_datagram(receiver, length, sender);
+            io::Result::Ok(())
+        });
+        while let Some(frame) = receiver.queue.pop_due_frame(get_unix_time()) {
+            receiver.queue.records.drop_count += u64::from(!deliver_frame(&frame));
+        }
+        match read_result {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(false),
+            result => result.map(|()| true),
         }
     }
 
-    /// Counts a received frame that could not be delivered.
-    pub(super) fn record_drop(&self) {
-        self.statistics.lock().records.drop_count += 1;
+    /// Returns what has arrived since the previous call, with times converted to `clock`.
+    pub fn take_records(&self, clock: Clock) -> TunnelRecords {
+        let receiver = &mut *self.receiver.lock();
+        let now = get_unix_time();
+        let mut records = TunnelRecords {
+            frames: std::mem::take(&mut receiver.queue.records),
+            silences: Vec::new(),
+        };
+        for (machine_index, arrivals) in receiver.senders.iter_mut().enumerate() {
+            arrivals.record_activity(now);
+            arrivals.move_records(&mut records, machine_index, now - clock.now());
+        }
+        records
     }
 
-    /// Returns the loss, and each frame's delay beyond the fastest from the same machine, since
-    /// the previous call.
-    pub fn take_records(&self) -> DelayLineRecords {
-        std::mem::replace(
-            &mut *self.statistics.lock(),
-            Statistics::new(self.peers.len()),
-        )
-        .into_records()
-    }
-
-    fn decode_datagram<'a>(&self, mut datagram: &'a [u8], sender: SocketAddr) -> Option<&'a [u8]> {
+    /// Ignores a datagram that is not a frame from its source node's machine.
+    fn queue_datagram(
+        &self,
+        receiver: &mut Receiver,
+        length: usize,
+        sender: SocketAddr,
+    ) -> Option<()> {
+        let mut datagram = &receiver.buffer[..length];
         let sequence_number = datagram.try_get_u64().ok()?;
-        let transit_us = self
-            .get_time_us()
-            .checked_sub(datagram.try_get_i64().ok()?)?;
+        let sent_time = Duration::from_micros(datagram.try_get_u64().ok()?);
+        let due_time = Duration::from_micros(datagram.try_get_u64().ok()?);
         let [source, _] = frame::read_addresses(datagram)?;
         let machine_index = self.get_machine_index(frame::get_node_index(source));
         (self.peers[machine_index].address == sender).then(|| {
-            self.statistics
-                .lock()
-                .record_arrival(machine_index, sequence_number, transit_us);
-            datagram
+            let arrivals = &mut receiver.senders[machine_index];
+            arrivals.record_datagram(sequence_number, sent_time, get_unix_time());
+            receiver
+                .queue
+                .push_frame(datagram, arrivals.convert_time(due_time));
         })
     }
 
@@ -144,42 +157,10 @@ impl Tunnel {
         }
         .get_machine_index(node_index)
     }
-
-    fn get_time_us(&self) -> i64 {
-        self.start_time.elapsed().as_micros() as i64
-    }
 }
 
-impl Statistics {
-    fn new(machine_count: usize) -> Self {
-        Self {
-            senders: vec![None; machine_count],
-            records: DelayLineRecords::default(),
-        }
-    }
-
-    fn record_arrival(&mut self, machine_index: usize, sequence_number: u64, transit_us: i64) {
-        let arrivals = self.senders[machine_index].get_or_insert(Arrivals {
-            count: 0,
-            min_sequence_number: sequence_number,
-            max_sequence_number: sequence_number,
-            min_transit_us: transit_us,
-        });
-        arrivals.count += 1;
-        arrivals.min_sequence_number = arrivals.min_sequence_number.min(sequence_number);
-        arrivals.max_sequence_number = arrivals.max_sequence_number.max(sequence_number);
-        arrivals.min_transit_us = arrivals.min_transit_us.min(transit_us);
-        let lateness = Duration::from_micros(transit_us.abs_diff(arrivals.min_transit_us));
-        self.records.lateness.record(lateness);
-    }
-
-    fn into_records(mut self) -> DelayLineRecords {
-        for arrivals in self.senders.into_iter().flatten() {
-            let span = arrivals.max_sequence_number - arrivals.min_sequence_number;
-            self.records.drop_count += span.saturating_sub(arrivals.count - 1);
-        }
-        self.records
-    }
+fn get_unix_time() -> Duration {
+    UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -187,19 +168,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn statistics_ignore_reordering_and_clock_offsets() {
-        let mut statistics = Statistics::new(2);
-        let arrivals = [(0, 11, -5000), (1, 0, 9000), (0, 10, -3000), (0, 14, -5000)];
-        for (machine_index, sequence_number, transit_us) in arrivals {
-            statistics.record_arrival(machine_index, sequence_number, transit_us);
-        }
-        let records = statistics.into_records();
-        assert_eq!(records.drop_count, 2);
-        assert_eq!(records.lateness.compute_p99_ms(), Some(2.0));
-    }
-
-    #[test]
-    fn frame_is_accepted_only_from_the_machine_of_its_source() {
+    fn only_a_frame_from_the_machine_of_its_source_is_delivered_when_due() {
         let sockets = [(); 3].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
         let addresses: Vec<_> = sockets
             .iter()
@@ -211,17 +180,20 @@ mod tests {
             .collect();
         // From the node at index 3, on machine 0, to the node at index 5, on machine 2.
         let frame = [&[0; 36][..], &[10, 0, 0, 4, 10, 0, 0, 6]].concat();
-        let mut buffer = [0; MAX_FRAME_BYTES];
-        for (sender_index, bytes, is_accepted) in [
-            (0, &frame[..], true),
-            (1, &frame, false),
-            (0, &frame[..9], false),
-        ] {
-            tunnels[sender_index].send_frame(bytes, 5).unwrap();
-            assert_eq!(
-                tunnels[2].receive_frame(&mut buffer).unwrap(),
-                is_accepted.then_some(bytes)
-            );
+        let start_time = get_unix_time();
+        let due_time = start_time + Duration::from_millis(50);
+        tunnels[1].send_frame(&frame, 5, start_time).unwrap();
+        tunnels[0].send_frame(&frame[..9], 5, start_time).unwrap();
+        tunnels[0].send_frame(&frame, 5, due_time).unwrap();
+        let mut delivered_frames = Vec::new();
+        while delivered_frames.is_empty() {
+            let store_frame = |frame: &[u8]| {
+                delivered_frames.push(frame.to_vec());
+                true
+            };
+            tunnels[2].deliver_frames(store_frame).unwrap();
         }
+        assert!(get_unix_time() + Duration::from_millis(1) >= due_time);
+        assert_eq!(delivered_frames, [frame]);
     }
 }

@@ -32,6 +32,8 @@ pub fn render_page(report: &Report, records: &Records) -> Result<String> {
                     h2 { "The whole network" }
                     (network::tabulate_saturation(report))
                     (network::tabulate_network(report))
+                    (network::tabulate_outages(report))
+                    @for table in network::tabulate_outliers(report) { (table) }
                 }
                 h2 { "Goodput and CPU" }
                 .grid {

@@ -1,25 +1,29 @@
 //! Results of a large network: the cold start, the machines' load, and latency by saturation.
 
+mod flows;
+mod outliers;
+
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::time::Duration;
 
 use serde::Serialize;
 
-use super::latency::{get_completion_ms, select_exchanges};
 use super::statistics::Distribution;
 use super::table::{Table, format_distribution, format_number};
 use super::{Check, Report};
-use crate::history::{HistoryReport, trace_flows};
-use crate::records::{MachineRecords, Records};
-use crate::scenario::{Node, NodeKind, Scenario, WorkloadKind};
+use crate::distributed::Placement;
+use crate::experiment::Experiment;
+use crate::fault::NEVER;
+use crate::history::{FlowPaths, HistoryReport};
+use crate::records::{DelayLineRecords, MachineOutage, MachineRecords, Records};
+use crate::scenario::{Node, NodeKind};
 use crate::timeline::Timeline;
+use flows::{ExcessLatency, FlowLatency, measure_flows};
+use outliers::Outliers;
 
 /// A relay is saturated if it has used this share of its uplink over the whole loaded phase.
 const MIN_SATURATED_PERCENT: f64 = 85.0;
-
-/// Later idle exchanges would still be in flight when the load starts, and inflate the idle p99.
-const IDLE_END_MARGIN: Duration = Duration::from_secs(1);
 
 /// The `network` object of `report.json`.
 #[derive(Debug, Serialize)]
@@ -30,6 +34,8 @@ pub struct NetworkReport {
     /// Over machines, during the loaded phase.
     pub mean_cpu_percent: Distribution,
     pub busiest_second_cpu_percent: Distribution,
+    /// The part of the CPU load in which a virtual CPU waited for its host.
+    pub mean_steal_percent: Distribution,
     pub used_memory_gib: Distribution,
     pub cpu_count: usize,
     /// What the real network between the machines added.
@@ -41,88 +47,136 @@ pub struct NetworkReport {
     /// Interactive flows that cross at least one saturated relay.
     pub saturation: ExcessLatency,
     pub by_saturated_relay_count: BTreeMap<usize, ExcessLatency>,
+    pub outliers: Outliers,
+    /// Empty without `external_machine_faults`.
+    pub outages: Vec<MachineOutage>,
 }
 
-/// Latency beyond each flow's own idle median. The percentiles of plain latency would only
-/// describe the longest paths, and hide a queue on the short ones.
-#[derive(Debug, Serialize)]
-pub struct ExcessLatency {
-    pub flow_count: usize,
-    pub idle_ms: Distribution,
-    pub loaded_ms: Distribution,
-    pub added_p99_ms: f64,
+/// What the parts of the report are computed from.
+struct RunView<'a> {
+    records: &'a Records,
+    history: Option<&'a HistoryReport>,
+    paths: FlowPaths<'a>,
+    nodes: Vec<Node>,
+    placement: Placement,
+    loaded: Range<Duration>,
+    /// The machines without an outage.
+    machines: Vec<&'a MachineRecords>,
+    /// In percent, for each shaped relay that ran throughout the loaded phase.
+    uplink_use: HashMap<String, f64>,
 }
-
-/// The latencies of one flow in the idle and in the loaded phase.
-type FlowSamples = [Vec<f64>; 2];
 
 impl NetworkReport {
-    pub fn new(scenario: &Scenario, records: &Records, history: Option<&HistoryReport>) -> Self {
-        let (nodes, loaded) = (
-            scenario.list_nodes(),
-            Timeline::new(&scenario.phases).loaded,
-        );
-        let loaded_seconds = (loaded.end - loaded.start).as_secs_f64();
-        let summarize_ready_times = |kind| {
-            let nodes = nodes.iter().filter(|node| node.group.kind == kind);
-            nodes
-                .filter_map(|node| records.ready_times.get(&node.name))
-                .map(Duration::as_secs_f64)
-                .collect()
-        };
-        let uplink_use = measure_uplink_use(&nodes, records, loaded_seconds);
-        let flows = group_flows_by_saturation(scenario, records, history, &uplink_use);
-        let machines = records.machines.iter();
-        let cpu_percents = machines
-            .clone()
-            .map(|machine| select_cpu_percents(machine, &loaded));
-        let tunnel = &records.tunnel;
+    pub fn new(
+        experiment: &Experiment,
+        records: &Records,
+        history: Option<&HistoryReport>,
+    ) -> Self {
+        let run = RunView::new(experiment, records, history);
+        let flows = measure_flows(&experiment.scenario, records, history, &run.paths);
+        let groups = run.group_by_saturation(&flows);
+        let saturated_flows = groups.range(1..).flat_map(|(_, flows)| flows).copied();
+        let mut tunnel = DelayLineRecords::default();
+        for machine in &run.machines {
+            tunnel.add_records(machine.tunnel.frames.clone());
+        }
         let packet_count = tunnel.lateness.counts.values().sum::<u64>() + tunnel.drop_count;
+        let summarize_machines = |get_value: &dyn Fn(&MachineRecords) -> f64| {
+            run.machines.iter().copied().map(get_value).collect()
+        };
         Self {
-            relay_ready_seconds: summarize_ready_times(NodeKind::Relay),
-            client_ready_seconds: summarize_ready_times(NodeKind::Client),
-            mean_cpu_percent: cpu_percents
-                .clone()
-                .map(|samples| samples.iter().sum::<f64>() / samples.len() as f64)
-                .collect(),
-            busiest_second_cpu_percent: cpu_percents
-                .map(|samples| Distribution::from_iter(samples).max)
-                .collect(),
-            used_memory_gib: machines
-                .clone()
-                .map(|machine| machine.used_memory_bytes as f64 / f64::from(1 << 30))
-                .collect(),
-            cpu_count: machines.map(|machine| machine.cpu_count).sum(),
+            relay_ready_seconds: run.summarize_ready_times(NodeKind::Relay),
+            client_ready_seconds: run.summarize_ready_times(NodeKind::Client),
+            mean_cpu_percent: summarize_machines(&|machine| {
+                compute_mean(run.select_percents(&machine.cpu_loads))
+            }),
+            busiest_second_cpu_percent: summarize_machines(&|machine| {
+                Distribution::from_iter(run.select_percents(&machine.cpu_loads)).max
+            }),
+            mean_steal_percent: summarize_machines(&|machine| {
+                compute_mean(run.select_percents(&machine.steal_shares))
+            }),
+            used_memory_gib: summarize_machines(&|machine| {
+                machine.used_memory_bytes as f64 / f64::from(1 << 30)
+            }),
+            cpu_count: records
+                .machines
+                .iter()
+                .map(|machine| machine.cpu_count)
+                .sum(),
             tunnel_lateness_p99_ms: tunnel.lateness.compute_p99_ms().unwrap_or_default(),
             tunnel_loss_percent: 100.0 * tunnel.drop_count as f64 / packet_count.max(1) as f64,
-            tunnel_packets_per_second: packet_count as f64 / loaded_seconds,
-            uplink_use_percent: summarize_by_label(&nodes, &uplink_use),
-            saturation: ExcessLatency::new(flows.range(1..).flat_map(|(_, flows)| flows)),
-            by_saturated_relay_count: flows
+            tunnel_packets_per_second: packet_count as f64
+                / (run.loaded.end - run.loaded.start).as_secs_f64(),
+            uplink_use_percent: summarize_by_label(&run.nodes, &run.uplink_use),
+            saturation: ExcessLatency::new(&Vec::from_iter(saturated_flows)),
+            by_saturated_relay_count: groups
                 .iter()
-                .map(|(&count, flows)| (count, ExcessLatency::new(flows.iter())))
+                .map(|(&count, flows)| (count, ExcessLatency::new(flows)))
                 .collect(),
+            outliers: Outliers::new(&run, &flows),
+            outages: records.outages.clone(),
         }
     }
 }
 
-impl ExcessLatency {
-    fn new<'a>(flows: impl Iterator<Item = &'a FlowSamples> + Clone) -> Self {
-        let [idle_ms, loaded_ms]: [Distribution; 2] = [0, 1].map(|phase_index| {
-            let excesses = flows.clone().flat_map(|samples| {
-                let idle_median = Distribution::from_iter(samples[0].iter().copied()).p50;
-                samples[phase_index]
-                    .iter()
-                    .map(move |latency| latency - idle_median.min(f64::MAX))
-            });
-            excesses.collect()
-        });
-        Self {
-            flow_count: flows.count(),
-            idle_ms,
-            loaded_ms,
-            added_p99_ms: loaded_ms.p99 - idle_ms.p99,
+impl<'a> RunView<'a> {
+    fn new(
+        experiment: &Experiment,
+        records: &'a Records,
+        history: Option<&'a HistoryReport>,
+    ) -> Self {
+        let nodes = experiment.scenario.list_nodes();
+        let loaded = Timeline::new(&experiment.scenario.phases).loaded;
+        let mut machines = Vec::from_iter(&records.machines);
+        for outage in &records.outages {
+            machines.retain(|machine| machine.index != outage.machine_index);
         }
+        Self {
+            records,
+            history,
+            paths: FlowPaths::new(records),
+            placement: experiment.get_placement(),
+            uplink_use: measure_uplink_use(
+                &nodes,
+                records,
+                (loaded.end - loaded.start).as_secs_f64(),
+            ),
+            nodes,
+            loaded,
+            machines,
+        }
+    }
+
+    fn summarize_ready_times(&self, kind: NodeKind) -> Distribution {
+        let nodes = self.nodes.iter().filter(|node| node.group.kind == kind);
+        nodes
+            .filter_map(|node| self.records.ready_times.get(&node.name))
+            .map(Duration::as_secs_f64)
+            .collect()
+    }
+
+    /// Converts the loaded phase's part of `shares`, which has one element for each second.
+    fn select_percents(&self, shares: &[f32]) -> Vec<f64> {
+        let shares = shares.iter().skip(self.loaded.start.as_secs() as usize);
+        shares.map(|&share| 100.0 * f64::from(share)).collect()
+    }
+
+    /// Groups `flows` by the number of saturated relays on their path.
+    fn group_by_saturation<'b>(
+        &self,
+        flows: &'b [FlowLatency],
+    ) -> BTreeMap<usize, Vec<&'b FlowLatency<'b>>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for flow in flows {
+            let percents = flow
+                .path
+                .iter()
+                .filter_map(|&node| self.uplink_use.get(node));
+            let saturated = percents.filter(|&&percent| percent >= MIN_SATURATED_PERCENT);
+            groups.entry(saturated.count()).or_default().push(flow);
+        }
+        groups
     }
 }
 
@@ -130,12 +184,33 @@ pub(super) fn check_shares(report: &Report, records: &Records) -> Option<Check> 
     let missing_count = report
         .experiment
         .machine_count?
-        .saturating_sub(records.machines.len());
+        .saturating_sub(records.machines.len() + records.recovered_machine_count);
     let violation = (missing_count > 0).then(|| format!("{missing_count} files are missing"));
     Some(Check::from_violations(
         "the records of every machine are merged",
         violation,
     ))
+}
+
+pub(super) fn tabulate_outliers(report: &Report) -> impl Iterator<Item = Table> {
+    let networks = report.network.iter();
+    networks.flat_map(|network| network.outliers.list_tables())
+}
+
+pub(super) fn tabulate_outages(report: &Report) -> Table {
+    let outages = report.network.iter().flat_map(|network| &network.outages);
+    let rows = outages.map(|outage| {
+        let [start, end] = [outage.period.start, outage.period.end].map(|time| match time {
+            NEVER => "-".to_owned(),
+            _ => format_number(time.as_secs_f64()),
+        });
+        [
+            format!("{} of machine {}", outage.kind, outage.machine_index),
+            start,
+            end,
+        ]
+    });
+    Table::new(["Outage", "From, s", "Until, s"], rows)
 }
 
 pub(super) fn tabulate_network(report: &Report) -> Table {
@@ -190,20 +265,15 @@ pub(super) fn tabulate_saturation(report: &Report) -> Table {
     )
 }
 
-fn select_cpu_percents(machine: &MachineRecords, period: &Range<Duration>) -> Vec<f64> {
-    let loads = machine
-        .cpu_loads
-        .iter()
-        .skip(period.start.as_secs() as usize);
-    loads.map(|&load| 100.0 * f64::from(load)).collect()
+fn compute_mean(samples: Vec<f64>) -> f64 {
+    samples.iter().sum::<f64>() / samples.len() as f64
 }
 
-/// Returns the use in percent of each shaped relay that ran throughout the loaded phase.
-fn measure_uplink_use<'a>(
-    nodes: &'a [Node],
+fn measure_uplink_use(
+    nodes: &[Node],
     records: &Records,
     loaded_seconds: f64,
-) -> HashMap<&'a str, f64> {
+) -> HashMap<String, f64> {
     let relays = nodes
         .iter()
         .filter(|node| node.group.kind == NodeKind::Relay);
@@ -211,7 +281,7 @@ fn measure_uplink_use<'a>(
         let capacity_bytes = node.group.uplink?.as_bytes_per_second() as f64 * loaded_seconds;
         let sent_bytes = records.processes.get(&node.name)?.uplink_bytes?;
         Some((
-            node.name.as_str(),
+            node.name.clone(),
             100.0 * sent_bytes as f64 / capacity_bytes,
         ))
     });
@@ -220,7 +290,7 @@ fn measure_uplink_use<'a>(
 
 fn summarize_by_label(
     nodes: &[Node],
-    values: &HashMap<&str, f64>,
+    values: &HashMap<String, f64>,
 ) -> BTreeMap<String, Distribution> {
     let mut groups = BTreeMap::<_, Vec<f64>>::new();
     for node in nodes {
@@ -234,48 +304,4 @@ fn summarize_by_label(
         .into_iter()
         .map(|(label, values)| (label.clone(), Distribution::from_iter(values)))
         .collect()
-}
-
-/// Groups the interactive flows by the number of saturated relays on their path. A flow counts
-/// until it moves to another path, where its idle median no longer applies.
-fn group_flows_by_saturation(
-    scenario: &Scenario,
-    records: &Records,
-    history: Option<&HistoryReport>,
-    uplink_use: &HashMap<&str, f64>,
-) -> BTreeMap<usize, Vec<FlowSamples>> {
-    let timeline = Timeline::new(&scenario.phases);
-    let paths = trace_flows(records, timeline.idle.start);
-    let idle = timeline.idle.start..timeline.idle.end.saturating_sub(IDLE_END_MARGIN);
-    let mut flows = HashMap::<_, FlowSamples>::new();
-    for workload in scenario
-        .workloads
-        .iter()
-        .filter(|workload| workload.kind == WorkloadKind::Interactive)
-    {
-        let workload_records = super::get_undisrupted_records(records, history, &workload.name);
-        for (phase_index, period) in [&idle, &timeline.loaded].into_iter().enumerate() {
-            for exchange in select_exchanges(workload_records, period) {
-                let flow = (workload.name.as_str(), exchange.flow_index);
-                if paths
-                    .get(&flow)
-                    .is_some_and(|(_, end_time)| exchange.scheduled_time < *end_time)
-                {
-                    flows.entry(flow).or_default()[phase_index].push(get_completion_ms(exchange));
-                }
-            }
-        }
-    }
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    for (flow, samples) in flows.into_iter().filter(|(_, [idle, _])| !idle.is_empty()) {
-        let percents = paths[&flow]
-            .0
-            .iter()
-            .filter_map(|node| uplink_use.get(node));
-        let saturated_count = percents
-            .filter(|&&percent| percent >= MIN_SATURATED_PERCENT)
-            .count();
-        groups.entry(saturated_count).or_default().push(samples);
-    }
-    groups
 }

@@ -57,6 +57,7 @@ pub(super) fn format_summary(report: &Report) -> String {
         tabulate_bulk,
         super::network::tabulate_saturation,
         super::network::tabulate_network,
+        super::network::tabulate_outages,
         tabulate_queues,
         tabulate_changes,
         tabulate_faults,
@@ -64,6 +65,7 @@ pub(super) fn format_summary(report: &Report) -> String {
         super::capacity::tabulate_capacity,
     ];
     let mut summary = tables.map(|tabulate| tabulate(report).to_string()).concat();
+    summary.extend(super::network::tabulate_outliers(report).map(|table| table.to_string()));
     let (passed, failed): (Vec<_>, Vec<_>) = report.checks.iter().partition(|check| check.passed);
     summary.extend(
         failed

@@ -1,67 +1,107 @@
-//! `testnet generate`, `testnet run --machines` and `testnet merge`, with three shares on loopback.
+//! `testnet generate`, `run --machines`, `recover` and `merge`, with three shares on loopback.
 
 use std::fs;
-use std::process::Stdio;
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Stdio};
+use std::thread;
+use std::time::Duration;
 
 use finchway_testnet::node::ReservedPort;
+use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::support::*;
 
-#[test]
-fn shares_of_a_generated_network_merge_into_one_checked_report() {
-    let directory = TempDir::new().unwrap();
-    let start_testnet = |arguments: &str| {
-        let mut command = create_command(FINCHWAY);
-        command
-            .current_dir(&directory)
+const PARTIAL_MERGE: &str = "merge --output-directory=. 0/machine0.records 1/machine1.records";
+
+struct Machines {
+    directory: TempDir,
+    ports: [ReservedPort; 3],
+}
+
+impl Machines {
+    /// The loaded phase starts 13 s into the measurement.
+    fn start(generate_options: &str, loaded_seconds: u32) -> (Self, [Child; 3]) {
+        let machines = Self {
+            directory: TempDir::new().unwrap(),
+            ports: [(); 3].map(|()| ReservedPort::reserve().unwrap()),
+        };
+        let scenario = machines.read_output(&format!(
+            "generate --relays=34 --clients=100 --authorities=1 --relay-uptime=0s {generate_options}"
+        ));
+        let ports = machines.ports.each_ref();
+        let machine_list = ports.map(|port| format!("{}\n", port.address)).concat();
+        for (file_name, content) in [("scenario.toml", scenario), ("machines", machine_list)] {
+            fs::write(machines.directory.path().join(file_name), content).unwrap();
+        }
+        let processes = [0, 1, 2].map(|index| {
+            machines.start_testnet(&format!(
+                "run scenario.toml --machines=machines --machine-index={index} \
+                 --output-directory={index} --idle=2s --warm-up=1s --loaded={loaded_seconds}s"
+            ))
+        });
+        (machines, processes)
+    }
+
+    fn start_testnet(&self, arguments: &str) -> Child {
+        create_command(FINCHWAY)
+            .current_dir(&self.directory)
             .arg("testnet")
-            .args(arguments.split(' '));
-        command
+            .args(arguments.split_whitespace())
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
             .spawn()
             .unwrap()
-    };
-    let read_output = |arguments: &str| {
-        String::from_utf8(start_testnet(arguments).wait_with_output().unwrap().stdout).unwrap()
-    };
-    let scenario =
-        read_output("generate --relays=34 --clients=100 --authorities=1 --relay-uptime=0s");
-    fs::write(directory.path().join("scenario.toml"), scenario).unwrap();
-    let ports = [(); 3].map(|()| ReservedPort::reserve().unwrap());
-    let machine_list = ports
-        .each_ref()
-        .map(|port| format!("{}\n", port.address))
-        .concat();
-    fs::write(directory.path().join("machines"), machine_list).unwrap();
+    }
 
-    let processes = [0, 1, 2].map(|index| {
-        start_testnet(&format!(
-            "run scenario.toml --machines=machines --machine-index={index} \
-             --output-directory={index} --idle=2s --warm-up=1s --loaded=3s"
-        ))
-    });
-    for output in processes.map(|process| process.wait_with_output().unwrap()) {
+    fn read_output(&self, arguments: &str) -> String {
+        let output = self.start_testnet(arguments).wait_with_output().unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    }
+
+    /// Returns `report.json`, and asserts the checks that do not depend on timing.
+    fn merge_all_shares(&self) -> Value {
+        let summary = self.read_output(&format!("{PARTIAL_MERGE} 2/machine2.records"));
+        let path = self.directory.path().join("report.json");
+        let report = serde_json::from_slice(&fs::read(path).expect(&summary)).unwrap();
+        assert_untimed_checks_pass(&report);
+        report
+    }
+}
+
+/// Returns `false` if the test has to be skipped.
+fn wait_for_success(processes: impl IntoIterator<Item = Child>) -> bool {
+    let outputs = processes.into_iter().map(Child::wait_with_output);
+    for output in Vec::from_iter(outputs.map(Result::unwrap)) {
         let errors = String::from_utf8_lossy(&output.stderr);
         if errors.contains("cannot create a user namespace") {
-            return eprintln!("skipped: {errors}");
+            eprintln!("skipped: {errors}");
+            return false;
         }
         assert!(output.status.success(), "{errors}");
     }
+    true
+}
 
-    let partial_merge = "merge --output-directory=. 0/machine0.records 1/machine1.records";
-    let summary = read_output(partial_merge);
-    assert!(
-        summary.contains("FAILED the records of every machine are merged"),
-        "{summary}"
-    );
+#[test]
+fn shares_of_a_generated_network_merge_into_one_checked_report() {
+    let (machines, processes) = Machines::start("", 3);
+    if !wait_for_success(processes) {
+        return;
+    }
+    for (arguments, expected) in [
+        (
+            PARTIAL_MERGE,
+            "FAILED the records of every machine are merged",
+        ),
+        ("recover 2", "holds no run that was killed"),
+    ] {
+        let output = machines.read_output(arguments);
+        assert!(output.contains(expected), "{output}");
+    }
 
-    read_output(&format!("{partial_merge} 2/machine2.records"));
-    let report: Value =
-        serde_json::from_slice(&fs::read(directory.path().join("report.json")).unwrap()).unwrap();
-    assert_untimed_checks_pass(&report);
+    let report = machines.merge_all_shares();
     assert_eq!(report["network"]["relay_ready_seconds"]["sample_count"], 34);
     for path in [
         "/network/tunnel_packets_per_second",
@@ -72,4 +112,32 @@ fn shares_of_a_generated_network_merge_into_one_checked_report() {
     }
     // Four clients in ten are outside Europe, and the shortest regional round trip is 80 ms.
     assert!(report["latency"]["chat"]["loaded_ms"]["p90"].as_f64() > Some(80.0));
+    let slowest_path = &report["network"]["outliers"]["exchanges"][0]["path"];
+    assert!(slowest_path[3].as_str().unwrap().contains("exit"));
+}
+
+#[test]
+fn killed_machine_is_recovered_and_reported_as_a_fault() {
+    let (machines, [first, second, mut third]) = Machines::start("--external-failures", 8);
+    let mut log_lines = BufReader::new(third.stderr.as_mut().unwrap()).lines();
+    if log_lines.any(|line| line.unwrap().contains("measuring")) {
+        thread::sleep(Duration::from_secs(14));
+    }
+    // `timeout` forwards the signal, and the kernel then kills the whole sandbox.
+    send_signal(third.id(), Signal::TERM);
+    third.wait().unwrap();
+    if !wait_for_success([first, second]) {
+        return;
+    }
+    assert_eq!(machines.read_output("recover 2"), "2/machine2.records\n");
+
+    let report = machines.merge_all_shares();
+    let outage = report["network"]["outages"]
+        .as_array()
+        .unwrap()
+        .last()
+        .unwrap();
+    assert_eq!(outage["kind"], "kill");
+    assert_eq!(outage["machine_index"], 2);
+    assert!(report["history"]["impacts"]["kill_guard"]["stream_count"].as_u64() > Some(0));
 }

@@ -1,0 +1,223 @@
+//! Finds the machines that really failed during a run, from the silences that the tunnels recorded.
+
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::experiment::Experiment;
+use crate::fault::{FaultRecord, NEVER};
+use crate::history::{exclude_periods, get_backoff_end};
+use crate::records::{MachineOutage, MachineRecords, Records, Transfer, WorkloadRecords};
+use crate::scenario::{FaultKind, Workload};
+
+/// Counts against the resets that the lost streams of a run excuse.
+const LOST_CLIENT_ERROR: &str = "Connection reset: the client's machine was killed";
+
+/// The outages of one machine.
+type Outages<'a> = Vec<&'a MachineOutage>;
+
+/// Records each outage as a fault of every node on its machine.
+pub fn record_outages(experiment: &Experiment, records: &mut Records) {
+    let (nodes, placement) = (experiment.scenario.list_nodes(), experiment.get_placement());
+    records.outages = find_outages(&records.machines, placement.machine_count);
+    let mut outages_by_machine = vec![Outages::new(); placement.machine_count];
+    for outage in &records.outages {
+        outages_by_machine[outage.machine_index].push(outage);
+    }
+    let get_outages = |node_index| &outages_by_machine[placement.get_machine_index(node_index)];
+    for node in &nodes {
+        for MachineOutage {
+            machine_index,
+            kind,
+            period,
+        } in get_outages(node.index)
+        {
+            records.faults.push(FaultRecord {
+                kind: *kind,
+                node: node.name.clone(),
+                peer: None,
+                machine_index: Some(*machine_index),
+                period: period.clone(),
+            });
+            // A recovered history ends with its last record, which can precede the kill.
+            if let Some(history) = records.histories.get_mut(&node.name) {
+                history.end_time = history.end_time.max(period.start);
+            }
+        }
+    }
+    for workload in &experiment.scenario.workloads {
+        let [sources, destinations] = [&workload.from, &workload.to].map(|selector| {
+            let nodes = nodes.iter().filter(|node| node.matches(selector));
+            Vec::from_iter(nodes.map(|node| get_outages(node.index)))
+        });
+        let records = records.workloads.entry(workload.name.clone()).or_default();
+        exclude_failed_flow_ends(workload, records, &sources, &destinations);
+    }
+}
+
+/// The load generator fails with its machine, which no daemon's history shows.
+fn exclude_failed_flow_ends(
+    workload: &Workload,
+    records: &mut WorkloadRecords,
+    sources: &[&Outages],
+    destinations: &[&Outages],
+) {
+    let list_outages = |flow_index: usize| {
+        let source_outages = sources[flow_index % sources.len()].iter();
+        // The history checker excludes the cut of a client.
+        source_outages
+            .filter(|outage| outage.kind != FaultKind::Cut)
+            .chain(destinations[flow_index % destinations.len()])
+    };
+    let is_kill = |outage: &&MachineOutage| outage.kind == FaultKind::Kill;
+    let transfers = records.transfers.iter();
+    let recorded_flows: HashSet<_> = transfers.map(|transfer| transfer.flow_index).collect();
+    let mut periods = HashMap::new();
+    for flow_index in 0..workload.count {
+        if sources[flow_index % sources.len()].iter().any(is_kill) {
+            *records.errors.entry(LOST_CLIENT_ERROR.into()).or_default() += 1;
+        }
+        if workload.kind.is_bulk()
+            && list_outages(flow_index).any(is_kill)
+            && !recorded_flows.contains(&flow_index)
+        {
+            records.transfers.push(Transfer {
+                flow_index,
+                ..Transfer::default()
+            });
+        }
+        let flow_periods = list_outages(flow_index)
+            .map(|outage| outage.period.start..get_backoff_end(&outage.period));
+        periods.insert(flow_index, Vec::from_iter(flow_periods));
+    }
+    // A paused generator starts its exchanges late, which says nothing about the CPU load.
+    records.exchanges.retain(|exchange| {
+        exchange.timing.is_none_or(|timing| {
+            let mut periods = periods[&exchange.flow_index].iter();
+            periods.all(|period| {
+                timing.end_time < period.start || period.end < exchange.scheduled_time
+            })
+        })
+    });
+    *records = exclude_periods(records, &periods);
+}
+
+/// An outage lasts from the first to the last silence between its machine and an intact one, so it
+/// encloses the real failure and measured delays are never too short.
+fn find_outages(machines: &[MachineRecords], machine_count: usize) -> Vec<MachineOutage> {
+    let failure_times: Vec<_> = (0..machine_count)
+        .map(|machine_index| list_failure_times(machines, machine_index))
+        .collect();
+    let mut outages: Vec<MachineOutage> = Vec::new();
+    for (machine_index, times) in failure_times.iter().enumerate() {
+        let mut end = Duration::ZERO;
+        for &time in times {
+            if time <= end {
+                continue;
+            }
+            let (mut kind, mut period) = (FaultKind::Cut, time..time);
+            for (ends, silence) in iter_silences(machines).filter(|pair| pair.1.contains(&time)) {
+                if ends == [machine_index; 2] {
+                    kind = FaultKind::Pause;
+                } else if ends.contains(&machine_index)
+                    && ends.iter().any(|&index| failure_times[index].is_empty())
+                {
+                    period = period.start.min(silence.start)..period.end.max(silence.end);
+                }
+            }
+            if machines.iter().all(|other| other.index != machine_index) {
+                (kind, period.end) = (FaultKind::Kill, NEVER);
+            }
+            end = period.end;
+            outages.push(MachineOutage {
+                machine_index,
+                kind,
+                period,
+            });
+        }
+    }
+    outages
+}
+
+/// Returns, in order, times at which most other machines heard nothing from `machine_index`.
+fn list_failure_times(machines: &[MachineRecords], machine_index: usize) -> Vec<Duration> {
+    let silences: Vec<_> = iter_silences(machines)
+        .filter(|([observer, sender], _)| *sender == machine_index && observer != sender)
+        .map(|(_, silence)| silence)
+        .collect();
+    let observers = machines.iter().filter(|other| other.index != machine_index);
+    let majority = observers.count() / 2 + 1;
+    let mut times: Vec<_> = silences
+        .iter()
+        .map(|silence| (silence.start + silence.end) / 2)
+        .filter(|time| silences.iter().filter(|other| other.contains(time)).count() >= majority)
+        .collect();
+    times.sort_unstable();
+    times
+}
+
+/// Yields the indices of the observing and the silent machine with each period.
+fn iter_silences(
+    machines: &[MachineRecords],
+) -> impl Iterator<Item = ([usize; 2], &Range<Duration>)> {
+    machines.iter().flat_map(|machine| {
+        let silences = machine.tunnel.silences.iter();
+        silences.map(|silence| ([machine.index, silence.machine_index], &silence.period))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::records::Silence;
+
+    /// Each silence has the silent machine's index, and its start and end in seconds.
+    fn create_machine(index: usize, silences: &[(usize, u64, u64)]) -> MachineRecords {
+        let mut machine = MachineRecords {
+            index,
+            ..MachineRecords::default()
+        };
+        let silences = silences.iter().map(|&(machine_index, start, end)| Silence {
+            machine_index,
+            period: Duration::from_secs(start)..Duration::from_secs(end),
+        });
+        machine.tunnel.silences.extend(silences);
+        machine
+    }
+
+    #[test]
+    fn silences_identify_a_kill_a_pause_and_a_cut_but_no_intact_machine() {
+        let machines = [
+            create_machine(0, &[(4, 10, 90), (2, 30, 40), (3, 60, 70), (1, 80, 85)]),
+            create_machine(1, &[(4, 9, 90), (2, 30, 40), (3, 61, 70)]),
+            create_machine(
+                2,
+                &[
+                    (4, 9, 90),
+                    (0, 30, 40),
+                    (1, 30, 40),
+                    (2, 30, 40),
+                    (3, 30, 70),
+                ],
+            ),
+            create_machine(3, &[(4, 9, 90), (2, 30, 70), (0, 60, 70), (1, 60, 72)]),
+        ];
+        let outages = find_outages(&machines, 5).into_iter().map(|outage| {
+            let Range { start, end } = outage.period;
+            (
+                outage.machine_index,
+                outage.kind,
+                start.as_secs(),
+                end.as_secs(),
+            )
+        });
+        assert_eq!(
+            Vec::from_iter(outages),
+            [
+                (2, FaultKind::Pause, 30, 40),
+                (3, FaultKind::Cut, 60, 72),
+                (4, FaultKind::Kill, 9, NEVER.as_secs())
+            ]
+        );
+    }
+}

@@ -1,0 +1,103 @@
+//! The latency of each interactive flow beyond its own idle median.
+//!
+//! The percentiles of plain latency would only describe the longest paths, and hide a queue on the
+//! short ones.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::Serialize;
+
+use crate::history::{FlowName, FlowPaths, HistoryReport};
+use crate::records::Records;
+use crate::report::get_undisrupted_records;
+use crate::report::latency::{get_completion_ms, select_exchanges};
+use crate::report::statistics::Distribution;
+use crate::scenario::{Scenario, WorkloadKind};
+use crate::timeline::Timeline;
+
+/// Later idle exchanges would still be in flight when the load starts, and inflate the idle p99.
+const IDLE_END_MARGIN: Duration = Duration::from_secs(1);
+
+pub struct FlowLatency<'a> {
+    pub name: FlowName<'a>,
+    /// From the client to the exit.
+    pub path: Vec<&'a str>,
+    pub idle_samples: Vec<Sample>,
+    pub loaded_samples: Vec<Sample>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Sample {
+    pub time: Duration,
+    pub excess_ms: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ExcessLatency {
+    pub flow_count: usize,
+    pub idle_ms: Distribution,
+    pub loaded_ms: Distribution,
+    pub added_p99_ms: f64,
+}
+
+impl ExcessLatency {
+    pub fn new(flows: &[&FlowLatency]) -> Self {
+        let get_excess = |sample: &Sample| sample.excess_ms;
+        let idle_samples = flows.iter().flat_map(|flow| &flow.idle_samples);
+        let loaded_samples = flows.iter().flat_map(|flow| &flow.loaded_samples);
+        let idle_ms: Distribution = idle_samples.map(get_excess).collect();
+        let loaded_ms: Distribution = loaded_samples.map(get_excess).collect();
+        Self {
+            flow_count: flows.len(),
+            idle_ms,
+            loaded_ms,
+            added_p99_ms: loaded_ms.p99 - idle_ms.p99,
+        }
+    }
+}
+
+/// A flow counts until it moves to another path, where its idle median no longer applies.
+pub fn measure_flows<'a>(
+    scenario: &'a Scenario,
+    records: &Records,
+    history: Option<&HistoryReport>,
+    paths: &FlowPaths<'a>,
+) -> Vec<FlowLatency<'a>> {
+    let timeline = Timeline::new(&scenario.phases);
+    let idle = timeline.idle.start..timeline.idle.end.saturating_sub(IDLE_END_MARGIN);
+    let mut exchanges = BTreeMap::<_, [Vec<_>; 2]>::new();
+    let workloads = scenario.workloads.iter();
+    for workload in workloads.filter(|workload| workload.kind == WorkloadKind::Interactive) {
+        let workload_records = get_undisrupted_records(records, history, &workload.name);
+        for (phase_index, period) in [&idle, &timeline.loaded].into_iter().enumerate() {
+            for exchange in select_exchanges(workload_records, period) {
+                let name = (workload.name.as_str(), exchange.flow_index);
+                exchanges.entry(name).or_default()[phase_index].push(exchange);
+            }
+        }
+    }
+    let flows = exchanges.into_iter().filter_map(|(name, mut phases)| {
+        let (path, end_time) = paths.find_path(name, idle.start)?;
+        for exchanges in &mut phases {
+            exchanges.retain(|exchange| {
+                let completion_time = exchange.timing.map(|timing| timing.end_time);
+                completion_time.unwrap_or(exchange.scheduled_time) < end_time
+            });
+        }
+        let idle_ms: Distribution = phases[0].iter().copied().map(get_completion_ms).collect();
+        let [idle_samples, loaded_samples] = phases.map(|exchanges| {
+            Vec::from_iter(exchanges.iter().map(|exchange| Sample {
+                time: exchange.scheduled_time,
+                excess_ms: get_completion_ms(exchange) - idle_ms.p50.min(f64::MAX),
+            }))
+        });
+        (idle_ms.sample_count > 0).then_some(FlowLatency {
+            name,
+            path,
+            idle_samples,
+            loaded_samples,
+        })
+    });
+    flows.collect()
+}
