@@ -26,9 +26,11 @@ const WINDOW_GAIN: f32 = 3.0;
 /// return the surplus, at the cost of a write.
 const LOW_RATE_BURST_BYTES: f32 = 18.0 * 1024.0;
 
-/// The window also covers the longest recent stall of the link, up to one loss recovery,
-/// so that a stall on one hop does not idle the other hops.
-const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+/// The round trip is extended by a multiple of the longest recent wait for data, up to one loss
+/// recovery. Both cells and grants are lost, and a stall on one hop must not idle the other hops.
+const STALL_GAIN: f32 = 2.0;
+/// The time that a loss recovery takes beyond one round trip.
+const LOSS_DETECTION_DELAY: Duration = Duration::from_millis(50);
 const STALL_TIME_CONSTANT: Duration = Duration::from_secs(5);
 
 /// The receiver stops reserving memory for credit that is neither used nor returned in this time,
@@ -150,11 +152,10 @@ impl ReceiveWindow {
         let retained = self.stall_seconds / (1.0 + elapsed.div_duration_f32(STALL_TIME_CONSTANT));
         // Time spent behind other circuits needs no larger window, which would only hold memory.
         let was_starved = std::mem::replace(&mut self.is_starved, self.queued == 0);
-        let stall =
-            u32::from(was_starved) * elapsed.min(MIN_RETRANSMISSION_TIMEOUT + 2 * round_trip);
+        let stall = u32::from(was_starved) * elapsed.min(round_trip + LOSS_DETECTION_DELAY);
         self.stall_seconds = retained.max(stall.as_secs_f32());
-        let horizon_seconds =
-            round_trip.max(Duration::from_micros(1)).as_secs_f32() + self.stall_seconds / 2.0;
+        let horizon_seconds = round_trip.max(Duration::from_micros(1)).as_secs_f32()
+            + STALL_GAIN * self.stall_seconds;
         let decay = (-elapsed.as_secs_f32() / horizon_seconds).exp();
         self.recently_drained = self.recently_drained * decay + byte_count as f32;
         self.last_drained_at = now;
