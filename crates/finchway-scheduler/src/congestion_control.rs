@@ -1,6 +1,10 @@
 //! Selects each socket's kernel congestion control. `journal/congestion-control.md` has the figures.
 
+mod overflow;
+
 use std::time::{Duration, Instant};
+
+use overflow::{Overflow, OverflowDetector};
 
 use crate::TcpSample;
 
@@ -15,6 +19,10 @@ const LOSS_FREE_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_BBR_DURATION: Duration = Duration::from_secs(9);
 /// A restart during loss recovery forgets the window, so one outside recovery is taken earlier.
 const MIN_BBR_DURATION: Duration = Duration::from_secs(7);
+/// Time after which a path that BBR has overflowed may be tried again.
+const OVERFLOW_TIMEOUT: Duration = Duration::from_secs(300);
+/// Overflows alone keep the window above half of the path. Below a third, the loss is random.
+const RANDOM_LOSS_DIVISOR: usize = 3;
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub enum CongestionControl {
@@ -24,6 +32,8 @@ pub enum CongestionControl {
     Reno,
     /// On a lossy path Reno gets a small fraction of the rate that BBR gets.
     LossTolerant,
+    /// For loss that the socket causes itself. CUBIC fills a short FIFO's link better than Reno.
+    LossBased,
 }
 
 impl CongestionControl {
@@ -33,6 +43,7 @@ impl CongestionControl {
         match self {
             Self::Reno => &["reno"],
             Self::LossTolerant => &["bbr", "cubic"],
+            Self::LossBased => &["cubic", "reno"],
         }
     }
 
@@ -42,13 +53,17 @@ impl CongestionControl {
             // The kernel's default. TCP also shrinks the window of a socket that is idle for this long.
             Self::Reno => Duration::from_millis(200),
             // Just above the 40 ms by which a peer delays an ACK.
-            Self::LossTolerant => Duration::from_millis(50),
+            Self::LossTolerant | Self::LossBased => Duration::from_millis(50),
         }
     }
 }
 
+#[derive(Debug, Default)]
+pub struct CongestionControlSelector(Path);
+
+/// What the socket's losses have shown.
 #[derive(Clone, Copy, Debug, Default)]
-pub enum CongestionControlSelector {
+enum Path {
     #[default]
     Lossless,
     /// Loss has reduced Reno's window, which has not limited the socket since.
@@ -56,77 +71,111 @@ pub enum CongestionControlSelector {
     Lossy {
         lost_at: Instant,
         selected_at: Instant,
+        detector: OverflowDetector,
+    },
+    Overflowing {
+        overflow: Overflow,
+        detected_at: Instant,
     },
 }
 
 impl CongestionControlSelector {
     pub fn get_selection(&self) -> CongestionControl {
-        match self {
-            Self::Lossless | Self::Reduced { .. } => CongestionControl::Reno,
-            Self::Lossy { .. } => CongestionControl::LossTolerant,
+        match self.0 {
+            Path::Lossless | Path::Reduced { .. } => CongestionControl::Reno,
+            Path::Lossy { .. } => CongestionControl::LossTolerant,
+            Path::Overflowing { .. } => CongestionControl::LossBased,
         }
     }
 
     pub fn record_loss(&mut self, now: Instant) {
-        match self {
-            Self::Lossless => *self = Self::Reduced { first_lost_at: now },
-            Self::Reduced { .. } => {}
-            Self::Lossy { lost_at, .. } => *lost_at = now,
+        match &mut self.0 {
+            Path::Lossless => self.0 = Path::Reduced { first_lost_at: now },
+            Path::Lossy { lost_at, .. } => *lost_at = now,
+            Path::Reduced { .. } | Path::Overflowing { .. } => {}
         }
     }
 
     /// Returns whether a socket that is being written needs a new sample, whatever its grants.
     pub fn is_sample_due(&self, now: Instant) -> bool {
-        matches!(*self, Self::Lossy { selected_at, .. } if now - selected_at >= MAX_BBR_DURATION)
+        matches!(self.0, Path::Lossy { selected_at, .. } if now - selected_at >= MAX_BBR_DURATION)
     }
 
     /// Returns the algorithm to start, which may be the one that is running.
     pub fn handle_sample(&mut self, sample: &TcpSample, now: Instant) -> Option<CongestionControl> {
+        let create_lossy_path = |random_ratio| Path::Lossy {
+            lost_at: now,
+            selected_at: now,
+            detector: OverflowDetector::new(sample, random_ratio, now),
+        };
         let is_limited = sample.cwnd_segments <= sample.in_flight_segments
             || sample.cwnd_segments < MIN_CWND_SEGMENTS;
-        let bbr_duration = if sample.is_recovering {
-            MAX_BBR_DURATION
-        } else {
-            MIN_BBR_DURATION
-        };
-        *self = match *self {
-            Self::Reduced { first_lost_at }
+        self.0 = match self.0 {
+            Path::Reduced { first_lost_at }
                 if is_limited && now - first_lost_at >= RECOVERY_DURATION =>
             {
-                Self::Lossy {
-                    lost_at: now,
-                    selected_at: now,
-                }
+                create_lossy_path(0.0)
             }
-            Self::Lossy { lost_at, .. } if now - lost_at >= LOSS_FREE_TIMEOUT => Self::Lossless,
-            Self::Lossy {
+            Path::Lossy { lost_at, .. } if now - lost_at >= LOSS_FREE_TIMEOUT => Path::Lossless,
+            Path::Lossy {
                 lost_at,
                 selected_at,
-            } if now - selected_at >= bbr_duration => Self::Lossy {
-                lost_at,
-                selected_at: now,
+                ref mut detector,
+            } => match detector.handle_sample(sample, now) {
+                Some(overflow) => Path::Overflowing {
+                    overflow,
+                    detected_at: now,
+                },
+                None if is_restart_due(sample, now - selected_at) => Path::Lossy {
+                    lost_at,
+                    selected_at: now,
+                    detector: *detector,
+                },
+                None => return None,
             },
+            Path::Overflowing { detected_at, .. } if now - detected_at >= OVERFLOW_TIMEOUT => {
+                Path::Lossless
+            }
+            Path::Overflowing { overflow, .. } if has_window_collapsed(sample, overflow) => {
+                create_lossy_path(overflow.loss_ratio)
+            }
             _ => return None,
         };
         Some(self.get_selection())
     }
 }
 
+fn is_restart_due(sample: &TcpSample, bbr_duration: Duration) -> bool {
+    bbr_duration >= MAX_BBR_DURATION || (bbr_duration >= MIN_BBR_DURATION && !sample.is_recovering)
+}
+
+/// The window of a socket with little to send shrinks too, so it must be full.
+fn has_window_collapsed(sample: &TcpSample, overflow: Overflow) -> bool {
+    !sample.is_recovering
+        && sample.cwnd_segments <= sample.in_flight_segments
+        && sample.cwnd_segments < overflow.path_segments / RANDOM_LOSS_DIVISOR
+}
+
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use super::{CongestionControl::*, *};
 
-    /// Returns the selections of 40 s in steps of 100 ms, with one loss at step 50.
+    /// Returns the selections of 400 steps of 100 ms. Each step sends 1,000 segments, so the path
+    /// holds 200, and each of `lossy_steps` retransmits `lost_segments`.
     fn collect_selections(
-        cwnd_segments: usize,
-        in_flight_segments: usize,
+        mut sample: TcpSample,
+        lossy_steps: Range<u64>,
+        lost_segments: u64,
     ) -> Vec<(u64, CongestionControl)> {
         let mut selector = CongestionControlSelector::default();
-        let sample = TcpSample::with_window(cwnd_segments, in_flight_segments);
         let start = Instant::now();
         let run_step = |step_index| {
             let now = start + Duration::from_millis(100 * step_index);
-            if step_index == 50 {
+            sample.sent_bytes += 1000 * sample.mss as u64;
+            if lossy_steps.contains(&step_index) {
+                sample.retransmitted_bytes += lost_segments * sample.mss as u64;
                 selector.record_loss(now);
             }
             Some((step_index, selector.handle_sample(&sample, now)?))
@@ -142,12 +191,29 @@ mod tests {
             (195, LossTolerant),
             (255, Reno),
         ];
-        assert_eq!(collect_selections(20, 20), expected);
-        assert_eq!(collect_selections(3, 0), expected);
+        for sample in [TcpSample::with_window(20, 20), TcpSample::with_window(3, 0)] {
+            assert_eq!(collect_selections(sample, 50..51, 1), expected);
+        }
     }
 
     #[test]
     fn loss_that_leaves_a_sufficient_window_keeps_reno() {
-        assert_eq!(collect_selections(20, 10), []);
+        assert_eq!(
+            collect_selections(TcpSample::with_window(20, 10), 50..51, 1),
+            []
+        );
+    }
+
+    #[test]
+    fn lasting_overflow_ends_bbr() {
+        let selections = collect_selections(TcpSample::with_window(150, 150), 0..400, 50);
+        assert_eq!(selections, [(5, LossTolerant), (15, LossBased)]);
+    }
+
+    #[test]
+    fn heavy_random_loss_returns_to_bbr() {
+        let selections = collect_selections(TcpSample::with_window(6, 6), 0..400, 50);
+        assert_eq!(selections[1..3], [(15, LossBased), (16, LossTolerant)]);
+        assert!(selections[2..7].iter().all(|entry| entry.1 == LossTolerant));
     }
 }
