@@ -1,4 +1,4 @@
-//! The first bytes on a relay's port: a peer that does not read cannot complete the handshake.
+//! The first bytes in each direction: a peer that does not read cannot complete the handshake.
 #![no_main]
 
 use std::sync::LazyLock;
@@ -34,5 +34,12 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<(u16, u8)>, &[u8])| {
         client.write_all(&bytes).await.unwrap();
         client.shutdown().await.unwrap();
         assert!(ACCEPTOR.accept(server).await.is_err());
+
+        let (client, mut server) = create_socket_pair().await;
+        server.write_all(suffix).await.unwrap();
+        server.shutdown().await.unwrap();
+        let connector = Connector::new(None);
+        let connect = connector.connect_over(client, Identity([0; 32]), Service::Link);
+        assert!(connect.await.is_err());
     });
 });

@@ -32,6 +32,7 @@ enum Operation {
     Create {
         position: u8,
     },
+    Heartbeat(u32),
     Created,
     Refused,
     Destroy {
@@ -157,6 +158,7 @@ impl PeerLink {
         let frame = match operation {
             Operation::Create { position } => return self.create_circuit(position % 4).await,
             Operation::Synchronize => return self.request_circuit(u8::MAX).await.map(drop),
+            Operation::Heartbeat(elapsed_ms) => Frame::Heartbeat { elapsed_ms },
             Operation::Created => Frame::Created {
                 circuit_id,
                 reply: [0; _],

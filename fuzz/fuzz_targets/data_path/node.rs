@@ -84,7 +84,10 @@ async fn serve_circuit(circuit: Circuit, links: Arc<[Link]>) {
     while let Ok(event) = circuit.receive_event().await {
         match event {
             CircuitEvent::Message(ControlMessage::Extend {
-                address, is_resume, handshake, ..
+                address,
+                is_resume,
+                handshake,
+                ..
             }) => {
                 let request = CreateRequest {
                     position: 1,
