@@ -26,6 +26,10 @@ const OWN_QUEUE_RTT_RATIO: f64 = 1.2;
 /// A competing flow's queue is still growing when it is measured.
 const FOREIGN_DELAY_GAIN: f64 = 1.5;
 const MEMORY_TIME_CONSTANT: Duration = Duration::from_secs(30);
+/// A cap that has been cut is released at this multiple of itself per RTT. Written at once, it would
+/// queue for a whole RTT at the bottleneck, and be cut again although it is not too large.
+const RELEASE_GAIN: f64 = 1.25;
+const MIN_BURST_BYTES: f64 = 24.0 * 1024.0;
 
 /// A delay-based window on top of the kernel's congestion control, adjusted once per RTT.
 #[derive(Debug)]
@@ -36,6 +40,10 @@ pub struct InFlightCap {
     round_started_at: Instant,
     /// The most bytes in flight after a bulk write of the current round.
     peak_bytes: usize,
+    /// The same for the previous round, whose queue the RTT shows now.
+    previous_peak_bytes: usize,
+    /// From the first cut on: the bytes of the cap that have been released and not written, and when.
+    released: Option<(f64, Instant)>,
     /// Consecutive rounds that reached the cap and saw no queue. Each doubles the increment.
     /// `None` until the first queue.
     clear_round_count: Option<u8>,
@@ -60,19 +68,27 @@ impl InFlightCap {
             recent_cap_bytes: INITIAL_CAP_BYTES,
             round_started_at: now,
             peak_bytes: 0,
+            previous_peak_bytes: 0,
+            released: None,
             clear_round_count: None,
             foreign_delay: Duration::ZERO,
             queue: None,
         }
     }
 
-    pub fn get_bytes(&self) -> usize {
-        self.cap_bytes as usize
+    /// Returns the bytes that may be in flight or unsent, given the latest `sample`.
+    pub fn get_bytes(&self, sample: &TcpSample) -> usize {
+        let released_bytes = self.released.map_or(f64::INFINITY, |(bytes, _)| bytes);
+        self.cap_bytes
+            .min(sample.compute_outstanding_bytes() as f64 + released_bytes) as usize
     }
 
-    /// Records the bytes in flight just after a write, which no sample observes.
-    pub fn record_in_flight(&mut self, in_flight_bytes: usize) {
-        self.peak_bytes = self.peak_bytes.max(in_flight_bytes);
+    /// Records a bulk write of `byte_count` and the `outstanding_bytes` after it, which no sample observes.
+    pub fn record_write(&mut self, byte_count: usize, outstanding_bytes: usize) {
+        self.peak_bytes = self.peak_bytes.max(outstanding_bytes);
+        if let Some((released_bytes, _)) = &mut self.released {
+            *released_bytes -= byte_count as f64;
+        }
     }
 
     /// Adjusts the cap if a round has ended. `shared_delay` is not attributed to this socket.
@@ -94,9 +110,19 @@ impl InFlightCap {
                     now,
                 );
             }
+            self.previous_peak_bytes = self.peak_bytes;
             (self.round_started_at, self.peak_bytes) = (now, 0);
         }
         self.cap_bytes = self.cap_bytes.max((MIN_CAP_SEGMENTS * sample.mss) as f64);
+        if let Some((released_bytes, released_at)) = self.released {
+            let compute_share =
+                |duration: Duration| RELEASE_GAIN * self.cap_bytes * duration.div_duration_f64(rtt);
+            let burst_bytes = compute_share(TARGET_DELAY).max(MIN_BURST_BYTES);
+            self.released = Some((
+                burst_bytes.min(released_bytes + compute_share(now - released_at)),
+                now,
+            ));
+        }
     }
 
     fn finish_round(
@@ -153,7 +179,9 @@ impl InFlightCap {
             None if 2.0 * peak_bytes >= self.cap_bytes => self.cap_bytes *= 2.0,
             None => {}
             Some(_) if queue_delay > target_delay + TOLERANCE => {
-                self.cap_bytes = self.cap_bytes.min(peak_bytes * (1.0 + relative_error));
+                let queued_bytes = peak_bytes.max(self.previous_peak_bytes as f64);
+                self.cap_bytes = self.cap_bytes.min(queued_bytes * (1.0 + relative_error));
+                self.released.get_or_insert((0.0, self.round_started_at));
             }
             Some(count)
                 if queue_delay > target_delay + DEADBAND
@@ -209,13 +237,15 @@ mod tests {
             let cwnd_bytes = (self.link_rate * (base_rtt.as_secs_f64() + 0.3)) as usize;
             let mut max_queue_delay = Duration::ZERO;
             while self.now - start < Duration::from_secs(seconds) {
-                let in_flight_bytes = self.cap.get_bytes().min(cwnd_bytes).min(self.offered_bytes);
+                let in_flight_bytes = (self.cap.cap_bytes as usize)
+                    .min(cwnd_bytes)
+                    .min(self.offered_bytes);
                 let rtt =
                     Duration::from_secs_f64(in_flight_bytes as f64 / self.link_rate).max(base_rtt);
                 max_queue_delay = max_queue_delay.max(rtt - base_rtt);
                 self.now += rtt;
                 self.sample.acked_bytes += in_flight_bytes as u64;
-                self.cap.record_in_flight(in_flight_bytes);
+                self.cap.record_write(in_flight_bytes, in_flight_bytes);
                 self.cap
                     .handle_sample(&self.sample, Duration::ZERO, self.now);
                 // The sender learns the RTT of a round during the next round.
@@ -257,6 +287,31 @@ mod tests {
         path.offered_bytes = usize::MAX;
         let (_, queue_delay) = path.run_for(5);
         assert!(queue_delay <= TARGET_DELAY + TOLERANCE, "{queue_delay:?}");
+    }
+
+    #[test]
+    fn cap_that_was_cut_is_released_over_a_round_trip() {
+        let mut path = Path::new(12.5e6, 200);
+        path.run_for(10);
+        let Path {
+            mut cap,
+            sample,
+            now,
+            ..
+        } = path;
+        let idle_end = now + Duration::from_secs(1);
+        let mut take_grant = |elapsed_ms| {
+            cap.handle_sample(
+                &sample,
+                Duration::ZERO,
+                idle_end + Duration::from_millis(elapsed_ms),
+            );
+            let byte_count = cap.get_bytes(&sample);
+            cap.record_write(byte_count, byte_count);
+            byte_count
+        };
+        assert!((140_000..170_000).contains(&take_grant(0)));
+        assert!((28_000..34_000).contains(&take_grant(2)));
     }
 
     #[test]

@@ -39,6 +39,11 @@ impl TcpSample {
             .min(self.in_flight_segments * self.mss)
     }
 
+    /// Returns the bytes that are in the network or wait to be transmitted.
+    pub fn compute_outstanding_bytes(&self) -> usize {
+        self.compute_in_flight_bytes() + self.unsent_bytes
+    }
+
     /// Returns the bytes that both the congestion window and the peer's window admit at once.
     ///
     /// The congestion window alone shows free space on a socket whose peer has stopped reading.

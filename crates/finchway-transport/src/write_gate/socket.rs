@@ -81,7 +81,7 @@ impl GatedSocket {
         }
         let cap_bytes = shared_delay.map_or(usize::MAX, |shared_delay| {
             self.cap.handle_sample(&sample, shared_delay, now);
-            self.cap.get_bytes()
+            self.cap.get_bytes(&sample)
         });
         self.limit.handle_sample(&sample, cap_bytes, now);
         self.sample = sample;
@@ -92,11 +92,9 @@ impl GatedSocket {
         self.bytes_since_sample += byte_count;
         self.limit.record_write(byte_count, urgency);
         if urgency != Urgency::Interactive {
-            self.cap.record_in_flight(
-                self.sample.compute_in_flight_bytes()
-                    + self.sample.unsent_bytes
-                    + self.bytes_since_sample,
-            );
+            let outstanding_bytes =
+                self.sample.compute_outstanding_bytes() + self.bytes_since_sample;
+            self.cap.record_write(byte_count, outstanding_bytes);
         }
     }
 
