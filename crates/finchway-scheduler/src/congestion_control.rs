@@ -23,6 +23,9 @@ const MIN_BBR_DURATION: Duration = Duration::from_secs(7);
 const OVERFLOW_TIMEOUT: Duration = Duration::from_secs(300);
 /// Overflows alone keep the window above half of the path. Below a third, the loss is random.
 const RANDOM_LOSS_DIVISOR: usize = 3;
+/// A queue that exceeds the minimum RTT by this much is not one that the in-flight cap allows.
+const FOREIGN_QUEUE_DELAY: Duration = Duration::from_millis(20);
+const QUEUE_FREE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub enum CongestionControl {
@@ -32,7 +35,7 @@ pub enum CongestionControl {
     Reno,
     /// On a lossy path Reno gets a small fraction of the rate that BBR gets.
     LossTolerant,
-    /// For loss that the socket causes itself. CUBIC fills a short FIFO's link better than Reno.
+    /// For loss at a full FIFO, after which CUBIC regains its window sooner than Reno.
     LossBased,
 }
 
@@ -77,6 +80,8 @@ enum Path {
         overflow: Overflow,
         detected_at: Instant,
     },
+    /// Behind a long queue BBR starves, since its window is twice its rate times the minimum RTT.
+    Queued { queued_at: Instant },
 }
 
 impl CongestionControlSelector {
@@ -84,7 +89,7 @@ impl CongestionControlSelector {
         match self.0 {
             Path::Lossless | Path::Reduced { .. } => CongestionControl::Reno,
             Path::Lossy { .. } => CongestionControl::LossTolerant,
-            Path::Overflowing { .. } => CongestionControl::LossBased,
+            Path::Overflowing { .. } | Path::Queued { .. } => CongestionControl::LossBased,
         }
     }
 
@@ -92,7 +97,7 @@ impl CongestionControlSelector {
         match &mut self.0 {
             Path::Lossless => self.0 = Path::Reduced { first_lost_at: now },
             Path::Lossy { lost_at, .. } => *lost_at = now,
-            Path::Reduced { .. } | Path::Overflowing { .. } => {}
+            Path::Reduced { .. } | Path::Overflowing { .. } | Path::Queued { .. } => {}
         }
     }
 
@@ -110,7 +115,19 @@ impl CongestionControlSelector {
         };
         let is_limited = sample.cwnd_segments <= sample.in_flight_segments
             || sample.cwnd_segments < MIN_CWND_SEGMENTS;
+        let is_queued = sample.smoothed_rtt > 2 * sample.min_rtt + FOREIGN_QUEUE_DELAY
+            && sample.in_flight_segments >= MIN_CWND_SEGMENTS;
         self.0 = match self.0 {
+            Path::Reduced { .. } | Path::Lossy { .. } if is_queued && is_limited => {
+                Path::Queued { queued_at: now }
+            }
+            Path::Queued { ref mut queued_at } if is_queued => {
+                *queued_at = now;
+                return None;
+            }
+            Path::Queued { queued_at } if now - queued_at >= QUEUE_FREE_TIMEOUT => Path::Reduced {
+                first_lost_at: queued_at,
+            },
             Path::Reduced { first_lost_at }
                 if is_limited && now - first_lost_at >= RECOVERY_DURATION =>
             {
@@ -202,6 +219,15 @@ mod tests {
             collect_selections(TcpSample::with_window(20, 10), 50..51, 1),
             []
         );
+    }
+
+    #[test]
+    fn long_queue_selects_a_loss_based_algorithm() {
+        let sample = TcpSample {
+            smoothed_rtt: Duration::from_millis(100),
+            ..TcpSample::with_window(150, 150)
+        };
+        assert_eq!(collect_selections(sample, 50..400, 1), [(50, LossBased)]);
     }
 
     #[test]
