@@ -19,6 +19,9 @@ use crate::{
     tcp_socket::create_socket,
 };
 
+/// A peer sends nothing into a window below its segment size, which on loopback reaches 64 KiB.
+const MAX_SEGMENT_BYTES: u32 = 1460;
+
 /// Two segments with slack: the smallest window, and the smallest step of its growth.
 const MIN_WINDOW_BYTES: usize = 4 * 1024;
 
@@ -53,6 +56,7 @@ pub async fn connect_destination(address: SocketAddr) -> io::Result<tokio::net::
     // A size that is locked during the handshake also fixes a small window scale, so this needs a
     // kernel that can unlock it (Linux 5.15).
     if set_receive_buffer_lock(&socket, false).is_ok() {
+        SockRef::from(&socket).set_tcp_mss(MAX_SEGMENT_BYTES)?;
         socket.set_recv_buffer_size(INITIAL_WINDOW_BYTES as u32)?;
         set_receive_buffer_lock(&socket, false)?;
         set_window_clamp(&socket, MAX_WINDOW_BYTES)?;
@@ -215,6 +219,12 @@ mod tests {
 
     fn read_buffer_size(socket: &TcpStream) -> usize {
         SockRef::from(socket).recv_buffer_size().unwrap()
+    }
+
+    #[tokio::test]
+    async fn the_smallest_window_admits_two_segments_on_loopback() {
+        let (_socket, server) = connect_pair().await;
+        assert!(2 * read_tcp_info(&server).unwrap().mss <= MIN_WINDOW_BYTES);
     }
 
     #[tokio::test]
