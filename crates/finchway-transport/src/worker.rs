@@ -22,6 +22,7 @@ mod far_end;
 mod link;
 mod maintenance;
 mod multiplexer;
+mod pairing;
 mod setup;
 mod sockets;
 mod stream;
