@@ -77,13 +77,6 @@ pub enum Frame<'a> {
         circuit_id: CircuitId,
         report: SealedReport,
     },
-    /// Asks, or confirms, that this connection carries the low-rate circuits of another link.
-    Pair { link_name: u64 },
-    /// The circuit's next cell on this connection has the given index among all its cells.
-    CellIndex {
-        circuit_id: CircuitId,
-        cell_index: u64,
-    },
 }
 
 impl<'a> Frame<'a> {
@@ -108,10 +101,9 @@ impl<'a> Frame<'a> {
 
     pub fn get_circuit_id(&self) -> Option<CircuitId> {
         match *self {
-            Self::Heartbeat { .. } | Self::Pair { .. } => None,
+            Self::Heartbeat { .. } => None,
             Self::Cell { circuit_id, .. }
             | Self::Credit { circuit_id, .. }
-            | Self::CellIndex { circuit_id, .. }
             | Self::ReturnCredit { circuit_id, .. }
             | Self::Create { circuit_id, .. }
             | Self::Created { circuit_id, .. }

@@ -3,7 +3,6 @@
 //! Nothing here performs I/O or reads the clock. `docs/protocol.md` specifies the wire format.
 
 pub mod cell;
-pub mod cell_order;
 pub mod credit;
 mod error;
 pub mod frame;

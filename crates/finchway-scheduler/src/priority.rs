@@ -124,15 +124,6 @@ impl<T: Copy> Scheduler<T> {
         id
     }
 
-    /// Continues the flow on another socket.
-    pub fn move_flow(&mut self, id: FlowId, socket: usize, now: Instant) {
-        let waiting = self.remove_from_queues(id);
-        (self.flows[id.0].socket, self.flows[id.0].virtual_finish) = (socket, 0);
-        if waiting.is_some() {
-            self.mark_ready(id, now);
-        }
-    }
-
     pub fn remove_flow(&mut self, id: FlowId) {
         self.remove_from_queues(id);
         self.flows.remove(id.0);

@@ -22,7 +22,6 @@ mod far_end;
 mod link;
 mod maintenance;
 mod multiplexer;
-mod pairing;
 mod setup;
 mod sockets;
 mod stream;

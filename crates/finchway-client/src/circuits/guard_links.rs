@@ -198,10 +198,7 @@ impl CircuitManager {
             })
         });
         let (stream, _) = timeout(CONNECT_TIMEOUT, select_ok(attempts)).await??;
-        let address = stream.get_socket().peer_addr()?;
-        let link = self.services.data_path.add_link(stream, None).await?;
-        link.open_interactive_connection(address, guard.identity);
-        Ok(link)
+        self.services.data_path.add_link(stream, None).await
     }
 
     /// Sends new streams back to `guard`, away from the guards that replaced it.

@@ -94,8 +94,7 @@ impl RelayState {
             holder: Holder::from_address(address.ip()),
         };
         let link = add_link(self, stream, peer, descriptor).await;
-        link.inspect(|link| link.open_interactive_connection(address, identity))
-            .map_err(|_| ExtendFailure::Unreachable)
+        link.map_err(|_| ExtendFailure::Unreachable)
     }
 
     /// Closes `link` when the quota runs out, and removes it from the table once it is closed.

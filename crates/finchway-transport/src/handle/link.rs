@@ -1,4 +1,4 @@
-use std::{io, net::SocketAddr, sync::Arc};
+use std::sync::Arc;
 
 use finchway_protocol::{
     frame::CreateRequest,
@@ -10,11 +10,7 @@ use finchway_protocol::{
 use tokio::sync::{oneshot, watch};
 
 use super::{BuildError, Circuit, Permit};
-use crate::{
-    shared::{Address, Shared},
-    tls::{Connector, Service},
-    tls_session::TlsSession,
-};
+use crate::shared::{Address, Shared};
 
 /// Decides on the circuits that one link's peer requests.
 pub trait CircuitAcceptor: Send {
@@ -74,23 +70,6 @@ impl Link {
                 reason,
             }))
         })
-    }
-
-    /// Opens a second connection to the peer in the background, for low-rate circuits.
-    pub fn open_interactive_connection(&self, address: SocketAddr, identity: Identity) {
-        let link = self.clone();
-        tokio::spawn(async move {
-            let connector = Connector::new(None);
-            let stream = tokio::select! {
-                stream = connector.connect(address, identity, Service::Link) => stream?,
-                _ = link.wait_closed() => return Ok(()),
-            };
-            let session = TlsSession::new(stream)?;
-            link.shared.post_to_owner(link.address, |worker, key| {
-                worker.request_pairing(key, session)
-            });
-            io::Result::Ok(())
-        });
     }
 
     pub fn is_closed(&self) -> bool {

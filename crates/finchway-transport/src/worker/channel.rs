@@ -8,7 +8,6 @@ use std::{
 use finchway_protocol::{
     ProtocolError,
     cell::{Cell, CellSize},
-    cell_order::CellOrder,
     credit::{ReceiveWindow, SendCredit},
     frame::{CircuitId, Frame},
     onion::Onion,
@@ -52,7 +51,6 @@ pub(super) struct Channel {
     pub queue: CellQueue,
     pub credit: SendCredit,
     pub window: ReceiveWindow,
-    pub order: CellOrder,
     pub charge: Charge,
     pub is_draining: bool,
     /// How long the channel waited for its latest write.
@@ -152,31 +150,13 @@ impl Worker {
         &mut self,
         key: Key,
         frame: Frame<'_>,
-        is_interactive: bool,
     ) -> Result<(), ProtocolError> {
         match frame {
             Frame::Cell {
                 cell,
                 is_backlogged,
                 ..
-            } => {
-                let channel = &mut self.channels[key];
-                let credit_bytes = channel.window.get_outstanding_credit() as usize;
-                if channel
-                    .order
-                    .accept_cell(is_interactive, cell, is_backlogged, credit_bytes)?
-                {
-                    self.handle_cell(key, cell, is_backlogged)?;
-                }
-                while let Some(channel) = self.channels.get_mut(key)
-                    && let Some((cell, is_backlogged)) = channel.order.take_next_cell()
-                {
-                    self.handle_cell(key, &cell, is_backlogged)?;
-                }
-            }
-            Frame::CellIndex { cell_index, .. } => self.channels[key]
-                .order
-                .set_arriving_index(is_interactive, cell_index),
+            } => self.handle_cell(key, cell, is_backlogged)?,
             Frame::Credit { byte_count, .. } => self.handle_credit(key, byte_count),
             Frame::ReturnCredit { byte_count, .. } => {
                 self.channels[key].window.record_returned(byte_count)?;
@@ -188,7 +168,7 @@ impl Worker {
                 self.tear_down_channel(key, TeardownReason::Neighbor, Origin::Neighbor(report));
             }
             Frame::Draining { report, .. } => self.handle_draining(key, report)?,
-            Frame::Heartbeat { .. } | Frame::Create { .. } | Frame::Pair { .. } => {
+            Frame::Heartbeat { .. } | Frame::Create { .. } => {
                 unreachable!("the link handles these frames")
             }
         }
@@ -212,7 +192,6 @@ impl Worker {
 
     /// Tells the scheduler if the channel can be written.
     pub(super) fn schedule_channel(&mut self, key: Key) {
-        self.select_connection(key);
         let channel = &self.channels[key];
         if channel.get_backlog() == Backlog::Ready {
             self.scheduler.mark_ready(channel.flow, self.now);
@@ -264,9 +243,6 @@ impl Worker {
         let is_backlogged = self.scheduler.is_backlogged(flow, now);
         let is_bulk = self.scheduler.is_bulk(flow, now);
         let wait = self.scheduler.get_wait(flow, now);
-        // Building a cell can move the flow, but not the write that is being filled.
-        let channel = &self.channels[key];
-        let is_interactive = channel.socket_index != self.links[channel.link].socket_index;
         let (mut length, mut forwarded_bytes) = (0, 0);
         while length < limit && self.channels[key].get_backlog() == Backlog::Ready {
             let (cell, delay) = match self.channels[key].queue.pop_cell() {
@@ -280,14 +256,6 @@ impl Worker {
                 },
             };
             let channel = &mut self.channels[key];
-            if let Some(cell_index) = channel.order.record_sent(is_interactive) {
-                let circuit_id = channel.get_circuit_id();
-                length += Frame::CellIndex {
-                    circuit_id,
-                    cell_index,
-                }
-                .encode(&mut output[length..]);
-            }
             let frame = Frame::Cell {
                 circuit_id: channel.get_circuit_id(),
                 is_backlogged,
@@ -334,7 +302,6 @@ impl Worker {
                 },
             );
         }
-        self.select_connection(key);
         length
     }
 

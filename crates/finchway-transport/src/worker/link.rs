@@ -19,9 +19,7 @@ use mio::event::Event;
 use socket2::SockRef;
 use tokio::sync::watch;
 
-use super::{
-    FlowOwner, SocketOwner, Worker, maintenance::TICK, pairing::Pairing, teardown::Origin,
-};
+use super::{FlowOwner, SocketOwner, Worker, maintenance::TICK, teardown::Origin};
 use crate::{
     CircuitAcceptor, Link, Pacing,
     receive_buffer::read_buffered_byte_count,
@@ -51,7 +49,6 @@ pub(super) struct LinkState {
     pub session: TlsSession,
     pub socket_index: usize,
     pub history_name: u64,
-    pub pairing: Pairing,
     pub acceptor: Option<Box<dyn CircuitAcceptor>>,
     pub channels: HashMap<CircuitId, Key>,
     pub next_circuit_id: u32,
@@ -139,7 +136,6 @@ impl Worker {
             session,
             socket_index,
             history_name,
-            pairing: Pairing::Single,
             acceptor,
             channels: HashMap::default(),
             control_bytes: VecDeque::new(),
@@ -173,10 +169,6 @@ impl Worker {
         let link = self.links.remove(key).expect("a teardown closes no link");
         self.scheduler.remove_flow(link.control_flow);
         self.deregister_socket(link.socket_index);
-        if let Pairing::Bulk(other_key) | Pairing::Interactive(other_key) = link.pairing {
-            self.links[other_key].pairing = Pairing::Single;
-            self.close_link(other_key, reason);
-        }
     }
 
     pub(super) fn send_control_frame(&mut self, key: Key, frame: &Frame<'_>) {
@@ -255,13 +247,8 @@ impl Worker {
     /// Sends a heartbeat if one is due, and closes the link if it is dead or unused.
     pub(super) fn maintain_link(&mut self, key: Key) {
         let now = self.now;
-        let has_circuits = !self.links[self.get_channel_owner(key)].channels.is_empty();
         let link = &mut self.links[key];
-        if !has_circuits && matches!(link.pairing, Pairing::Interactive(_)) {
-            link.peer = PeerLiveness::new(now);
-            return;
-        }
-        if !has_circuits {
+        if link.channels.is_empty() {
             let timeout = UNUSED_TIMEOUT.mul_f32(if link.session.is_initiator() {
                 1.0
             } else {
@@ -288,14 +275,6 @@ impl Worker {
         }
     }
 
-    /// Returns the link whose channels the connection `key` carries.
-    fn get_channel_owner(&self, key: Key) -> Key {
-        match self.links[key].pairing {
-            Pairing::Interactive(bulk_key) => bulk_key,
-            _ => key,
-        }
-    }
-
     fn mark_link_readable(&mut self, key: Key) {
         if !mem::replace(&mut self.links[key].is_readable, true) {
             self.readable_links.push(key);
@@ -312,8 +291,6 @@ impl Worker {
             self.close_link(key, TeardownReason::ProtocolViolation);
         } else if read_result.is_err() {
             self.close_link(key, TeardownReason::LinkClosed);
-        } else if let Pairing::Offered(link_name) = self.links[key].pairing {
-            self.accept_pairing(key, link_name, self.index);
         }
         self.tls_buffer = plaintext;
         while let Some(stream) = self.updated_streams.pop() {
@@ -356,14 +333,11 @@ impl Worker {
                     circuit_id,
                     request,
                 } => self.handle_create(key, circuit_id, request)?,
-                Frame::Pair { link_name } => self.handle_pair(key, link_name)?,
                 // A frame for an unknown circuit crossed our teardown, and is ignored.
                 _ => {
-                    let owner_key = self.get_channel_owner(key);
-                    let channels = &self.links[owner_key].channels;
+                    let channels = &self.links[key].channels;
                     if let Some(&channel) = frame.get_circuit_id().and_then(|id| channels.get(&id))
-                        && let Err(error) =
-                            self.handle_channel_frame(channel, frame, owner_key != key)
+                        && let Err(error) = self.handle_channel_frame(channel, frame)
                     {
                         self.reject_circuit_input(channel, error);
                     }

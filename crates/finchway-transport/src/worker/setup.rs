@@ -249,7 +249,6 @@ impl Worker {
             queue: Default::default(),
             credit: SendCredit::new(CIRCUIT_WINDOW, self.now),
             window: ReceiveWindow::new(CIRCUIT_WINDOW, self.now),
-            order: Default::default(),
             charge: Default::default(),
             is_draining: false,
             last_wait: Default::default(),

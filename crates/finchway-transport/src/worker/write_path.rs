@@ -13,7 +13,7 @@ use super::{IO_BUFFER_SIZE, SocketOwner, Worker, stream_io::Connection};
 use crate::table::Key;
 
 /// A write is rounded up to a whole frame.
-pub(super) const WRITE_BUFFER_SIZE: usize = IO_BUFFER_SIZE + 2 * MAX_FRAME_SIZE;
+pub(super) const WRITE_BUFFER_SIZE: usize = IO_BUFFER_SIZE + MAX_FRAME_SIZE;
 
 /// Bulk bytes that one loop iteration writes before it reads again: about 0.5 ms of work. When the
 /// CPU is the bottleneck, this keeps the backlog in the circuit queues, where priority applies.
