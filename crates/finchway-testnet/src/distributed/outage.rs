@@ -9,6 +9,7 @@ use crate::fault::{FaultRecord, NEVER};
 use crate::history::{exclude_periods, get_backoff_end};
 use crate::records::{MachineOutage, MachineRecords, Records, Transfer, WorkloadRecords};
 use crate::scenario::{FaultKind, Workload};
+use crate::timeline::Timeline;
 
 /// Counts against the resets that the lost streams of a run excuse.
 const LOST_CLIENT_ERROR: &str = "Connection reset: the client's machine was killed";
@@ -45,13 +46,15 @@ pub fn record_outages(experiment: &Experiment, records: &mut Records) {
             }
         }
     }
+    let last_start_time =
+        Timeline::new(&experiment.scenario.phases).loaded.end - Duration::from_nanos(1);
     for workload in &experiment.scenario.workloads {
         let [sources, destinations] = [&workload.from, &workload.to].map(|selector| {
             let nodes = nodes.iter().filter(|node| node.matches(selector));
             Vec::from_iter(nodes.map(|node| get_outages(node.index)))
         });
         let records = records.workloads.entry(workload.name.clone()).or_default();
-        exclude_failed_flow_ends(workload, records, &sources, &destinations);
+        exclude_failed_flow_ends(workload, records, &sources, &destinations, last_start_time);
     }
 }
 
@@ -61,6 +64,7 @@ fn exclude_failed_flow_ends(
     records: &mut WorkloadRecords,
     sources: &[&Outages],
     destinations: &[&Outages],
+    last_start_time: Duration,
 ) {
     let list_outages = |flow_index: usize| {
         let source_outages = sources[flow_index % sources.len()].iter();
@@ -90,16 +94,16 @@ fn exclude_failed_flow_ends(
             .map(|outage| outage.period.start..get_backoff_end(&outage.period));
         periods.insert(flow_index, Vec::from_iter(flow_periods));
     }
-    // A paused generator starts its exchanges late, which says nothing about the CPU load.
-    records.exchanges.retain(|exchange| {
-        exchange.timing.is_none_or(|timing| {
-            let mut periods = periods[&exchange.flow_index].iter();
-            periods.all(|period| {
-                timing.end_time < period.start || period.end < exchange.scheduled_time
-            })
-        })
-    });
     *records = exclude_periods(records, &periods);
+    // These exchanges are now timed from the end of an outage, which is no lateness of the generator.
+    for exchange in &mut records.exchanges {
+        let mut flow_periods = periods[&exchange.flow_index].iter();
+        if let Some(timing) = exchange.timing
+            && flow_periods.any(|period| period.end == timing.start_time)
+        {
+            exchange.scheduled_time = timing.start_time.min(last_start_time);
+        }
+    }
 }
 
 /// An outage lasts from the first to the last silence between its machine and an intact one, so it

@@ -61,6 +61,7 @@ pub struct LinkTiming {
     pub admission_delay: WorstCase,
     pub refusal_count: usize,
     /// From a circuit request to its refusal, less the link's round trip.
+    pub refusal_delay_p50_ms: f64,
     pub refusal_delay_p99_ms: f64,
 }
 
@@ -223,14 +224,16 @@ impl LinkTiming {
                 );
             }
         }
+        let refusal_delays = Distribution::from_iter(refusal_delays);
         Self {
             false_teardown_count: failed_links.len(),
             false_teardowns: failed_links
                 .into_values()
                 .take(MAX_LISTED_TEARDOWNS)
                 .collect(),
-            refusal_count: refusal_delays.len(),
-            refusal_delay_p99_ms: Distribution::from_iter(refusal_delays).p99.max(0.0),
+            refusal_count: refusal_delays.sample_count,
+            refusal_delay_p50_ms: refusal_delays.p50.max(0.0),
+            refusal_delay_p99_ms: refusal_delays.p99.max(0.0),
             ..timing
         }
     }

@@ -80,9 +80,10 @@ pub fn measure_flows<'a>(
     let flows = exchanges.into_iter().filter_map(|(name, mut phases)| {
         let (path, end_time) = paths.find_path(name, idle.start)?;
         for exchanges in &mut phases {
+            // An exchange that a fault has delayed starts when its stream has recovered.
             exchanges.retain(|exchange| {
-                let completion_time = exchange.timing.map(|timing| timing.end_time);
-                completion_time.unwrap_or(exchange.scheduled_time) < end_time
+                let start_time = exchange.timing.map(|timing| timing.start_time);
+                start_time.unwrap_or(exchange.scheduled_time) < end_time
             });
         }
         let idle_ms: Distribution = phases[0].iter().copied().map(get_completion_ms).collect();
