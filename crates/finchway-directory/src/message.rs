@@ -70,10 +70,10 @@ impl Response {
     pub fn into_error(self) -> io::Error {
         match self {
             // The reason is a peer's text, on its way to our log.
-            Self::Refused { reason } => io::Error::other(format!(
-                "refused: {:.300}",
-                reason.escape_debug().to_string()
-            )),
+            Self::Refused { reason } => io::Error::new(
+                io::ErrorKind::ResourceBusy,
+                format!("refused: {:.300}", reason.escape_debug().to_string()),
+            ),
             _ => io::Error::other("the response does not match the request"),
         }
     }

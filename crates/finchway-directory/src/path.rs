@@ -94,15 +94,19 @@ impl PathSelector {
             Some(directory) => directory.load_state(STATE_FILE_NAME, STATE_VERSION)?,
             None => None,
         };
-        Ok(Self {
-            settings,
+        let mut selector = Self {
+            settings: PathSettings::default(),
             samples: samples.unwrap_or_default(),
             data_directory,
-        })
+        };
+        selector.reload(settings);
+        Ok(selector)
     }
 
     pub fn reload(&mut self, settings: PathSettings) {
         self.settings = settings;
+        // The first guard serves the directory, and many clients may have the same configuration.
+        self.settings.guards.shuffle(&mut rand::rng());
     }
 
     /// Returns the configured guards, then the sampled ones in order of preference.

@@ -25,7 +25,9 @@ use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, task::JoinSet};
 
 use self::{
-    bandwidth::ObservedBandwidth, onion_keys::OnionKeys, publication::maintain_publication,
+    bandwidth::{AdvertisedUplink, ObservedBandwidth},
+    onion_keys::OnionKeys,
+    publication::maintain_publication,
 };
 use crate::{
     DirectoryError, DirectorySettings, DirectoryStatus, ExitPolicy, FamilySecret, RelayRecord,
@@ -142,17 +144,22 @@ impl Publisher {
         subscriber: Subscriber,
         uplink: Arc<dyn Uplink>,
     ) -> Self {
+        let settings = watch::Sender::new(settings);
+        let server_uplink = Arc::new(AdvertisedUplink {
+            uplink: uplink.clone(),
+            settings: settings.subscribe(),
+        });
         let state = Arc::new(PublisherState {
             identity_key: IdentityKey::from_seed(identity_key.as_seed()),
             observed_bandwidth: ObservedBandwidth::start(
                 uplink.clone(),
                 store.get_view().get_weight(&identity_key.get_identity()),
             ),
-            settings: watch::Sender::new(settings),
+            settings,
             is_withdrawn: AtomicBool::new(false),
             onion_keys: Mutex::new(OnionKeys::new(identity_key, get_unix_time())),
             subscriber,
-            server: Server::for_relay(store.clone(), uplink.clone()),
+            server: Server::for_relay(store.clone(), server_uplink),
             connection_limiter: ConnectionLimiter::new(
                 MAX_CONNECTIONS,
                 store.settings.testing_network,

@@ -35,6 +35,8 @@ use crate::{
 const MAX_REQUESTS_PER_CONNECTION: usize = 2;
 /// A response with more slots than this is large, and few of those are in progress at a time.
 const MAX_SMALL_RESPONSE_SLOTS: usize = 4096;
+/// How long a request for a large response waits for its turn before it is refused.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(IO_TIMEOUT.as_secs() / 2);
 /// In a smaller network a first download costs an authority little more than a referral.
 const MIN_REFERRAL_RELAY_COUNT: usize = 100;
 /// Bounds the CPU time spent on peers that request a large response and disconnect.
@@ -61,8 +63,6 @@ pub struct Server {
     /// Set on a relay, whose uplink belongs to its circuits.
     throttle: Option<Throttle>,
     large_responses: Semaphore,
-    /// How long a request waits for one of `large_responses` before it is refused.
-    queue_timeout: Duration,
     encoder: Encoder,
 }
 
@@ -72,18 +72,16 @@ impl Server {
             store,
             throttle: None,
             large_responses: Semaphore::new(128),
-            queue_timeout: IO_TIMEOUT / 2,
             encoder: Encoder::new(4),
         }
     }
 
-    /// A relay sends one large response at a time: a second client is better off at another cache.
+    /// A relay sends one large response at a time, so that the first client is ready sooner.
     pub fn for_relay(store: Arc<ListStore>, uplink: Arc<dyn Uplink>) -> Self {
         Self {
             store,
             throttle: Some(Throttle::new(uplink)),
             large_responses: Semaphore::new(1),
-            queue_timeout: Duration::ZERO,
             encoder: Encoder::new(1),
         }
     }
@@ -135,7 +133,9 @@ impl Server {
 
     fn create_referral(&self) -> Option<Response> {
         let view = self.store.get_view();
-        let relay_count = view.get_relay_count();
+        let relay_count = view
+            .get_relay_count()
+            .max(self.store.get_reported_relay_count());
         (relay_count >= MIN_REFERRAL_RELAY_COUNT).then(|| Response::Referral {
             relay_count,
             caches: view.choose_caches(Vec::new(), REFERRAL_CACHE_COUNT),
@@ -145,7 +145,7 @@ impl Server {
     async fn send_lists(&self, stream: &mut TlsStream, known: KnownLists) -> io::Result<()> {
         let is_large = known.count_changes(&self.store.get_lists()) > MAX_SMALL_RESPONSE_SLOTS;
         let permit = self.large_responses.acquire_many(is_large.into());
-        let Ok(_permit) = timeout(self.queue_timeout, permit).await else {
+        let Ok(_permit) = timeout(QUEUE_TIMEOUT, permit).await else {
             let reason = "the server is busy with other downloads".to_owned();
             return self
                 .send_message(stream, &encode_message(&Response::Refused { reason }))

@@ -103,9 +103,13 @@ impl ListStore {
             .store(relay_count.min(MAX_RELAYS), Ordering::Relaxed);
     }
 
+    pub fn get_reported_relay_count(&self) -> usize {
+        self.reported_relay_count.load(Ordering::Relaxed)
+    }
+
     pub fn estimate_relay_count(&self) -> usize {
         match self.get_view().get_relay_count() {
-            0 => self.reported_relay_count.load(Ordering::Relaxed),
+            0 => self.get_reported_relay_count(),
             relay_count => relay_count,
         }
     }

@@ -2,7 +2,7 @@
 
 mod round;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use finchway_protocol::identity::Identity;
 use finchway_storage::DataDirectory;
@@ -14,7 +14,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use self::round::run_round;
+use self::round::Rounds;
 use crate::{
     DirectoryError, DirectorySettings, DirectoryStatus, NetworkView, store::ListStore,
     time::add_jitter,
@@ -25,6 +25,8 @@ const MAX_REFRESH_SPEEDUP: u32 = 4;
 /// The same for a node that is not ready yet. Its rate then falls back to the regular one.
 const MAX_RETRY_SPEEDUP: u32 = 16;
 const RETRY_BACKOFF_FACTOR: f64 = 1.25;
+/// Servers that do not answer may be overloaded, by a network of which the client knows no size.
+const MAX_CLIENT_FAILURE_DELAY: Duration = Duration::from_secs(8);
 
 /// A handle to the task that downloads lists. Any number of clients in one process can share it,
 /// and the task ends when the last clone is dropped.
@@ -119,8 +121,9 @@ async fn follow_lists(state: Arc<SubscriberState>) {
     let timing = state.store.settings.get_timing();
     let mut retry_delay = timing.min_retry_delay;
     let mut was_failing = false;
+    let mut rounds = Rounds::new(&state);
     loop {
-        let result = run_round(&state).await;
+        let result = rounds.run_round().await;
         match (&result, was_failing) {
             (Err(error), false) => tracing::warn!("cannot download relay lists, retrying: {error}"),
             (Ok(()), true) => tracing::info!("a directory server has answered"),
@@ -134,9 +137,17 @@ async fn follow_lists(state: Arc<SubscriberState>) {
             retry_delay = timing.min_retry_delay;
             interval
         } else {
+            let interval = rounds.get_update_interval();
+            let (factor, max_delay) = match (was_failing, state.relay_identity) {
+                (true, None) => (
+                    2.0,
+                    MAX_CLIENT_FAILURE_DELAY.max(interval / MAX_REFRESH_SPEEDUP),
+                ),
+                _ => (RETRY_BACKOFF_FACTOR, interval),
+            };
             retry_delay = retry_delay
-                .mul_f64(RETRY_BACKOFF_FACTOR)
-                .clamp(interval / MAX_RETRY_SPEEDUP, interval);
+                .mul_f64(factor)
+                .clamp(interval / MAX_RETRY_SPEEDUP, max_delay);
             retry_delay
         };
         let delay = add_jitter(delay);

@@ -10,8 +10,12 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
+use super::DescriptorSettings;
 use crate::{Uplink, server::DEFAULT_CAPACITY};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
@@ -43,6 +47,27 @@ impl ObservedBandwidth {
     pub fn get_claim(&self) -> u64 {
         let unsaturated_claim = DEFAULT_CAPACITY.max(*self.unsaturated_claim.lock() as u64);
         self.uplink.get_capacity().unwrap_or(unsaturated_claim)
+    }
+}
+
+/// An uplink whose capacity is `advertised_bandwidth` until it has been measured.
+pub struct AdvertisedUplink {
+    pub uplink: Arc<dyn Uplink>,
+    pub settings: watch::Receiver<DescriptorSettings>,
+}
+
+impl Uplink for AdvertisedUplink {
+    fn get_capacity(&self) -> Option<u64> {
+        let advertised_bandwidth = self.settings.borrow().advertised_bandwidth;
+        self.uplink.get_capacity().or(advertised_bandwidth)
+    }
+
+    fn get_sent_bytes(&self) -> u64 {
+        self.uplink.get_sent_bytes()
+    }
+
+    fn charge_bytes(&self, byte_count: usize) {
+        self.uplink.charge_bytes(byte_count);
     }
 }
 

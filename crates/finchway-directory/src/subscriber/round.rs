@@ -1,4 +1,7 @@
 //! One round of downloads: which servers a node asks, and when it has asked enough.
+//!
+//! Clients outnumber authorities by thousands, so a client leaves the authorities to the relays for
+//! as long as a cache may still serve it.
 
 use std::{
     io,
@@ -12,90 +15,162 @@ use super::SubscriberState;
 use crate::{
     dialer::Dialer,
     list::MAX_RELAYS,
+    message::Connection,
     settings::ServerAddress,
     store::{Download, ListStore},
     time::get_unix_time,
 };
 
-/// A client turns to the authorities only after this many caches have failed it.
 const CACHE_COUNT: usize = 4;
+/// The authorities that a client asks in one round. Each has the lists of all.
+const CLIENT_AUTHORITY_COUNT: usize = 2;
 /// After this time a round skips its remaining caches, which may all be slow on purpose.
 const CACHE_TIME_LIMIT: Duration = Duration::from_secs(30);
+/// A client waits for caches that are busy or out of date for this many update intervals.
+const FALLBACK_INTERVAL_COUNT: u32 = 3;
+const MAX_FALLBACK_DELAY: Duration = Duration::from_mins(2);
 
-/// Downloads until the lists are fresh or no server remains. Fails if no server answered.
-pub async fn run_round(state: &SubscriberState) -> io::Result<()> {
-    let store = &state.store;
-    let mut dialer = Dialer::new(&Connector::new(None), order_servers(state));
-    let mut accepts_referral =
-        state.relay_identity.is_none() && store.get_view().get_relay_count() == 0;
-    let mut referred_relay_count = 0;
-    let mut clock_offsets = Vec::new();
-    let mut last_failure = Ok(());
-    let start_time = Instant::now();
-    while !dialer.is_exhausted() && !is_round_complete(store, clock_offsets.len()) {
-        let download = async {
-            let mut connection = dialer.connect_next().await?;
-            let is_authority = store.settings.is_authority(&connection.server.identity);
-            let relay_count = if is_authority {
-                MAX_RELAYS
-            } else {
-                referred_relay_count
-            };
-            let download = store
-                .download_lists(&mut connection, accepts_referral, relay_count)
-                .await?;
-            Ok((connection.server, download))
-        };
-        match download.await {
-            Ok((
-                _,
-                Download::Complete {
-                    clock_offset_seconds,
-                },
-            )) => clock_offsets.push(clock_offset_seconds),
-            Ok((
-                authority,
-                Download::Referral {
-                    relay_count,
-                    caches,
-                },
-            )) => {
-                accepts_referral = false;
-                referred_relay_count = relay_count;
-                // One authority must not be able to direct clients into their own networks.
-                let caches = caches
-                    .into_iter()
-                    .filter(|cache| store.settings.allows_address(&cache.address));
-                dialer.servers = caches.chain(dialer.servers).chain([authority]).collect();
-            }
-            Err(error) => last_failure = Err(error),
-        }
-        if start_time.elapsed() > CACHE_TIME_LIMIT {
-            dialer
-                .servers
-                .retain(|server| store.settings.is_authority(&server.identity));
+/// What a node carries from one round to the next.
+pub struct Rounds<'a> {
+    state: &'a SubscriberState,
+    /// The latest referral, which applies while the view is empty.
+    referred_caches: Vec<ServerAddress>,
+    referred_relay_count: usize,
+    /// The start of the first round since the last complete one.
+    incomplete_since: Option<Instant>,
+}
+
+impl<'a> Rounds<'a> {
+    pub fn new(state: &'a SubscriberState) -> Self {
+        Self {
+            state,
+            referred_caches: Vec::new(),
+            referred_relay_count: 0,
+            incomplete_since: None,
         }
     }
-    store.check_clock(&clock_offsets);
-    if clock_offsets.is_empty() {
-        last_failure
-    } else {
-        Ok(())
+
+    /// Downloads until the lists are fresh or no server remains. Fails if no server sent lists.
+    pub async fn run_round(&mut self) -> io::Result<()> {
+        let store = &self.state.store;
+        let start_time = Instant::now();
+        let fallback_delay =
+            (FALLBACK_INTERVAL_COUNT * self.get_update_interval()).min(MAX_FALLBACK_DELAY);
+        let prefers_caches = self.state.relay_identity.is_none()
+            && start_time - *self.incomplete_since.get_or_insert(start_time) < fallback_delay;
+        let mut accepts_referral = prefers_caches && store.get_view().get_relay_count() == 0;
+        let mut dialer = Dialer::new(&Connector::new(None), self.order_servers());
+        let is_authority = |server: &ServerAddress| store.settings.is_authority(&server.identity);
+        let (mut clock_offsets, mut last_failure) = (Vec::new(), Ok(()));
+        while !dialer.is_exhausted() && !is_round_complete(store, clock_offsets.len()) {
+            let download = async {
+                let mut connection = dialer.connect_next().await?;
+                let result = self.download_lists(&mut connection, accepts_referral).await;
+                if prefers_caches && !is_authority(&connection.server) && is_answer(&result) {
+                    dialer.servers.retain(|server| !is_authority(server));
+                }
+                Ok((connection.server, result?))
+            };
+            match download.await {
+                Ok((
+                    _,
+                    Download::Complete {
+                        clock_offset_seconds,
+                    },
+                )) => clock_offsets.push(clock_offset_seconds),
+                Ok((
+                    authority,
+                    Download::Referral {
+                        relay_count,
+                        caches,
+                    },
+                )) => {
+                    self.store_referral(relay_count, caches);
+                    // A network that is starting has no caches yet.
+                    if !self.referred_caches.is_empty() {
+                        accepts_referral = false;
+                        let caches = self.referred_caches.iter().copied();
+                        dialer.servers = caches.chain(dialer.servers).chain([authority]).collect();
+                    }
+                }
+                Err(error) => last_failure = Err(error),
+            }
+            if start_time.elapsed() > CACHE_TIME_LIMIT {
+                dialer.servers.retain(is_authority);
+            }
+        }
+        if is_round_complete(store, clock_offsets.len()) {
+            self.incomplete_since = None;
+        }
+        store.check_clock(&clock_offsets);
+        if clock_offsets.is_empty() {
+            last_failure
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Like [`ListStore::get_update_interval`], for a network that may have outgrown the view.
+    pub fn get_update_interval(&self) -> Duration {
+        let store = &self.state.store;
+        let timing = store.settings.get_timing();
+        timing
+            .get_update_interval(self.referred_relay_count)
+            .max(store.get_update_interval())
+    }
+
+    async fn download_lists(
+        &self,
+        connection: &mut Connection,
+        accepts_referral: bool,
+    ) -> io::Result<Download> {
+        let store = &self.state.store;
+        let relay_count = if store.settings.is_authority(&connection.server.identity) {
+            MAX_RELAYS
+        } else {
+            self.referred_relay_count
+        };
+        store
+            .download_lists(connection, accepts_referral, relay_count)
+            .await
+    }
+
+    fn store_referral(&mut self, relay_count: usize, mut caches: Vec<ServerAddress>) {
+        // One authority must not be able to direct clients into their own networks.
+        caches.retain(|cache| self.state.store.settings.allows_address(&cache.address));
+        self.referred_caches = caches;
+        self.referred_relay_count = relay_count.min(MAX_RELAYS);
+    }
+
+    fn order_servers(&self) -> Vec<ServerAddress> {
+        let (settings, view) = (&self.state.store.settings, self.state.store.get_view());
+        let mut preferred_caches = self.state.preferred_caches.lock().clone();
+        preferred_caches.retain(|identity| view.get_relay(identity).is_some());
+        preferred_caches.truncate(CACHE_COUNT);
+        let caches = match view.get_relay_count() {
+            0 => self.referred_caches.clone(),
+            _ => view.choose_caches(preferred_caches, CACHE_COUNT),
+        };
+        let mut identities = settings.get_identities();
+        identities.shuffle(&mut rand::rng());
+        let is_client = self.state.relay_identity.is_none();
+        if is_client {
+            identities.truncate(CLIENT_AUTHORITY_COUNT);
+        }
+        let authorities = identities
+            .into_iter()
+            .flat_map(|identity| settings.find_addresses(identity));
+        if is_client {
+            caches.into_iter().chain(authorities).collect()
+        } else {
+            authorities.chain(caches).collect()
+        }
     }
 }
 
-fn order_servers(state: &SubscriberState) -> Vec<ServerAddress> {
-    let mut authorities = state.store.settings.authorities.clone();
-    authorities.shuffle(&mut rand::rng());
-    let view = state.store.get_view();
-    let mut preferred_caches = state.preferred_caches.lock().clone();
-    preferred_caches.retain(|identity| view.get_relay(identity).is_some());
-    preferred_caches.truncate(CACHE_COUNT);
-    let caches = view.choose_caches(preferred_caches, CACHE_COUNT);
-    match state.relay_identity {
-        Some(_) => [authorities, caches].concat(),
-        None => [caches, authorities].concat(),
-    }
+fn is_answer(result: &io::Result<Download>) -> bool {
+    let error = result.as_ref().err();
+    error.is_none_or(|error| error.kind() == io::ErrorKind::ResourceBusy)
 }
 
 /// A list that is missing or stale may have been withheld, so a second server is asked for it. If

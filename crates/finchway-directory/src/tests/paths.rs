@@ -281,3 +281,20 @@ fn resume_keeps_guard_and_exit_and_uses_few_middles() {
     let middles = collect_hops(&draw_paths(&mut selector, &view, &request), Role::Middle);
     assert!(middles.len() == 5 && !middles.contains(&paths[0][1].identity));
 }
+
+#[test]
+fn clients_with_the_same_configured_guards_prefer_different_ones() {
+    let settings = PathSettings {
+        guards: Vec::from_iter((0..4).map(|index| create_record(index).identity)),
+        ..PathSettings::default()
+    };
+    let get_first_guard = |_| {
+        PathSelector::new(settings.clone(), None)
+            .unwrap()
+            .get_guards()[0]
+    };
+    assert_eq!(
+        HashSet::<_>::from_iter((0..200).map(get_first_guard)).len(),
+        4
+    );
+}

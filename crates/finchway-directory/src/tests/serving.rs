@@ -84,9 +84,28 @@ async fn authority_refers_a_new_client_to_a_cache() {
 }
 
 #[tokio::test]
-async fn cache_sends_one_large_response_at_a_tenth_of_its_uplink() {
+async fn new_client_waits_for_a_cache_that_has_no_lists_yet() {
     let network = Network::new(1, 1);
-    let (host, uplink) = (&network.relay_hosts[0], FixedUplink::new(1_000_000));
+    let authority_store = create_filled_store(&network, 2999);
+    let cache_store = create_store(&network.settings);
+    let authority = Server::for_authority(authority_store.clone());
+    let _authority = start_server(&network.authority_hosts[0], authority).await;
+    let cache = Server::for_relay(cache_store.clone(), FixedUplink::new(12_500_000));
+    let _cache = start_server(&network.relay_hosts[0], cache).await;
+    let client = network.start_client();
+    let has_answered = || cache_store.metrics.served_bytes.get() > 0;
+    wait_until("the cache has answered", has_answered).await;
+
+    let now = get_unix_time();
+    deliver_lists(&cache_store, &network.sign_lists(2999, now + 600), now);
+    wait_for_relay_count(&client, 3000).await;
+    assert!(authority_store.metrics.served_bytes.get() < 1000);
+}
+
+#[tokio::test]
+async fn idle_cache_sends_one_large_response_at_two_fifths_of_its_uplink() {
+    let network = Network::new(1, 1);
+    let (host, uplink) = (&network.relay_hosts[0], FixedUplink::new(100_000));
     let _cache = start_server(
         host,
         Server::for_relay(create_filled_store(&network, 5000), uplink.clone()),
@@ -111,7 +130,7 @@ async fn cache_sends_one_large_response_at_a_tenth_of_its_uplink() {
     assert!(matches!(first_response, Response::Lists { .. }));
     assert!(second_response.into_error().to_string().contains("busy"));
     assert!(get_charged_bytes() > 310_000);
-    assert!(start_time.elapsed() > Duration::from_secs(3));
+    assert!(start_time.elapsed() > Duration::from_millis(7500));
 }
 
 #[tokio::test]
