@@ -1,7 +1,7 @@
 //! Layer 3: one token bucket over all sockets, shared by all workers without a lock.
 
 use std::{
-    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -31,7 +31,6 @@ pub struct Pacer {
     rate: AtomicU64,
     depth_nanos: AtomicU64,
     charged_bytes: AtomicU64,
-    was_exhausted: AtomicBool,
 }
 
 impl Pacer {
@@ -43,7 +42,6 @@ impl Pacer {
             rate: AtomicU64::new(rate.max(1)),
             depth_nanos: AtomicU64::new(BUCKET_DEPTH.as_nanos() as u64),
             charged_bytes: AtomicU64::new(0),
-            was_exhausted: AtomicBool::new(false),
         }
     }
 
@@ -51,8 +49,13 @@ impl Pacer {
         self.rate.load(Relaxed)
     }
 
-    pub fn set_rate(&self, rate: u64) {
-        self.rate.store(rate.max(1), Relaxed);
+    /// Changes the rate. The overdraft keeps its size in bytes.
+    pub fn set_rate(&self, rate: u64, now: Instant) {
+        let rate = rate.max(1);
+        let ratio = self.rate.swap(rate, Relaxed) as f64 / rate as f64;
+        let debt_nanos = self.compute_debt_nanos(now);
+        let change_nanos = ((debt_nanos as f64 * ratio) as u64).wrapping_sub(debt_nanos);
+        self.idle_at_nanos.fetch_add(change_nanos, Relaxed);
     }
 
     /// Deepens the bucket by `margin`, for a process whose wake-ups are late.
@@ -72,23 +75,21 @@ impl Pacer {
             .clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES)
     }
 
-    /// Returns whether a write has found the bucket empty since the previous call.
-    pub fn take_was_exhausted(&self) -> bool {
-        self.was_exhausted.swap(false, Relaxed)
+    /// Returns the charged bytes that are ahead of the rate.
+    pub fn compute_overdraft_bytes(&self, now: Instant) -> u64 {
+        let debt = Duration::from_nanos(self.compute_debt_nanos(now));
+        (debt.as_secs_f64() * self.get_rate() as f64) as u64
     }
 
     /// Returns whether the bucket is empty.
     pub fn is_exhausted(&self, now: Instant) -> bool {
-        self.idle_at_nanos.load(Relaxed) > self.convert_to_nanos(now)
+        self.compute_debt_nanos(now) > 0
     }
 
     /// Returns the size of the next write, or the time at which to ask again.
     pub fn check_write(&self, urgency: Urgency, now: Instant) -> Result<usize, Instant> {
         let (idle_at_nanos, now_nanos) =
             (self.idle_at_nanos.load(Relaxed), self.convert_to_nanos(now));
-        if idle_at_nanos > now_nanos {
-            self.was_exhausted.store(true, Relaxed);
-        }
         let ready_at_nanos = idle_at_nanos.saturating_sub(self.compute_overdraft_nanos(urgency));
         if ready_at_nanos <= now_nanos {
             return Ok(self.get_batch_bytes());
@@ -104,10 +105,7 @@ impl Pacer {
     /// Charges ACKs and retransmissions. The kernel sends them unasked, so their debt is bounded:
     /// a fast download must not block the control frames that keep its link alive.
     pub fn charge_unpaced_traffic(&self, wire_bytes: usize, now: Instant) {
-        let debt_nanos = self
-            .idle_at_nanos
-            .load(Relaxed)
-            .saturating_sub(self.convert_to_nanos(now));
+        let debt_nanos = self.compute_debt_nanos(now);
         let free_nanos =
             (self.compute_overdraft_nanos(Urgency::Floor) * 3 / 4).saturating_sub(debt_nanos);
         self.charge(
@@ -136,6 +134,12 @@ impl Pacer {
             Urgency::Floor => max_nanos / 3,
             Urgency::Interactive => max_nanos,
         }
+    }
+
+    fn compute_debt_nanos(&self, now: Instant) -> u64 {
+        self.idle_at_nanos
+            .load(Relaxed)
+            .saturating_sub(self.convert_to_nanos(now))
     }
 
     fn compute_transmission_nanos(&self, byte_count: usize) -> u64 {
@@ -185,6 +189,16 @@ mod tests {
             write_until_refused(&pacer, Urgency::Interactive, now),
             54_000
         );
+    }
+
+    #[test]
+    fn overdraft_at_a_low_rate_does_not_block_interactive_writes_at_a_higher_rate() {
+        let now = Instant::now();
+        let pacer = Pacer::new(RATE / 10, now);
+        pacer.charge_write(20_000, now);
+        pacer.set_rate(RATE, now);
+        assert_eq!(pacer.compute_overdraft_bytes(now), 20_000);
+        assert!(pacer.check_write(Urgency::Interactive, now).is_ok());
     }
 
     #[test]

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::{DelaySample, TcpSample};
+use crate::{DelaySample, TcpSample, UplinkCounters};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(800);
 /// Longest delay of the ACK for a single segment on Linux (`TCP_DELACK_MIN` plus two timer ticks).
@@ -13,16 +13,17 @@ const DELAYED_ACK_TIMEOUT: Duration = Duration::from_millis(50);
 /// Queueing delay at which a probe is reported without waiting for its acknowledgement.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1500);
 
-/// A write whose first byte is being timed.
+/// A write whose first segment is being timed.
 #[derive(Debug)]
 pub struct Probe {
-    /// The value of [`TcpSample::acked_bytes`] that covers the timed byte.
-    acked_offset: u64,
-    /// While the byte is unsent: the value of [`TcpSample::sent_bytes`] that starts the clock.
+    /// The value of [`TcpSample::sent_segments`] that includes the timed segment. Unlike the
+    /// cumulative ACK, the count of segments that have left the network advances during loss recovery.
+    segment_number: u32,
+    /// While the segment is unsent: the value of [`TcpSample::sent_bytes`] that starts the clock.
     sent_offset: Option<u64>,
     /// The delay that the peer may add to its ACK.
     ack_delay: Duration,
-    /// The result so far. Its delay is the last at which the byte was seen unacknowledged, so a
+    /// The result so far. Its delay is the last at which the segment was seen unacknowledged, so a
     /// late poll cannot inflate it.
     result: DelaySample,
     poll_at: Instant,
@@ -33,29 +34,33 @@ pub struct Probe {
 pub enum ProbeStatus {
     Pending,
     Complete(DelaySample),
-    /// A loss, a delayed ACK or a closed window can explain the delay.
+    /// A retransmission timeout, a delayed ACK or a closed window can explain the delay.
     Inconclusive,
 }
 
 impl Probe {
     /// Starts timing a write of `write_bytes`.
     ///
-    /// `sample` and `queued_bytes` (`SIOCOUTQ`) were read after the write. `charged_bytes` is the
-    /// pacer's total before it.
+    /// `sample` was read after the write and `counters` before it. If `is_queued_on_host`, the time
+    /// until transmission counts as queueing delay.
     pub fn new(
         sample: &TcpSample,
-        queued_bytes: usize,
+        is_queued_on_host: bool,
         write_bytes: usize,
-        charged_bytes: u64,
+        counters: UplinkCounters,
         now: Instant,
     ) -> Self {
         // A peer acknowledges at once only when it has received more than one full segment.
         let trailing_bytes = write_bytes.saturating_sub(sample.mss + 1);
         let waiting_bytes = sample.unsent_bytes.saturating_sub(trailing_bytes) as u64;
-        let sent_offset = (waiting_bytes > 0).then_some(sample.sent_bytes + waiting_bytes);
+        let sent_offset =
+            (waiting_bytes > 0 && !is_queued_on_host).then_some(sample.sent_bytes + waiting_bytes);
+        let preceding_segments =
+            (sample.unsent_bytes as i32 - write_bytes as i32).div_euclid(sample.mss as i32);
         Self {
-            acked_offset: (sample.acked_bytes + queued_bytes as u64 + 1)
-                .saturating_sub(write_bytes as u64),
+            segment_number: sample
+                .sent_segments
+                .wrapping_add_signed(preceding_segments + 1),
             sent_offset,
             ack_delay: if write_bytes > sample.mss {
                 Duration::ZERO
@@ -64,7 +69,7 @@ impl Probe {
             },
             result: DelaySample {
                 sent_at: now,
-                charged_bytes,
+                counters,
                 queue_delay: Duration::ZERO,
                 min_rtt: sample.min_rtt,
             },
@@ -79,24 +84,30 @@ impl Probe {
         self.poll_at
     }
 
-    /// Advances the probe with a new `sample` and the pacer's current total `charged_bytes`.
+    /// Advances the probe with a new `sample` and the current `counters`.
     pub fn handle_sample(
         &mut self,
         sample: &TcpSample,
-        charged_bytes: u64,
+        counters: UplinkCounters,
         now: Instant,
     ) -> ProbeStatus {
-        if sample.is_recovering {
+        // A retransmission timeout declares all segments lost.
+        if sample.cwnd_segments <= 1 {
             return ProbeStatus::Inconclusive;
         }
         if let Some(sent_offset) = self.sent_offset {
-            return self.poll_transmission(sample.sent_bytes >= sent_offset, charged_bytes, now);
+            return self.poll_transmission(sample.sent_bytes >= sent_offset, counters, now);
         }
-        if sample.acked_bytes >= self.acked_offset || self.result.queue_delay > MAX_QUEUE_DELAY {
+        let departed_segments = sample
+            .sent_segments
+            .wrapping_sub(sample.in_flight_segments as u32);
+        if departed_segments.wrapping_sub(self.segment_number) as i32 >= 0
+            || self.result.queue_delay > MAX_QUEUE_DELAY
+        {
             return self.compute_result();
         }
         self.result.queue_delay = now - (self.result.sent_at + self.result.min_rtt);
-        let interval = (self.result.queue_delay / 8)
+        let interval = (self.result.queue_delay / 16)
             .max(self.ack_delay.saturating_sub(self.result.queue_delay));
         self.poll_at = now + interval.max(MIN_POLL_INTERVAL);
         ProbeStatus::Pending
@@ -105,7 +116,7 @@ impl Probe {
     fn poll_transmission(
         &mut self,
         is_sent: bool,
-        charged_bytes: u64,
+        counters: UplinkCounters,
         now: Instant,
     ) -> ProbeStatus {
         self.poll_at = now + MIN_POLL_INTERVAL;
@@ -113,7 +124,7 @@ impl Probe {
             self.sent_offset = None;
             self.result = DelaySample {
                 sent_at: now,
-                charged_bytes,
+                counters,
                 ..self.result
             };
             self.poll_at += self.result.min_rtt;
@@ -156,14 +167,23 @@ mod tests {
             TcpSample {
                 sent_bytes: count_after(sent_ms) as u64,
                 unsent_bytes: write_bytes - count_after(sent_ms),
-                acked_bytes: count_after(acked_ms) as u64,
-                ..TcpSample::with_window(10, 0)
+                sent_segments: count_after(sent_ms).div_ceil(1000) as u32,
+                ..TcpSample::with_window(
+                    10,
+                    (count_after(sent_ms) - count_after(acked_ms)).div_ceil(1000),
+                )
             }
         };
-        let mut probe = Probe::new(&read_sample(start), write_bytes, write_bytes, 0, start);
+        let mut probe = Probe::new(
+            &read_sample(start),
+            false,
+            write_bytes,
+            UplinkCounters::default(),
+            start,
+        );
         loop {
             let now = probe.get_poll_time() + Duration::from_millis(poll_lateness_ms);
-            match probe.handle_sample(&read_sample(now), 0, now) {
+            match probe.handle_sample(&read_sample(now), UplinkCounters::default(), now) {
                 ProbeStatus::Pending => {}
                 ProbeStatus::Complete(sample) => return Some(sample.queue_delay.as_millis()),
                 ProbeStatus::Inconclusive => return None,
@@ -172,9 +192,9 @@ mod tests {
     }
 
     #[test]
-    fn delay_is_measured_to_within_one_eighth() {
+    fn delay_is_measured_to_within_one_sixteenth() {
         assert_eq!(measure_delay_ms(4000, 0, 20, 0), Some(0));
-        assert!((35..=40).contains(&measure_delay_ms(4000, 0, 60, 0).unwrap()));
+        assert!((37..=40).contains(&measure_delay_ms(4000, 0, 60, 0).unwrap()));
     }
 
     #[test]
@@ -188,6 +208,23 @@ mod tests {
         assert_eq!(measure_delay_ms(500, 0, 20, 0), Some(0));
         assert_eq!(measure_delay_ms(500, 0, 60, 0), None);
         assert!(measure_delay_ms(500, 0, 220, 0).unwrap() > 100);
+    }
+
+    #[test]
+    fn probe_completes_during_loss_recovery_and_across_a_wraparound() {
+        let (now, counters) = (Instant::now(), UplinkCounters::default());
+        let create_sample = |in_flight_segments| TcpSample {
+            sent_segments: 2,
+            is_recovering: true,
+            ..TcpSample::with_window(20, in_flight_segments)
+        };
+        let mut probe = Probe::new(&create_sample(10), false, 2000, counters, now);
+        let mut poll_probe = |in_flight_segments| {
+            probe.handle_sample(&create_sample(in_flight_segments), counters, now)
+        };
+        assert_eq!(poll_probe(5), ProbeStatus::Pending);
+        assert_eq!(poll_probe(2), ProbeStatus::Pending);
+        assert!(matches!(poll_probe(1), ProbeStatus::Complete(_)));
     }
 
     #[test]

@@ -17,6 +17,8 @@ pub struct TcpSample {
     pub unsent_bytes: usize,
     /// The peer's advertised receive window.
     pub peer_window_bytes: usize,
+    /// Total data segments transmitted, with retransmissions. It wraps around.
+    pub sent_segments: u32,
     /// Total bytes transmitted, without retransmissions.
     pub sent_bytes: u64,
     /// Total bytes cumulatively acknowledged. A connecting socket counts its SYN as one byte.

@@ -111,7 +111,7 @@ impl Collector for MetricsCollector {
             ("circuits_open", "Open circuits", total.circuit_count),
             ("links_open", "Open links", total.link_count),
             ("streams_open", "Streams that end here, attached or not", total.stream_count),
-            ("uplink_estimate_bytes_per_second", "The pacer's rate", uplink.get_rate()),
+            ("uplink_estimate_bytes_per_second", "The uplink's estimated rate", uplink.get_rate()),
             ("queue_memory_bytes", "Circuit queues and stream buffers", self.0.memory.get_used_bytes() as u64),
             ("kernel_unsent_bytes", "Unsent bytes in kernel send buffers", total.kernel_unsent_bytes),
         ];

@@ -19,8 +19,6 @@ use kist::KistRounds;
 use socket::GatedSocket;
 pub use uplink::Uplink;
 
-use crate::tcp_info::read_unacknowledged_bytes;
-
 /// Ethernet, IPv4 and TCP headers with timestamps. The estimator measures the link in the same
 /// unit, so another encapsulation changes only the reported rate.
 const PACKET_HEADER_BYTES: usize = 66;
@@ -170,7 +168,7 @@ impl WriteGate {
             .min_rtt
     }
 
-    /// Returns the pacing rate in bytes per second.
+    /// Returns the uplink's rate in bytes per second.
     pub fn get_rate(&self) -> u64 {
         self.uplink.get_rate()
     }
@@ -227,15 +225,12 @@ impl WriteGate {
         self.probed_at = now;
         let socket = get_socket(&mut self.sockets, index);
         socket.refresh_sample(&self.uplink, self.shared_delay, now);
-        let Ok(queued_bytes) = read_unacknowledged_bytes(&socket.stream) else {
-            return;
-        };
         // `now` predates the write, and the difference would be measured as queueing delay.
         let probe = Probe::new(
-            &socket.get_probe_sample(),
-            queued_bytes,
+            &socket.sample,
+            socket.is_queued_on_host(),
             write_bytes,
-            self.uplink.get_original_bytes(),
+            self.uplink.read_counters(now),
             Instant::now(),
         );
         self.next_poll_at = self
@@ -247,7 +242,7 @@ impl WriteGate {
     }
 
     fn poll_probes(&mut self, now: Instant) {
-        let charged_bytes = self.uplink.get_original_bytes();
+        let counters = self.uplink.read_counters(now);
         self.probes.retain_mut(|(index, probe)| {
             if probe.get_poll_time() > now {
                 return true;
@@ -256,7 +251,7 @@ impl WriteGate {
             if !socket.limit.get_sample_age(now).is_zero() {
                 socket.refresh_sample(&self.uplink, self.shared_delay, now);
             }
-            let status = probe.handle_sample(&socket.sample, charged_bytes, now);
+            let status = probe.handle_sample(&socket.sample, counters, now);
             if let ProbeStatus::Complete(sample) = status {
                 self.delay_samples.push(sample);
             }

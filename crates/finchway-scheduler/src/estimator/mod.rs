@@ -1,99 +1,124 @@
 //! Layer 3: finds the highest pacing rate that leaves the uplink's FIFO empty.
 //!
+//! The pacer runs just under the estimated link rate. The estimate rises only to a rate that the
+//! link has delivered during a [`Pulse`], and falls to the rate at which a queue drains.
 //! `journal/uplink-estimator.md` gives the measurement behind each rule.
 
-mod base_delay;
-mod congestion;
-mod cut;
-mod growth;
-mod history;
+mod drain;
 mod lateness;
 mod loss;
+mod pulse;
 mod queue_filter;
 
-use std::time::{Duration, Instant};
+use std::{
+    mem,
+    time::{Duration, Instant},
+};
 
-use base_delay::BaseDelay;
-use congestion::Congestion;
-use cut::Cut;
-use growth::ACCELERATION_DELAY;
-use history::LinkHistory;
+use drain::Drain;
 use lateness::TimerLateness;
 use loss::LossMonitor;
 pub use loss::UplinkCounters;
+use pulse::{Pulse, RateMeasurement};
 pub use queue_filter::DelaySample;
 use queue_filter::QueueFilter;
 
-/// 10 Mbit/s. On a slower uplink, TCP slow start limits the queue until the first samples arrive.
-const INITIAL_RATE: f64 = 1_250_000.0;
+/// 4 Mbit/s. With many sockets, TCP slow start does not protect a slower uplink's FIFO.
+const INITIAL_LINK_RATE: f64 = 500_000.0;
 /// 256 kbit/s.
 const MIN_RATE: f64 = 32_000.0;
 /// 400 Gbit/s.
 const MAX_RATE: f64 = 50e9;
+/// The pacing rate between pulses, as a share of the link rate.
+const CRUISE_GAIN: f64 = 0.975;
 
-/// Queueing delay that counts as congestion at the initial rate.
-const BASE_THRESHOLD_SECONDS: f64 = 0.0025;
-/// The threshold falls with the rate, so that of two relays on one link the faster yields first.
-const THRESHOLD_RATE_EXPONENT: f64 = -0.1;
+/// The shortest queue that probes measure reliably on a fast link without jitter.
+const BASE_RESOLUTION: Duration = Duration::from_micros(2700);
 /// Two packets: a probe is acknowledged only after they have crossed the link.
 const PROBE_BYTES: f64 = 3000.0;
-/// Bound on that allowance. Without it, cuts raise the threshold above another sender's queue.
-const MAX_TRANSMISSION_SECONDS: f64 = 0.045;
+/// Share of the resolution from which a delay counts as a queue.
+const VISIBLE_RATIO: f64 = 0.4;
+/// A queue that exceeds the resolution by this much is drained at once.
+const DRAIN_MARGIN: Duration = Duration::from_millis(4);
+/// A shorter one is drained after this time plus two loop delays.
+const PERSISTENCE_DURATION: Duration = Duration::from_millis(300);
+/// A longer route delay may be the queue of a flow that grows slowly.
+const MAX_TRUSTED_ROUTE_DELAY: Duration = Duration::from_millis(25);
 
-/// Share of the measured link rate at which growth restarts.
-const RESTART_RATIO: f64 = 0.97;
+/// Bounds of a pulse's excess, as a share of the link rate.
+const MIN_EXCESS: f64 = 0.01;
+const MAX_EXCESS: f64 = 3.0;
+/// The least excess after a drain, which delay of another cause may have triggered.
+const MIN_RECOVERY_EXCESS: f64 = 0.06;
+/// Ratio of a pulse's excess to the relative increase that the previous pulse measured.
+const EXCESS_PER_INCREASE: f64 = 5.0;
+/// An increase beside a queue was taken from other senders. The smaller a sender's share, the more
+/// it gains, and this bound on the next excess keeps many small senders from overshooting together.
+const MAX_SHARED_EXCESS: f64 = 0.2;
+/// Growth of the excess after a pulse that measured neither an increase nor a queue.
+const INCONCLUSIVE_GROWTH: f64 = 3.0;
+/// A smaller relative increase is an error of measurement.
+const MIN_INCREASE: f64 = 0.005;
+/// A larger relative change of the link rate resets the interval between pulses.
+const SIGNIFICANT_CHANGE: f64 = 0.015;
+/// After a larger relative increase, the next pulse follows at once despite a queue.
+const LARGE_INCREASE: f64 = 0.3;
+/// Bounds of the share of the link rate that remains after a pulse without an increase.
+const MIN_DECAY: f64 = 0.95;
+const MAX_DECAY: f64 = 0.995;
+/// The time between pulses triples, within these bounds, while the link rate stays the same.
+const MIN_PULSE_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_PULSE_INTERVAL: Duration = Duration::from_millis(1800);
+/// The least share of the link rate that remains after one interval with excessive loss.
+const MIN_LOSS_DECAY: f64 = 0.7;
 
-/// Time constant of the average that tells whether the pacer limits the traffic.
-const BINDING_TIME_CONSTANT: Duration = Duration::from_millis(100);
-const MIN_BINDING_RATIO: f64 = 0.7;
-const MIN_SATURATED_RATIO: f64 = 0.96;
-/// A rate further above the confirmed link rate than this means that the link has become faster.
-const MAX_DRIFT_RATIO: f64 = 1.15;
-const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(4);
-/// An update that is overdue by more than this follows idle time.
-const MAX_UPDATE_LATENESS: Duration = Duration::from_millis(20);
-
-/// Share of the capacity claimed against another sender.
-const COMPETING_SHARE: f64 = 0.55;
+/// Share of the link rate that the traffic must use for a pulse to measure the capacity.
+const MIN_LOAD_RATIO: f64 = 0.8;
+/// Share of the capacity that remains after a lower measurement: a half-life of about 35 s.
+const CAPACITY_DECAY: f64 = 0.96;
 /// The capacity cannot be measured beside another sender, and after this time it is out of date.
 const CAPACITY_LIFETIME: Duration = Duration::from_secs(120);
+/// Share of the capacity claimed against another sender.
+const COMPETING_SHARE: f64 = 0.58;
+/// Without a capacity, this multiple of the delivered rate leaves the share to TCP.
+const COMPETING_HEADROOM: f64 = 1.5;
+const COMPETE_DURATION: Duration = Duration::from_secs(8);
 const MAX_COMPETING_LOSS_RATIO: f64 = 0.1;
-const COMPETE_DURATION: Duration = Duration::from_secs(3);
-const VERIFY_RATIO: f64 = 0.85;
-/// Longer than [`COMPETE_DURATION`], so that two relays that mistake each other for a greedy flow
-/// verify at the same time.
-const VERIFY_DURATION: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Debug)]
 enum Phase {
-    /// No queue: the rate grows while the pacer limits the traffic.
-    Grow { growth_seconds: f64 },
-    /// A queue: the rate stays below the measured link rate until it is gone.
-    Drain(Cut),
+    /// The rate is constant and the FIFO is empty.
+    Cruise {
+        until: Instant,
+    },
+    Pulse(Pulse),
+    Drain(Drain),
     /// Another sender's queue: yielding would not shorten it, so delay is ignored.
-    Compete { until: Instant, delivered_rate: f64 },
-    /// The rate stays below the delivered rate, which drains the queue if the other sender has left.
-    Verify { since: Instant },
+    Compete {
+        until: Instant,
+    },
 }
 
 /// A delay-based rate controller for the sum of all sockets. Rates are in bytes per second.
 ///
-/// Call [`update`](Self::update) when it [is due](Self::is_update_due) while there is traffic, and
-/// [`handle_delay_sample`](Self::handle_delay_sample) for each completed probe.
+/// Call [`update`](Self::update) every few milliseconds while there is traffic, and
+/// [`handle_delay_sample`](Self::handle_delay_sample) as soon as a probe completes.
 #[derive(Debug)]
 pub struct UplinkEstimator {
-    rate: f64,
+    link_rate: f64,
     ceiling: f64,
+    /// A slowly decaying maximum of the link rate under full load, and when it was last measured.
+    capacity: Option<(f64, Instant)>,
     phase: Phase,
-    /// Share of recent time in which the pacer was exhausted.
-    binding_ratio: f64,
-    updated_at: Instant,
-    filter: QueueFilter,
-    base_delay: BaseDelay,
-    queue_delay: Duration,
 
-    congestion: Option<Congestion>,
-    history: LinkHistory,
+    pulse_excess: f64,
+    pulse_interval: Duration,
+    previous_max_rate: f64,
+    /// Whether a queue is visible, and since when that has been unchanged.
+    is_queued: bool,
+    unchanged_since: Instant,
+
+    filter: QueueFilter,
     loss: LossMonitor,
     lateness: TimerLateness,
 }
@@ -101,18 +126,16 @@ pub struct UplinkEstimator {
 impl UplinkEstimator {
     pub fn new(now: Instant) -> Self {
         Self {
-            rate: INITIAL_RATE,
+            link_rate: INITIAL_LINK_RATE,
             ceiling: MAX_RATE,
-            phase: Phase::Grow {
-                growth_seconds: f64::INFINITY,
-            },
-            binding_ratio: 0.0,
-            updated_at: now,
-            filter: QueueFilter::new(),
-            base_delay: BaseDelay::default(),
-            queue_delay: Duration::ZERO,
-            congestion: None,
-            history: LinkHistory::new(now),
+            capacity: None,
+            phase: Phase::Cruise { until: now },
+            pulse_excess: MAX_EXCESS,
+            pulse_interval: MIN_PULSE_INTERVAL,
+            previous_max_rate: MAX_RATE,
+            is_queued: false,
+            unchanged_since: now,
+            filter: QueueFilter::default(),
             loss: LossMonitor::new(now),
             lateness: TimerLateness::default(),
         }
@@ -120,23 +143,31 @@ impl UplinkEstimator {
 
     /// Returns the rate for the pacer.
     pub fn get_rate(&self) -> u64 {
-        self.rate as u64
+        let gain = match &self.phase {
+            Phase::Cruise { .. } | Phase::Compete { .. } => CRUISE_GAIN,
+            Phase::Pulse(pulse) => pulse.get_gain(),
+            Phase::Drain(_) => Drain::compute_gain(&self.filter),
+        };
+        self.bound_rate(gain * self.link_rate) as u64
     }
 
-    /// Returns the link rate once it has been measured repeatedly under full load.
+    /// Returns the latest estimate of the link rate. Under light load the link may be far faster.
+    pub fn get_link_rate(&self) -> u64 {
+        self.link_rate as u64
+    }
+
+    /// Returns the link rate once it has been measured under full load.
     pub fn get_capacity(&self) -> Option<u64> {
-        let capacity = self
-            .history
-            .capacity
-            .or(self.history.get_unconfirmed_capacity())?;
-        Some(capacity as u64)
+        let (capacity, _) = self.capacity?;
+        Some(capacity.max(self.link_rate) as u64)
     }
 
     /// Returns the delay above `min_rtt` that is the pacer's concern and no single socket's, or `None`
     /// while another sender keeps the uplink's FIFO filled.
     pub fn get_shared_delay(&self) -> Option<Duration> {
-        (!self.is_competing())
-            .then(|| self.base_delay.value + self.compute_threshold().max(self.queue_delay))
+        let queue_delay = self.filter.queue_delay.max(self.compute_resolution());
+        (!matches!(self.phase, Phase::Compete { .. }))
+            .then_some(self.filter.route_delay + queue_delay)
     }
 
     /// Returns the extra queue that keeps the link busy while this process waits for a CPU.
@@ -152,264 +183,204 @@ impl UplinkEstimator {
     /// Sets the configured upper bound of the rate.
     pub fn set_ceiling(&mut self, ceiling: Option<u64>) {
         self.ceiling = ceiling.map_or(MAX_RATE, |ceiling| ceiling.max(1) as f64);
-        self.set_rate(self.rate);
+        self.set_link_rate(self.link_rate);
     }
 
-    /// Returns whether a pacer that limits the traffic must have been exhausted since the last update.
-    pub fn is_update_due(&self, now: Instant) -> bool {
-        now - self.updated_at >= self.compute_update_interval()
-    }
-
-    /// Grows the rate and checks for loss. `was_exhausted` tells whether the bucket was empty for a
-    /// write since the previous call.
-    pub fn update(&mut self, counters: UplinkCounters, was_exhausted: bool, now: Instant) {
-        let elapsed = now - self.updated_at;
-        self.updated_at += elapsed;
-        let binding_duration = u32::from(was_exhausted)
-            * elapsed.min(2 * self.compute_update_interval() + MAX_UPDATE_LATENESS);
-        let compute_decay =
-            |duration: Duration| (-duration.div_duration_f64(BINDING_TIME_CONSTANT)).exp();
-        self.binding_ratio =
-            self.binding_ratio * compute_decay(elapsed) + 1.0 - compute_decay(binding_duration);
-        self.grow_rate(binding_duration.as_secs_f64());
-        self.advance_phase(counters, elapsed, now);
-    }
-
-    /// Makes the transitions that depend on loss or on time, and not on a delay sample.
-    fn advance_phase(&mut self, counters: UplinkCounters, elapsed: Duration, now: Instant) {
-        let loss_interval = Duration::from_millis(250) + self.filter.mean_rtt;
-        let has_excess_loss = self.loss.detect_excess_loss(counters, loss_interval, now);
-        if self.congestion.is_none() {
-            self.history
-                .record_queue_free_rate(self.loss.delivered_rate.min(self.rate) / MAX_DRIFT_RATIO);
+    /// Makes the transitions that depend on traffic, loss or time, and not on a delay sample.
+    pub fn update(&mut self, counters: UplinkCounters, now: Instant) {
+        let rtt = self.filter.compute_max_rtt() + self.filter.route_delay;
+        if self.loss.detect_excess_loss(counters, rtt, now) {
+            self.handle_excess_loss(now);
         }
-        let is_binding = self.is_binding();
-        match self.phase {
-            Phase::Grow { .. }
-                if has_excess_loss && now - self.history.measured_at > 2 * loss_interval =>
-            {
-                self.restart_growth(
-                    self.loss.delivered_rate.clamp(0.7 * self.rate, self.rate),
+        let base_delay = self.filter.compute_base_delay();
+        match &mut self.phase {
+            Phase::Cruise { until } if now >= *until => {
+                let height = self.compute_resolution();
+                self.phase = Phase::Pulse(Pulse::new(
+                    self.link_rate,
+                    self.pulse_excess,
+                    height,
+                    base_delay,
+                    counters,
                     now,
-                );
+                ));
             }
-            Phase::Drain(cut) if self.filter.is_stale(now) => {
-                self.restart_growth(cut.link_rate, now)
+            Phase::Pulse(pulse) if pulse.is_complete(rtt, now) => self.finish_pulse(now),
+            Phase::Pulse(pulse) => pulse.record_progress(counters, base_delay, now),
+            Phase::Drain(drain) if self.filter.is_stale(now) => {
+                let previous_link_rate = drain.previous_link_rate;
+                self.start_recovery(previous_link_rate, now);
             }
-            Phase::Drain(ref mut cut)
-                if has_excess_loss || (!is_binding && cut.is_overdue(2 * loss_interval, now)) =>
+            // The drain that follows tests whether the queue has become this sender's own.
+            Phase::Compete { until }
+                if now >= *until || self.loss.ratio > MAX_COMPETING_LOSS_RATIO =>
             {
-                cut.limit_to_delivered_rate(self.loss.delivered_rate);
-                self.base_delay.end_constant_run();
+                self.schedule_pulse(MIN_EXCESS, now);
             }
-            Phase::Compete {
-                until,
-                ref mut delivered_rate,
-            } => {
-                let drain_rate = self
-                    .filter
-                    .compute_drain_rate()
-                    .unwrap_or(self.loss.delivered_rate);
-                *delivered_rate += (drain_rate - *delivered_rate)
-                    * elapsed.div_duration_f64(COMPETE_DURATION / 4).min(1.0);
-                if self.loss.ratio > MAX_COMPETING_LOSS_RATIO || now >= until {
-                    let rate = VERIFY_RATIO * delivered_rate.min(self.rate);
-                    self.set_rate(rate);
-                    self.phase = Phase::Verify { since: now };
-                }
-            }
-            Phase::Verify { since } if now - since >= VERIFY_DURATION => {
-                self.start_competing(now);
-            }
-            _ => {}
+            Phase::Compete { .. } => self.set_link_rate(self.compute_competing_rate(now)),
+            Phase::Cruise { .. } | Phase::Drain(_) => {}
         }
     }
 
     pub fn handle_delay_sample(&mut self, sample: DelaySample, now: Instant) {
-        let threshold = self.compute_threshold();
-        // The queues of this sender's own bursts are not jitter.
-        let max_noise = if self.is_bursting_above_link() {
-            Duration::ZERO
-        } else {
-            threshold
-        };
-        let Some(delay) = self.filter.add_sample(sample, max_noise, now) else {
+        if let Phase::Pulse(pulse) = &mut self.phase {
+            pulse.add_sample(&sample, now);
+        }
+        let Some(sample) = self.filter.add_sample(sample, now) else {
             return;
         };
-        let rtt = self.filter.mean_rtt;
-        self.queue_delay = self.base_delay.extract_queue_delay(delay);
-        let is_queued = self.queue_delay > threshold;
-        self.congestion
-            .take_if(|congestion| congestion.has_ended(rtt, now));
-        if is_queued || self.congestion.is_some() {
-            self.congestion
-                .get_or_insert(Congestion::new(now))
-                .record_observation(is_queued, now);
+        if self.is_queued != self.is_visible(self.filter.queue_delay) {
+            (self.is_queued, self.unchanged_since) = (!self.is_queued, now);
         }
-        let is_foreign = self
-            .congestion
-            .as_ref()
-            .is_some_and(|congestion| congestion.is_foreign(rtt + self.queue_delay / 2));
+        let is_persistent = now - self.unchanged_since
+            > PERSISTENCE_DURATION + 2 * self.filter.compute_loop_delay();
+        let threshold = self.compute_resolution() + DRAIN_MARGIN + self.get_scheduling_margin();
         match self.phase {
-            _ if self.is_competing() && self.congestion.is_some() => {}
-            _ if self.is_competing() => {
-                self.phase = Phase::Grow {
-                    growth_seconds: ACCELERATION_DELAY,
-                }
+            Phase::Compete { .. } if !self.is_queued && is_persistent => {
+                self.schedule_pulse(MIN_EXCESS, now)
             }
-            _ if is_foreign => self.start_competing(now),
-            Phase::Drain(cut)
-                if self.queue_delay < threshold.mul_f64(0.75) - self.compute_margin() / 2 =>
+            Phase::Drain(_) => self.continue_drain(&sample, now),
+            Phase::Cruise { .. } | Phase::Pulse(_)
+                if self.filter.queue_delay > threshold || (self.is_queued && is_persistent) =>
             {
-                if cut.is_spurious(&sample) {
-                    self.undo_cut(cut);
-                } else {
-                    self.restart_growth(cut.link_rate, now);
-                }
+                self.finish_pulse(now);
+                self.phase = Phase::Drain(Drain::new(self.link_rate, sample, now));
             }
-            _ if is_queued => self.drain_queue(delay, threshold, now),
             _ => {}
         }
     }
 
-    fn is_competing(&self) -> bool {
-        matches!(self.phase, Phase::Compete { .. } | Phase::Verify { .. })
+    fn handle_excess_loss(&mut self, now: Instant) {
+        let min_rate = MIN_LOSS_DECAY * self.link_rate;
+        self.set_link_rate(self.loss.delivered_rate.clamp(min_rate, self.link_rate));
+        match &mut self.phase {
+            Phase::Cruise { .. } | Phase::Pulse(_) => self.start_cruise(now),
+            Phase::Drain(drain) => drain.record_loss(self.link_rate, now),
+            Phase::Compete { .. } => {}
+        }
     }
 
-    fn is_binding(&self) -> bool {
-        self.binding_ratio >= MIN_BINDING_RATIO
-    }
-
-    /// Bursts with pauses between them build no standing queue, so they could raise the rate far
-    /// above a known capacity.
-    fn is_saturated(&self) -> bool {
-        self.binding_ratio
-            >= self
-                .history
-                .capacity
-                .map_or(MIN_BINDING_RATIO, |_| MIN_SATURATED_RATIO)
-    }
-
-    /// Returns whether the rate has drifted above the link while pauses kept the queue short.
-    fn is_bursting_above_link(&self) -> bool {
-        !self.is_saturated()
-            && (1.0..MAX_DRIFT_RATIO).contains(&(self.rate / self.history.confirmed_rate))
-    }
-
-    fn compute_update_interval(&self) -> Duration {
-        MIN_UPDATE_INTERVAL.max(Duration::from_secs_f64(PROBE_BYTES / self.rate))
-    }
-
-    /// Returns the shared queueing delay above which the rate is cut.
-    fn compute_threshold(&self) -> Duration {
-        let base_seconds =
-            BASE_THRESHOLD_SECONDS * (self.rate / INITIAL_RATE).powf(THRESHOLD_RATE_EXPONENT);
-        Duration::from_secs_f64(base_seconds)
-            + self.compute_transmission_time()
-            + self.compute_margin()
-    }
-
-    fn compute_transmission_time(&self) -> Duration {
-        let link_rate = self
-            .rate
-            .max(self.history.capacity.unwrap_or(0.0) * COMPETING_SHARE);
-        Duration::from_secs_f64((PROBE_BYTES / link_rate).min(MAX_TRANSMISSION_SECONDS))
-    }
-
-    /// Returns the part of the threshold that allows for jitter and late timers.
-    fn compute_margin(&self) -> Duration {
-        // On a slow link, this sender's own packets make the delay vary.
-        let jitter_margin = self
-            .filter
-            .compute_noise_margin()
-            .saturating_sub(self.compute_transmission_time() / 2);
-        jitter_margin.max(self.get_scheduling_margin())
-    }
-
-    /// Cuts the rate, until the cut shows that `delay` is not a queue.
-    fn drain_queue(&mut self, delay: Duration, threshold: Duration, now: Instant) {
-        let Some((drain_rate, sample)) = self
-            .filter
-            .compute_drain_rate()
-            .zip(self.filter.get_selection())
-        else {
+    /// The sender's own queue shrinks, a longer route stays constant, and another sender's queue
+    /// does neither.
+    fn continue_drain(&mut self, sample: &DelaySample, now: Instant) {
+        let tolerance = self.compute_resolution() / 2 + self.filter.jitter;
+        let loop_delay = self.filter.compute_loop_delay();
+        let Phase::Drain(drain) = &mut self.phase else {
             return;
         };
-        let mut cut = match self.phase {
-            Phase::Drain(cut) => cut,
-            Phase::Grow { growth_seconds } => Cut::new(
-                self.rate,
-                growth_seconds,
-                self.estimate_sent_rate(drain_rate),
-                sample,
-            ),
-            Phase::Compete { .. } | Phase::Verify { .. } => return,
-        };
-        let loop_delay = self.filter.compute_loop_delay();
-        self.set_rate(cut.compute_rate(drain_rate, self.queue_delay, loop_delay));
-        self.phase = Phase::Drain(cut);
-
-        let has_capacity = self.history.capacity.is_some();
-        if (cut.is_effective || self.is_binding())
-            && self
-                .base_delay
-                .adopt_constant_delay(delay, threshold, loop_delay, has_capacity, now)
+        let previous_link_rate = drain.previous_link_rate;
+        let has_timed_out = drain.has_timed_out(&self.filter, now);
+        let is_route = drain.detect_constant_delay(sample.queue_delay, tolerance, loop_delay, now)
+            || (has_timed_out && sample.queue_delay < MAX_TRUSTED_ROUTE_DELAY);
+        if !self.is_queued {
+            self.start_recovery(previous_link_rate, now);
+        } else if is_route && self.filter.route_delay < MAX_TRUSTED_ROUTE_DELAY {
+            self.filter.route_delay = sample.queue_delay;
+            self.unchanged_since = now;
+            self.set_link_rate(previous_link_rate);
+            self.schedule_pulse(MIN_RECOVERY_EXCESS, now);
+        } else if has_timed_out {
+            self.filter.route_delay = Duration::ZERO;
+            self.set_link_rate(previous_link_rate);
+            self.phase = Phase::Compete {
+                until: now + COMPETE_DURATION,
+            };
+        } else if let Some(link_rate) = drain.measure_link_rate(sample, self.link_rate, loop_delay)
         {
-            self.undo_cut(cut);
+            self.set_link_rate(link_rate);
         }
     }
 
-    /// Returns the rate at which the queue was built. Light traffic is bursty, so its average rate
-    /// says nothing about the link.
-    fn estimate_sent_rate(&self, drain_rate: f64) -> f64 {
-        if self.is_binding() {
-            return self.rate;
-        }
-        drain_rate
-            .max(self.history.capacity.unwrap_or(self.rate / 2.0))
-            .min(self.rate)
-    }
-
-    fn undo_cut(&mut self, cut: Cut) {
-        self.base_delay.end_constant_run();
-        self.set_rate(cut.previous_rate);
-        // The growth slows all the same: another relay's cut may have drained a real queue.
-        let growth_seconds = cut.previous_growth_seconds.min(2.0 * ACCELERATION_DELAY);
-        let acceleration_seconds = (growth_seconds - ACCELERATION_DELAY).max(0.0);
-        self.phase = Phase::Grow {
-            growth_seconds: growth_seconds - acceleration_seconds / 2.0,
+    fn finish_pulse(&mut self, now: Instant) {
+        let Phase::Pulse(pulse) = &mut self.phase else {
+            return;
         };
-    }
-
-    fn restart_growth(&mut self, link_rate: f64, now: Instant) {
-        self.history
-            .record_link_rate(link_rate, self.is_binding(), now);
-        self.base_delay.end_constant_run();
-        self.set_rate(RESTART_RATIO * link_rate);
-        // The first measurements come from a burst of new flows, and may be far too low.
-        self.phase = Phase::Grow {
-            growth_seconds: self.history.capacity.map_or(ACCELERATION_DELAY, |_| 0.0),
-        };
-        if self.history.is_yielding() {
-            self.start_competing(now);
+        match pulse.select_measurement() {
+            _ if pulse.was_dropped(self.loss.background_ratio) => self.start_cruise(now),
+            Some(measurement) => self.apply_measurement(measurement, now),
+            None => self.schedule_pulse(INCONCLUSIVE_GROWTH * self.pulse_excess, now),
         }
     }
 
-    fn start_competing(&mut self, now: Instant) {
-        self.base_delay.value = Duration::ZERO;
-        self.set_rate(self.compute_claimed_rate().unwrap_or(self.rate));
-        self.phase = Phase::Compete {
-            delivered_rate: self.rate,
-            until: now + COMPETE_DURATION,
-        };
+    fn apply_measurement(&mut self, measurement: RateMeasurement, now: Instant) {
+        let increase = measurement.min_rate / self.link_rate - 1.0;
+        // One low upper bound may come from a stall, so two must agree.
+        let max_rate = mem::replace(&mut self.previous_max_rate, measurement.max_rate)
+            .max(measurement.max_rate);
+        let decay = (max_rate / self.link_rate).clamp(MIN_DECAY, MAX_DECAY);
+        self.set_link_rate(measurement.min_rate.max(decay * self.link_rate));
+        if increase > SIGNIFICANT_CHANGE {
+            self.pulse_interval = MIN_PULSE_INTERVAL;
+        }
+        if self.is_visible(measurement.queue_delay) && increase < LARGE_INCREASE {
+            self.record_capacity(now);
+            self.start_cruise(now);
+            self.pulse_excess =
+                (EXCESS_PER_INCREASE * increase).clamp(MIN_EXCESS, MAX_SHARED_EXCESS);
+        } else if increase > MIN_INCREASE {
+            self.schedule_pulse(EXCESS_PER_INCREASE * increase, now);
+        } else {
+            self.schedule_pulse(INCONCLUSIVE_GROWTH * self.pulse_excess, now);
+        }
     }
 
-    fn compute_claimed_rate(&self) -> Option<f64> {
-        let is_current = self.congestion.as_ref()?.get_duration() < CAPACITY_LIFETIME;
-        is_current.then_some(self.history.capacity? * COMPETING_SHARE)
+    /// Records a link rate that two pulses in a row have failed to raise, under full load.
+    fn record_capacity(&mut self, now: Instant) {
+        if self.pulse_interval > MIN_PULSE_INTERVAL
+            && self.loss.delivered_rate > MIN_LOAD_RATIO * self.link_rate
+            && self.filter.route_delay < MAX_TRUSTED_ROUTE_DELAY
+        {
+            let previous_capacity = self.capacity.map_or(0.0, |(capacity, _)| capacity);
+            self.capacity = Some((self.link_rate.max(CAPACITY_DECAY * previous_capacity), now));
+        }
     }
 
-    fn set_rate(&mut self, rate: f64) {
-        self.rate = rate.max(MIN_RATE).min(self.ceiling);
+    fn start_cruise(&mut self, now: Instant) {
+        self.schedule_pulse(MIN_EXCESS, now + self.pulse_interval);
+        self.pulse_interval = (3 * self.pulse_interval).min(MAX_PULSE_INTERVAL);
+    }
+
+    /// Ends a drain with a pulse halfway back to `previous_link_rate`.
+    fn start_recovery(&mut self, previous_link_rate: f64, now: Instant) {
+        let decrease = previous_link_rate / self.link_rate - 1.0;
+        if decrease < SIGNIFICANT_CHANGE {
+            return self.start_cruise(now);
+        }
+        let excess = decrease / 2.0;
+        self.schedule_pulse(excess.max(MIN_RECOVERY_EXCESS), now);
+        self.pulse_interval = MIN_PULSE_INTERVAL;
+    }
+
+    fn schedule_pulse(&mut self, excess: f64, start_at: Instant) {
+        self.pulse_excess = excess.min(MAX_EXCESS);
+        self.phase = Phase::Cruise { until: start_at };
+    }
+
+    fn compute_competing_rate(&self, now: Instant) -> f64 {
+        match self.capacity {
+            Some((capacity, measured_at)) if now - measured_at < CAPACITY_LIFETIME => {
+                COMPETING_SHARE * capacity
+            }
+            _ => self
+                .link_rate
+                .max(COMPETING_HEADROOM * self.loss.delivered_rate),
+        }
+    }
+
+    /// Returns the shortest queue that probes measure reliably.
+    fn compute_resolution(&self) -> Duration {
+        BASE_RESOLUTION + Duration::from_secs_f64(PROBE_BYTES / self.link_rate) + self.filter.jitter
+    }
+
+    fn is_visible(&self, queue_delay: Duration) -> bool {
+        queue_delay > self.compute_resolution().mul_f64(VISIBLE_RATIO)
+    }
+
+    fn set_link_rate(&mut self, link_rate: f64) {
+        self.link_rate = self.bound_rate(link_rate);
+    }
+
+    fn bound_rate(&self, rate: f64) -> f64 {
+        rate.max(MIN_RATE).min(self.ceiling)
     }
 }

@@ -11,12 +11,15 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 pub const MBIT: f64 = 125_000.0;
 const STEP: Duration = Duration::from_millis(1);
 const STEPS_PER_PROBE: u32 = 3;
+/// The smallest bulk write. Each write carries at most one probe.
+const WRITE_BYTES: u64 = 2200;
 
 pub struct Sender {
     pub estimator: UplinkEstimator,
     /// The rate that the circuits offer, in bytes per second.
     pub offered_rate: f64,
     counters: UplinkCounters,
+    next_probe_bytes: u64,
     /// Samples with the times at which their ACKs arrive.
     pending_samples: VecDeque<(Instant, DelaySample)>,
 }
@@ -28,10 +31,17 @@ pub struct Simulation {
     pub jitter_seconds: f64,
     /// Delay that `min_rtt` does not include, as after a route change.
     pub extra_delay_seconds: f64,
+    /// Upper bound of a uniformly distributed addition to the `min_rtt` of each probe's socket.
+    pub rtt_spread: Duration,
+    /// Upper bound of a uniformly distributed delay of each packet, which keeps packets in order.
+    pub ordered_jitter: Duration,
+    /// Upper bound of the stalls, ten a second, in which a busy host delivers no ACK.
+    pub max_stall: Duration,
     /// Congestion window of a Reno flow that shares the FIFO.
     pub greedy_window_bytes: Option<f64>,
     pub senders: Vec<Sender>,
     rtt: Duration,
+    stalled_until: Instant,
     queued_bytes: f64,
     greedy_recovery_end: Instant,
     now: Instant,
@@ -53,6 +63,10 @@ impl Simulation {
             fifo_seconds: 0.1,
             jitter_seconds: 0.0,
             extra_delay_seconds: 0.0,
+            rtt_spread: Duration::ZERO,
+            ordered_jitter: Duration::ZERO,
+            max_stall: Duration::ZERO,
+            stalled_until: now,
             greedy_window_bytes: None,
             senders: Vec::new(),
             rtt: Duration::from_millis(rtt_ms),
@@ -70,6 +84,7 @@ impl Simulation {
             estimator: UplinkEstimator::new(self.now),
             offered_rate: f64::INFINITY,
             counters: UplinkCounters::default(),
+            next_probe_bytes: 0,
             pending_samples: VecDeque::new(),
         });
     }
@@ -81,6 +96,7 @@ impl Simulation {
             self.now += STEP;
             let delay_seconds = self.queued_bytes / self.link_rate;
             delays.push(delay_seconds);
+            self.draw_stalls();
             if step_index % STEPS_PER_PROBE == 0 {
                 self.send_probes(delay_seconds);
             }
@@ -99,21 +115,41 @@ impl Simulation {
         }
     }
 
+    fn draw_stalls(&mut self) {
+        if !self.max_stall.is_zero() && self.rng.random_bool(0.01) {
+            let stall = self.max_stall.mul_f64(self.rng.random());
+            self.stalled_until = self.stalled_until.max(self.now) + stall;
+        }
+        if !self.ordered_jitter.is_zero() {
+            let packet_count = self.senders[0].compute_step_bytes() / 1500.0;
+            let max_ratio = self.rng.random::<f64>().powf(packet_count.recip());
+            self.stalled_until = self
+                .stalled_until
+                .max(self.now + self.ordered_jitter.mul_f64(max_ratio));
+        }
+    }
+
     fn send_probes(&mut self, delay_seconds: f64) {
         for sender in &mut self.senders {
-            let delay = Duration::from_secs_f64(
-                delay_seconds
-                    + self.extra_delay_seconds
-                    + self.jitter_seconds * self.rng.random::<f64>(),
-            );
-            let poll_error = (delay / 8).max(STEP).mul_f64(self.rng.random());
+            if sender.counters.charged_bytes < sender.next_probe_bytes {
+                continue;
+            }
+            sender.next_probe_bytes = sender.counters.charged_bytes + WRITE_BYTES;
+            let min_rtt = self.rtt + self.rtt_spread.mul_f64(self.rng.random());
+            let delay = (self.stalled_until - self.now)
+                + Duration::from_secs_f64(
+                    delay_seconds
+                        + self.extra_delay_seconds
+                        + self.jitter_seconds * self.rng.random::<f64>(),
+                );
+            let poll_error = (delay / 16).max(STEP).mul_f64(self.rng.random());
             let sample = DelaySample {
                 sent_at: self.now,
-                charged_bytes: sender.counters.charged_bytes - sender.counters.retransmitted_bytes,
+                counters: sender.counters,
                 queue_delay: delay.saturating_sub(poll_error),
-                min_rtt: self.rtt,
+                min_rtt,
             };
-            let arrives_at = self.now + self.rtt + delay;
+            let arrives_at = self.now + min_rtt + delay;
             let index = sender
                 .pending_samples
                 .partition_point(|(time, _)| *time <= arrives_at);
@@ -159,10 +195,7 @@ impl Sender {
     }
 
     fn update_estimator(&mut self, now: Instant) {
-        if self.estimator.is_update_due(now) {
-            let was_exhausted = self.offered_rate > self.estimator.get_rate() as f64;
-            self.estimator.update(self.counters, was_exhausted, now);
-        }
+        self.estimator.update(self.counters, now);
         while let Some((_, sample)) = self.pending_samples.pop_front_if(|(time, _)| *time <= now) {
             self.estimator.handle_delay_sample(sample, now);
         }

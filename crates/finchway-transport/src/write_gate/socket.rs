@@ -98,19 +98,10 @@ impl GatedSocket {
         }
     }
 
-    /// Returns the sample from which a probe starts. Reno does not pace, so bytes that the host holds
-    /// back wait for a shaper or a slow interface there, and count as already in the uplink's queue.
-    pub fn get_probe_sample(&self) -> TcpSample {
-        let is_queued = self.sample.is_held_by_host()
-            && self.selector.get_selection() == CongestionControl::Reno;
-        TcpSample {
-            unsent_bytes: if is_queued {
-                0
-            } else {
-                self.sample.unsent_bytes
-            },
-            ..self.sample
-        }
+    /// Returns whether the unsent bytes are already in the uplink's queue. Reno does not pace, so
+    /// bytes that the host holds back wait for a shaper or a slow interface there.
+    pub fn is_queued_on_host(&self) -> bool {
+        self.sample.is_held_by_host() && self.selector.get_selection() == CongestionControl::Reno
     }
 
     fn set_congestion_control(&self, selection: CongestionControl) {

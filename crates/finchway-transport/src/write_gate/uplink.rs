@@ -16,6 +16,7 @@ const UNLIMITED_RATE: u64 = 50_000_000_000;
 pub struct Uplink {
     pub(super) kind: SchedulerKind,
     pub(super) pacer: Pacer,
+    link_rate: AtomicU64,
     retransmitted_bytes: AtomicU64,
     pub(super) tcp_info_read_count: AtomicU64,
     /// Each worker locks this about a thousand times a second at most, whatever the traffic.
@@ -33,6 +34,7 @@ impl Uplink {
         let uplink = Self {
             kind,
             pacer: Pacer::new(UNLIMITED_RATE, now),
+            link_rate: AtomicU64::new(UNLIMITED_RATE),
             retransmitted_bytes: AtomicU64::new(0),
             tcp_info_read_count: AtomicU64::new(0),
             control: Mutex::new(Control {
@@ -49,15 +51,17 @@ impl Uplink {
         let mut control = self.control.lock();
         control.bandwidth_rate = bandwidth_rate;
         control.estimator.set_ceiling(bandwidth_rate);
-        self.pacer.set_rate(match self.kind {
-            SchedulerKind::Paced => control.estimator.get_rate(),
+        let rate = match self.kind {
+            SchedulerKind::Paced => control.estimator.get_link_rate(),
             SchedulerKind::Kist | SchedulerKind::Fifo => bandwidth_rate.unwrap_or(UNLIMITED_RATE),
-        });
+        };
+        self.link_rate.store(rate, Relaxed);
+        self.pacer.set_rate(rate, Instant::now());
     }
 
-    /// Returns the current pacing rate.
+    /// Returns the estimated or configured rate. The pacing rate varies around it.
     pub fn get_rate(&self) -> u64 {
-        self.pacer.get_rate()
+        self.link_rate.load(Relaxed)
     }
 
     /// Returns the smaller of the configured and the measured ceiling, if either exists.
@@ -80,11 +84,12 @@ impl Uplink {
         self.pacer.charge_unpaced_traffic(byte_count, now);
     }
 
-    /// Returns the pacer's total without retransmissions, which replace bytes that the link dropped.
-    pub(super) fn get_original_bytes(&self) -> u64 {
-        self.pacer
-            .get_charged_bytes()
-            .saturating_sub(self.retransmitted_bytes.load(Relaxed))
+    pub(super) fn read_counters(&self, now: Instant) -> UplinkCounters {
+        UplinkCounters {
+            charged_bytes: self.pacer.get_charged_bytes(),
+            retransmitted_bytes: self.retransmitted_bytes.load(Relaxed),
+            overdraft_bytes: self.pacer.compute_overdraft_bytes(now),
+        }
     }
 
     pub(super) fn record_retransmission(&self, byte_count: u64, now: Instant) {
@@ -101,13 +106,7 @@ impl Uplink {
         now: Instant,
     ) -> Option<Duration> {
         let estimator = &mut self.control.lock().estimator;
-        if estimator.is_update_due(now) {
-            let counters = UplinkCounters {
-                charged_bytes: self.pacer.get_charged_bytes(),
-                retransmitted_bytes: self.retransmitted_bytes.load(Relaxed),
-            };
-            estimator.update(counters, self.pacer.take_was_exhausted(), now);
-        }
+        estimator.update(self.read_counters(now), now);
         if let Some(lateness) = poll_lateness {
             estimator.record_timer_lateness(lateness);
             self.pacer
@@ -118,11 +117,13 @@ impl Uplink {
             tracing::trace!(
                 delay = ?sample.queue_delay,
                 rate = estimator.get_rate(),
+                link_rate = estimator.get_link_rate(),
                 shared_delay = ?estimator.get_shared_delay(),
                 "probe completed"
             );
         }
-        self.pacer.set_rate(estimator.get_rate());
+        self.link_rate.store(estimator.get_link_rate(), Relaxed);
+        self.pacer.set_rate(estimator.get_rate(), now);
         estimator.get_shared_delay()
     }
 }

@@ -1,0 +1,96 @@
+//! A reduction of the rate while all sockets see a delay. How the delay responds reveals its cause.
+
+use std::time::{Duration, Instant};
+
+use super::{CRUISE_GAIN, DelaySample, queue_filter::QueueFilter};
+
+/// A queue is drained over this many loop delays.
+const DRAIN_LOOP_COUNT: f64 = 2.5;
+/// The link rate may fall during this many loop delays.
+const MEASUREMENT_LOOP_COUNT: f64 = 6.0;
+const MIN_GAIN: f64 = 0.5;
+/// Samples that were sent or that left the queue closer together give no link rate.
+const MIN_RATE_SPAN: Duration = Duration::from_millis(40);
+/// The sender's own queue is gone within this time plus a multiple of the loop delay.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(1000);
+
+#[derive(Debug)]
+pub(super) struct Drain {
+    /// The link rate if the delay proves not to be a queue.
+    pub previous_link_rate: f64,
+    /// The sample that revealed the delay.
+    first_sample: DelaySample,
+    /// The delay has stayed near `constant_delay` since `constant_since`.
+    constant_delay: Duration,
+    constant_since: Instant,
+}
+
+impl Drain {
+    pub fn new(previous_link_rate: f64, first_sample: DelaySample, now: Instant) -> Self {
+        Self {
+            previous_link_rate,
+            first_sample,
+            constant_delay: first_sample.queue_delay,
+            constant_since: now,
+        }
+    }
+
+    /// Returns the pacing rate as a share of the link rate.
+    pub fn compute_gain(filter: &QueueFilter) -> f64 {
+        let loop_count = filter
+            .queue_delay
+            .div_duration_f64(filter.compute_loop_delay());
+        (CRUISE_GAIN - loop_count / DRAIN_LOOP_COUNT).max(MIN_GAIN)
+    }
+
+    /// Returns the rate at which the bytes up to `sample` left the queue. While the queue stands and
+    /// has no other sender, that is the link rate.
+    pub fn measure_link_rate(
+        &self,
+        sample: &DelaySample,
+        link_rate: f64,
+        loop_delay: Duration,
+    ) -> Option<f64> {
+        let first = &self.first_sample;
+        let span = (sample.sent_at + sample.queue_delay) - (first.sent_at + first.queue_delay);
+        let byte_count = sample
+            .counters
+            .subtract(first.counters)
+            .compute_delivered_bytes();
+        let sent_span = sample.sent_at - first.sent_at;
+        // A rate that keeps falling follows the sender's own reduction, and not the link.
+        let min_rate = if sent_span > loop_delay.mul_f64(MEASUREMENT_LOOP_COUNT) {
+            link_rate
+        } else {
+            0.0
+        };
+        let rate = byte_count as f64 / span.as_secs_f64();
+        (span.min(sent_span) >= MIN_RATE_SPAN)
+            .then(|| rate.max(min_rate).min(self.previous_link_rate))
+    }
+
+    /// Returns whether `delay` has stayed constant for longer than a queue could at the lower rate.
+    pub fn detect_constant_delay(
+        &mut self,
+        delay: Duration,
+        tolerance: Duration,
+        loop_delay: Duration,
+        now: Instant,
+    ) -> bool {
+        if delay.abs_diff(self.constant_delay) > tolerance + delay / 16 {
+            (self.constant_delay, self.constant_since) = (delay, now);
+        }
+        now - self.constant_since > 3 * loop_delay + 12 * delay
+    }
+
+    /// The delay of a FIFO that overflows is constant too, but its link is really slower.
+    pub fn record_loss(&mut self, link_rate: f64, now: Instant) {
+        (self.previous_link_rate, self.constant_since) = (link_rate, now);
+    }
+
+    /// Returns whether the queue has lasted so long that another sender must be filling it.
+    pub fn has_timed_out(&self, filter: &QueueFilter, now: Instant) -> bool {
+        now - self.first_sample.sent_at
+            > DRAIN_TIMEOUT + 6 * filter.compute_loop_delay() + 3 * filter.queue_delay
+    }
+}

@@ -1,0 +1,168 @@
+//! A short excess over the estimated link rate, which tests whether the link is faster.
+//!
+//! The excess ends when it would have queued `height` on a link of exactly the estimated rate. It
+//! does not wait for feedback, so that bound holds at any RTT. A deficit of the same size follows.
+
+use std::time::{Duration, Instant};
+
+use super::{CRUISE_GAIN, DelaySample, UplinkCounters, queue_filter::OCTILE_DIVISOR};
+
+/// Height that an excess of 1 or more adds, since a short pulse measures the rate coarsely.
+const MAX_EXTRA_HEIGHT: Duration = Duration::from_millis(30);
+/// The excess doubles in this time, up to 1, so that bursts with pauses reach the height too.
+const DOUBLING_INTERVAL: Duration = Duration::from_millis(200);
+/// A sample counts if the predicted queue had this share of the height.
+const MIN_HEIGHT_RATIO: f64 = 0.6;
+/// A shaper's token bucket passes about this time and these bytes without queueing them.
+const SHAPER_BURST_DURATION: Duration = Duration::from_micros(1000);
+const SHAPER_BURST_BYTES: f64 = 1000.0;
+/// The base delay derives from lower bounds, which the polling interval makes this much too short.
+const BASE_DELAY_CORRECTION: f64 = 1.05;
+/// Time beyond the RTT after which a pulse ends without a sample.
+const SAMPLE_TIMEOUT: Duration = Duration::from_millis(100);
+
+#[derive(Debug)]
+pub(super) struct Pulse {
+    link_rate: f64,
+    height: Duration,
+    /// The pacing rate's excess as a share of `link_rate`.
+    excess: f64,
+    /// The latest time at which a link of `link_rate` was idle, with the totals and the delay then.
+    started_at: Instant,
+    initial_counters: UplinkCounters,
+    base_delay: Duration,
+    updated_at: Instant,
+    counters: UplinkCounters,
+    peaked_at: Option<Instant>,
+    is_drained: bool,
+    measurements: Vec<RateMeasurement>,
+}
+
+/// What one sample near the peak says about the link.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct RateMeasurement {
+    /// The link has delivered this rate. Delay of another cause can only lower it.
+    pub min_rate: f64,
+    /// The link is no faster than this, if `queue_delay` is its queue.
+    pub max_rate: f64,
+    pub queue_delay: Duration,
+}
+
+impl Pulse {
+    pub fn new(
+        link_rate: f64,
+        excess: f64,
+        min_height: Duration,
+        base_delay: Duration,
+        counters: UplinkCounters,
+        now: Instant,
+    ) -> Self {
+        Self {
+            link_rate,
+            height: min_height + MAX_EXTRA_HEIGHT.mul_f64(excess.min(1.0)),
+            excess,
+            started_at: now,
+            base_delay,
+            initial_counters: counters,
+            updated_at: now,
+            counters,
+            peaked_at: None,
+            is_drained: false,
+            measurements: Vec::new(),
+        }
+    }
+
+    /// Returns the pacing rate as a share of the link rate.
+    pub fn get_gain(&self) -> f64 {
+        match self.peaked_at {
+            None => 1.0 + self.excess,
+            Some(_) if self.is_drained => CRUISE_GAIN,
+            Some(_) => CRUISE_GAIN / (1.0 + self.excess.min(1.0)),
+        }
+    }
+
+    /// Follows the predicted queue. Under light load it stays empty, and the pulse never peaks.
+    pub fn record_progress(
+        &mut self,
+        counters: UplinkCounters,
+        base_delay: Duration,
+        now: Instant,
+    ) {
+        let elapsed = now - self.updated_at;
+        (self.updated_at, self.counters) = (self.updated_at + elapsed, counters);
+        let queue_delay = self.predict_queue_delay(counters, now);
+        if self.peaked_at.is_some() {
+            self.is_drained |= queue_delay.is_zero();
+            return;
+        }
+        let growth = elapsed.div_duration_f64(DOUBLING_INTERVAL).exp2();
+        self.excess = (self.excess * growth).min(self.excess.max(1.0));
+        // The pacer pauses after an overdraft, so no probe would measure that part of the queue.
+        let overdraft = self.compute_transmission_time(counters.overdraft_bytes);
+        if queue_delay.is_zero() {
+            (self.started_at, self.initial_counters) = (now, counters);
+            self.base_delay = base_delay;
+            self.measurements.clear();
+        } else if queue_delay >= self.height + overdraft {
+            self.peaked_at = Some(now);
+        }
+    }
+
+    pub fn add_sample(&mut self, sample: &DelaySample, now: Instant) {
+        let predicted_delay = self.predict_queue_delay(sample.counters, sample.sent_at);
+        if predicted_delay < self.height.mul_f64(MIN_HEIGHT_RATIO) {
+            return;
+        }
+        let byte_count = sample
+            .counters
+            .subtract(self.initial_counters)
+            .charged_bytes as f64;
+        let span = sample.sent_at - self.started_at;
+        let queue_delay = sample.queue_delay.saturating_sub(self.base_delay);
+        // The probe was acknowledged by `now`, so a late poll cannot inflate `min_rate`.
+        let max_delay = (now - sample.sent_at)
+            .saturating_sub(sample.min_rtt + self.base_delay.mul_f64(BASE_DELAY_CORRECTION));
+        self.measurements.push(RateMeasurement {
+            min_rate: (byte_count - SHAPER_BURST_BYTES)
+                / (span + max_delay + SHAPER_BURST_DURATION).as_secs_f64(),
+            max_rate: byte_count / (span + queue_delay).as_secs_f64(),
+            queue_delay,
+        });
+    }
+
+    /// Returns whether the samples from the peak have had time to arrive. The best arrive first.
+    pub fn is_complete(&self, rtt: Duration, now: Instant) -> bool {
+        let timeout = if self.measurements.is_empty() {
+            SAMPLE_TIMEOUT
+        } else {
+            self.height / 2
+        };
+        self.peaked_at
+            .is_some_and(|peaked_at| now - peaked_at > rtt + timeout)
+    }
+
+    /// Returns whether the link dropped a quarter of the excess, as a policer does.
+    pub fn was_dropped(&self, background_loss_ratio: f64) -> bool {
+        let traffic = self.counters.subtract(self.initial_counters);
+        let expected_bytes = (2.0 * background_loss_ratio * traffic.charged_bytes as f64) as u64;
+        let dropped_bytes = traffic.retransmitted_bytes.saturating_sub(expected_bytes);
+        self.compute_transmission_time(dropped_bytes) > self.height / 4
+    }
+
+    pub fn select_measurement(&mut self) -> Option<RateMeasurement> {
+        let measurements = &mut self.measurements;
+        measurements.sort_by(|left, right| right.min_rate.total_cmp(&left.min_rate));
+        measurements
+            .get(measurements.len() / OCTILE_DIVISOR)
+            .copied()
+    }
+
+    fn predict_queue_delay(&self, counters: UplinkCounters, time: Instant) -> Duration {
+        self.compute_transmission_time(counters.subtract(self.initial_counters).charged_bytes)
+            .saturating_sub(time - self.started_at)
+    }
+
+    fn compute_transmission_time(&self, byte_count: u64) -> Duration {
+        Duration::from_secs_f64(byte_count as f64 / self.link_rate)
+    }
+}
