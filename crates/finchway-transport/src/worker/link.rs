@@ -231,8 +231,16 @@ impl Worker {
         }
     }
 
-    /// Reads each readable link once. Credit bounds what a peer can send, so no link is skipped.
+    /// Reads the readable links in turns. Credit bounds what a peer can send, so no link is skipped.
     pub(super) fn read_links(&mut self) {
+        /// Even a single link must be read faster than an iteration writes. Otherwise a CPU-bound
+        /// node's backlog stands in that link's receive buffer, where no priority applies.
+        const MAX_TURN_COUNT: usize = 8;
+
+        (0..MAX_TURN_COUNT).for_each(|_| self.read_links_once());
+    }
+
+    fn read_links_once(&mut self) {
         let link_count = self.readable_links.len();
         for index in 0..link_count {
             let key = self.readable_links[index];
