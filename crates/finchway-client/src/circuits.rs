@@ -133,7 +133,7 @@ impl CircuitManager {
         key: &IsolationKey,
         requirement: &Requirement,
     ) -> Result<Lease, LeaseError> {
-        if requirement.purpose == Purpose::SeparateBulk {
+        if requirement.is_bulk || requirement.purpose == Purpose::SeparateBulk {
             let circuit = self.build_circuit(requirement).await?;
             return Ok(self.lease_new_circuit(key, circuit, true));
         }

@@ -96,6 +96,7 @@ impl StreamDriver {
         stream.attach_to(&lease.circuit);
         self.limiter.record_attachment(now);
         self.requirement.previous_route = Some(lease.route.clone());
+        self.requirement.is_bulk |= self.requirement.purpose == Purpose::SeparateBulk;
         (self.lease, self.next_lease) = (Some(lease), None);
         if self.has_opened {
             self.deadline.get_or_insert(now + RESUME_WINDOW);
@@ -161,10 +162,9 @@ impl StreamDriver {
     }
 
     fn handle_sustained_bulk(&mut self) {
-        let is_shared = self
-            .lease
-            .as_ref()
-            .is_some_and(|lease| !lease.reserve_for_bulk());
+        let Some(lease) = &self.lease else { return };
+        let is_shared = !lease.reserve_for_bulk();
+        self.requirement.is_bulk = !is_shared;
         let should_move = match self.next_lease {
             None => is_shared,
             Some(_) => self.requirement.purpose == Purpose::Evacuate,

@@ -64,6 +64,8 @@ pub struct Requirement {
     /// `None` for a spare.
     pub destination: Option<Destination>,
     pub previous_route: Option<Route>,
+    /// The stream has a circuit of its own, and gets one again, or its resent data would delay others.
+    pub is_bulk: bool,
     /// The exits that have rejected the destination although their listed policy might allow it.
     pub rejected_exits: Vec<Identity>,
     /// Reports from before this time do not prove that the far end is absent now.
@@ -83,6 +85,7 @@ impl Requirement {
             purpose: Purpose::Open,
             destination: None,
             previous_route: None,
+            is_bulk: false,
             rejected_exits: Vec::new(),
             start_time: Instant::now(),
         }

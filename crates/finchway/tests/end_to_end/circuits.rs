@@ -58,7 +58,7 @@ fn only_streams_with_equal_credentials_and_destination_share_a_circuit() {
 }
 
 #[test]
-fn sustained_bulk_moves_to_its_own_circuit() {
+fn sustained_bulk_moves_to_its_own_circuit_and_resumes_on_one() {
     let (testnet, server) = (
         Testnet::start(&["--relays=6", "--bandwidth-rate=10Mbit/s"]),
         start_echo_server(),
@@ -80,6 +80,16 @@ fn sustained_bulk_moves_to_its_own_circuit() {
     );
     assert_eq!(circuits[0].path[2], circuits[1].path[2]);
     assert_echoes(&interactive, b"still open");
+
+    let is_guard = |relay: &&ManifestEntry| relay.identity == circuits[0].path[0].identity;
+    send_signal(
+        testnet.manifest.relays.iter().find(is_guard).unwrap().pid,
+        Signal::KILL,
+    );
+    for stream in [&interactive, &bulk] {
+        assert_echoes(stream, b"resumed");
+    }
+    assert_eq!(list_stream_counts(&testnet), [1, 1]);
 }
 
 #[test]
