@@ -137,9 +137,7 @@ fn greedy_flow_neither_starves_the_sender_nor_leaves_a_queue() {
         simulation.greedy_window_bytes = Some(simulation.link_rate * 0.1);
         assert_outcome(simulation.run_for(60), 0.35, 101.0);
         let capacity = simulation.senders[0].estimator.get_capacity().unwrap();
-        assert!(
-            std::env::var_os("K_SOFT").is_some() || capacity as f64 > 0.35 * simulation.link_rate
-        );
+        assert!(capacity as f64 > 0.35 * simulation.link_rate);
         simulation.greedy_window_bytes = None;
         simulation.run_for(8);
         assert_outcome(simulation.run_for(20), 0.95, 15.0);
