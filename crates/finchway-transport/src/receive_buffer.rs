@@ -121,6 +121,10 @@ impl ReceiveBuffer {
             }
             _ => set_receive_buffer_lock(socket, true),
         };
+        // A shrunken buffer overflows often, and is read too slowly for autotuning.
+        if self.window_bytes < INITIAL_WINDOW_BYTES {
+            self.unlock_size(socket);
+        }
     }
 
     /// Call after reading. The kernel can only estimate the overhead of the segments that it invites.
@@ -171,13 +175,7 @@ impl ReceiveBuffer {
 
     /// Returns the new arrivals among the bytes that the stream is not reading yet.
     pub fn measure_unread_bytes(&mut self, socket: &TcpStream) -> usize {
-        let new_bytes = self.count_arrivals(read_buffered_byte_count(socket));
-        // The kernel also enlarges an unlocked buffer after packet loss, which would cause more loss.
-        if new_bytes > 0 && self.is_overfull() {
-            self.lock_size(socket);
-            self.unlock_size(socket);
-        }
-        new_bytes
+        self.count_arrivals(read_buffered_byte_count(socket))
     }
 
     /// Returns whether the buffer has shrunk below its contents, so that a read opens no window.
