@@ -104,6 +104,24 @@ async fn a_greedy_client_leaves_room_for_the_next() {
 }
 
 #[tokio::test]
+async fn a_detached_stream_keeps_the_slot_of_its_circuit() {
+    let mut network = Network::start().await;
+    network.relays[2].reload_with(|settings| settings.max_circuits = Some(3));
+    let (lost_circuit, mut stream) = network.open_echo_stream().await;
+    let get_status = || network.relays[2].get_status();
+    wait_until(|| get_status().data_path.circuit_count == 1).await;
+    lost_circuit.close();
+    wait_until(|| get_status().data_path.circuit_count == 0).await;
+    let (circuits, _) = build_until_refused(&network, 3).await;
+    assert_eq!(circuits.len(), 2);
+
+    let circuit = network.build_resume_circuit().await;
+    stream.attach_to(&circuit).await.unwrap();
+    circuits[0].close();
+    wait_until(|| get_status().admission.refusal_reason.is_none()).await;
+}
+
+#[tokio::test]
 async fn a_full_exit_admits_circuits_only_for_resuming_its_streams() {
     let mut network = Network::start().await;
     let (lost_circuit, mut stream) = network.open_echo_stream().await;

@@ -57,7 +57,7 @@ pub(super) struct Channel {
     pub last_wait: Duration,
 
     pub digests: CellDigests,
-    pub _permit: Option<Permit>,
+    pub permit: Option<Permit>,
 }
 
 pub(super) enum Role {

@@ -23,9 +23,14 @@ use crate::{
     table::Key,
 };
 
+/// Below the 30 s that a request waits for a circuit, so a client that has left fails no other's.
+const SLOT_RESERVATION_TIMEOUT: Duration = Duration::from_secs(20);
+
 #[derive(Default)]
 pub(super) struct FarEnd {
     permit: Option<Permit>,
+    /// Keeps new users from taking the admission slot that the stream's resume will need.
+    pub lost_circuit_permit: Option<Arc<Permit>>,
     /// The client has shown that it will not repeat its open.
     is_open_final: bool,
     /// An earlier open, perhaps with data, may still be delayed on another circuit.
@@ -38,6 +43,12 @@ impl FarEnd {
             message,
             StreamMessage::Acknowledge { .. } | StreamMessage::Reset(_)
         );
+    }
+
+    pub fn expire_reservation(&mut self, detached_since: Option<Instant>, now: Instant) {
+        if detached_since.is_none_or(|since| now - since >= SLOT_RESERVATION_TIMEOUT) {
+            self.lost_circuit_permit = None;
+        }
     }
 
     pub fn get_retention(&self, receiver: &StreamReceiver) -> Retention {

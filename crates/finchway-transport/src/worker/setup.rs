@@ -253,7 +253,7 @@ impl Worker {
             is_draining: false,
             last_wait: Default::default(),
             digests: Default::default(),
-            _permit: permit,
+            permit,
         });
         name
     }
@@ -264,7 +264,7 @@ impl Worker {
         if let Role::End(multiplexer) =
             mem::replace(&mut channel.role, Role::Forwarding(other_channel))
         {
-            self.detach_all_streams(&multiplexer);
+            self.detach_all_streams(&multiplexer, None);
         }
         Some(name)
     }

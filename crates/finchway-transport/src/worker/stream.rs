@@ -1,6 +1,6 @@
 //! The life cycle of a stream, as far as the client and the far end share it.
 
-use std::mem;
+use std::{mem, sync::Arc};
 
 use finchway_protocol::{
     ProtocolError,
@@ -17,7 +17,8 @@ use super::{
     stream_state::{Attachment, Side, StreamState},
 };
 use crate::{
-    StreamEvent, history::StreamChange, memory::Charge, stream_registry::Location, table::Key,
+    Permit, StreamEvent, history::StreamChange, memory::Charge, stream_registry::Location,
+    table::Key,
 };
 
 pub(crate) type StreamVisitor = Box<dyn FnOnce(&mut Worker, Result<Key, ResetReason>) + Send>;
@@ -176,13 +177,18 @@ impl Worker {
     }
 
     /// Detaches the streams of a circuit that no longer ends here.
-    pub(super) fn detach_all_streams(&mut self, multiplexer: &Multiplexer) {
+    pub(super) fn detach_all_streams(
+        &mut self,
+        multiplexer: &Multiplexer,
+        permit: Option<Arc<Permit>>,
+    ) {
         for &key in multiplexer.streams.values() {
             self.detach_stream(key);
-            let stream = &self.streams[key];
+            let stream = &mut self.streams[key];
             stream.record_change(&mut self.history, StreamChange::Detached);
-            if let Side::Client(client) = &stream.side {
-                client.report_detached();
+            match &mut stream.side {
+                Side::Client(client) => client.report_detached(),
+                Side::Far(far_end) => far_end.lost_circuit_permit.clone_from(&permit),
             }
         }
     }
@@ -328,8 +334,9 @@ impl Worker {
         }
         stream.sender.release_idle_resources(now);
         stream.receiver.release_idle_resources();
-        if let Side::Client(client) = &mut stream.side {
-            client.detect_sustained_bulk(now);
+        match &mut stream.side {
+            Side::Client(client) => client.detect_sustained_bulk(now),
+            Side::Far(far_end) => far_end.expire_reservation(stream.detached_since, now),
         }
         self.update_stream(key);
     }

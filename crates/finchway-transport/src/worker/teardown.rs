@@ -1,6 +1,6 @@
 //! Teardown in both directions, and the announcement of a shutdown.
 
-use std::{mem, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use finchway_protocol::{
     ProtocolError,
@@ -88,7 +88,7 @@ impl Worker {
             Role::Requested(sender) => drop(sender.send(Err(BuildError::Closed(report)))),
             Role::End(multiplexer) => {
                 multiplexer.notifier.report_teardown(report);
-                self.detach_all_streams(&multiplexer);
+                self.detach_all_streams(&multiplexer, channel.permit.map(Arc::new));
             }
             Role::Forwarding(_) if is_from_other_channel => {}
             Role::Forwarding(other) => self.send_call(other.worker, move |worker| {
