@@ -125,6 +125,7 @@ impl Admission {
         self.descriptors
             .acquire_lease(holder, capacity, MAX_CONNECTIONS_PER_ADDRESS)
             .map_err(|shortage| shortage.to_reason(reason))
+            .inspect_err(|&reason| self.data_path.count_refusal(reason))
     }
 
     /// Takes a descriptor for a connection to a listed relay.
@@ -137,9 +138,10 @@ impl Admission {
 
     /// Takes a descriptor for a connection to an address that the client of `circuit` chose.
     pub fn admit_destination(&self, circuit: Holder) -> Option<Lease> {
-        let capacity = self.get_resources().compute_stream_capacity();
+        let (capacity, reason) = self.get_resources().compute_stream_capacity();
         self.descriptors
             .acquire_lease(Some(circuit), capacity, MAX_DESCRIPTORS_PER_CIRCUIT)
+            .inspect_err(|shortage| self.data_path.count_refusal(shortage.to_reason(reason)))
             .ok()
     }
 

@@ -87,12 +87,7 @@ impl Resources {
 
     /// Returns how many descriptors may be in use after one is taken for a link, and what sets that limit.
     pub fn compute_link_capacity(&self) -> (usize, RefusalReason) {
-        let by_memory = (self.load.max_queue_memory / SOCKET_STATE_BYTES) as usize;
-        if by_memory < self.max_descriptors {
-            (by_memory, RefusalReason::Memory)
-        } else {
-            (self.max_descriptors, RefusalReason::Descriptors)
-        }
+        compute_socket_capacity(self.load.max_queue_memory, self.max_descriptors)
     }
 
     /// As [`Self::compute_link_capacity`], for a connection that a peer has opened.
@@ -101,13 +96,24 @@ impl Resources {
         (capacity * INCOMING_LINK_PERCENT / 100, reason)
     }
 
-    /// Returns how many descriptors may be in use after one is taken for a destination.
-    pub fn compute_stream_capacity(&self) -> usize {
+    /// As [`Self::compute_link_capacity`], for a connection to a destination.
+    pub fn compute_stream_capacity(&self) -> (usize, RefusalReason) {
         let circuit_bytes = self.circuit_count as u64 * CIRCUIT_STATE_BYTES;
         let available_bytes = (self.load.max_queue_memory / 100 * STREAM_MEMORY_PERCENT)
             .saturating_sub(self.load.queue_memory + circuit_bytes);
-        let by_memory = (available_bytes / SOCKET_STATE_BYTES) as usize;
-        by_memory.min(self.max_descriptors * STREAM_DESCRIPTOR_PERCENT / 100)
+        compute_socket_capacity(
+            available_bytes,
+            self.max_descriptors * STREAM_DESCRIPTOR_PERCENT / 100,
+        )
+    }
+}
+
+fn compute_socket_capacity(memory_bytes: u64, descriptor_count: usize) -> (usize, RefusalReason) {
+    let by_memory = (memory_bytes / SOCKET_STATE_BYTES) as usize;
+    if by_memory < descriptor_count {
+        (by_memory, RefusalReason::Memory)
+    } else {
+        (descriptor_count, RefusalReason::Descriptors)
     }
 }
 
@@ -208,7 +214,7 @@ mod tests {
                 ..IDLE
             };
             resources.load.max_queue_memory = max_queue_memory;
-            resources.descriptor_count = resources.compute_stream_capacity();
+            resources.descriptor_count = resources.compute_stream_capacity().0;
             assert_eq!(resources.find_overload(), None);
             assert!(resources.compute_circuit_capacity().0 >= 200);
         }

@@ -85,7 +85,6 @@ async fn accept_connections(
         let descriptor = match server.admission.admit_connection(address) {
             Ok(descriptor) => descriptor,
             Err(reason) => {
-                server.data_path.count_refusal(reason);
                 // An error means that the peer has already left.
                 let _ = socket
                     .into_std()

@@ -150,7 +150,7 @@ impl DataPath {
         self.0.shared.post_to_all_workers(Worker::announce_shutdown);
     }
 
-    /// Counts a refused connection as one refused circuit.
+    /// Counts a refused connection or stream as one refused circuit.
     pub fn count_refusal(&self, reason: RefusalReason) {
         self.0
             .shared
