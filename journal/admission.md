@@ -52,8 +52,62 @@ uplink only after admitting more circuits than that allowed, refused 746 replace
 tell a resume from a new user before the handshake. Raising its limit by the number of detached
 streams would hand those slots to whichever spare circuit came first.
 
-So while it has detached streams, a full exit admits circuits on which nothing but a resume works. An
-unused one closes after 4 s, which frees its slot for the next attempt.
+The first fix (f6a269d) admitted everybody while the exit had detached streams, on circuits on which
+nothing but a resume works. That failed in four ways, the last three found by reading:
+
+- `max_circuits` stayed a hard ceiling, and waiting users took the lost circuits' slots first.
+- New users got a useless circuit for 4 s instead of a refusal.
+- The allowance was the number of detached streams, which falls while a mass resume still holds its slots.
+- At the client, a resume waited for the refusing exit's backoff, and behind other streams' refused builds.
+
+Now the client says that it resumes (35f9ac5). A liar gains only a circuit that opens nothing. The flag is
+visible to the middle, so it is sent only after a refusal, which costs one round trip at a full exit. In an
+earlier form of `fault-full-exit.toml` the slowest resume fell from 24 s, the end of the run, to 0.37 s.
+
+That version admitted resumes on top of the limit, because it needed no new state. We had reasoned that the
+excess was bounded, since new users are refused until it is gone. But they take the slots in the moment
+between the teardown and the resume. The independent check saw an exit with `max_circuits = 100` climb to
+103, 107 and 163 circuits in three faults. Detached streams now share their lost circuit's admission
+lease, and the same check counts 100 before each of six faults.
+
+Guards and middles cannot verify a resume, and the client has others to choose from, so they make no exception.
+
+## Out of descriptors
+
+The first design refused circuits at 85% of the descriptors, and kept the rest for connections that existed
+only to be told so. At ten times the capacity that reserve lasted for 178 connections, and 2,382 were closed
+without a reason. Worse, the idle links kept the relay above 85% for three minutes, so it also refused the
+resumes of its connected clients.
+
+A refusal needs no TLS session. Seven bytes of a plaintext alert carry the reason, and the descriptor is free
+again at once (5f34892): 2,388 refusals at a p99 of 1.5 ms. The alert is not authenticated, but neither is
+the TCP reset that it replaces. The reserve now serves links to next hops.
+
+## When the CPU is the limit
+
+`event-loop-lag` stops the guard for 45 ms in every 50, and its refusals take 47 ms. No thread of a stopped
+process can do better. A lag threshold below 10 ms would refuse sooner, but would not answer sooner, and
+would refuse on every noisy host.
+
+The `cpu-bound` case overloads a running guard instead: 20 unlimited downloads and 50,000 requests a second
+on one core. It found a defect elsewhere. An iteration read 128 KiB of a link and could write 256 KiB, so with
+one inbound link 9 MB stood in that socket, ahead of the typing sessions' cells.
+
+| `cpu-bound`, two or three runs | Typing p50, ms | Typing p99, ms | Refusal p99, ms | Gbit/s |
+|---|---|---|---|---|
+| One read per link and iteration | 38-72 | 78-128 | 11.0-11.6 | 2.2-2.4 |
+| The same, and the handshake thread yields after each batch (dropped) | 49-55 | 116 | 10.4-10.6 | 2.7-2.9 |
+| **Up to eight reads** | 9-10 | 37-50 | 10.4-12.0 | 1.7-1.9 |
+
+Yielding cost 40% of the handshakes for less than 1 ms. With the nodes on four shared cores and no flood, eight
+reads changed neither throughput nor CPU per byte, and raised peak RSS by 40%, since the backlog is now in queues.
+
+## Refusals on a saturated uplink
+
+In `fault-full-exit.toml` the refusals' p99 was 33 to 76 ms beyond the round trip, at a median of about 1 ms. Both
+ends' records put the delay on the way back, and second by second it followed the exit's FIFO: at the first
+saturation, at the estimator's probes and after each mass resume. The relay does not queue the refusal, but no
+packet can pass that FIFO.
 
 ## Stopped readers closed an exit
 

@@ -120,3 +120,10 @@ With a heartbeat every 1.5 s and a timeout of 4 s, the worst resume took 4.76 s 
 5.02 to 5.37 s on busy ones. The timeout has to exceed the interval plus a tolerated pause of 2 s, so
 margin costs heartbeats: 1.25 s and 3.7 s gain 300 ms for 20% more of them (9decbc8). The worst of nine
 runs on a busy machine is now 4.69 s.
+
+## A bulk stream resumes alone
+
+A resume used to join any circuit with the stream's key, so each fault undid the separation above: the download
+resent its data ahead of the other streams, and then all of them moved again. On starved cores the independent check
+saw five requests reach the 30 s open timeout, all with the key of two bulk streams. We did not reproduce that run.
+A stream that had its own circuit now gets one again, which also spares each stream a second new path.

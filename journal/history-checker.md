@@ -60,12 +60,15 @@ P3 and P4 needed no artificial defect, as the next table shows.
 | A relay that woke from a pause dated its unread input as new, so it noticed late that the sender had failed meanwhile. It now asks the kernel when data last arrived | Teardown 5,068 ms | Not seen again |
 
 The last two each appeared in one of eight seeds, and neither in any scripted scenario.
+A pause during a cut delayed three of 2,177 teardowns to as much as 7.0 s; see [liveness](liveness.md).
 
-## Not fixed
+## What still fails in random runs
 
-A link was cut for 2.8 s, and its other end was paused during the cut. When the cut ended, the paused
-host's kernel retransmitted old data, which restarted the heartbeat timeout: the teardown came 6,654 ms
-after the pause. Two more of 2,177 faults had the same overlap, and took 6.9 and 7.0 s.
-Frames carry no time, so old data looks like new. A shorter timeout after a long
-silence would cover most of this, but would tear links down after two harmless pauses in a row. A
-timestamp in every write would cover all of it, at a cost on every link for a rare double fault.
+We traced the P3 and P4 failures of three seeds of `fault-random.toml` exchange by exchange, and left the
+checks as they are.
+
+| Failure | Cause |
+|---|---|
+| Exchanges of 200 to 600 ms | The resumed stream's own backlog. Its application kept sending requests during the fault, and the answers together exceed a low-rate burst. They drain at a download's share, for longer than the 500 ms that the checker allows |
+| Exchanges of 125 to 160 ms, against 70 ms when idle | Real delay for bystanders: a 10 Mbit/s relay's FIFO reaches 30 to 50 ms when several downloads resume on it at once |
+| A download gap of 2.6 s | Its timing fits the server's retransmission backoff after a 7 s cut of the exit. The checker allows at most 4 s for that, because no link survives a longer cut, but this connection does |

@@ -30,6 +30,20 @@ Now only a new stream fails at once; an open one waits for its resume window.
 was connecting, the socket never joined, and the destination read a clean, empty stream. The option is now set
 before the connect.
 
+## A reset that is lost
+
+The client used to send one `Reset` and forget the stream. If the circuit had failed, the exit kept the
+destination's connection for the whole 60 s. If the stream was moving, the `Reset` could name an identifier that
+the exit had not bound yet, and the stream stayed attached to the old circuit for as long as that lived.
+
+| Option | Result |
+|---|---|
+| A new message that resets a stream by its token, sent by a task of its own | Not built: a second path for finding circuits, with its own retries |
+| Assume delivery if the circuit outlives the reset by 5 s | Not built: the cell may wait longer behind bulk data |
+| The far end echoes the `Reset`, and the client keeps the stream until then | Chosen (63a6de0). The ordinary resume does all the retrying |
+
+The other direction needs no echo: a client that misses a reset resumes, and the remembered token answers.
+
 ## A socket that fails right after a resume
 
 A resume repeats the last acknowledgement by starting from offset 0. If the socket then failed, nothing could
