@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use crate::{DelaySample, TcpSample, UplinkCounters};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(800);
+const MAX_MIN_RTT_ERROR: Duration = Duration::from_millis(1);
 /// Longest delay of the ACK for a single segment on Linux (`TCP_DELACK_MIN` plus two timer ticks).
 const DELAYED_ACK_TIMEOUT: Duration = Duration::from_millis(50);
 /// Queueing delay at which a probe is reported without waiting for its acknowledgement.
@@ -91,8 +92,9 @@ impl Probe {
         counters: UplinkCounters,
         now: Instant,
     ) -> ProbeStatus {
-        // A retransmission timeout declares all segments lost.
-        if sample.cwnd_segments <= 1 {
+        // A retransmission timeout declares all segments lost. A `min_rtt` that falls included
+        // a queue, and would hide one.
+        if sample.cwnd_segments <= 1 || sample.min_rtt + MAX_MIN_RTT_ERROR < self.result.min_rtt {
             return ProbeStatus::Inconclusive;
         }
         if let Some(sent_offset) = self.sent_offset {

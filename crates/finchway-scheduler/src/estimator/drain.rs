@@ -83,6 +83,11 @@ impl Drain {
         now - self.constant_since > 3 * loop_delay + 12 * delay
     }
 
+    /// Returns whether the delay lasted up to `sample` for longer than a burst or a stall does.
+    pub fn was_standing_queue(&self, sample: &DelaySample, loop_delay: Duration) -> bool {
+        sample.sent_at - self.first_sample.sent_at > 2 * loop_delay
+    }
+
     /// The delay of a FIFO that overflows is constant too, but its link is really slower.
     pub fn record_loss(&mut self, link_rate: f64, now: Instant) {
         (self.previous_link_rate, self.constant_since) = (link_rate, now);

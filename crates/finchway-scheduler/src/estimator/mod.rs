@@ -8,6 +8,7 @@ mod drain;
 mod lateness;
 mod loss;
 mod pulse;
+mod pulse_schedule;
 mod queue_filter;
 
 use std::{
@@ -20,6 +21,7 @@ use lateness::TimerLateness;
 use loss::LossMonitor;
 pub use loss::UplinkCounters;
 use pulse::{Pulse, RateMeasurement};
+use pulse_schedule::PulseSchedule;
 pub use queue_filter::DelaySample;
 use queue_filter::QueueFilter;
 
@@ -45,30 +47,13 @@ const PERSISTENCE_DURATION: Duration = Duration::from_millis(300);
 /// A longer route delay may be the queue of a flow that grows slowly.
 const MAX_TRUSTED_ROUTE_DELAY: Duration = Duration::from_millis(25);
 
-/// Bounds of a pulse's excess, as a share of the link rate.
-const MIN_EXCESS: f64 = 0.01;
-const MAX_EXCESS: f64 = 3.0;
-/// The least excess after a drain, which delay of another cause may have triggered.
-const MIN_RECOVERY_EXCESS: f64 = 0.06;
-/// Ratio of a pulse's excess to the relative increase that the previous pulse measured.
-const EXCESS_PER_INCREASE: f64 = 5.0;
-/// An increase beside a queue was taken from other senders. The smaller a sender's share, the more
-/// it gains, and this bound on the next excess keeps many small senders from overshooting together.
-const MAX_SHARED_EXCESS: f64 = 0.2;
-/// Growth of the excess after a pulse that measured neither an increase nor a queue.
-const INCONCLUSIVE_GROWTH: f64 = 3.0;
-/// A smaller relative increase is an error of measurement.
-const MIN_INCREASE: f64 = 0.005;
-/// A larger relative change of the link rate resets the interval between pulses.
-const SIGNIFICANT_CHANGE: f64 = 0.015;
 /// After a larger relative increase, the next pulse follows at once despite a queue.
 const LARGE_INCREASE: f64 = 0.3;
 /// Bounds of the share of the link rate that remains after a pulse without an increase.
 const MIN_DECAY: f64 = 0.95;
 const MAX_DECAY: f64 = 0.995;
-/// The time between pulses triples, within these bounds, while the link rate stays the same.
-const MIN_PULSE_INTERVAL: Duration = Duration::from_millis(200);
-const MAX_PULSE_INTERVAL: Duration = Duration::from_millis(1800);
+/// Share of the link rate that remains after a pulse that the traffic did not fill.
+const IDLE_DECAY: f64 = 0.85;
 /// The least share of the link rate that remains after one interval with excessive loss.
 const MIN_LOSS_DECAY: f64 = 0.7;
 
@@ -80,6 +65,8 @@ const CAPACITY_DECAY: f64 = 0.96;
 const CAPACITY_LIFETIME: Duration = Duration::from_secs(120);
 /// Share of the capacity claimed against another sender.
 const COMPETING_SHARE: f64 = 0.58;
+/// A sender that drains below this share behind an untrusted route delay is yielding to another.
+const MIN_SHARE: f64 = 0.45;
 /// Without a capacity, this multiple of the delivered rate leaves the share to TCP.
 const COMPETING_HEADROOM: f64 = 1.5;
 const COMPETE_DURATION: Duration = Duration::from_secs(8);
@@ -88,9 +75,7 @@ const MAX_COMPETING_LOSS_RATIO: f64 = 0.1;
 #[derive(Debug)]
 enum Phase {
     /// The rate is constant and the FIFO is empty.
-    Cruise {
-        until: Instant,
-    },
+    Cruise,
     Pulse(Pulse),
     Drain(Drain),
     /// Another sender's queue: yielding would not shorten it, so delay is ignored.
@@ -111,8 +96,7 @@ pub struct UplinkEstimator {
     capacity: Option<(f64, Instant)>,
     phase: Phase,
 
-    pulse_excess: f64,
-    pulse_interval: Duration,
+    schedule: PulseSchedule,
     previous_max_rate: f64,
     /// Whether a queue is visible, and since when that has been unchanged.
     is_queued: bool,
@@ -129,9 +113,8 @@ impl UplinkEstimator {
             link_rate: INITIAL_LINK_RATE,
             ceiling: MAX_RATE,
             capacity: None,
-            phase: Phase::Cruise { until: now },
-            pulse_excess: MAX_EXCESS,
-            pulse_interval: MIN_PULSE_INTERVAL,
+            phase: Phase::Cruise,
+            schedule: PulseSchedule::new(now),
             previous_max_rate: MAX_RATE,
             is_queued: false,
             unchanged_since: now,
@@ -144,7 +127,7 @@ impl UplinkEstimator {
     /// Returns the rate for the pacer.
     pub fn get_rate(&self) -> u64 {
         let gain = match &self.phase {
-            Phase::Cruise { .. } | Phase::Compete { .. } => CRUISE_GAIN,
+            Phase::Cruise | Phase::Compete { .. } => CRUISE_GAIN,
             Phase::Pulse(pulse) => pulse.get_gain(),
             Phase::Drain(_) => Drain::compute_gain(&self.filter),
         };
@@ -192,33 +175,24 @@ impl UplinkEstimator {
         if self.loss.detect_excess_loss(counters, rtt, now) {
             self.handle_excess_loss(now);
         }
-        let base_delay = self.filter.compute_base_delay();
         match &mut self.phase {
-            Phase::Cruise { until } if now >= *until => {
-                let height = self.compute_resolution();
-                self.phase = Phase::Pulse(Pulse::new(
-                    self.link_rate,
-                    self.pulse_excess,
-                    height,
-                    base_delay,
-                    counters,
-                    now,
-                ));
-            }
+            Phase::Cruise => self.start_due_pulse(counters, now),
             Phase::Pulse(pulse) if pulse.is_complete(rtt, now) => self.finish_pulse(now),
-            Phase::Pulse(pulse) => pulse.record_progress(counters, base_delay, now),
-            Phase::Drain(drain) if self.filter.is_stale(now) => {
-                let previous_link_rate = drain.previous_link_rate;
-                self.start_recovery(previous_link_rate, now);
+            Phase::Pulse(pulse) => {
+                pulse.record_progress(counters, self.filter.compute_base_delay(), now);
+                if pulse.is_idle(now) {
+                    self.decay_unused_rate();
+                }
             }
+            Phase::Drain(_) if self.filter.is_stale(now) => self.restart_search(now),
             // The drain that follows tests whether the queue has become this sender's own.
             Phase::Compete { until }
                 if now >= *until || self.loss.ratio > MAX_COMPETING_LOSS_RATIO =>
             {
-                self.schedule_pulse(MIN_EXCESS, now);
+                self.restart_search(now)
             }
             Phase::Compete { .. } => self.set_link_rate(self.compute_competing_rate(now)),
-            Phase::Cruise { .. } | Phase::Drain(_) => {}
+            Phase::Drain(_) => {}
         }
     }
 
@@ -236,11 +210,9 @@ impl UplinkEstimator {
             > PERSISTENCE_DURATION + 2 * self.filter.compute_loop_delay();
         let threshold = self.compute_resolution() + DRAIN_MARGIN + self.get_scheduling_margin();
         match self.phase {
-            Phase::Compete { .. } if !self.is_queued && is_persistent => {
-                self.schedule_pulse(MIN_EXCESS, now)
-            }
+            Phase::Compete { .. } if !self.is_queued && is_persistent => self.restart_search(now),
             Phase::Drain(_) => self.continue_drain(&sample, now),
-            Phase::Cruise { .. } | Phase::Pulse(_)
+            Phase::Cruise | Phase::Pulse(_)
                 if self.filter.queue_delay > threshold || (self.is_queued && is_persistent) =>
             {
                 self.finish_pulse(now);
@@ -254,7 +226,10 @@ impl UplinkEstimator {
         let min_rate = MIN_LOSS_DECAY * self.link_rate;
         self.set_link_rate(self.loss.delivered_rate.clamp(min_rate, self.link_rate));
         match &mut self.phase {
-            Phase::Cruise { .. } | Phase::Pulse(_) => self.start_cruise(now),
+            Phase::Cruise | Phase::Pulse(_) => {
+                self.phase = Phase::Cruise;
+                self.schedule.postpone_pulse(0.0, now);
+            }
             Phase::Drain(drain) => drain.record_loss(self.link_rate, now),
             Phase::Compete { .. } => {}
         }
@@ -265,21 +240,30 @@ impl UplinkEstimator {
     fn continue_drain(&mut self, sample: &DelaySample, now: Instant) {
         let tolerance = self.compute_resolution() / 2 + self.filter.jitter;
         let loop_delay = self.filter.compute_loop_delay();
+        let has_yielded = self
+            .get_current_capacity(now)
+            .is_some_and(|capacity| self.link_rate < MIN_SHARE * capacity);
         let Phase::Drain(drain) = &mut self.phase else {
             return;
         };
         let previous_link_rate = drain.previous_link_rate;
         let has_timed_out = drain.has_timed_out(&self.filter, now);
-        let is_route = drain.detect_constant_delay(sample.queue_delay, tolerance, loop_delay, now)
-            || (has_timed_out && sample.queue_delay < MAX_TRUSTED_ROUTE_DELAY);
+        let is_constant =
+            drain.detect_constant_delay(sample.queue_delay, tolerance, loop_delay, now);
+        let is_jitter = has_timed_out && sample.queue_delay < MAX_TRUSTED_ROUTE_DELAY;
+        let is_route_trusted = self.filter.route_delay < MAX_TRUSTED_ROUTE_DELAY;
         if !self.is_queued {
-            self.start_recovery(previous_link_rate, now);
-        } else if is_route && self.filter.route_delay < MAX_TRUSTED_ROUTE_DELAY {
-            self.filter.route_delay = sample.queue_delay;
-            self.unchanged_since = now;
+            if drain.was_standing_queue(sample, loop_delay) {
+                self.schedule.record_overshoot(now);
+            }
+            self.schedule
+                .record_decrease(previous_link_rate / self.link_rate - 1.0, now);
+            self.phase = Phase::Cruise;
+        } else if (is_constant || is_jitter) && is_route_trusted {
+            (self.filter.route_delay, self.unchanged_since) = (sample.queue_delay, now);
             self.set_link_rate(previous_link_rate);
-            self.schedule_pulse(MIN_RECOVERY_EXCESS, now);
-        } else if has_timed_out {
+            self.restart_search(now);
+        } else if has_timed_out || (has_yielded && !is_route_trusted) {
             self.filter.route_delay = Duration::ZERO;
             self.set_link_rate(previous_link_rate);
             self.phase = Phase::Compete {
@@ -291,14 +275,38 @@ impl UplinkEstimator {
         }
     }
 
+    fn start_due_pulse(&mut self, counters: UplinkCounters, now: Instant) {
+        if let Some(excess) = self.schedule.get_due_excess(now) {
+            let (height, base_delay) =
+                (self.compute_resolution(), self.filter.compute_base_delay());
+            let pulse = Pulse::new(self.link_rate, excess, height, base_delay, counters, now);
+            self.phase = Phase::Pulse(pulse);
+        }
+    }
+
     fn finish_pulse(&mut self, now: Instant) {
-        let Phase::Pulse(pulse) = &mut self.phase else {
+        let Phase::Pulse(mut pulse) = mem::replace(&mut self.phase, Phase::Cruise) else {
             return;
         };
         match pulse.select_measurement() {
-            _ if pulse.was_dropped(self.loss.background_ratio) => self.start_cruise(now),
+            _ if pulse.was_dropped(self.loss.background_ratio) => {
+                self.schedule.postpone_pulse(0.0, now)
+            }
             Some(measurement) => self.apply_measurement(measurement, now),
-            None => self.schedule_pulse(INCONCLUSIVE_GROWTH * self.pulse_excess, now),
+            None if self.is_queued => {}
+            None => self.schedule.escalate_pulse(0.0),
+        }
+    }
+
+    /// Lowers a rate that no pulse has tested lately until the traffic's bursts do. Bursts shorter
+    /// than the loop delay never trigger a drain, so nothing else would correct an overestimate.
+    fn decay_unused_rate(&mut self) {
+        let safe_rate = self
+            .capacity
+            .map_or(INITIAL_LINK_RATE, |(capacity, _)| capacity);
+        let link_rate = IDLE_DECAY * self.link_rate;
+        if link_rate > safe_rate.max(self.loss.delivered_rate / MIN_LOAD_RATIO) {
+            (self.link_rate, self.phase) = (link_rate, Phase::Cruise);
         }
     }
 
@@ -309,24 +317,18 @@ impl UplinkEstimator {
             .max(measurement.max_rate);
         let decay = (max_rate / self.link_rate).clamp(MIN_DECAY, MAX_DECAY);
         self.set_link_rate(measurement.min_rate.max(decay * self.link_rate));
-        if increase > SIGNIFICANT_CHANGE {
-            self.pulse_interval = MIN_PULSE_INTERVAL;
-        }
+        self.schedule.record_increase(increase);
         if self.is_visible(measurement.queue_delay) && increase < LARGE_INCREASE {
             self.record_capacity(now);
-            self.start_cruise(now);
-            self.pulse_excess =
-                (EXCESS_PER_INCREASE * increase).clamp(MIN_EXCESS, MAX_SHARED_EXCESS);
-        } else if increase > MIN_INCREASE {
-            self.schedule_pulse(EXCESS_PER_INCREASE * increase, now);
+            self.schedule.postpone_pulse(increase, now);
         } else {
-            self.schedule_pulse(INCONCLUSIVE_GROWTH * self.pulse_excess, now);
+            self.schedule.escalate_pulse(increase);
         }
     }
 
     /// Records a link rate that two pulses in a row have failed to raise, under full load.
     fn record_capacity(&mut self, now: Instant) {
-        if self.pulse_interval > MIN_PULSE_INTERVAL
+        if self.schedule.is_stable()
             && self.loss.delivered_rate > MIN_LOAD_RATIO * self.link_rate
             && self.filter.route_delay < MAX_TRUSTED_ROUTE_DELAY
         {
@@ -335,33 +337,20 @@ impl UplinkEstimator {
         }
     }
 
-    fn start_cruise(&mut self, now: Instant) {
-        self.schedule_pulse(MIN_EXCESS, now + self.pulse_interval);
-        self.pulse_interval = (3 * self.pulse_interval).min(MAX_PULSE_INTERVAL);
+    fn restart_search(&mut self, now: Instant) {
+        self.phase = Phase::Cruise;
+        self.schedule.restart_search(now);
     }
 
-    /// Ends a drain with a pulse halfway back to `previous_link_rate`.
-    fn start_recovery(&mut self, previous_link_rate: f64, now: Instant) {
-        let decrease = previous_link_rate / self.link_rate - 1.0;
-        if decrease < SIGNIFICANT_CHANGE {
-            return self.start_cruise(now);
-        }
-        let excess = decrease / 2.0;
-        self.schedule_pulse(excess.max(MIN_RECOVERY_EXCESS), now);
-        self.pulse_interval = MIN_PULSE_INTERVAL;
-    }
-
-    fn schedule_pulse(&mut self, excess: f64, start_at: Instant) {
-        self.pulse_excess = excess.min(MAX_EXCESS);
-        self.phase = Phase::Cruise { until: start_at };
+    fn get_current_capacity(&self, now: Instant) -> Option<f64> {
+        let (capacity, measured_at) = self.capacity?;
+        (now - measured_at < CAPACITY_LIFETIME).then_some(capacity)
     }
 
     fn compute_competing_rate(&self, now: Instant) -> f64 {
-        match self.capacity {
-            Some((capacity, measured_at)) if now - measured_at < CAPACITY_LIFETIME => {
-                COMPETING_SHARE * capacity
-            }
-            _ => self
+        match self.get_current_capacity(now) {
+            Some(capacity) => COMPETING_SHARE * capacity,
+            None => self
                 .link_rate
                 .max(COMPETING_HEADROOM * self.loss.delivered_rate),
         }

@@ -18,6 +18,7 @@ const SHAPER_BURST_DURATION: Duration = Duration::from_micros(1000);
 const SHAPER_BURST_BYTES: f64 = 1000.0;
 /// The base delay derives from lower bounds, which the polling interval makes this much too short.
 const BASE_DELAY_CORRECTION: f64 = 1.05;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Time beyond the RTT after which a pulse ends without a sample.
 const SAMPLE_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -31,6 +32,7 @@ pub(super) struct Pulse {
     started_at: Instant,
     initial_counters: UplinkCounters,
     base_delay: Duration,
+    created_at: Instant,
     updated_at: Instant,
     counters: UplinkCounters,
     peaked_at: Option<Instant>,
@@ -64,6 +66,7 @@ impl Pulse {
             started_at: now,
             base_delay,
             initial_counters: counters,
+            created_at: now,
             updated_at: now,
             counters,
             peaked_at: None,
@@ -139,6 +142,11 @@ impl Pulse {
         };
         self.peaked_at
             .is_some_and(|peaked_at| now - peaked_at > rtt + timeout)
+    }
+
+    /// Returns whether the traffic has long been too light to reach the height.
+    pub fn is_idle(&self, now: Instant) -> bool {
+        self.peaked_at.is_none() && now - self.created_at > IDLE_TIMEOUT
     }
 
     /// Returns whether the link dropped a quarter of the excess, as a policer does.

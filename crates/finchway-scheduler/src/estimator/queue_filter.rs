@@ -20,7 +20,7 @@ const ROUTE_DELAY_GAIN: f64 = 0.02;
 /// Weight of one window in the mean delay and in the jitter.
 const MEAN_DELAY_GAIN: f64 = 0.02;
 const JITTER_GAIN: f64 = 0.003;
-/// A wider spread comes from slow peers or stalls, which the lowest octile ignores.
+/// More variation comes from slow peers or stalls, which the lowest octile ignores.
 const MAX_JITTER: Duration = Duration::from_millis(6);
 /// The best samples of a pulse are about this share of the jitter below the mean delay.
 const BASE_JITTER_RATIO: f64 = 0.25;
@@ -49,7 +49,7 @@ pub(super) struct QueueFilter {
     mean_delay: Duration,
     /// The shared delay above `route_delay`.
     pub queue_delay: Duration,
-    /// The average distance from a window's shortest delay to its median.
+    /// The typical variation of the delay between consecutive samples.
     pub jitter: Duration,
 }
 
@@ -62,8 +62,8 @@ impl QueueFilter {
         }
         let mut samples: Vec<_> = self.window.iter().map(|(_, sample)| sample).collect();
         samples.sort_by_key(|sample| (sample.queue_delay, now - sample.sent_at));
-        let spread = samples[samples.len() / 2].queue_delay - samples[0].queue_delay;
-        update_average(&mut self.jitter, spread.min(MAX_JITTER), JITTER_GAIN);
+        let jitter = self.compute_median_curvature().min(MAX_JITTER);
+        update_average(&mut self.jitter, jitter, JITTER_GAIN);
 
         let selected = *samples[samples.len() / OCTILE_DIVISOR];
         let shortfall = self.route_delay.saturating_sub(selected.queue_delay);
@@ -98,6 +98,18 @@ impl QueueFilter {
         self.window
             .back()
             .is_none_or(|(arrived_at, _)| now - *arrived_at > MAX_SAMPLE_AGE)
+    }
+
+    /// The second difference is blind to the steady rise and fall of a real queue.
+    fn compute_median_curvature(&self) -> Duration {
+        let get_delay = |index: usize| self.window[index].1.queue_delay;
+        let mut differences: Vec<_> = (2..self.window.len())
+            .map(|index| {
+                (get_delay(index - 2) + get_delay(index)).abs_diff(2 * get_delay(index - 1))
+            })
+            .collect();
+        differences.sort();
+        differences[differences.len() / 2]
     }
 
     fn advance_window(&mut self, sample: DelaySample, now: Instant) {

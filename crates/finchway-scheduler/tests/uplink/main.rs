@@ -210,6 +210,16 @@ fn light_load_measures_no_capacity_and_does_not_grow_the_rate() {
 }
 
 #[test]
+fn unconfirmed_rate_decays_under_light_load() {
+    let mut simulation = Simulation::new(1000.0, 20);
+    simulation.senders[0].offered_rate = 100.0 * MBIT;
+    assert_outcome(simulation.run_for(20), 0.095, 0.0);
+    simulation.senders[0].offered_rate = MBIT;
+    simulation.run_for(60);
+    assert!(simulation.senders[0].estimator.get_link_rate() as f64 <= 5.0 * MBIT);
+}
+
+#[test]
 fn capacity_rises_without_a_queue() {
     let mut simulation = Simulation::new(10.0, 20);
     simulation.run_for(12);
