@@ -22,9 +22,11 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use super::link::Command;
 use crate::load::payload::{CorruptPayload, Payload};
-use crate::load::request::{ENDLESS, Request};
+use crate::load::request::Request;
 
 const STREAM_ID: StreamId = StreamId(0);
+/// A daemon marks the cells of a longer body as backlogged.
+const MAX_BURST_BYTES: u64 = 20 * 1024;
 /// The tags of three hops.
 const CELL_OVERHEAD: usize = 3 * TAG_SIZE;
 
@@ -175,6 +177,7 @@ impl ClientEnd {
 struct Body {
     payload: Payload,
     remaining_bytes: u64,
+    is_bulk: bool,
 }
 
 pub struct CircuitEnd {
@@ -251,7 +254,7 @@ impl CircuitEnd {
     }
 
     pub fn is_bulk(&self) -> bool {
-        self.get_next_body_bytes() > ENDLESS / 2
+        self.outgoing.front().is_some_and(|(_, body)| body.is_bulk)
     }
 
     /// Handles the answer to a create request, or a teardown.
@@ -409,6 +412,7 @@ fn split_bodies(request: &Request) -> [Body; 2] {
         .map(|(seed, remaining_bytes)| Body {
             payload: Payload::new(seed),
             remaining_bytes,
+            is_bulk: remaining_bytes > MAX_BURST_BYTES,
         })
 }
 
