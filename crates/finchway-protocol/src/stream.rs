@@ -5,6 +5,7 @@
 //! lost or repeated.
 
 mod receiver;
+mod resend_buffer;
 mod sender;
 
 use std::{collections::VecDeque, time::Duration};
@@ -29,7 +30,7 @@ pub const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(10);
 pub const ACKNOWLEDGEMENT_THRESHOLD: u64 = 48 * 1024;
 
 /// Returns most of the capacity of a buffer that is less than a quarter full.
-fn shrink_buffer(buffer: &mut VecDeque<u8>) {
+fn shrink_buffer<T>(buffer: &mut VecDeque<T>) {
     if buffer.len() <= buffer.capacity() / 4 {
         buffer.shrink_to(2 * buffer.len());
     }

@@ -1,5 +1,6 @@
-use std::{collections::VecDeque, time::Instant};
+use std::time::Instant;
 
+use super::resend_buffer::ResendBuffer;
 use crate::{
     ProtocolError,
     credit::{MAX_WINDOW, SendCredit},
@@ -9,14 +10,12 @@ use crate::{
 /// The sending direction of a stream, with its resend buffer.
 #[derive(Debug)]
 pub struct StreamSender {
-    /// The bytes from `acknowledged_offset` to `data_end_offset`.
-    buffer: VecDeque<u8>,
+    buffer: ResendBuffer,
     acknowledged_offset: u64,
     /// The next offset to send on the current circuit.
     next_offset: u64,
     /// The highest `next_offset` on any circuit.
     sent_offset: u64,
-    data_end_offset: u64,
     is_ended: bool,
     credit: SendCredit,
     credit_to_return: u32,
@@ -25,11 +24,10 @@ pub struct StreamSender {
 impl StreamSender {
     pub fn new(initial_window: u32, now: Instant) -> Self {
         Self {
-            buffer: VecDeque::new(),
+            buffer: ResendBuffer::default(),
             acknowledged_offset: 0,
             next_offset: 0,
             sent_offset: 0,
-            data_end_offset: 0,
             is_ended: false,
             credit: SendCredit::new(initial_window, now),
             credit_to_return: 0,
@@ -38,8 +36,7 @@ impl StreamSender {
 
     pub fn push_data(&mut self, data: &[u8]) {
         debug_assert!(!self.is_ended);
-        self.buffer.extend(data);
-        self.data_end_offset += data.len() as u64;
+        self.buffer.push_data(data);
     }
 
     pub fn push_end(&mut self) {
@@ -57,13 +54,8 @@ impl StreamSender {
         if self.credit_to_return > 0 && writer.append_message(&Message::Stream(id, return_credit)) {
             self.credit_to_return = 0;
         }
-        // The second iteration covers data that wraps around the ring buffer.
         while let limit @ 1.. = self.get_sendable_bytes().min(writer.get_data_capacity(id)) {
-            let start = (self.next_offset - self.acknowledged_offset) as usize;
-            let unsent = match self.buffer.as_slices() {
-                (front, _) if start < front.len() => &front[start..],
-                (front, back) => &back[start - front.len()..],
-            };
+            let unsent = self.buffer.get_data(self.next_offset);
             let data = &unsent[..limit.min(unsent.len())];
             let is_appended =
                 writer.append_message(&Message::Stream(id, StreamMessage::Data(data)));
@@ -83,8 +75,7 @@ impl StreamSender {
         credit: u32,
     ) -> Result<(), ProtocolError> {
         self.check_offset(offset, self.next_offset)?;
-        let byte_count = (offset - self.acknowledged_offset) as usize;
-        self.buffer.drain(..byte_count.min(self.buffer.len()));
+        self.buffer.release_before(offset);
         self.acknowledged_offset = offset;
         self.credit.add_grant(credit);
         Ok(())
@@ -99,16 +90,17 @@ impl StreamSender {
         Ok(())
     }
 
-    /// Releases unused buffer capacity, and schedules the return of idle credit.
+    /// Schedules the return of idle credit.
     pub fn release_idle_resources(&mut self, now: Instant) {
-        super::shrink_buffer(&mut self.buffer);
         if self.get_unsent_bytes() == 0 && self.credit_to_return == 0 {
             self.credit_to_return = self.credit.take_idle_credit(now).unwrap_or(0);
         }
     }
 
     pub fn get_unsent_bytes(&self) -> usize {
-        self.data_end_offset.saturating_sub(self.next_offset) as usize
+        self.buffer
+            .get_end_offset()
+            .saturating_sub(self.next_offset) as usize
     }
 
     /// Returns the unsent bytes that the credit covers.
@@ -118,20 +110,19 @@ impl StreamSender {
 
     /// Returns the bytes that are unsent or unacknowledged.
     pub fn get_buffered_bytes(&self) -> usize {
-        self.buffer.len()
+        // The end of the stream takes one offset.
+        self.buffer
+            .get_end_offset()
+            .saturating_sub(self.acknowledged_offset) as usize
     }
 
-    /// Returns how many bytes can be pushed if the allocation, which doubles, may grow by
-    /// `spare_memory`.
+    /// Returns how many bytes can be pushed if the buffer may grow by `spare_memory`.
     pub fn get_affordable_bytes(&self, spare_memory: usize) -> usize {
-        match self.buffer.capacity() {
-            capacity if capacity <= spare_memory && capacity <= MAX_WINDOW as usize => spare_memory,
-            capacity => capacity - self.buffer.len(),
-        }
+        spare_memory.min((2 * MAX_WINDOW as usize).saturating_sub(self.get_buffered_bytes()))
     }
 
     pub fn get_allocated_bytes(&self) -> usize {
-        self.buffer.capacity()
+        self.buffer.get_allocated_bytes()
     }
 
     pub fn get_sent_offset(&self) -> u64 {
@@ -144,11 +135,11 @@ impl StreamSender {
 
     /// Returns whether the peer has acknowledged every byte and the end of the stream.
     pub fn is_finished(&self) -> bool {
-        self.acknowledged_offset > self.data_end_offset
+        self.acknowledged_offset > self.buffer.get_end_offset()
     }
 
     fn is_end_due(&self) -> bool {
-        self.is_ended && self.next_offset == self.data_end_offset
+        self.is_ended && self.next_offset == self.buffer.get_end_offset()
     }
 
     fn check_offset(&self, offset: u64, maximum: u64) -> Result<(), ProtocolError> {

@@ -252,6 +252,7 @@ proptest! {
         prop_assert_eq!(model.delivered_end_count, 1);
 
         model.apply_operation(&Operation::Idle);
+        prop_assert_eq!(model.sender.get_buffered_bytes(), 0);
         prop_assert_eq!(model.sender.get_allocated_bytes() + model.receiver.get_allocated_bytes(), 0);
         prop_assert!(model.receiver.handle_data(b"late").is_err());
         prop_assert!(model.receiver.handle_end().is_err());

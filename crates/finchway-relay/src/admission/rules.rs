@@ -29,7 +29,7 @@ const STREAM_MEMORY_PERCENT: u64 = 80;
 
 /// The state of an idle circuit, and of an idle link or stream, which no queue accounts for.
 const CIRCUIT_STATE_BYTES: u64 = 4096;
-const SOCKET_STATE_BYTES: u64 = 10_240;
+const SOCKET_STATE_BYTES: u64 = 5120;
 
 /// What a node has and uses at one instant.
 #[derive(Clone, Copy, Debug)]

@@ -202,9 +202,10 @@ impl Worker {
 /// Returns `None` if `spare_memory` admits no read.
 fn compute_read_size(sender: &StreamSender, max_size: usize, spare_memory: usize) -> Option<usize> {
     let affordable = sender.get_affordable_bytes(spare_memory);
-    (affordable >= MIN_READ_SIZE || sender.get_buffered_bytes() < MIN_RESEND_BUFFER).then(|| {
+    let guaranteed = MIN_RESEND_BUFFER.saturating_sub(sender.get_buffered_bytes());
+    (affordable >= MIN_READ_SIZE || guaranteed > 0).then(|| {
         max_size
-            .min(affordable)
+            .min(affordable.max(guaranteed))
             .clamp(MIN_READ_SIZE, IO_BUFFER_SIZE)
     })
 }
