@@ -4,10 +4,6 @@
 //! expiry dates. Sessions are never resumed, because a ticket would link a client's connections.
 //! No function here has a timeout; the caller sets one.
 
-mod handshake;
-mod record;
-mod stream;
-
 use std::{
     io,
     net::SocketAddr,
@@ -16,16 +12,16 @@ use std::{
 
 use finchway_protocol::identity::{Identity, IdentityKey};
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig, Side,
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig,
     SignatureScheme,
     client::{
-        ResolvesClientCert, Resumption, UnbufferedClientConnection,
+        ResolvesClientCert, Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
     crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature_with_raw_key},
     pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime},
     server::{
-        AlwaysResolvesServerRawPublicKeys, UnbufferedServerConnection,
+        AlwaysResolvesServerRawPublicKeys,
         danger::{ClientCertVerified, ClientCertVerifier},
     },
     sign::CertifiedKey,
@@ -33,13 +29,12 @@ use rustls::{
 };
 use tokio::net::TcpStream;
 
-use self::handshake::complete_handshake;
-pub(crate) use self::record::RecordLayer;
-pub use self::stream::TlsStream;
 use crate::{
     connection_refusal::decode_refusal,
     tcp_socket::{create_socket, restore_host_congestion_control},
 };
+
+pub type TlsStream = tokio_rustls::TlsStream<TcpStream>;
 
 /// The DER bytes that precede the key in an Ed25519 `SubjectPublicKeyInfo` (RFC 8410, section 4).
 const PUBLIC_KEY_PREFIX: [u8; 12] = [
@@ -103,27 +98,11 @@ impl Connector {
     /// Runs the handshake of [`Self::connect`] on a connected `socket`.
     pub async fn connect_over(
         &self,
-        mut socket: TcpStream,
+        socket: TcpStream,
         identity: Identity,
         service: Service,
     ) -> io::Result<TlsStream> {
         socket.set_nodelay(true)?;
-        let config = self.create_config(identity, service);
-        let server_name = ServerName::from(socket.peer_addr()?.ip());
-        let mut connection =
-            UnbufferedClientConnection::new(config, server_name).map_err(io::Error::other)?;
-        complete_handshake(&mut socket, &mut connection, |connection, input| {
-            connection.process_tls_records(input)
-        })
-        .await
-        .map_err(decode_refusal)?;
-        let keys = connection
-            .dangerous_into_kernel_connection()
-            .map_err(io::Error::other)?;
-        Ok(TlsStream::new(socket, RecordLayer::new(keys, Side::Client)))
-    }
-
-    fn create_config(&self, identity: Identity, service: Service) -> Arc<ClientConfig> {
         let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
             .with_protocol_versions(&[&TLS13])
             .expect("the provider has TLS 1.3 cipher suites")
@@ -132,8 +111,11 @@ impl Connector {
             .with_client_cert_resolver(self.own_key.clone());
         config.alpn_protocols = vec![service.as_protocol_name().to_vec()];
         config.resumption = Resumption::disabled();
-        config.enable_secret_extraction = true;
-        Arc::new(config)
+
+        let server_name = ServerName::from(socket.peer_addr()?.ip());
+        let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
+        let result = connector.connect(server_name, socket).await;
+        Ok(result.map_err(decode_refusal)?.into())
     }
 }
 
@@ -148,7 +130,7 @@ pub struct Accepted {
 
 /// Accepts TLS connections. A clone shares the configuration.
 #[derive(Clone)]
-pub struct Acceptor(Arc<ServerConfig>);
+pub struct Acceptor(tokio_rustls::TlsAcceptor);
 
 impl Acceptor {
     pub fn new(own_key: &IdentityKey) -> Self {
@@ -162,33 +144,24 @@ impl Acceptor {
             .map(|service| service.as_protocol_name().to_vec())
             .into();
         config.send_tls13_tickets = 0;
-        config.enable_secret_extraction = true;
-        Self(Arc::new(config))
+        Self(Arc::new(config).into())
     }
 
-    pub async fn accept(&self, mut socket: TcpStream) -> io::Result<Accepted> {
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<Accepted> {
         socket.set_nodelay(true)?;
-        let mut connection =
-            UnbufferedServerConnection::new(self.0.clone()).map_err(io::Error::other)?;
-        complete_handshake(&mut socket, &mut connection, |connection, input| {
-            connection.process_tls_records(input)
-        })
-        .await?;
+        let stream = self.0.accept(socket).await?;
+        let (socket, connection) = stream.get_ref();
         let service = Service::ALL
             .into_iter()
             .find(|service| connection.alpn_protocol() == Some(service.as_protocol_name()))
             .ok_or_else(|| io::Error::other("the peer offered no ALPN protocol"))?;
         if service == Service::Directory {
-            restore_host_congestion_control(&socket)?;
+            restore_host_congestion_control(socket)?;
         }
         let peer_key = connection.peer_certificates().and_then(<[_]>::first);
-        let peer_identity = peer_key.and_then(|key| parse_identity(key).ok());
-        let keys = connection
-            .dangerous_into_kernel_connection()
-            .map_err(io::Error::other)?;
         Ok(Accepted {
-            peer_identity,
-            stream: TlsStream::new(socket, RecordLayer::new(keys, Side::Server)),
+            peer_identity: peer_key.and_then(|key| parse_identity(key).ok()),
+            stream: stream.into(),
             service,
         })
     }
@@ -318,4 +291,54 @@ impl ClientCertVerifier for OptionalClientVerifier {
 }
 
 #[cfg(test)]
-mod tests;
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    async fn run_handshake(
+        client_key: Option<&IdentityKey>,
+        server_key: &IdentityKey,
+        pinned_identity: Identity,
+        service: Service,
+    ) -> (io::Result<TlsStream>, io::Result<Accepted>) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let connector = Connector::new(client_key);
+        tokio::join!(
+            connector.connect(address, pinned_identity, service),
+            async {
+                let (socket, _) = listener.accept().await?;
+                Acceptor::new(server_key).accept(socket).await
+            }
+        )
+    }
+
+    #[tokio::test]
+    async fn server_learns_service_and_optional_peer_identity() {
+        let (relay_key, server_key) = (IdentityKey::generate(), IdentityKey::generate());
+        for (client_key, service) in [
+            (None, Service::Directory),
+            (Some(&relay_key), Service::Link),
+        ] {
+            let (stream, accepted) =
+                run_handshake(client_key, &server_key, server_key.get_identity(), service).await;
+            stream.unwrap();
+            let accepted = accepted.unwrap();
+            assert_eq!(accepted.service, service);
+            assert_eq!(
+                accepted.peer_identity,
+                client_key.map(IdentityKey::get_identity)
+            );
+        }
+    }
+
+    #[tokio::test]
+    async fn server_with_another_identity_is_refused() {
+        let (server_key, other_key) = (IdentityKey::generate(), IdentityKey::generate());
+        let (stream, accepted) =
+            run_handshake(None, &server_key, other_key.get_identity(), Service::Link).await;
+        assert!(stream.unwrap_err().to_string().contains("expected"));
+        accepted.unwrap_err();
+    }
+}

@@ -1,50 +1,80 @@
 //! An established TLS connection over a non-blocking socket.
 
 use std::{
-    io::{self, ErrorKind, Write},
-    mem,
+    io::{self, BufRead, ErrorKind, Write},
     net::TcpStream,
     sync::Arc,
 };
 
-use crate::tls::{RecordLayer, TlsStream};
+use rustls::Connection;
 
 pub(crate) struct TlsSession {
     pub socket: Arc<TcpStream>,
-    pub records: RecordLayer,
-    /// Ciphertext that the socket did not accept.
-    unsent_bytes: Vec<u8>,
+    connection: Box<Connection>,
 }
 
 impl TlsSession {
-    pub fn new(stream: TlsStream) -> io::Result<Self> {
-        let (socket, records) = stream.into_parts();
-        Ok(Self {
-            socket: Arc::new(socket.into_std()?),
-            records,
-            unsent_bytes: Vec::new(),
-        })
+    pub fn new(socket: TcpStream, mut connection: Connection) -> Self {
+        // The write path bounds each write, and writes nothing more until it is flushed.
+        connection.set_buffer_limit(None);
+        Self {
+            socket: Arc::new(socket),
+            connection: Box::new(connection),
+        }
     }
 
     pub fn is_initiator(&self) -> bool {
-        self.records.side == rustls::Side::Client
+        matches!(*self.connection, Connection::Client(_))
     }
 
-    /// Encrypts `plaintext` in `buffer`, writes what the socket accepts, and returns that byte count.
-    pub fn write_plaintext(&mut self, plaintext: &[u8], buffer: &mut Vec<u8>) -> io::Result<usize> {
-        buffer.clear();
-        buffer.extend(mem::take(&mut self.unsent_bytes));
-        self.records.seal_records(plaintext, buffer)?;
-        if buffer.is_empty() {
-            return Ok(0);
+    /// Returns a value that is the same at both ends and unique to the connection.
+    pub fn derive_name(&self) -> io::Result<u64> {
+        let bytes =
+            self.connection
+                .export_keying_material([0; 8], b"EXPORTER-finchway-link-name", None);
+        bytes.map(u64::from_le_bytes).map_err(io::Error::other)
+    }
+
+    /// Appends to `plaintext` whatever `ciphertext` completes.
+    pub fn decrypt_into(
+        &mut self,
+        mut ciphertext: &[u8],
+        plaintext: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        loop {
+            self.connection
+                .process_new_packets()
+                .map_err(io::Error::other)?;
+            let mut reader = self.connection.reader();
+            while let Some(chunk) = allow_would_block(reader.fill_buf())? {
+                if chunk.is_empty() {
+                    return Err(ErrorKind::UnexpectedEof.into());
+                }
+                plaintext.extend_from_slice(chunk);
+                let length = chunk.len();
+                reader.consume(length);
+            }
+            if ciphertext.is_empty() {
+                return Ok(());
+            }
+            self.connection.read_tls(&mut ciphertext)?;
         }
-        let byte_count = allow_would_block((&*self.socket).write(buffer))?.unwrap_or(0);
-        self.unsent_bytes = buffer[byte_count..].to_vec();
-        Ok(byte_count)
+    }
+
+    /// Encrypts `plaintext`, writes what the socket accepts, and returns that byte count.
+    pub fn write_plaintext(&mut self, plaintext: &[u8]) -> io::Result<usize> {
+        self.connection.writer().write_all(plaintext)?;
+        let mut written_bytes = 0;
+        while self.has_unsent_bytes()
+            && let Some(count) = allow_would_block(self.connection.write_tls(&mut &*self.socket))?
+        {
+            written_bytes += count;
+        }
+        Ok(written_bytes)
     }
 
     pub fn has_unsent_bytes(&self) -> bool {
-        !self.unsent_bytes.is_empty()
+        self.connection.wants_write()
     }
 }
 

@@ -112,8 +112,7 @@ pub(crate) struct Worker {
     /// Streams that received messages from the link being read.
     updated_streams: Vec<Key>,
     read_buffer: Box<[u8]>,
-    /// The output of the TLS record layer, in either direction.
-    tls_buffer: Vec<u8>,
+    frame_buffer: Vec<u8>,
     write_buffer: Box<[u8]>,
 
     timer: MaintenanceTimer,
@@ -149,7 +148,7 @@ impl Worker {
             deferred_links: BTreeSet::new(),
             updated_streams: Vec::new(),
             read_buffer: vec![0; IO_BUFFER_SIZE].into(),
-            tls_buffer: Vec::new(),
+            frame_buffer: Vec::new(),
             write_buffer: vec![0; write_path::WRITE_BUFFER_SIZE].into(),
             timer: MaintenanceTimer::new(now),
             memory: MemoryAccount::default(),

@@ -19,8 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{CircuitAcceptor, Link, Stream};
 use crate::{
-    metrics::MetricsCollector, shared::Shared, tls::TlsStream, tls_session::TlsSession,
-    worker::Worker, write_gate::Uplink,
+    metrics::MetricsCollector, shared::Shared, tls::TlsStream, worker::Worker, write_gate::Uplink,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -110,10 +109,19 @@ impl DataPath {
         stream: TlsStream,
         acceptor: Option<Box<dyn CircuitAcceptor>>,
     ) -> io::Result<Link> {
-        let session = TlsSession::new(stream)?;
+        let (socket, connection) = match stream {
+            TlsStream::Client(stream) => {
+                let (socket, connection) = stream.into_inner();
+                (socket.into_std()?, connection.into())
+            }
+            TlsStream::Server(stream) => {
+                let (socket, connection) = stream.into_inner();
+                (socket.into_std()?, connection.into())
+            }
+        };
         let shared = &self.0.shared;
         let link_index = self.0.assigned_link_count.fetch_add(1, Ordering::Relaxed);
-        let add_link = move |worker: &mut Worker| worker.add_link(session, acceptor);
+        let add_link = move |worker: &mut Worker| worker.add_link(socket, connection, acceptor);
         let link = shared
             .call_worker(link_index % shared.workers.len(), add_link)
             .await;

@@ -4,6 +4,7 @@ use std::{
     collections::VecDeque,
     io::{self, Read},
     mem,
+    net::TcpStream,
     time::{Duration, Instant},
 };
 
@@ -121,11 +122,13 @@ impl LinkState {
 impl Worker {
     pub fn add_link(
         &mut self,
-        session: TlsSession,
+        socket: TcpStream,
+        connection: rustls::Connection,
         acceptor: Option<Box<dyn CircuitAcceptor>>,
     ) -> io::Result<Link> {
-        SockRef::from(&session.socket).set_tcp_user_timeout(Some(WRITE_TIMEOUT))?;
-        let history_name = session.records.derive_name();
+        SockRef::from(&socket).set_tcp_user_timeout(Some(WRITE_TIMEOUT))?;
+        let session = TlsSession::new(socket, connection);
+        let history_name = session.derive_name()?;
         let key = self.links.peek_next_key();
         let socket_index =
             self.register_socket(&session.socket, SocketOwner::Link(key), Pacing::Paced)?;
@@ -150,6 +153,8 @@ impl Worker {
             is_read_closed: false,
             close_reason: close_sender,
         });
+        // Frames may have arrived together with the end of the TLS handshake.
+        self.mark_link_readable(key);
         Ok(Link {
             shared: self.shared.clone(),
             address: self.to_address(key),
@@ -290,8 +295,7 @@ impl Worker {
     }
 
     fn read_link(&mut self, key: Key) {
-        let mut plaintext = mem::take(&mut self.tls_buffer);
-        plaintext.clear();
+        let mut plaintext = mem::take(&mut self.frame_buffer);
         plaintext.append(&mut self.links[key].partial_frame);
         let read_result = self.read_plaintext(key, &mut plaintext);
         if let Err(error) = self.handle_frames(key, &plaintext) {
@@ -300,7 +304,8 @@ impl Worker {
         } else if read_result.is_err() {
             self.close_link(key, TeardownReason::LinkClosed);
         }
-        self.tls_buffer = plaintext;
+        plaintext.clear();
+        self.frame_buffer = plaintext;
         while let Some(stream) = self.updated_streams.pop() {
             self.deliver_stream_data(stream);
         }
@@ -322,8 +327,7 @@ impl Worker {
         self.gate
             .record_read(link.socket_index, byte_count, self.now);
         link.session
-            .records
-            .open_records(&self.read_buffer[..byte_count], plaintext)?;
+            .decrypt_into(&self.read_buffer[..byte_count], plaintext)?;
         // A short read has emptied the socket, and new bytes raise a new event.
         if byte_count == self.read_buffer.len() || (byte_count > 0 && link.is_read_closed) {
             self.mark_link_readable(key);

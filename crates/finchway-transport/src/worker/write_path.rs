@@ -132,9 +132,7 @@ impl Worker {
             self.fill_write_buffer(key, urgency, limit, &mut buffer)
         };
         let link = &mut self.links[key];
-        let result = link
-            .session
-            .write_plaintext(&buffer[..length], &mut self.tls_buffer);
+        let result = link.session.write_plaintext(&buffer[..length]);
         self.write_buffer = buffer;
         let Ok(byte_count) = result else {
             // Frames that arrived before the failure are lost with the link, like those in flight.

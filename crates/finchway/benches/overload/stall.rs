@@ -79,7 +79,7 @@ pub async fn stall_link(network: &Network, stall: LinkStall, circuit_count: u32)
     let mut duration = Duration::from_secs(15);
     if stall == LinkStall::BlackHole {
         const RETURN_ZERO: SockFilter = SockFilter::new(0x06, 0, 0, 0);
-        SockRef::from(link.stream.get_socket()).attach_filter(&[RETURN_ZERO])?;
+        SockRef::from(link.stream.get_ref().0).attach_filter(&[RETURN_ZERO])?;
         duration = Duration::from_millis(2500);
     }
     tokio::select! {
@@ -93,7 +93,7 @@ pub async fn stall_link(network: &Network, stall: LinkStall, circuit_count: u32)
         guard_metrics.sum_samples("finchway_kernel_unsent_bytes")
     );
     if stall == LinkStall::BlackHole {
-        SockRef::from(link.stream.get_socket()).detach_filter()?;
+        SockRef::from(link.stream.get_ref().0).detach_filter()?;
     }
     let ended_at = Instant::now();
     receive_cells(&mut link).await?;

@@ -14,7 +14,7 @@ use finchway_transport::tcp_info::read_tcp_info;
 use finchway_transport::tls::TlsStream;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
 
 use super::circuit::{CircuitEnd, ClientEnd};
@@ -98,12 +98,15 @@ impl Channel {
 
 impl<'a> PeerLink<'a> {
     pub fn new(
-        stream: TlsStream,
+        mut stream: TlsStream,
         commands: mpsc::UnboundedReceiver<Command>,
         clock: Clock,
         teardowns: &'a Mutex<TeardownRecords>,
     ) -> Result<Self> {
-        let socket = stream.get_socket().as_fd().try_clone_to_owned()?;
+        if let TlsStream::Client(stream) = &mut stream {
+            stream.get_mut().1.set_buffer_limit(None);
+        }
+        let socket = stream.get_ref().0.as_fd().try_clone_to_owned()?;
         Ok(Self {
             round_trip: read_tcp_info(&socket.into())?.min_rtt + CREDIT_LOOP_DELAY,
             stream,
@@ -122,15 +125,19 @@ impl<'a> PeerLink<'a> {
 
     /// Runs until the link fails. A relay always reads its links, so a write cannot deadlock.
     pub async fn exchange_frames(&mut self) -> Result<()> {
-        let mut input = Vec::with_capacity(8 * MAX_FRAME_SIZE);
+        let mut input = Vec::new();
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             let has_output = self.output.length > 0 || !self.ready_channels.is_empty();
             tokio::select! {
                 biased;
                 Some(command) = self.commands.recv() => self.handle_command(command)?,
-                length = self.stream.read_buf(&mut input) => {
-                    ensure!(length? > 0, "the relay closed the link");
+                plaintext = self.stream.fill_buf() => {
+                    let plaintext = plaintext?;
+                    let length = plaintext.len();
+                    ensure!(length > 0, "the relay closed the link");
+                    input.extend_from_slice(plaintext);
+                    self.stream.consume(length);
                     self.handle_frames(&mut input)?;
                 }
                 () = &mut timer => timer.as_mut().reset(self.run_timers().into()),
