@@ -29,7 +29,10 @@ const STREAM_MEMORY_PERCENT: u64 = 80;
 
 /// The state of an idle circuit, and of an idle link or stream, which no queue accounts for.
 const CIRCUIT_STATE_BYTES: u64 = 4096;
-const SOCKET_STATE_BYTES: u64 = 5120;
+const SOCKET_STATE_BYTES: u64 = 10_240;
+
+/// How much less than a link an open stream needs, since it has no TLS state.
+const TLS_STATE_BYTES: u64 = 6144;
 
 /// What a node has and uses at one instant.
 #[derive(Clone, Copy, Debug)]
@@ -45,8 +48,7 @@ impl Resources {
     /// Returns how many circuits may be open, and the reason for refusing the next one.
     pub fn compute_circuit_capacity(&self) -> (usize, RefusalReason) {
         let socket_bytes = self.descriptor_count as u64 * SOCKET_STATE_BYTES;
-        let available_bytes = (self.load.max_queue_memory / 100 * CIRCUIT_MEMORY_PERCENT)
-            .saturating_sub(self.load.queue_memory + socket_bytes);
+        let available_bytes = self.compute_available_memory(CIRCUIT_MEMORY_PERCENT, socket_bytes);
         let by_memory = (available_bytes / CIRCUIT_STATE_BYTES) as usize;
         let by_uplink = self
             .load
@@ -99,12 +101,17 @@ impl Resources {
     /// As [`Self::compute_link_capacity`], for a connection to a destination.
     pub fn compute_stream_capacity(&self) -> (usize, RefusalReason) {
         let circuit_bytes = self.circuit_count as u64 * CIRCUIT_STATE_BYTES;
-        let available_bytes = (self.load.max_queue_memory / 100 * STREAM_MEMORY_PERCENT)
-            .saturating_sub(self.load.queue_memory + circuit_bytes);
+        let available_bytes = self.compute_available_memory(STREAM_MEMORY_PERCENT, circuit_bytes);
         compute_socket_capacity(
             available_bytes,
             self.max_descriptors * STREAM_DESCRIPTOR_PERCENT / 100,
         )
+    }
+
+    fn compute_available_memory(&self, percent: u64, state_bytes: u64) -> u64 {
+        (self.load.max_queue_memory / 100 * percent
+            + self.load.stream_count as u64 * TLS_STATE_BYTES)
+            .saturating_sub(self.load.queue_memory + state_bytes)
     }
 }
 
@@ -161,6 +168,18 @@ mod tests {
             resources.compute_circuit_capacity(),
             (0, RefusalReason::Memory)
         );
+    }
+
+    #[test]
+    fn the_defaults_fit_a_busy_exit() {
+        let mut resources = Resources {
+            circuit_count: 26_000,
+            descriptor_count: 14_000,
+            ..IDLE
+        };
+        (resources.load.stream_count, resources.load.queue_memory) = (11_000, 200 << 20);
+        assert!(resources.compute_circuit_capacity().0 > resources.circuit_count);
+        assert!(resources.compute_stream_capacity().0 > resources.descriptor_count);
     }
 
     #[test]
