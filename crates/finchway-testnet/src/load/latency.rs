@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 
 use super::flow::{Flow, ScheduledExchange};
 use super::request::Request;
-use super::stream::Reader;
+use super::stream::{Reader, Stream};
 use crate::timeline::Clock;
 
 /// Opens one stream at once, and sends pipelined requests on it throughout `period`.
@@ -37,7 +37,11 @@ pub async fn run_interactive_flow(mut flow: Flow, period: Range<Duration>) -> Re
         Ok(())
     };
     tokio::try_join!(send_requests, receive_responses)?;
-    clock.sleep_until(period.end).await;
+    match stream {
+        Stream::Tcp(_) => clock.sleep_until(period.end).await,
+        // Thousands of equal timers stall Tokio's timer wheel, and so would delay other exchanges.
+        Stream::Emulated(_, sender) => sender.keep_circuit_open(),
+    }
     Ok(())
 }
 

@@ -34,6 +34,7 @@ const CELL_OVERHEAD: usize = 3 * TAG_SIZE;
 pub struct RequestSender {
     link: mpsc::UnboundedSender<Command>,
     circuit_id: CircuitId,
+    closes_circuit: bool,
 }
 
 /// A flow's view of the response bytes that its link has verified.
@@ -51,6 +52,11 @@ struct Progress {
 }
 
 impl RequestSender {
+    /// Leaves the circuit open until the run ends.
+    pub fn keep_circuit_open(mut self) {
+        self.closes_circuit = false;
+    }
+
     pub fn send_request(&self, request: Request) -> Result<()> {
         send_command(&self.link, Command::Send(self.circuit_id, request))
     }
@@ -58,8 +64,10 @@ impl RequestSender {
 
 impl Drop for RequestSender {
     fn drop(&mut self) {
-        // A closed link has no circuits.
-        let _ = self.link.send(Command::Close(self.circuit_id));
+        if self.closes_circuit {
+            // A closed link has no circuits.
+            let _ = self.link.send(Command::Close(self.circuit_id));
+        }
     }
 }
 
@@ -153,6 +161,7 @@ impl ClientEnd {
         let progress = receiver.wait_until(|progress| progress.is_open).await?;
         let sender = RequestSender {
             link: link.clone(),
+            closes_circuit: true,
             circuit_id: progress
                 .circuit_id
                 .context("a cell preceded the handshake")?,
