@@ -1,12 +1,13 @@
 //! An established TLS connection over a non-blocking socket.
 
 use std::{
-    io::{self, BufRead, ErrorKind, Write},
+    io::{self, BufRead, ErrorKind, IoSlice, Write},
     net::TcpStream,
     sync::Arc,
 };
 
 use rustls::Connection;
+use socket2::SockRef;
 
 pub(crate) struct TlsSession {
     pub socket: Arc<TcpStream>,
@@ -66,7 +67,8 @@ impl TlsSession {
         self.connection.writer().write_all(plaintext)?;
         let mut written_bytes = 0;
         while self.has_unsent_bytes()
-            && let Some(count) = allow_would_block(self.connection.write_tls(&mut &*self.socket))?
+            && let Some(count) =
+                allow_would_block(self.connection.write_tls(&mut SocketWriter(&self.socket)))?
         {
             written_bytes += count;
         }
@@ -75,6 +77,23 @@ impl TlsSession {
 
     pub fn has_unsent_bytes(&self) -> bool {
         self.connection.wants_write()
+    }
+}
+
+/// Uses `sendmsg`, which skips the file permission checks of `writev`.
+struct SocketWriter<'a>(&'a TcpStream);
+
+impl Write for SocketWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        SockRef::from(self.0).send_vectored(slices)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
