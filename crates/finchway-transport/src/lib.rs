@@ -10,6 +10,7 @@ pub mod history;
 pub mod listener;
 mod memory;
 mod metrics;
+mod prefetch;
 pub mod receive_buffer;
 mod shared;
 mod stream_registry;

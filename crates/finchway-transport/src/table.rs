@@ -4,6 +4,8 @@ use std::ops::{Index, IndexMut};
 
 use slab::Slab;
 
+use crate::prefetch::prefetch_value;
+
 /// A slice consists of runs of this many adjacent entries, which the CPU prefetches.
 const BLOCK_LENGTH: usize = 32;
 
@@ -49,6 +51,12 @@ impl<T> Table<T> {
     pub fn get_mut(&mut self, key: Key) -> Option<&mut T> {
         let (generation, value) = self.entries.get_mut(key.index as usize)?;
         (*generation == key.generation).then_some(value)
+    }
+
+    pub fn prefetch_entry(&self, key: Key) {
+        if let Some(entry) = self.entries.get(key.index as usize) {
+            prefetch_value(entry);
+        }
     }
 
     pub fn remove(&mut self, key: Key) -> Option<T> {

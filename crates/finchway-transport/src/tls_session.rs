@@ -11,7 +11,7 @@ use socket2::SockRef;
 
 pub(crate) struct TlsSession {
     pub socket: Arc<TcpStream>,
-    connection: Box<Connection>,
+    connection: Connection,
 }
 
 impl TlsSession {
@@ -20,12 +20,12 @@ impl TlsSession {
         connection.set_buffer_limit(None);
         Self {
             socket: Arc::new(socket),
-            connection: Box::new(connection),
+            connection,
         }
     }
 
     pub fn is_initiator(&self) -> bool {
-        matches!(*self.connection, Connection::Client(_))
+        matches!(self.connection, Connection::Client(_))
     }
 
     /// Returns a value that is the same at both ends and unique to the connection.

@@ -19,6 +19,8 @@ use kist::KistRounds;
 use socket::GatedSocket;
 pub use uplink::Uplink;
 
+use crate::prefetch::prefetch_value;
+
 /// Ethernet, IPv4 and TCP headers with timestamps. The estimator measures the link in the same
 /// unit, so another encapsulation changes only the reported rate.
 const PACKET_HEADER_BYTES: usize = 66;
@@ -74,6 +76,10 @@ impl WriteGate {
         }
         self.sockets[index] = Some(GatedSocket::new(stream, self.uplink.kind, now)?);
         Ok(())
+    }
+
+    pub fn prefetch_socket(&self, index: usize) {
+        prefetch_value(&self.sockets[index]);
     }
 
     pub fn remove_socket(&mut self, index: usize) {

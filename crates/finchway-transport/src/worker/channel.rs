@@ -20,6 +20,7 @@ use crate::{
     Permit,
     history::{CellDigests, ChannelName, Direction, Event},
     memory::{Charge, MemoryAccount},
+    prefetch::prefetch_value,
     shared::Address,
     table::Key,
 };
@@ -95,6 +96,9 @@ impl CellQueue {
     fn pop_cell(&mut self) -> Option<QueuedCell> {
         let queued = self.cells.pop_front()?;
         self.byte_count -= queued.cell.len();
+        if let Some(next) = self.cells.front() {
+            prefetch_value(&*next.cell);
+        }
         Some(queued)
     }
 }
@@ -151,6 +155,7 @@ impl Worker {
         key: Key,
         frame: Frame<'_>,
     ) -> Result<(), ProtocolError> {
+        self.channels.prefetch_entry(key);
         match frame {
             Frame::Cell {
                 cell,
@@ -176,6 +181,7 @@ impl Worker {
     }
 
     pub(super) fn enqueue_cell(&mut self, key: Key, queued: QueuedCell, is_backlogged: bool) {
+        self.channels.prefetch_entry(key);
         let Some(channel) = self.channels.get_mut(key) else {
             return;
         };
@@ -203,6 +209,7 @@ impl Worker {
     /// The cells that a grant releases are not needed for `next_wait`, so the grant may wait for
     /// another write to its link.
     pub(super) fn record_drained(&mut self, key: Key, byte_count: usize, next_wait: Duration) {
+        self.channels.prefetch_entry(key);
         let Some(channel) = self.channels.get_mut(key) else {
             return;
         };
@@ -239,6 +246,7 @@ impl Worker {
         limit: usize,
         quantum: usize,
     ) -> usize {
+        self.channels.prefetch_entry(key);
         let (now, flow) = (self.now, self.channels[key].flow);
         let is_backlogged = self.scheduler.is_backlogged(flow, now);
         let is_bulk = self.scheduler.is_bulk(flow, now);

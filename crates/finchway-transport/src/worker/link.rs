@@ -228,6 +228,8 @@ impl Worker {
     }
 
     pub(super) fn handle_link_event(&mut self, key: Key, event: &Event) {
+        self.links.prefetch_entry(key);
+        self.gate.prefetch_socket(event.token().0);
         // Any segment from the peer may carry the acknowledgement that the socket waits for.
         self.unblock_socket(self.links[key].socket_index);
         self.links[key].is_read_closed |= event.is_read_closed() || event.is_error();

@@ -76,16 +76,20 @@ impl Worker {
                 return Err(self.now);
             }
             let batch_bytes = self.check_pacer(urgency)?;
+            self.gate.prefetch_socket(socket);
+            let owner = self.sockets.get_owner(socket).expect("a flow has a socket");
+            if let SocketOwner::Link(key) = owner {
+                self.links.prefetch_entry(key);
+            }
             match self.gate.check_socket(socket, urgency, self.now) {
                 Ok(granted_bytes) => {
                     let limit = granted_bytes.min(batch_bytes).clamp(1, IO_BUFFER_SIZE);
-                    let byte_count =
-                        match self.sockets.get_owner(socket).expect("a flow has a socket") {
-                            SocketOwner::Link(key) => self.write_link(key, urgency, limit),
-                            SocketOwner::Stream(key) => {
-                                self.write_destination(key, socket, urgency, limit)
-                            }
-                        };
+                    let byte_count = match owner {
+                        SocketOwner::Link(key) => self.write_link(key, urgency, limit),
+                        SocketOwner::Stream(key) => {
+                            self.write_destination(key, socket, urgency, limit)
+                        }
+                    };
                     if urgency != Urgency::Interactive {
                         budget = budget.saturating_sub(byte_count + WRITE_COST_BYTES);
                     }
