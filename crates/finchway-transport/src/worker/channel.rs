@@ -32,6 +32,9 @@ const CREDIT_LOOP_DELAY: Duration = Duration::from_millis(5);
 /// With the progress floor's wait at three hops, this still leaves a gap below one second.
 const MAX_GRANT_DELAY: Duration = Duration::from_millis(200);
 
+/// When a grant is due, the sender's remaining credit lasts longer than this at the low rate.
+const LOW_RATE_WAIT: Duration = Duration::from_millis(300);
+
 /// A shorter queue is always refilled, because the previous hop may be slow too.
 const MIN_COVERING_BYTES: usize = 20 * 1024;
 
@@ -300,7 +303,11 @@ impl Worker {
         if let Role::Forwarding(Address { worker, key }) = channel.role
             && forwarded_bytes > 0
         {
-            let next_wait = channel.last_wait;
+            let next_wait = if self.scheduler.is_bulk(flow, now) {
+                channel.last_wait
+            } else {
+                LOW_RATE_WAIT
+            };
             self.send_command(
                 worker,
                 Command::Drained {
