@@ -65,7 +65,8 @@ const IO_BUFFER_SIZE: usize = 128 * 1024;
 
 const MAX_EVENTS_PER_ITERATION: usize = 1024;
 
-const EVENT_BATCH_DURATION: Duration = Duration::from_micros(250);
+/// How long events accumulate while a fast uplink is full.
+const EVENT_BATCH_DURATION: Duration = Duration::from_micros(500);
 
 /// Work for a worker from another thread. The two per-cell commands need no allocation.
 pub(crate) enum Command {

@@ -94,7 +94,6 @@ impl Worker {
         self.timer.was_active =
             mem::replace(&mut self.timer.relayed_bytes, relayed_bytes) != relayed_bytes;
         self.flush_deferred_links();
-        Cell::release_pooled_buffers();
         self.enforce_memory_limit();
         self.publish_statistics(TICK + lateness, lateness - slack);
         self.history.flush_records();
@@ -109,6 +108,9 @@ impl Worker {
         }
         for key in self.channels.collect_key_slice(step, CHANNEL_PERIOD) {
             self.maintain_channel(key);
+        }
+        if step.is_multiple_of(LINK_PERIOD) {
+            Cell::release_pooled_buffers();
         }
         if step.is_multiple_of(CHANNEL_PERIOD) {
             self.release_free_memory();
