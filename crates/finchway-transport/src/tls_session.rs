@@ -1,7 +1,7 @@
 //! An established TLS connection over a non-blocking socket.
 
 use std::{
-    io::{self, BufRead, ErrorKind, IoSlice, Write},
+    io::{self, BufRead, ErrorKind, IoSlice, Read, Write},
     net::TcpStream,
     sync::Arc,
 };
@@ -56,7 +56,9 @@ impl TlsSession {
                 reader.consume(length);
             }
             if ciphertext.is_empty() {
-                return Ok(());
+                // rustls shrinks its input buffer when a read starts. Doing that now hands the
+                // memory to the next link while it is still in the cache.
+                return allow_would_block(self.connection.read_tls(&mut BlockedReader)).map(drop);
             }
             self.connection.read_tls(&mut ciphertext)?;
         }
@@ -77,6 +79,14 @@ impl TlsSession {
 
     pub fn has_unsent_bytes(&self) -> bool {
         self.connection.wants_write()
+    }
+}
+
+struct BlockedReader;
+
+impl Read for BlockedReader {
+    fn read(&mut self, _buffer: &mut [u8]) -> io::Result<usize> {
+        Err(ErrorKind::WouldBlock.into())
     }
 }
 
