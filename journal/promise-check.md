@@ -146,3 +146,56 @@ Besides the omissions listed above, these documented rules are not checked: a fu
 resumes, the priority of resumes over new streams, the rate limit on resumes, the keepalive of a
 half-closed stream, HTTP CONNECT statuses, `monthly_quota`, most per-peer limits, and the teardown time
 when faults overlap.
+
+## Second check
+
+Another model that had written none of the code ran the harness on 124af38, with a new seed and the same
+limits and workloads. Ten new scenarios cover overlapping faults, resets during a fault, a full exit,
+descriptor overload and long stalls. Everything shared four cores: the nine untimed scenarios at once
+(generator up to 106 ms late at p99), then the timed ones three at a time.
+
+Of 559 checks, 547 passed and 12 failed, over 446 faults, 15,358 connections and 8.6 GB. Parts were
+repeated on 5431a46 and 10f48e1.
+
+| Promise | Result on 124af38 |
+|---|---|
+| P1, no acknowledged byte lost, no crash | Held |
+| P2: teardown within 5 s | 24 of 24 single faults, and 21 of 21 overlaps of a cut and a pause |
+| P2: slowest resume after a kill / a pause or cut / an overlap | 0.75 / 4.68 / 4.77 s. At a full exit: finding 15 |
+| An application's reset crosses a fault (finding 6) | 372 of 372, within 0.42 s of a kill and 4.38 s of a pause or cut of a guard or middle |
+| P3 over the whole path | 17 to 42 ms in 18 periods at 10 Mbit/s, 3 to 38 ms during floods. At 30 Mbit/s: finding 17 |
+| P4 | Longest gap 0.84 s |
+| A reader continues after 35 s: near and distant server, segmentation offload, loopback | Longest gap 0.33 s. Later: finding 18 |
+| Descriptor overload | A full guard names the reason to a new client and serves connected ones. A full exit leads to reply 1 or status 503 after 30 s; no metric counted that until 3b0171a |
+
+| | Finding | State |
+|---|---|---|
+| 15 | Faults took an exit with `max_circuits = 100` to 163 circuits: waiting users took the lost slots, and resumes came on top. Two resumes took 1.20 s (kill) and 5.09 s (cut) | Fixed by 9b7e300: 100 circuits, 0.73 and 4.56 s on 10f48e1 |
+| 16 | On starved cores, 5 of 1,641 delivered requests were reset at the 30 s open timeout. They had the credentials of bulk streams, and the median uplink estimate was 19% of the link (finding 9) | Not seen on 5431a46, which resumes bulk streams separately and has a new estimator. The median estimate was 40% |
+| 17 | At 30 Mbit/s with four workers, P3 was missed in 7 of 9 periods (added p99 of 54 to 134 ms), beside two other scenarios | 7 to 38 ms on 5431a46, but alone on the cores, so the cause is not separated |
+| 18 | On 5431a46, one reader waited 25.8 s after its stall. The client held the pending 1.8 MB, which points to its socket to the application | Open. One of five runs with a distant server; the three on 10f48e1 passed |
+| 10 | Added p99 during 1,000 opens at 4 Mbit/s | Open: 38 ms, but 62 ms on 5431a46 |
+
+One of the 12 failures was the harness's own. Five servers recorded an end of file because a concurrent
+send had consumed `ECONNRESET`. After a real FIN, Linux would have reported `EPIPE`, so the rule now
+distinguishes the two. Nobody else has reviewed that change. A race in the harness's setup also kept one
+scenario from running on 5431a46.
+
+Still not checked: packet loss, IPv6, overload of handshakes or the CPU, the refusal delay,
+`monthly_quota`, the rate limit on resumes, the keepalive of a half-closed stream and most per-peer limits.
+
+### Test changes from 6417650 to 10f48e1
+
+| Commit | Verdict |
+|---|---|
+| 35f9ac5 | As strict. The full-exit test now expects a refusal while a stream is detached, and has no retry loop. The draining exit's test only declares its resume. No test bounded the circuit count until 9b7e300 |
+| 5f34892 | As strict for the new rule: the 85% bound moves from circuits to incoming connections, with its own assertion |
+| 2014bef, d8be7be | Stricter; they repair the gaps noted for dc66fcd and d233ecb |
+| 12ac055 | Weaker in three rules. It dropped exchanges that overlapped a machine outage, and those that completed after a move. It also excuses a stall after an exit's cut for the cut's whole duration instead of 4 s, which TCP's backoff justifies |
+| 37eb4f5 | Repairs the first two. Slightly weaker for real machine outages only: a circuit completed in their last second needs no teardown |
+| ebb2dc1 | Stricter bounds for jitter, shares and probe accuracy. An environment variable could bypass one assertion; d9c7e61 removes it |
+| 942e559, 5a14d31, 8f6459a | The same 16 ms bound, and moved tests |
+| 370f5f2 to 124af38, 30df0a5 | The congestion control and cache rate tests follow new rules, and are as exact |
+| d611606, d53089b, 9bd5f18 | No bound changes, but the measurement does. After d53089b the router's CPU time no longer counts as the relay's, so earlier figures are not comparable |
+| 600ed56, c6f15aa | New scenarios with relaxed targets: no gap bound for late downloads, admitted ones included; no latency bound in `lossy-path`, and 100 ms in `short-fifo` |
+| Others | Add tests or follow the wire format. The cut test of 9588f94 is skipped where `pidfd_getfd` is denied |
