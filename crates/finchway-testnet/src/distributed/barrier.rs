@@ -166,20 +166,18 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering};
 
     use super::*;
+    use crate::node::ReservedPort;
 
     /// Runs `run_machine` for three machines, and returns each one's error message, if any.
     fn run_machines(
         run_machine: impl Fn(&MachineList) -> Result<()> + Sync,
     ) -> [Option<String>; 3] {
-        let address = TcpListener::bind("127.0.0.1:0")
-            .unwrap()
-            .local_addr()
-            .unwrap();
+        let port = ReservedPort::reserve().unwrap();
         let run_machine = &run_machine;
         thread::scope(|scope| {
             [0, 1, 2]
                 .map(|own_index| MachineList {
-                    addresses: vec![address; 3],
+                    addresses: vec![port.address; 3],
                     own_index,
                 })
                 .map(|machines| scope.spawn(move || run_machine(&machines)))

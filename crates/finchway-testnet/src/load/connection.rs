@@ -1,6 +1,6 @@
 //! Sockets on emulated hosts.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::Result;
 use socket2::SockRef;
@@ -22,6 +22,16 @@ pub fn open_listener(host: &Host, address: SocketAddr) -> Result<TcpListener> {
 
 pub async fn connect_directly(host: &Host, destination: SocketAddr) -> Result<TcpStream> {
     Ok(create_socket(host)?.connect(destination).await?)
+}
+
+/// Connects to one of the clients of `host`, from a port that identifies the flow in their history.
+pub async fn connect_to_client(host: &Host, proxy_address: SocketAddr) -> Result<TcpStream> {
+    let socket = create_socket(host)?;
+    // `connect` alone can give connections to different proxies the same source port.
+    if host.node.group.clients_per_process > 1 {
+        socket.bind((Ipv4Addr::UNSPECIFIED, 0).into())?;
+    }
+    Ok(socket.connect(proxy_address).await?)
 }
 
 /// Sends a SOCKS request on `proxy`. Different `isolation_key`s get different circuits.

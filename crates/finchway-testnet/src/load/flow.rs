@@ -10,7 +10,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use tokio_socks::TargetAddr;
 
-use super::connection::{connect_directly, connect_through_proxy};
+use super::connection::{connect_directly, connect_through_proxy, connect_to_client};
 use super::peers::Peers;
 use super::recorder::Recorder;
 use super::request::Request;
@@ -87,7 +87,7 @@ impl Flow {
         let isolation_key = format!("{owner}.{}.{circuit_index}", self.index);
         let mut proxy_address = self.source.get_socket_address(Port::Socks);
         proxy_address.set_port(proxy_address.port() + self.client_index as u16);
-        let proxy = connect_directly(&self.source, proxy_address).await?;
+        let proxy = connect_to_client(&self.source, proxy_address).await?;
         self.recorder
             .records
             .lock()
