@@ -39,7 +39,7 @@ impl Uplink for UnmeasuredUplink {
         None
     }
 
-    fn charge_bytes(&self, _byte_count: usize) {}
+    fn charge_bytes(&self, _byte_count: usize, _: u64) {}
 }
 
 #[tokio::main]

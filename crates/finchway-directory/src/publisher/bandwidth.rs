@@ -66,8 +66,8 @@ impl Uplink for AdvertisedUplink {
         self.uplink.get_sent_bytes()
     }
 
-    fn charge_bytes(&self, byte_count: usize) {
-        self.uplink.charge_bytes(byte_count);
+    fn charge_bytes(&self, byte_count: usize, capacity: u64) {
+        self.uplink.charge_bytes(byte_count, capacity);
     }
 }
 

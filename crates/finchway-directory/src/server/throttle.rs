@@ -29,8 +29,9 @@ pub trait Uplink: Send + Sync {
         0
     }
 
-    /// Charges bytes that are written outside the data path to its pacer.
-    fn charge_bytes(&self, byte_count: usize);
+    /// Charges bytes that are written outside the data path to its pacer. `capacity` is the one
+    /// that their rate was derived from.
+    fn charge_bytes(&self, byte_count: usize, capacity: u64);
 }
 
 pub struct Throttle {
@@ -61,7 +62,8 @@ impl Throttle {
 
     /// Waits for this connection's turn, and returns how many of `pending_size` bytes it may write.
     pub async fn reserve_chunk(&self, pending_size: usize) -> usize {
-        let rate = self.compute_rate(Instant::now());
+        let capacity = self.uplink.get_capacity().unwrap_or(DEFAULT_CAPACITY);
+        let rate = self.compute_rate(capacity as f64, Instant::now());
         let chunk_size = (rate * CHUNK_INTERVAL.as_secs_f64()) as usize;
         let chunk_size = chunk_size
             .clamp(MIN_CHUNK_SIZE, MAX_CHUNK_SIZE)
@@ -73,11 +75,11 @@ impl Throttle {
             write_time
         };
         sleep_until(write_time).await;
-        self.uplink.charge_bytes(chunk_size);
+        self.uplink.charge_bytes(chunk_size, capacity);
         chunk_size
     }
 
-    fn compute_rate(&self, now: Instant) -> f64 {
+    fn compute_rate(&self, capacity: f64, now: Instant) -> f64 {
         let mut traffic = self.traffic.lock();
         if now - traffic.time >= TRAFFIC_SAMPLE_INTERVAL {
             let sent_bytes = self.uplink.get_sent_bytes();
@@ -88,7 +90,6 @@ impl Throttle {
                     / (now - traffic.time).as_secs_f64(),
             };
         }
-        let capacity = self.uplink.get_capacity().unwrap_or(DEFAULT_CAPACITY) as f64;
         (capacity * MAX_UPLINK_SHARE - traffic.rate)
             .max(capacity * MIN_UPLINK_SHARE)
             .max(MIN_RATE)
@@ -103,14 +104,14 @@ mod tests {
 
     impl Uplink for AtomicU64 {
         fn get_capacity(&self) -> Option<u64> {
-            Some(1_000_000)
+            None
         }
 
         fn get_sent_bytes(&self) -> u64 {
             self.load(Ordering::Relaxed)
         }
 
-        fn charge_bytes(&self, _: usize) {}
+        fn charge_bytes(&self, _: usize, _: u64) {}
     }
 
     #[test]
@@ -121,7 +122,7 @@ mod tests {
         for (circuit_rate, expected) in [(0, 4e5), (150_000, 2.5e5), (900_000, 1e5), (0, 4e5)] {
             sent_bytes.fetch_add(circuit_rate, Ordering::Relaxed);
             now += Duration::from_secs(1);
-            assert_eq!(throttle.compute_rate(now), expected);
+            assert_eq!(throttle.compute_rate(1e6, now), expected);
         }
     }
 }

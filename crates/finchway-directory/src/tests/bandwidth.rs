@@ -19,7 +19,7 @@ impl Uplink for BurstUplink {
         self.0.elapsed().as_secs().min(60) * 10_000_000
     }
 
-    fn charge_bytes(&self, _byte_count: usize) {}
+    fn charge_bytes(&self, _byte_count: usize, _: u64) {}
 }
 
 #[tokio::test(start_paused = true)]

@@ -136,7 +136,7 @@ impl Uplink for FixedUplink {
         Some(self.capacity)
     }
 
-    fn charge_bytes(&self, byte_count: usize) {
+    fn charge_bytes(&self, byte_count: usize, _: u64) {
         self.charged_bytes.fetch_add(byte_count, Ordering::Relaxed);
     }
 }

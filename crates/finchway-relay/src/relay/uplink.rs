@@ -43,11 +43,30 @@ impl finchway_directory::Uplink for SharedUplink {
         self.data_path.get_status().sent_bytes
     }
 
-    fn charge_bytes(&self, byte_count: usize) {
+    fn charge_bytes(&self, byte_count: usize, capacity: u64) {
         self.directory_bytes
             .fetch_add(byte_count as u64, Ordering::Relaxed);
-        self.data_path
-            .get_uplink()
-            .charge_external_bytes(byte_count, Instant::now());
+        let uplink = self.data_path.get_uplink();
+        let paced_bytes = scale_to_pacer(byte_count, capacity, uplink.get_rate());
+        uplink.charge_external_bytes(paced_bytes, Instant::now());
+    }
+}
+
+/// Returns the bytes that take the same share of `pacing_rate` as `byte_count` does of `capacity`.
+///
+/// An idle relay paces far below its capacity. The full charge would stall its bulk circuits, and
+/// the estimator would take the exhausted pacer for a saturated uplink.
+fn scale_to_pacer(byte_count: usize, capacity: u64, pacing_rate: u64) -> usize {
+    (byte_count as f64 * (pacing_rate as f64 / capacity as f64).min(1.0)) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn charge_is_reduced_only_for_a_pacer_below_the_capacity() {
+        assert_eq!(scale_to_pacer(8000, 4_000_000, 500_000), 1000);
+        assert_eq!(scale_to_pacer(8000, 500_000, 4_000_000), 8000);
     }
 }

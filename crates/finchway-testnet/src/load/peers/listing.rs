@@ -140,5 +140,5 @@ impl Uplink for UnpacedUplink {
         None
     }
 
-    fn charge_bytes(&self, _byte_count: usize) {}
+    fn charge_bytes(&self, _byte_count: usize, _: u64) {}
 }
