@@ -64,9 +64,38 @@ suggested that the change was a loss. The second showed a real limit, though. An
 its first list until one epoch brings under 1% new relays, so that clients do not all pick guards
 among the earliest relays. A one-second lull at the very start released a list of 5 relays.
 
+## A download for each of 60,000 clients
+
+The first whole-network runs shared each download among 20 clients, which hid a collapse. In a cold
+start the caches are empty or busy, so clients fell back to the authorities. There they displaced the
+relays, which therefore stayed empty.
+
+| Clients, each its own process | Relays, authorities, machines | Before | After `30df0a5` |
+|---|---|---|---|
+| 4,200 | 600, 1, 6 | 61 s | 86 s |
+| 17,500 | 1,900, 3, 50 | not finished after 130 s | 71 s |
+| 60,000 | 6,500, 9, 180 | not run | 110 s |
+
+One run each, until the last client was ready. The first row ran at 80% CPU with an update interval of
+3 s, and there the change was a loss. Its parts were not measured apart:
+
+- A client keeps its referral, and waits for caches that answer for three update intervals.
+- It asks two authorities in a round and not all, and backs off to 8 s while none answers.
+- An idle cache serves at 40% of its uplink. At 10%, 3,445 guards of 5 Mbit/s need 160 s for the 34 GB.
+
+At full size the guards served 34 GB and the authorities 8.7 GB. The median client downloaded 0.6 MB.
+We did not give authenticated relays precedence at an authority: refused clients would still have cost
+it a handshake each.
+
+Two side effects showed only at this size. All clients with the same configured `guards` used the first
+as their cache, and that guard's uplink overflowed, so the list is now shuffled. And 40% of a fast
+uplink is more than an idle relay's pacing rate. Some 33 to 62 Mbit/s guards measured a capacity below
+6 Mbit/s and refused circuits, most likely because the directory had exhausted their pacer. The charge
+is now scaled to the pacing rate; we have not repeated the run since.
+
 ## What breaks first at 65,000 relays
 
-1. **The first download from a slow cache.** 13.4 MB at a tenth of the uplink meets the 2-minute
+1. **The first download from a slow cache.** 13.4 MB at a tenth of a busy uplink meets the 2-minute
    limit only above 9 Mbit/s, and the client's 30 s wait only above 36 Mbit/s. Clients would need to
    fetch parts from several caches, or a verifiable sample of the list.
 2. **Applying an update**: 565 ms of one core, because every list is hashed and every vote counted

@@ -20,6 +20,43 @@ Each datagram carries a sequence number and a timestamp. Without them the first 
 looked like a scheduler defect: at 73% CPU the tunnel's p99 lateness was 38 ms, and flows that crossed
 no saturated relay had the same added p99 (133 ms) as those that crossed one (129 ms).
 
+## Hiding the real network's jitter
+
+At first the sender delayed a frame and then tunnelled it, so all jitter came on top. The p99 was
+8 ms on 6 machines and 15 to 27 ms on 174, and an exchange crosses the tunnel eight times.
+
+| Option, on 6 machines, one run each | Tunnel lateness p99 | Idle excess p99 of an exchange |
+|---|---|---|
+| Delay at the sender (three runs) | 5.0, 7.7, 8.9 ms | 23 to 27 ms |
+| The same under `nice -n 19` | 5.0 ms | |
+| The same on 4 of the 8 virtual CPUs | 3.9 ms | |
+| Send at once with the due time, and delay at the receiver (`12ac055`) | 1.9, 2.1 ms | 6 ms |
+
+Every frame has 5 to 95 ms of emulated delay, which now serves as a jitter buffer. The receiver
+converts the due time with the minimum transit time from that sender, so no clock is synchronized and
+the shortest delay is what it was. The offset moves only in steps of 0.5 ms, because a new minimum for
+each frame of a burst would reverse the burst. The last row also has a cheaper delay line, which we
+did not measure apart.
+
+We did not build batching: at full size a machine sends each other one about 50 packets a second.
+
+No buffer helps a machine whose host withholds its CPUs. One of 180 had 44 to 58% steal time and
+packets that were 1 s late, while the p99 over all machines stayed within its bound. The report
+therefore lists the worst machines.
+
+## Real failures
+
+| Option | Outcome |
+|---|---|
+| The harness signals its daemons and drops their packets (`machine_faults`) | Kept, since it needs no help from outside. But the kernel of a killed daemon sends resets, so teardown took 0.6 s where a dead machine takes 4.5 |
+| The operator tells `merge` what failed and when | Not built. It needs synchronized clocks |
+| Each tunnel records silences, and `merge` infers the outages | Chosen. It found all 27 outages of 180 machines, each starting within 0.6 s of the command's schedule |
+
+The survivors' records do not suffice: a client knows only its first link, so no path through a dead
+relay can be traced. Hence `testnet recover`. Real failures also broke three assumptions of the
+checker. A circuit within one machine survives that machine's cut. A circuit can be built between
+the end of a cut and the last peer's noticing it. And load servers fail with their machines.
+
 ## Staying in step
 
 A start time on the command line would need synchronized clocks and a guess at the cold start's
@@ -44,9 +81,10 @@ gave 43 ms, a pass, for a run in which the same difference over each flow's own 
 132 ms. At full size the two are 25 ms (probes) and 64 ms. The report has both, and the target
 applies to the second.
 
-That figure can flatter too. In both `paced` runs without failures on 50 machines the idle p99 was
-55 to 57 ms for an unknown reason, against 15 to 29 ms in the other large runs, and the added p99 across
-one relay read only 25 and 9 ms. We do not count those as passes. Read the loaded column as well.
+That figure can flatter too, whenever the idle phase is disturbed. Two runs had an idle p99 of 90 to
+150 ms, and one of them a negative added p99: an exit gave streams that opened in a burst a window of
+two segments, so their first response took a second round trip (fixed in `78d6ac7`). Read the loaded
+column as well.
 
 ## Size of the records
 
