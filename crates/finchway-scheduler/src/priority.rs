@@ -6,17 +6,17 @@
 
 mod activity;
 mod floor;
+mod share;
 mod sockets;
-mod surge;
 
 use std::time::{Duration, Instant};
 
 use activity::Activity;
 pub use activity::{LOW_RATE_BYTES_PER_SECOND, Source};
 use floor::ProgressFloor;
+use share::ShareLimit;
 use slab::Slab;
 use sockets::{Rank, SocketQueues};
-use surge::SurgeDetector;
 
 use crate::{SchedulerKind, Urgency};
 
@@ -33,6 +33,13 @@ const LONG_TURN_PERCENT: usize = 165;
 
 /// How far behind the first interactive flow another may be, and still share a write.
 const MAX_DEADLINE_ADVANCE: Micros = 100_000;
+
+/// The first flight of a download looks like a low-rate burst. A hundred of them at once would use
+/// up the overdraft that keeps small exchanges fast, at every hop.
+const MAX_LARGE_BURST_SURGE: Micros = 20_000;
+
+/// Lets a page load have the whole uplink for 2 s, while constant churn leaves long downloads a share.
+const MAX_SHORT_TRANSFER_SURGE: Micros = 1_000_000;
 
 /// Three small cells build a circuit and open its first stream.
 const SETUP_BYTES: usize = 3 * 512;
@@ -70,7 +77,8 @@ pub struct Scheduler<T> {
     flows: Slab<Flow<T>>,
     sockets: SocketQueues,
     floor: ProgressFloor,
-    surge: SurgeDetector,
+    large_bursts: ShareLimit,
+    short_transfers: ShareLimit,
 }
 
 #[derive(Debug)]
@@ -97,7 +105,8 @@ impl<T: Copy> Scheduler<T> {
             flows: Slab::new(),
             sockets: SocketQueues::default(),
             floor: ProgressFloor::default(),
-            surge: SurgeDetector::default(),
+            large_bursts: ShareLimit::new(MAX_LARGE_BURST_SURGE),
+            short_transfers: ShareLimit::new(MAX_SHORT_TRANSFER_SURGE),
         }
     }
 
@@ -134,7 +143,7 @@ impl<T: Copy> Scheduler<T> {
         let now = self.to_micros(now);
         self.flows[id.0]
             .activity
-            .record_arrival(byte_count, source, &mut self.surge, now);
+            .record_arrival(byte_count, source, &mut self.large_bursts, now);
     }
 
     /// Queues the flow, or updates its rank after an arrival.
@@ -155,7 +164,8 @@ impl<T: Copy> Scheduler<T> {
 
     /// Raises flows that have waited too long above all bulk. `rate` is in bytes per second.
     pub fn promote_overdue_flows(&mut self, rate: u64, now: Instant) {
-        self.surge.rate = Some(rate);
+        self.large_bursts.rate = Some(rate);
+        self.short_transfers.rate = Some(rate);
         if self.kind != SchedulerKind::Paced {
             return;
         }
@@ -248,9 +258,12 @@ impl<T: Copy> Scheduler<T> {
             _ => None,
         };
         if let Some(start) = start {
-            flow.virtual_finish = flow
-                .virtual_finish
-                .max(start + flow.activity.compute_cost(byte_count));
+            flow.virtual_finish = flow.virtual_finish.max(
+                start
+                    + flow
+                        .activity
+                        .charge_bulk_service(byte_count, &mut self.short_transfers, now),
+            );
         }
         flow.last_service_bytes = byte_count;
         flow.setup_bytes = flow.setup_bytes.saturating_sub(byte_count);

@@ -188,6 +188,28 @@ fn a_new_circuit_ranks_between_interactive_and_bulk_for_three_cells() {
     assert_eq!(urgencies[3], Urgency::Interactive);
 }
 
+#[test]
+fn constant_churn_leaves_long_downloads_a_share() {
+    let mut uplink = Uplink::new(SchedulerKind::Paced, 2_500_000, 1);
+    (0..20).for_each(|index| uplink.enqueue_cells(index, ENDLESS_CELL_COUNT));
+    // Each short transfer alone would fill the uplink until the next one starts.
+    let cells_per_second = uplink.rate as usize / CELL_SIZE;
+    for index in 20..50 {
+        uplink.enqueue_cells(index, cells_per_second);
+        uplink.run_for(Duration::from_secs(1), 0..0);
+    }
+    let sent_cell_count: usize = uplink
+        .flows
+        .range(0..20)
+        .map(|(_, flow)| flow.sent_cell_count)
+        .sum();
+    // The other half of the uplink also serves up to 30 short transfers that have become long.
+    assert!(
+        sent_cell_count > 30 * cells_per_second / 2 * 20 / 50,
+        "{sent_cell_count} cells"
+    );
+}
+
 proptest! {
     #![proptest_config(Config {
         cases: 64,

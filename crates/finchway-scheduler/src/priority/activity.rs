@@ -1,6 +1,6 @@
 //! Classifies a flow by its recent behaviour. `journal/priority.md` explains the constants.
 
-use super::{Micros, SurgeDetector};
+use super::{Micros, ShareLimit};
 
 /// 256 kbit/s with a quarter of slack, because earlier hops compress a flow's timing.
 pub const LOW_RATE_BYTES_PER_SECOND: u64 = 40_000;
@@ -8,7 +8,7 @@ pub const LOW_RATE_BYTES_PER_SECOND: u64 = 40_000;
 /// The low-rate bucket's depth: a 16 KiB burst with its cell overhead, at the rate above.
 pub(super) const BURST_DURATION: Micros = 512_000;
 
-/// From about 6 KB, a burst is interactive only while few others are; see [`SurgeDetector`].
+/// From about 6 KB, a burst is interactive only while few others are; see [`ShareLimit`].
 const LARGE_BURST_DURATION: Micros = 150_000;
 
 /// A flow stays bulk this long after the last sign of it, so that its class does not oscillate.
@@ -24,6 +24,9 @@ const SHORT_TRANSFER_DURATION: Micros = 2_000_000;
 const COST_DOUBLING_DURATION: Micros = 125_000;
 const MAX_COST_SHIFT: u64 = 8;
 const MAX_BULK_DURATION: Micros = 5_000_000;
+
+/// This much of a transfer has that weight even if short transfers exceed their share.
+const FIRST_TRANSFER_BYTES: usize = 64 * 1024;
 
 /// Time outside the bulk class cancels time inside it at this ratio.
 const RECOVERY_FACTOR: u64 = 2;
@@ -70,6 +73,8 @@ pub(super) struct Activity {
     has_bulk_backlog: bool,
     /// Recent time in the bulk class, as of `updated_at`.
     bulk_duration: Micros,
+    /// Bytes served as bulk since `bulk_duration` was last zero.
+    bulk_bytes: usize,
     updated_at: Micros,
     /// log2 of the sent bytes, each scaled by `2^(time / half-life)`, so that it needs no decay.
     log_decayed_count: f64,
@@ -80,7 +85,7 @@ impl Activity {
         &mut self,
         byte_count: usize,
         source: Source,
-        surge: &mut SurgeDetector,
+        large_bursts: &mut ShareLimit,
         now: Micros,
     ) {
         self.update_bulk_duration(now);
@@ -90,7 +95,7 @@ impl Activity {
         let is_backlogged = match source {
             Source::Local => {
                 drain_time > self.drain_time
-                    || (is_large_burst && !surge.admit_burst(byte_count, now))
+                    || (is_large_burst && !large_bursts.admit_bytes(byte_count, now))
             }
             Source::Hop => false,
             Source::Backlogged => true,
@@ -137,10 +142,19 @@ impl Activity {
     }
 
     /// Returns the virtual time that `byte_count` bytes of this flow consume.
-    pub fn compute_cost(&self, byte_count: usize) -> u64 {
+    pub fn charge_bulk_service(
+        &mut self,
+        byte_count: usize,
+        short_transfers: &mut ShareLimit,
+        now: Micros,
+    ) -> u64 {
         let excess = self.bulk_duration.saturating_sub(SHORT_TRANSFER_DURATION);
-        compute_full_cost(byte_count)
-            >> MAX_COST_SHIFT.saturating_sub(excess / COST_DOUBLING_DURATION)
+        let shift = MAX_COST_SHIFT.saturating_sub(excess / COST_DOUBLING_DURATION);
+        self.bulk_bytes = self.bulk_bytes.saturating_add(byte_count);
+        let is_preferred = shift > 0
+            && (short_transfers.admit_bytes(byte_count, now)
+                || self.bulk_bytes <= FIRST_TRANSFER_BYTES);
+        compute_full_cost(byte_count) >> if is_preferred { shift } else { 0 }
     }
 
     pub fn add_to_decayed_count(&mut self, byte_count: usize, now: Micros) {
@@ -167,6 +181,9 @@ impl Activity {
         self.bulk_duration = (self.bulk_duration + elapsed_as_bulk)
             .min(MAX_BULK_DURATION)
             .saturating_sub(RECOVERY_FACTOR * (elapsed - elapsed_as_bulk));
+        if self.bulk_duration == 0 {
+            self.bulk_bytes = 0;
+        }
         self.updated_at += elapsed;
     }
 }
