@@ -8,9 +8,11 @@ use overflow::{Overflow, OverflowDetector};
 
 use crate::TcpSample;
 
-/// After a first loss Reno keeps the socket for this long, in case the loss was a FIFO's overflow
-/// that the pacer or the in-flight cap is about to end.
-const RECOVERY_DURATION: Duration = Duration::from_millis(500);
+/// Losses within this time may be one overflow, which the pacer or the in-flight cap ends.
+const EPISODE_DURATION: Duration = Duration::from_millis(500);
+/// Reno adds one segment per RTT. It keeps a socket after one episode if its window doubles in this
+/// time, because BBR turns the kernel's pacing on for the rest of the connection.
+const MAX_DOUBLING_DURATION: Duration = Duration::from_secs(2);
 /// A smaller congestion window than TCP's initial one delays interactive bursts by round trips.
 const MIN_CWND_SEGMENTS: usize = 10;
 const LOSS_FREE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -23,7 +25,7 @@ const MIN_BBR_DURATION: Duration = Duration::from_secs(7);
 const OVERFLOW_TIMEOUT: Duration = Duration::from_secs(300);
 /// Overflows alone keep the window above half of the path. Below a third, the loss is random.
 const RANDOM_LOSS_DIVISOR: usize = 3;
-/// A queue that exceeds the minimum RTT by this much is not one that the in-flight cap allows.
+/// A queueing delay of the minimum RTT plus this time is more than the in-flight cap allows.
 const FOREIGN_QUEUE_DELAY: Duration = Duration::from_millis(20);
 const QUEUE_FREE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -70,7 +72,10 @@ enum Path {
     #[default]
     Lossless,
     /// Loss has reduced Reno's window, which has not limited the socket since.
-    Reduced { first_lost_at: Instant },
+    Reduced {
+        first_lost_at: Instant,
+        lost_at: Instant,
+    },
     Lossy {
         lost_at: Instant,
         selected_at: Instant,
@@ -84,6 +89,15 @@ enum Path {
     Queued { queued_at: Instant },
 }
 
+impl Path {
+    fn from_loss(lost_at: Instant) -> Self {
+        Self::Reduced {
+            first_lost_at: lost_at,
+            lost_at,
+        }
+    }
+}
+
 impl CongestionControlSelector {
     pub fn get_selection(&self) -> CongestionControl {
         match self.0 {
@@ -95,9 +109,10 @@ impl CongestionControlSelector {
 
     pub fn record_loss(&mut self, now: Instant) {
         match &mut self.0 {
-            Path::Lossless => self.0 = Path::Reduced { first_lost_at: now },
+            Path::Reduced { lost_at, .. } if now - *lost_at < LOSS_FREE_TIMEOUT => *lost_at = now,
+            Path::Lossless | Path::Reduced { .. } => self.0 = Path::from_loss(now),
             Path::Lossy { lost_at, .. } => *lost_at = now,
-            Path::Reduced { .. } | Path::Overflowing { .. } | Path::Queued { .. } => {}
+            Path::Overflowing { .. } | Path::Queued { .. } => {}
         }
     }
 
@@ -115,6 +130,7 @@ impl CongestionControlSelector {
         };
         let is_limited = sample.cwnd_segments <= sample.in_flight_segments
             || sample.cwnd_segments < MIN_CWND_SEGMENTS;
+        // The RTT of a few segments includes delayed ACKs.
         let is_queued = sample.smoothed_rtt > 2 * sample.min_rtt + FOREIGN_QUEUE_DELAY
             && sample.in_flight_segments >= MIN_CWND_SEGMENTS;
         self.0 = match self.0 {
@@ -125,15 +141,18 @@ impl CongestionControlSelector {
                 *queued_at = now;
                 return None;
             }
-            Path::Queued { queued_at } if now - queued_at >= QUEUE_FREE_TIMEOUT => Path::Reduced {
-                first_lost_at: queued_at,
-            },
-            Path::Reduced { first_lost_at }
-                if is_limited && now - first_lost_at >= RECOVERY_DURATION =>
-            {
+            Path::Queued { queued_at } if now - queued_at >= QUEUE_FREE_TIMEOUT => {
+                Path::from_loss(queued_at)
+            }
+            Path::Reduced {
+                first_lost_at,
+                lost_at,
+            } if is_limited && !is_reno_sufficient(sample, lost_at - first_lost_at) => {
                 create_lossy_path(0.0)
             }
-            Path::Lossy { lost_at, .. } if now - lost_at >= LOSS_FREE_TIMEOUT => Path::Lossless,
+            Path::Lossy { lost_at, .. } if now - lost_at >= LOSS_FREE_TIMEOUT => {
+                Path::from_loss(lost_at)
+            }
             Path::Lossy {
                 lost_at,
                 selected_at,
@@ -151,7 +170,7 @@ impl CongestionControlSelector {
                 None => return None,
             },
             Path::Overflowing { detected_at, .. } if now - detected_at >= OVERFLOW_TIMEOUT => {
-                Path::Lossless
+                Path::from_loss(detected_at)
             }
             Path::Overflowing { overflow, .. } if has_window_collapsed(sample, overflow) => {
                 create_lossy_path(overflow.loss_ratio)
@@ -160,6 +179,11 @@ impl CongestionControlSelector {
         };
         Some(self.get_selection())
     }
+}
+
+fn is_reno_sufficient(sample: &TcpSample, loss_duration: Duration) -> bool {
+    loss_duration < EPISODE_DURATION
+        && sample.smoothed_rtt * (sample.cwnd_segments as u32) < MAX_DOUBLING_DURATION
 }
 
 fn is_restart_due(sample: &TcpSample, bbr_duration: Duration) -> bool {
@@ -209,16 +233,24 @@ mod tests {
             (255, Reno),
         ];
         for sample in [TcpSample::with_window(20, 20), TcpSample::with_window(3, 0)] {
-            assert_eq!(collect_selections(sample, 50..51, 1), expected);
+            assert_eq!(collect_selections(sample, 50..56, 1), expected);
         }
     }
 
     #[test]
     fn loss_that_leaves_a_sufficient_window_keeps_reno() {
         assert_eq!(
-            collect_selections(TcpSample::with_window(20, 10), 50..51, 1),
+            collect_selections(TcpSample::with_window(20, 10), 50..400, 1),
             []
         );
+    }
+
+    #[test]
+    fn one_episode_ends_reno_only_if_its_window_regrows_slowly() {
+        let collect_for_window =
+            |segments| collect_selections(TcpSample::with_window(segments, segments), 50..53, 1);
+        assert_eq!(collect_for_window(20), []);
+        assert_eq!(collect_for_window(500)[0], (50, LossTolerant));
     }
 
     #[test]
@@ -233,7 +265,7 @@ mod tests {
     #[test]
     fn lasting_overflow_ends_bbr() {
         let selections = collect_selections(TcpSample::with_window(150, 150), 0..400, 50);
-        assert_eq!(selections, [(5, LossTolerant), (15, LossBased)]);
+        assert_eq!(selections, [(0, LossTolerant), (10, LossBased)]);
     }
 
     #[test]
