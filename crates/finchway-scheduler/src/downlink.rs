@@ -21,6 +21,9 @@ const GROWTH_OVERDRAFT: Duration = Duration::from_millis(12);
 /// Some invitations cannot be withheld, so the debt needs a bound.
 const MAX_DEBT: Duration = Duration::from_millis(24);
 
+/// Grants may exceed the rate by this fraction, so that deferred ones catch up.
+const GRANT_HEADROOM_DIVISOR: u64 = 16;
+
 /// Why a peer is invited to send. Growth takes precedence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Invitation {
@@ -68,6 +71,20 @@ impl DownlinkBudget {
             });
     }
 
+    /// Takes and charges a credit grant, unless the bytes of earlier invitations are still due.
+    pub fn pace_grant(
+        &self,
+        rate: u64,
+        now: Instant,
+        take_grant: impl FnOnce() -> Option<u32>,
+    ) -> Option<u32> {
+        let rate = rate + rate / GRANT_HEADROOM_DIVISOR;
+        if self.get_available_bytes(Invitation::Refill, rate, now) == 0 {
+            return None;
+        }
+        take_grant().inspect(|&byte_count| self.charge_bytes(byte_count as isize, rate, now))
+    }
+
     fn limit_idle_time(&self, idle_at_nanos: u64, now: Instant) -> Duration {
         Duration::from_nanos(idle_at_nanos).max((now - self.epoch).saturating_sub(DEPTH))
     }
@@ -95,6 +112,16 @@ mod tests {
         assert_eq!(get_available_kilobytes(&budget, now), [14, 2]);
         budget.charge_bytes(5_000, RATE, now);
         assert_eq!(get_available_kilobytes(&budget, now), [9, 0]);
+    }
+
+    #[test]
+    fn grant_waits_for_the_bytes_of_the_previous_grant() {
+        let budget = DownlinkBudget::new(Instant::now());
+        let grants = [100, 100, 107, 108].map(|time_ms| {
+            let now = budget.epoch + Duration::from_millis(time_ms);
+            budget.pace_grant(RATE, now, || Some(10_000))
+        });
+        assert_eq!(grants, [Some(10_000), None, None, Some(10_000)]);
     }
 
     #[test]

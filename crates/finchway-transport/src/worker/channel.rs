@@ -221,7 +221,15 @@ impl Worker {
             .window
             .record_drained(byte_count, round_trip, self.now);
         let turn_bytes = (next_wait > 2 * round_trip).then_some(byte_count);
-        let grant = channel.take_grant(self.memory.get_spare_bytes(), turn_bytes);
+        let is_deferrable =
+            turn_bytes.is_none() && channel.window.get_queued_bytes() > MIN_COVERING_BYTES;
+        let mut take_grant = || channel.take_grant(self.memory.get_spare_bytes(), turn_bytes);
+        let grant = if is_deferrable {
+            let downlink = &self.shared.downlink;
+            downlink.pace_grant(self.gate.get_rate(), self.now, take_grant)
+        } else {
+            take_grant()
+        };
         channel.update_charge(&mut self.memory, self.now);
         if let Some(byte_count) = grant {
             let (link, circuit_id) = (channel.link, channel.get_circuit_id());
