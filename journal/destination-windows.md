@@ -102,3 +102,22 @@ What we learned about the kernel (Linux 7.3):
 
 Not built: spacing out connections. It would shorten the 1 to 2 s for which 53 downloads that start at once fill a 13 Mbit/s
 downlink, but it would also limit a relay that has not yet measured its link to about 150 connections a second.
+
+Two stalls turned up after that:
+
+- A shrunken window of 8 to 18 kB was below the segment size of a server on loopback, which then waited for its persist
+  timer. 11 of 200 restarted readers stalled for over 10 s. With `TCP_MAXSEG` at 1,460 the longest gap is 0.49 s.
+- A 5 Mbit/s exit still dropped one segment in 55 s. We reset the size after each arrival, which locked the buffer just
+  when the rest of a burst came. A shrunken buffer is now unlocked at once.
+
+## The same drop at the application
+
+The promise check saw a reader get nothing for 25.8 s after a 35 s stop, in one of five runs. The bytes waited in the client's
+socket to the application. We reproduced it with two plain sockets on loopback and no daemon: at the limit of `tcp_rmem`, the
+reader's kernel drops a segment that its window had admitted, and the sender resends it only on its timer. 4 of 100
+connections stalled.
+
+`TCP_RTO_MAX_MS` of 1 s cured it there (0 of 100), so we tried it in the client, for stalled loopback sockets only. The first
+run reset a stream. The probable cause is that the kernel gives up on such a socket after twice that bound without an ACK, and
+its timer had already backed off beyond 2 s. Setting the bound from the start would also make the kernel abandon a closed socket's
+data within seconds. A late byte is better than a lost one, so we kept the default.

@@ -70,3 +70,31 @@ The independent check woke 89 circuits at once behind a 2 Mbit/s middle, and saw
 of that bottleneck and had sent large cells, so one cell for each took 0.8 s of the link; the floor had 60% of it, and
 fair queueing gave the rest to the flows that the floor had just served. Now a cell from the floor replaces the flow's
 next turn, and a floor that is 550 ms behind takes the whole rate. That alone gave 1.09 s; the rest is slack in admission.
+
+## A flood of new circuits
+
+"Least recent traffic first" puts a new circuit ahead of everything. While one client opened 1,000 streams over 4 Mbit/s
+relays, the handshake and open cells used up the interactive overdraft at every hop, and another client's chat waited behind
+them in the FIFOs. A circuit's first three cells now rank with the floor: ahead of bulk, behind open interactive circuits, and
+with a third of the overdraft. Making them bulk would have cost a resume up to a round at each hop.
+
+| Added p99 during the flood, three runs | ms |
+|---|---|
+| First cells interactive | 101, 128, 184 |
+| **First cells with the floor** (`7b5c882`) | 39, 40, 58 |
+
+## Churn starved everything older than 2 s
+
+With 256 times the weight and no bound, 40 users who fetch 10 to 300 kB back to back left 40 streams of 34 kB/s only the floor,
+although their fair share was twice that. Short transfers now get their weight for at most half of the uplink, with a burst that
+lets one page have all of it for 2 s. One 15 s run each, on 50 Mbit/s relays:
+
+| Weight beyond that half | The 34 kB/s streams, p50 / p99, ms | `typing-churn`: 20 long downloads, Mbit/s |
+|---|---|--:|
+| Unbounded | 154 / over 10,000 | 0.65 |
+| For a transfer's first 150 ms | 94 / 8,821 | 0.89 |
+| **For its first 64 KiB** (`d52cdc9`) | 89 / 488 | 0.91 |
+
+The time bound was a wrong guess: at 50 Mbit/s, 150 ms covers a whole 900 kB fetch. The churn's own goodput stayed at 30 Mbit/s,
+and loaded fetches of 1 and 5 MiB at 0.40 and 1.29 s. Beside 200 churning users, long downloads still get only a quarter of an equal
+share.
