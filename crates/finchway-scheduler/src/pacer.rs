@@ -17,9 +17,9 @@ const MIN_BATCH_BYTES: usize = 2048;
 /// Larger writes save no further CPU time.
 const MAX_BATCH_BYTES: usize = 128 * 1024;
 /// Urgent writes may run ahead of the rate by this time plus [`OVERDRAFT_BYTES`].
-const OVERDRAFT_DURATION: Duration = Duration::from_millis(10);
-/// Leaves room for one low-rate burst beyond the floor's overdraft.
-const OVERDRAFT_BYTES: usize = 30 * 1024;
+const OVERDRAFT_DURATION: Duration = Duration::from_millis(3);
+/// Covers a few writes. More would only move a surge from the ordered queues into the uplink's FIFO.
+const OVERDRAFT_BYTES: usize = 16 * 1024;
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
 
 /// A token bucket in virtual-scheduling form: its state is the time at which all bytes charged so
@@ -184,10 +184,10 @@ mod tests {
         let pacer = Pacer::new(RATE, start);
         let now = start + Duration::from_secs(60);
         assert_eq!(write_until_refused(&pacer, Urgency::Bulk, now), 10_500);
-        assert_eq!(write_until_refused(&pacer, Urgency::Floor, now), 26_500);
+        assert_eq!(write_until_refused(&pacer, Urgency::Floor, now), 10_000);
         assert_eq!(
             write_until_refused(&pacer, Urgency::Interactive, now),
-            54_000
+            21_000
         );
     }
 
@@ -195,9 +195,9 @@ mod tests {
     fn overdraft_at_a_low_rate_does_not_block_interactive_writes_at_a_higher_rate() {
         let now = Instant::now();
         let pacer = Pacer::new(RATE / 10, now);
-        pacer.charge_write(20_000, now);
+        pacer.charge_write(15_000, now);
         pacer.set_rate(RATE, now);
-        assert_eq!(pacer.compute_overdraft_bytes(now), 20_000);
+        assert_eq!(pacer.compute_overdraft_bytes(now), 15_000);
         assert!(pacer.check_write(Urgency::Interactive, now).is_ok());
     }
 
