@@ -11,6 +11,8 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_micros(800);
 const MAX_MIN_RTT_ERROR: Duration = Duration::from_millis(1);
 /// Longest delay of the ACK for a single segment on Linux (`TCP_DELACK_MIN` plus two timer ticks).
 const DELAYED_ACK_TIMEOUT: Duration = Duration::from_millis(50);
+/// An ACK within this delay was not held back.
+const MAX_PROMPT_ACK_DELAY: Duration = Duration::from_millis(3);
 /// Queueing delay at which a probe is reported without waiting for its acknowledgement.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1500);
 
@@ -138,7 +140,7 @@ impl Probe {
 
     fn compute_result(&self) -> ProbeStatus {
         let delay = self.result.queue_delay;
-        if delay.is_zero() || delay >= self.ack_delay {
+        if delay <= MAX_PROMPT_ACK_DELAY || delay >= self.ack_delay {
             ProbeStatus::Complete(self.result)
         } else {
             ProbeStatus::Inconclusive
@@ -208,6 +210,7 @@ mod tests {
     #[test]
     fn delayed_ack_of_a_single_segment_is_not_a_queue() {
         assert_eq!(measure_delay_ms(500, 0, 20, 0), Some(0));
+        assert_eq!(measure_delay_ms(500, 0, 23, 0), Some(2));
         assert_eq!(measure_delay_ms(500, 0, 60, 0), None);
         assert!(measure_delay_ms(500, 0, 220, 0).unwrap() > 100);
     }

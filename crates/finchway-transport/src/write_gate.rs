@@ -26,7 +26,7 @@ use crate::prefetch::prefetch_value;
 const PACKET_HEADER_BYTES: usize = 66;
 const PROBE_INTERVAL: Duration = Duration::from_micros(2500);
 /// A write of one segment is a poor probe, so it is used only after this long without a better one.
-const SMALL_PROBE_INTERVAL: Duration = Duration::from_millis(25);
+const SMALL_PROBE_DELAY: Duration = Duration::from_millis(10);
 
 /// One worker's view of the uplink and of its sockets.
 ///
@@ -41,6 +41,7 @@ pub struct WriteGate {
     probes: Vec<(usize, Probe)>,
     next_poll_at: Option<Instant>,
     probed_at: Instant,
+    large_write_at: Instant,
     delay_samples: Vec<DelaySample>,
     /// The result of the latest [`Uplink::update_estimate`], and its time.
     shared_delay: Option<Duration>,
@@ -57,6 +58,7 @@ impl WriteGate {
             probes: Vec::new(),
             next_poll_at: None,
             probed_at: now,
+            large_write_at: now,
             delay_samples: Vec::new(),
             shared_delay: Some(Duration::ZERO),
             estimated_at: now,
@@ -122,11 +124,12 @@ impl WriteGate {
         socket.record_write(byte_count, urgency);
         let packet_count = byte_count.div_ceil(socket.sample.mss);
         if self.uplink.kind == SchedulerKind::Paced {
-            let is_probe_due = match packet_count {
-                0 => false,
-                1 => now - self.probed_at >= SMALL_PROBE_INTERVAL,
-                _ => now - self.probed_at >= PROBE_INTERVAL,
-            };
+            if packet_count > 1 {
+                self.large_write_at = now;
+            }
+            let is_probe_due = now - self.probed_at >= PROBE_INTERVAL
+                && (packet_count > 1
+                    || (packet_count == 1 && now - self.large_write_at >= SMALL_PROBE_DELAY));
             // A few interactive writes are not worth a probe: no cut of the rate would affect them.
             if is_probe_due
                 && (urgency != Urgency::Interactive || self.uplink.pacer.is_exhausted(now))

@@ -18,6 +18,8 @@ const DRAIN_TIMEOUT: Duration = Duration::from_millis(1000);
 pub(super) struct Drain {
     /// The link rate if the delay proves not to be a queue.
     pub previous_link_rate: f64,
+    /// Whether the traffic used that rate.
+    pub was_loaded: bool,
     /// The sample that revealed the delay.
     first_sample: DelaySample,
     /// The delay has stayed near `constant_delay` since `constant_since`.
@@ -26,9 +28,15 @@ pub(super) struct Drain {
 }
 
 impl Drain {
-    pub fn new(previous_link_rate: f64, first_sample: DelaySample, now: Instant) -> Self {
+    pub fn new(
+        previous_link_rate: f64,
+        was_loaded: bool,
+        first_sample: DelaySample,
+        now: Instant,
+    ) -> Self {
         Self {
             previous_link_rate,
+            was_loaded,
             first_sample,
             constant_delay: first_sample.queue_delay,
             constant_since: now,

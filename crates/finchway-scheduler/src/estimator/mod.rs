@@ -57,12 +57,16 @@ const IDLE_DECAY: f64 = 0.85;
 /// The least share of the link rate that remains after one interval with excessive loss.
 const MIN_LOSS_DECAY: f64 = 0.7;
 
-/// Share of the link rate that the traffic must use for a pulse to measure the capacity.
+/// Share of the link rate from which traffic counts as full load.
 const MIN_LOAD_RATIO: f64 = 0.8;
+/// The link rate is a capacity once this many pulses have filled the link under unbroken load.
+const MIN_CONFIRMATION_COUNT: u64 = 3;
 /// Share of the capacity that remains after a lower measurement: a half-life of about 35 s.
 const CAPACITY_DECAY: f64 = 0.96;
 /// The capacity cannot be measured beside another sender, and after this time it is out of date.
 const CAPACITY_LIFETIME: Duration = Duration::from_secs(120);
+/// A wrong capacity may limit admission so much that no load corrects it, until it is this old.
+const MAX_CAPACITY_AGE: Duration = Duration::from_secs(3600);
 /// Share of the capacity claimed against another sender.
 const COMPETING_SHARE: f64 = 0.58;
 /// A sender that drains below this share behind an untrusted route delay is yielding to another.
@@ -94,6 +98,7 @@ pub struct UplinkEstimator {
     ceiling: f64,
     /// A slowly decaying maximum of the link rate under full load, and when it was last measured.
     capacity: Option<(f64, Instant)>,
+    confirmation_count: u64,
     phase: Phase,
 
     schedule: PulseSchedule,
@@ -113,6 +118,7 @@ impl UplinkEstimator {
             link_rate: INITIAL_LINK_RATE,
             ceiling: MAX_RATE,
             capacity: None,
+            confirmation_count: 0,
             phase: Phase::Cruise,
             schedule: PulseSchedule::new(now),
             previous_max_rate: MAX_RATE,
@@ -171,6 +177,8 @@ impl UplinkEstimator {
 
     /// Makes the transitions that depend on traffic, loss or time, and not on a delay sample.
     pub fn update(&mut self, counters: UplinkCounters, now: Instant) {
+        self.capacity
+            .take_if(|(_, measured_at)| now - *measured_at > MAX_CAPACITY_AGE);
         let rtt = self.filter.compute_max_rtt() + self.filter.route_delay;
         if self.loss.detect_excess_loss(counters, rtt, now) {
             self.handle_excess_loss(now);
@@ -184,7 +192,7 @@ impl UplinkEstimator {
                     self.decay_unused_rate();
                 }
             }
-            Phase::Drain(_) if self.filter.is_stale(now) => self.restart_search(now),
+            Phase::Drain(_) if self.filter.is_stale(now) => self.finish_drain(now),
             // The drain that follows tests whether the queue has become this sender's own.
             Phase::Compete { until }
                 if now >= *until || self.loss.ratio > MAX_COMPETING_LOSS_RATIO =>
@@ -216,7 +224,8 @@ impl UplinkEstimator {
                 if self.filter.queue_delay > threshold || (self.is_queued && is_persistent) =>
             {
                 self.finish_pulse(now);
-                self.phase = Phase::Drain(Drain::new(self.link_rate, sample, now));
+                self.phase =
+                    Phase::Drain(Drain::new(self.link_rate, self.is_loaded(), sample, now));
             }
             _ => {}
         }
@@ -256,9 +265,7 @@ impl UplinkEstimator {
             if drain.was_standing_queue(sample, loop_delay) {
                 self.schedule.record_overshoot(now);
             }
-            self.schedule
-                .record_decrease(previous_link_rate / self.link_rate - 1.0, now);
-            self.phase = Phase::Cruise;
+            self.finish_drain(now);
         } else if (is_constant || is_jitter) && is_route_trusted {
             (self.filter.route_delay, self.unchanged_since) = (sample.queue_delay, now);
             self.set_link_rate(previous_link_rate);
@@ -273,6 +280,18 @@ impl UplinkEstimator {
         {
             self.set_link_rate(link_rate);
         }
+    }
+
+    fn finish_drain(&mut self, now: Instant) {
+        let Phase::Drain(drain) = mem::replace(&mut self.phase, Phase::Cruise) else {
+            return;
+        };
+        // If the delay was not this sender's queue, the drain measured only the light traffic.
+        if !drain.was_loaded {
+            self.set_link_rate(self.link_rate.max(drain.previous_link_rate / 2.0));
+        }
+        self.schedule
+            .record_decrease(drain.previous_link_rate / self.link_rate - 1.0, now);
     }
 
     fn start_due_pulse(&mut self, counters: UplinkCounters, now: Instant) {
@@ -318,20 +337,20 @@ impl UplinkEstimator {
         let decay = (max_rate / self.link_rate).clamp(MIN_DECAY, MAX_DECAY);
         self.set_link_rate(measurement.min_rate.max(decay * self.link_rate));
         self.schedule.record_increase(increase);
-        if self.is_visible(measurement.queue_delay) && increase < LARGE_INCREASE {
-            self.record_capacity(now);
+        let is_full = self.is_visible(measurement.queue_delay) && increase < LARGE_INCREASE;
+        self.update_capacity(is_full, now);
+        if is_full {
             self.schedule.postpone_pulse(increase, now);
         } else {
             self.schedule.escalate_pulse(increase);
         }
     }
 
-    /// Records a link rate that two pulses in a row have failed to raise, under full load.
-    fn record_capacity(&mut self, now: Instant) {
-        if self.schedule.is_stable()
-            && self.loss.delivered_rate > MIN_LOAD_RATIO * self.link_rate
-            && self.filter.route_delay < MAX_TRUSTED_ROUTE_DELAY
-        {
+    fn update_capacity(&mut self, is_full: bool, now: Instant) {
+        self.confirmation_count += u64::from(is_full);
+        if !self.is_loaded() || self.filter.route_delay >= MAX_TRUSTED_ROUTE_DELAY / 2 {
+            self.confirmation_count = 0;
+        } else if is_full && self.confirmation_count >= MIN_CONFIRMATION_COUNT {
             let previous_capacity = self.capacity.map_or(0.0, |(capacity, _)| capacity);
             self.capacity = Some((self.link_rate.max(CAPACITY_DECAY * previous_capacity), now));
         }
@@ -359,6 +378,10 @@ impl UplinkEstimator {
     /// Returns the shortest queue that probes measure reliably.
     fn compute_resolution(&self) -> Duration {
         BASE_RESOLUTION + Duration::from_secs_f64(PROBE_BYTES / self.link_rate) + self.filter.jitter
+    }
+
+    fn is_loaded(&self) -> bool {
+        self.loss.delivered_rate > MIN_LOAD_RATIO * self.link_rate
     }
 
     fn is_visible(&self, queue_delay: Duration) -> bool {

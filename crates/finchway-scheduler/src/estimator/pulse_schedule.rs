@@ -54,11 +54,6 @@ impl PulseSchedule {
         (now >= self.start_at).then(|| self.excess.min(self.compute_excess_limit(now)))
     }
 
-    /// Returns whether the link rate has stayed the same for a whole interval.
-    pub fn is_stable(&self) -> bool {
-        self.interval > MIN_INTERVAL
-    }
-
     pub fn record_increase(&mut self, increase: f64) {
         if increase > SIGNIFICANT_CHANGE {
             self.interval = MIN_INTERVAL;

@@ -2,8 +2,9 @@
 
 mod simulation;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use finchway_scheduler::UplinkCounters;
 use simulation::{MBIT, Outcome, Simulation};
 
 /// Link rates in Mbit/s with RTTs in milliseconds.
@@ -217,6 +218,32 @@ fn unconfirmed_rate_decays_under_light_load() {
     simulation.senders[0].offered_rate = MBIT;
     simulation.run_for(60);
     assert!(simulation.senders[0].estimator.get_link_rate() as f64 <= 5.0 * MBIT);
+}
+
+#[test]
+fn delay_spike_under_light_load_at_most_halves_the_rate() {
+    let mut simulation = Simulation::new(100.0, 20);
+    simulation.run_for(12);
+    simulation.senders[0].offered_rate = 2.0 * MBIT;
+    for extra_delay_seconds in [0.0, 0.1, 0.0] {
+        simulation.extra_delay_seconds = extra_delay_seconds;
+        simulation.run_for(1);
+    }
+    assert!(simulation.senders[0].estimator.get_link_rate() as f64 > 45.0 * MBIT);
+}
+
+#[test]
+fn capacity_expires_after_an_hour_without_load() {
+    let mut simulation = Simulation::new(5.0, 20);
+    simulation.run_for(12);
+    let estimator = &mut simulation.senders[0].estimator;
+    for (minutes, has_capacity) in [(59, true), (61, false)] {
+        estimator.update(
+            UplinkCounters::default(),
+            Instant::now() + Duration::from_secs(60 * minutes),
+        );
+        assert_eq!(estimator.get_capacity().is_some(), has_capacity);
+    }
 }
 
 #[test]
