@@ -27,6 +27,10 @@ const PACKET_HEADER_BYTES: usize = 66;
 const PROBE_INTERVAL: Duration = Duration::from_micros(2500);
 /// A write of one segment is a poor probe, so it is used only after this long without a better one.
 const SMALL_PROBE_DELAY: Duration = Duration::from_millis(10);
+/// While the bulk sockets share this delay, the second value applies. Stray samples from other
+/// sockets would end every drain before it has identified a foreign queue, each time at a lower rate.
+const LONG_SHARED_DELAY: Duration = Duration::from_millis(20);
+const CONGESTED_SMALL_PROBE_DELAY: Duration = Duration::from_millis(300);
 
 /// One worker's view of the uplink and of its sockets.
 ///
@@ -129,7 +133,8 @@ impl WriteGate {
             }
             let is_probe_due = now - self.probed_at >= PROBE_INTERVAL
                 && (packet_count > 1
-                    || (packet_count == 1 && now - self.large_write_at >= SMALL_PROBE_DELAY));
+                    || (packet_count == 1
+                        && now - self.large_write_at >= self.get_small_probe_delay()));
             // A few interactive writes are not worth a probe: no cut of the rate would affect them.
             if is_probe_due
                 && (urgency != Urgency::Interactive || self.uplink.pacer.is_exhausted(now))
@@ -228,6 +233,13 @@ impl WriteGate {
         }
         let limit_bytes = socket.sample.compute_kist_limit();
         (limit_bytes > socket.bytes_since_sample).then(|| limit_bytes - socket.bytes_since_sample)
+    }
+
+    fn get_small_probe_delay(&self) -> Duration {
+        match self.shared_delay {
+            Some(shared_delay) if shared_delay < LONG_SHARED_DELAY => SMALL_PROBE_DELAY,
+            _ => CONGESTED_SMALL_PROBE_DELAY,
+        }
     }
 
     fn start_probe(&mut self, index: usize, write_bytes: usize, now: Instant) {

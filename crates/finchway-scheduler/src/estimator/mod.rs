@@ -106,6 +106,8 @@ pub struct UplinkEstimator {
     /// Whether a queue is visible, and since when that has been unchanged.
     is_queued: bool,
     unchanged_since: Instant,
+    /// A foreign delay with loss is a queue, so until this time it is not taken for a route.
+    contested_until: Instant,
 
     filter: QueueFilter,
     loss: LossMonitor,
@@ -124,6 +126,7 @@ impl UplinkEstimator {
             previous_max_rate: MAX_RATE,
             is_queued: false,
             unchanged_since: now,
+            contested_until: now,
             filter: QueueFilter::default(),
             loss: LossMonitor::new(now),
             lateness: TimerLateness::default(),
@@ -153,10 +156,11 @@ impl UplinkEstimator {
 
     /// Returns the delay above `min_rtt` that is the pacer's concern and no single socket's, or `None`
     /// while another sender keeps the uplink's FIFO filled.
-    pub fn get_shared_delay(&self) -> Option<Duration> {
+    pub fn get_shared_delay(&self, now: Instant) -> Option<Duration> {
         let queue_delay = self.filter.queue_delay.max(self.compute_resolution());
-        (!matches!(self.phase, Phase::Compete { .. }))
-            .then_some(self.filter.route_delay + queue_delay)
+        let is_foreign = matches!(self.phase, Phase::Compete { .. })
+            || (self.is_queued && now < self.contested_until);
+        (!is_foreign).then_some(self.filter.route_delay + queue_delay)
     }
 
     /// Returns the extra queue that keeps the link busy while this process waits for a CPU.
@@ -199,7 +203,7 @@ impl UplinkEstimator {
             {
                 self.restart_search(now)
             }
-            Phase::Compete { .. } => self.set_link_rate(self.compute_competing_rate(now)),
+            Phase::Compete { .. } => self.continue_competing(now),
             Phase::Drain(_) => {}
         }
     }
@@ -266,7 +270,7 @@ impl UplinkEstimator {
                 self.schedule.record_overshoot(now);
             }
             self.finish_drain(now);
-        } else if (is_constant || is_jitter) && is_route_trusted {
+        } else if (is_constant || is_jitter) && is_route_trusted && now >= self.contested_until {
             (self.filter.route_delay, self.unchanged_since) = (sample.queue_delay, now);
             self.set_link_rate(previous_link_rate);
             self.restart_search(now);
@@ -366,13 +370,16 @@ impl UplinkEstimator {
         (now - measured_at < CAPACITY_LIFETIME).then_some(capacity)
     }
 
-    fn compute_competing_rate(&self, now: Instant) -> f64 {
-        match self.get_current_capacity(now) {
+    fn continue_competing(&mut self, now: Instant) {
+        if self.loss.ratio > 0.0 {
+            self.contested_until = now + 2 * COMPETE_DURATION;
+        }
+        self.set_link_rate(match self.get_current_capacity(now) {
             Some(capacity) => COMPETING_SHARE * capacity,
             None => self
                 .link_rate
                 .max(COMPETING_HEADROOM * self.loss.delivered_rate),
-        }
+        });
     }
 
     /// Returns the shortest queue that probes measure reliably.

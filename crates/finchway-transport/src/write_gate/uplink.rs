@@ -118,12 +118,12 @@ impl Uplink {
                 delay = ?sample.queue_delay,
                 rate = estimator.get_rate(),
                 link_rate = estimator.get_link_rate(),
-                shared_delay = ?estimator.get_shared_delay(),
+                shared_delay = ?estimator.get_shared_delay(now),
                 "probe completed"
             );
         }
         self.link_rate.store(estimator.get_link_rate(), Relaxed);
         self.pacer.set_rate(estimator.get_rate(), now);
-        estimator.get_shared_delay()
+        estimator.get_shared_delay(now)
     }
 }
