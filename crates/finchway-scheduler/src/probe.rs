@@ -110,9 +110,12 @@ impl Probe {
         {
             return self.compute_result();
         }
-        self.result.queue_delay = now - (self.result.sent_at + self.result.min_rtt);
-        let interval = (self.result.queue_delay / 16)
-            .max(self.ack_delay.saturating_sub(self.result.queue_delay));
+        let delay = now - (self.result.sent_at + self.result.min_rtt);
+        self.result.queue_delay = delay;
+        let mut interval = delay / 16;
+        if delay > MAX_PROMPT_ACK_DELAY {
+            interval = interval.max(self.ack_delay.saturating_sub(delay));
+        }
         self.poll_at = now + interval.max(MIN_POLL_INTERVAL);
         ProbeStatus::Pending
     }

@@ -26,7 +26,7 @@ const MAX_INTERVAL: Duration = Duration::from_millis(1800);
 
 /// Each overshoot divides the limit of the excess by this, and the limit doubles in this time.
 const OVERSHOOT_DIVISOR: f64 = 8.0;
-const LIMIT_DOUBLING_INTERVAL: Duration = Duration::from_millis(500);
+const LIMIT_DOUBLING_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct PulseSchedule {
