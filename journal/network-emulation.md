@@ -28,9 +28,52 @@ receive timestamps. The thread therefore sleeps until the next frame is due inst
 each arrival, and its reported lateness includes the time before it read the frame. We did not
 build the TUN variant.
 
-On saturated-path the delay line uses 0.48 core and the load generator 0.10. The bare path, 65 ms of
-configured delay plus serialization, measures 66.1-66.9 ms at the median on a quiet machine, with a
-p99 about 1 ms higher.
+The bare path, 65 ms of configured delay plus serialization, measures 66.1-66.9 ms at the median on a
+quiet machine, with a p99 about 1 ms higher.
+
+### Why it ran late
+
+In our first full series, 60 of 216 runs were invalid, and 54 of Tor's 116. We blamed noisy guests and
+planned `sendmmsg` and ring buffers. A profile of `typing-burst` showed something else: six vCPUs were
+81% idle, while the one delay thread was saturated for 150 ms when 100 downloads started. The thread
+count followed the number of hosts, which says nothing about bursts.
+
+| Share of the thread's time | Work |
+|--:|---|
+| 73% | The softirq that `send` runs: two routers and the receiver's TCP input. Waking the receiver alone is 24% |
+| 12% | The rest of `send` |
+| 9% | `recvmsg` |
+
+A batch still runs that softirq once per frame, so batching could have saved only a part of the last
+two rows. We did not build it. Instead (5a14d31) every network gets one thread for two CPUs, up to
+four, and the socket reads from and writes to the core's ends of the access links. An interface whose
+frames are to be delayed gets a wrong MAC address, so the IP stack ignores them. That removed two of four
+route lookups and all policy rules. We measured the two changes only together.
+
+| Lateness p99, ms, single runs | vCPUs | Before | After |
+|---|--:|--:|--:|
+| `typing-burst` | 6 | 15.4 | 0.6, 1.4, 2.2 |
+| `typing-burst` | 4 | 6.8 | 0.7 |
+| Tor, `saturated-path-200`, bbr | 6 | 36.7 | 0.4 |
+
+The added p99 of the first row fell from 44 ms to 20-28 with the same daemon, and Tor's longest pause
+in the last row from 4.0 s to 0.27 s. On three vCPUs, four of ten Tor runs were still invalid.
+
+### Hundreds of clients
+
+`cross-traffic-300` then gave valid runs in which cells waited 1.2-1.4 s, always in the first seconds of
+the warm-up. We first blamed the estimator's initial rate. Its trace showed 50-150 ms of delay on every
+socket while the FIFO was empty: 304 client processes had woken at once and were competing with the
+delay line for the CPUs, in a phase whose lateness is not checked. The relays cut their rate to
+2-5 Mbit/s, and the Jain index of the downloads was as low as 0.72.
+
+Raising the delay line's priority needs a privilege, but lowering the clients' does not. A fixed
+`nice 19` would let any other load starve the few clients of a small test, so the value grows with the
+size of the group (d611606). In the next three runs, whose estimator was also slightly newer, the longest
+wait was 0.53-0.57 s and the Jain index 0.99 or more.
+
+The clients of that scenario draw their guards at random, so a relay has about 240 loaded links.
+`cross-traffic-300-pinned` loads all 300, with 30 clients in a process. Tor cannot run that one.
 
 ## Mistakes in the harness
 
