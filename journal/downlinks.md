@@ -18,6 +18,35 @@ Single runs on 2 to 4 shared vCPUs, between `f7c00a3` and `d955c5c`.
 The third and last rows are what a grant pacer would fix. It needs its own estimator, and a round trip does not tell which
 direction holds the queue; one-way timestamps in heartbeats would.
 
+## Spacing credit grants
+
+Traces of `relay-downlink` (8 senders) and `relay-downlink-40` show two regimes. If the senders' pacers limit the traffic,
+the link is divided by their history, and the Jain index can fall to 0.5. If the receiver's pacer limits it, the queues
+stand in the receiver and all circuits are equal. The second is the good one, but there the receiver's rate stayed at
+40-44 of 50 Mbit/s. We suspected the estimator, and its samples showed real delay instead: spikes of 8-18 ms at 80% use.
+A grant is at least 12 kB, comes back as one burst, and the grants of unrelated circuits cluster.
+
+Spacing them needs no second estimator and no timer. A circuit with over 20 KiB queued is served again soon, so it can
+skip its grant while the downlink budget is in debt (6fc7f06). Each figure is one run of 13-15 s, on 3 or 6 vCPUs:
+
+| Variant | 8 senders: added p99, ms | Use, % | 40 senders: added p99, ms | Use, % |
+|---|---|---|---|---|
+| No spacing | 28, 39, 46, 48 | 89-93 | 49 | 88 |
+| **Spacing** | 35, 38, 47, 49, 51 | 94-98 | 17, 42, 44 | 95-96 |
+| Spacing, and grants of half the size | 38 | 94 | 18 | 95 |
+| Spacing, and urgent grants are charged too | 45, 60, 117 | 95-97 | | |
+
+Spacing recovers the throughput. It does not shorten the tail with 8 senders, which coincides with the receiver's pulses:
+its downlink responds to them a credit round trip late, so a pulse seems to succeed.
+
+Three other attempts were not kept:
+
+| Attempt | Result |
+|---|---|
+| Drop a slow sender's allowance for the transmission of two packets | Still 58 and 331 ms with 40 senders, on an early version of the pulse estimator |
+| Let the in-flight cap act on a shared queue below 40 ms | 23-41 ms in six runs, but `greedy-flow` kept 12.6 Mbit/s instead of 19-20. Without the 40 ms bound, a route change stalled circuits for 1.2 s |
+| Also space the grants of circuits that wait several round trips for a turn | On a middle with a symmetric 10 Mbit/s link and 8 senders: 58 and 124 ms, against 96 and 97. One grant takes 10 ms there, so that case needs smaller grants, and is unsolved |
+
 ## An exit's downlink
 
 Servers obey no credit. Random topologies showed that an exit with a symmetric link and many short downloads queues
