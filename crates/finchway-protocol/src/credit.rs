@@ -187,6 +187,22 @@ impl ReceiveWindow {
         Some(grant)
     }
 
+    /// Returns whether a queue stands, and drains so slowly that the initial window keeps it filled.
+    pub fn has_slow_queue(&self) -> bool {
+        self.queued > self.initial_window / 4
+            && (self.recently_drained as u32) < self.initial_window / 3
+    }
+
+    /// Returns a grant of one to two `step`s as soon as the initial window has room for it.
+    pub fn take_small_grant(&mut self, step: u32) -> Option<u32> {
+        let room = self
+            .initial_window
+            .saturating_sub(self.outstanding + self.queued);
+        let grant = (room >= step).then_some(room.min(2 * step))?;
+        self.outstanding += grant;
+        Some(grant)
+    }
+
     /// Returns the outstanding credit that memory must back. Initial windows are overcommitted.
     pub fn get_reserved_bytes(&self, now: Instant) -> usize {
         let reserved = self.outstanding.saturating_sub(self.initial_window);

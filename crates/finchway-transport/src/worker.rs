@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `sockets` | epoll registration and retry timers |
 //! | `link` | Reading frames, queueing control frames, liveness |
-//! | `channel` | Queues, credit and onion layers of open circuits |
+//! | `channel`, `grants` | Queues, credit and onion layers of open circuits |
 //! | `setup`, `teardown` | The start and the end of a channel |
 //! | `multiplexer` | Streams into cells and back, where a circuit ends |
 //! | `stream_state`, `stream`, `stream_io` | A stream, its life cycle, and its socket |
@@ -19,6 +19,7 @@
 mod channel;
 mod client_end;
 mod far_end;
+mod grants;
 mod link;
 mod maintenance;
 mod multiplexer;

@@ -154,6 +154,18 @@ fn generate_round_trip() -> impl Strategy<Value = Duration> {
     (1..400u64).prop_map(Duration::from_millis)
 }
 
+#[test]
+fn small_grants_refill_a_window_in_bounded_steps() {
+    let now = Instant::now();
+    let mut window = ReceiveWindow::new(CIRCUIT_WINDOW, now);
+    window.record_received(CIRCUIT_WINDOW as usize).unwrap();
+    window.record_drained(9_000, Duration::ZERO, now);
+    let grants = [(); 3].map(|()| window.take_small_grant(2_000));
+    assert_eq!(grants, [Some(4_000), Some(4_000), None]);
+    window.record_drained(1_500, Duration::ZERO, now);
+    assert_eq!(window.take_small_grant(2_000), Some(2_500));
+}
+
 proptest! {
     #![proptest_config(crate::create_config())]
 

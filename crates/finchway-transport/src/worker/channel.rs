@@ -15,7 +15,10 @@ use finchway_protocol::{
 };
 use finchway_scheduler::priority::{Backlog, FlowId, Source};
 
-use super::{Command, Worker, multiplexer::Multiplexer, setup::ReplySender, teardown::Origin};
+use super::{
+    Command, Worker, grants::LOW_RATE_WAIT, multiplexer::Multiplexer, setup::ReplySender,
+    teardown::Origin,
+};
 use crate::{
     Permit,
     history::{CellDigests, ChannelName, Direction, Event},
@@ -24,19 +27,6 @@ use crate::{
     shared::Address,
     table::Key,
 };
-
-/// Added to a link's minimum RTT to size windows: the time that a grant and the cells it releases
-/// spend in the two event loops and uplinks.
-const CREDIT_LOOP_DELAY: Duration = Duration::from_millis(5);
-
-/// With the progress floor's wait at three hops, this still leaves a gap below one second.
-const MAX_GRANT_DELAY: Duration = Duration::from_millis(200);
-
-/// When a grant is due, the sender's remaining credit lasts longer than this at the low rate.
-const LOW_RATE_WAIT: Duration = Duration::from_millis(300);
-
-/// A shorter queue is always refilled, because the previous hop may be slow too.
-const MIN_COVERING_BYTES: usize = 20 * 1024;
 
 /// Longer waits for a write are recorded in the history.
 const RECORDED_WAIT: Duration = Duration::from_millis(500);
@@ -133,19 +123,7 @@ impl Channel {
         }
     }
 
-    /// `turn_bytes` is the size of the circuit's turns, if credit can refill its queue between two.
-    /// Such a circuit gets credit for a few turns at once, when its queue no longer covers the next.
-    fn take_grant(&mut self, spare_memory: usize, turn_bytes: Option<usize>) -> Option<u32> {
-        let Some(turn_bytes) = turn_bytes else {
-            return self.window.take_grant(spare_memory);
-        };
-        if self.window.get_queued_bytes() > turn_bytes.max(MIN_COVERING_BYTES) {
-            return None;
-        }
-        self.window.take_grant(spare_memory.min(2 * turn_bytes))
-    }
-
-    fn update_charge(&mut self, memory: &mut MemoryAccount, now: Instant) {
+    pub fn update_charge(&mut self, memory: &mut MemoryAccount, now: Instant) {
         let used = self.queue.byte_count + self.queue.cells.capacity() * size_of::<QueuedCell>();
         let reserved = self.window.get_reserved_bytes(now);
         memory.replace_charge(&mut self.charge, Charge { used, reserved });
@@ -204,46 +182,6 @@ impl Worker {
         let channel = &self.channels[key];
         if channel.get_backlog() == Backlog::Ready {
             self.scheduler.mark_ready(channel.flow, self.now);
-        }
-    }
-
-    /// Grants credit for received bytes that have left this node's queues.
-    ///
-    /// The cells that a grant releases are not needed for `next_wait`, so the grant may wait for
-    /// another write to its link.
-    pub(super) fn record_drained(&mut self, key: Key, byte_count: usize, next_wait: Duration) {
-        self.channels.prefetch_entry(key);
-        let Some(channel) = self.channels.get_mut(key) else {
-            return;
-        };
-        let round_trip = self.gate.get_min_rtt(channel.socket_index) + CREDIT_LOOP_DELAY;
-        channel
-            .window
-            .record_drained(byte_count, round_trip, self.now);
-        let turn_bytes = (next_wait > 2 * round_trip).then_some(byte_count);
-        let is_deferrable =
-            turn_bytes.is_none() && channel.window.get_queued_bytes() > MIN_COVERING_BYTES;
-        let mut take_grant = || channel.take_grant(self.memory.get_spare_bytes(), turn_bytes);
-        let grant = if is_deferrable {
-            let downlink = &self.shared.downlink;
-            downlink.pace_grant(self.gate.get_rate(), self.now, take_grant)
-        } else {
-            take_grant()
-        };
-        channel.update_charge(&mut self.memory, self.now);
-        if let Some(byte_count) = grant {
-            let (link, circuit_id) = (channel.link, channel.get_circuit_id());
-            let delay = (next_wait * 2 / 3)
-                .saturating_sub(round_trip)
-                .min(MAX_GRANT_DELAY);
-            self.send_control_frame_within(
-                link,
-                &Frame::Credit {
-                    circuit_id,
-                    byte_count,
-                },
-                delay,
-            );
         }
     }
 
