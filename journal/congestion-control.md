@@ -1,13 +1,14 @@
-# Kernel congestion control, and one connection or two
+# Kernel congestion control
 
-Single runs on 4 shared vCPUs. Delays are in ms.
+Single runs on 4 vCPUs of a shared machine, often two at a time. Delays are in ms, rates in Mbit/s.
+[lossy-paths.md](lossy-paths.md) has the rest of the work on loss.
 
-## The host's default or our own choice
+## Without loss: Reno
 
 The pacer already sets the rate, so the kernel's algorithm should stay out of the way. BBR does not: it paces each socket,
-and holds four packets in flight for 200 ms every 10 s.
+and holds four packets in flight for 200 ms every 10 s (`PROBE_RTT`).
 
-| Host default bbr | Added p99 | Bulk, Mbit/s | Longest bulk gap |
+| Host default bbr | Added p99 | Bulk | Longest bulk gap |
 |---|---|---|---|
 | `saturated-path`, host's choice (as in `079b6a9`), two runs | 55, 99 | 39.8, 40.2 | 282, 268 |
 | `saturated-path`, Reno per socket, two runs | 9.6, 9.2 | 41.3, 41.7 | 74, 43 |
@@ -16,34 +17,46 @@ and holds four packets in flight for 200 ms every 10 s.
 
 CUBIC is as good as Reno, but an unprivileged process may not select it where BBR is the default. Reno is always allowed.
 
-On a lossy path the order reverses: at 0.1% loss and 50 ms, plain CUBIC gets 9-11 Mbit/s and BBR 92. So a socket starts on
-Reno and takes the host's default while loss limits it (`2ce8411`).
+We first selected Reno after the handshake. That is too late: `bbr_init` turns on the socket's pacing timer, and no later
+algorithm turns it off. Since `370f5f2`, sockets select Reno before `connect` and `listen`.
 
-| One download, share of plain TCP's goodput | 1 ms | 50 ms | 200 ms |
+## With random loss: BBR, whatever the default
+
+At 0.1% loss and 50 ms, plain CUBIC gets 9-11 and BBR 92. A lossy socket first took the host's default (`2ce8411`), in the
+belief that nothing else was permitted. But BBR is registered as `TCP_CONG_NON_RESTRICTED`, so any process may select it
+once its module is loaded.
+
+| `lossy-path`, host default cubic | Bulk | Chat p50 / p99 | Longest bulk gap |
 |---|---|---|---|
-| No loss, cubic, Mbit/s (plain TCP: 95, 95, 72) | 88 | 89 | 88 |
-| Lossy, bbr | 0.79 | 0.86 | 0.83 |
-| Lossy, cubic | 0.66-0.79 | 0.65-0.72 | 0.6 |
+| The host's default (`6417650`) | 6.6 | 90 / 173 | 600 |
+| BBR | 40.4 | 89 / 168 | 251 |
+| BBR, selected again every 7-9 s so that `PROBE_RTT` never comes (`9db6ef8`) | 40.7 | 90 / 145 | 80 |
 
-The lossy rows mostly miss the target of 0.85. We guessed that the write limit made TCP send short segments, and raised it;
-segments average 1,380 bytes, and the rate did not move. What remains fits the topology: all three hops lose packets
-independently, and the circuit runs at the slowest of three windows. Buffers hide that when the sawtooth is short. At 1 ms,
-circuit windows of 0.3 and 1.5 s gave 0.86 and 0.94; at 50 ms even 1.5 s gave nothing. Such windows on every circuit would
-multiply a relay's memory, so they cover only the stalls that a link has shown.
+The old rule changed the algorithm only after 0.5 s with a full window. A socket with only interactive traffic never met
+it, and stayed on a Reno window of two to four segments. A window below ten segments now counts as limiting too.
 
-## A second connection for interactive cells
+## With loss at a full FIFO: not BBR
 
-We did not build this into the protocol. To bound its gain, we ran a second set of relay processes behind the same three
-uplinks and sent only the chat through them, which gives it separate connections without any reordering logic. Commit
-`d955c5c`; loaded round trip, p50 / p99; the bare path takes 67.
+Selecting BBR on every lossy socket broke two cases, neither of which a scenario with random loss shows.
 
-| | One connection | Two |
-|---|---|---|
-| No loss | 69 / 78 | 70 / 80 |
-| 0.5% loss at each relay, cubic | 92 / 139 | 68 / 125 |
-| 0.5% loss at each relay, bbr | 96 / 220 | 77 / 145 |
+**A FIFO shorter than the in-flight cap's target.** `short-fifo` has a 20 Mbit/s downlink with 4 ms of buffer:
 
-It gains nothing on a clean path. On a lossy one it restores the median but not the tail, since an exchange still loses
-packets of its own. Against that: twice the sockets, handshakes and heartbeats; sequence numbers or a barrier whenever a
-circuit changes class, to keep its cells in order; and an observer would see interactive traffic without the bulk that
-hides it. We kept one connection.
+| Design | Chat p99 (89 when idle) | Use, % | Drops in 20-30 s |
+|---|---|---|---|
+| CUBIC (`6417650`) | 134 | 90 | 25 |
+| BBR (`9db6ef8`) | 265 | 99 | 869 |
+| BBR; a round with heavy loss cuts the cap to rate x (minimum RTT + 1 ms) for 5 s | 129 | 87 | 150 |
+| The same with 3 ms, two runs | 147, 170 | 89 | 178, 452 |
+| **CUBIC after a second of over 2% loss** (`fbc1c03`), three runs | 132-152 | 83-96 | 34-191 |
+
+The cut of the cap was not committed. It overflowed the FIFO again every 5 s, and was a second loss-based controller beside
+the kernel's. The last design is an experiment instead: overflows alone keep CUBIC's window above half of the path, so a
+window below a third shows that the loss is random, and the socket returns to BBR and tolerates that ratio. At 4% random
+loss and 50 ms, one download got 56 with it and 32 with the cut.
+
+**Another sender's queue.** BBR's window is twice its rate times the *minimum* RTT. Behind a longer queue that window lowers
+the rate, which lowers the window. `greedy-flow` fell to 8 in three of nine runs. With CUBIC while the RTT exceeds twice the
+minimum plus 20 ms (`124af38`), three runs gave 18.3-20.4.
+
+In a test network the daemons may always select CUBIC, because they own their namespace. An unprivileged daemon on a host
+whose default is BBR gets Reno in these two cases, which we have not measured.

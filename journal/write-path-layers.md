@@ -34,3 +34,23 @@ yields to any delay that is not its own. We built a delay-based window instead. 
 | Suspend the cap for 15 s if the delivery rate halves and the delay stays (`079b6a9`) | Fired behind the 1 Mbit/s client, where one round's rate is mostly noise: 485 / 1,095 ms, as with no cap |
 | Double the cap for four round trips and compare the RTT, with exponential backoff (`9573003`) | 27 / 93 ms. But after two tests of its own queue, a socket waited up to a minute to notice a competitor: 38% use in the unit test |
 | Test only after the cap has halved, and lower the reference after each negative test (`62352e1`) | 24 / 37 ms, and over 85% use |
+
+### Demand just below the link rate
+
+`testnet random --seed 102` has two 10 Mbit/s client downlinks at 53 ms, with jitter and short transfers. A trace showed the
+cap at up to 228 segments on a path of 45: it grew whenever half of it was used, and the next transfer took all of it. The
+uplink estimator's jitter margin, subtracted from the RTT, also hid the first 20 ms of queue from the growth rule.
+
+| Rule | Downlink FIFO p99, ms | Added p99 of chat, ms |
+|---|---|---|
+| Grow while half of the cap is used (`6417650`) | 115, 143 | 89 |
+| Grow while the rate needs 80% of the cap | 73, 48 | 45 |
+| Cap = delivery rate x target RTT | 42, 72 | 70 |
+| **Grow only in rounds that reach the cap, with the margin in the target** (`942e559`) | 31, 27 | 26 |
+
+The product of rate and RTT was our attempt at a simpler cap, and was the steadiest on a full link. But it cuts to the
+*average* rate whenever a burst raises the RTT, and one download at 200 ms and 1% loss spiralled down to 13 Mbit/s. It still
+needed the test for foreign queues, so it was no shorter either.
+
+On values that we had not tuned to (6 Mbit/s, an 800 ms FIFO, 70 ms with downloads and 30 ms with short transfers), the slow
+client's added p99 is 19 and 26 ms at 98-100% use.
