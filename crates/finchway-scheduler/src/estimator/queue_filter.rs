@@ -22,8 +22,6 @@ const MEAN_DELAY_GAIN: f64 = 0.02;
 const JITTER_GAIN: f64 = 0.003;
 /// More variation comes from slow peers or stalls, which the lowest octile ignores.
 const MAX_JITTER: Duration = Duration::from_millis(6);
-/// The best samples of a pulse are about this share of the jitter below the mean delay.
-const BASE_JITTER_RATIO: f64 = 0.25;
 /// The RTT assumed before the first sample.
 const INITIAL_RTT: Duration = Duration::from_millis(100);
 
@@ -76,10 +74,7 @@ impl QueueFilter {
 
     /// Returns the delay from which a pulse starts, whatever its cause.
     pub fn compute_base_delay(&self) -> Duration {
-        self.delay.min(
-            self.mean_delay
-                .saturating_sub(self.jitter.mul_f64(BASE_JITTER_RATIO)),
-        )
+        self.delay.min(self.mean_delay)
     }
 
     /// Returns the longest `min_rtt` among the recent samples.
