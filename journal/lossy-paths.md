@@ -52,7 +52,7 @@ Commit `d73f5f6`, host default bbr, which is the harder reference. The last five
 | 200 ms, 0.1% | 65.7 | 52.2 | 1.26 |
 
 \* The machine was overloaded, and the delay line was 6-8 ms late at p99. A relay that waits for a CPU loses throughput;
-plain TCP, which runs in the kernel, hardly does.
+plain TCP, which runs in the kernel, hardly does. Repeated once at `cfaf52a`, these two gave 0.91 and 0.93.
 
 ## Stalls
 
