@@ -45,7 +45,28 @@ Three other attempts were not kept:
 |---|---|
 | Drop a slow sender's allowance for the transmission of two packets | Still 58 and 331 ms with 40 senders, on an early version of the pulse estimator |
 | Let the in-flight cap act on a shared queue below 40 ms | 23-41 ms in six runs, but `greedy-flow` kept 12.6 Mbit/s instead of 19-20. Without the 40 ms bound, a route change stalled circuits for 1.2 s |
-| Also space the grants of circuits that wait several round trips for a turn | On a middle with a symmetric 10 Mbit/s link and 8 senders: 58 and 124 ms, against 96 and 97. One grant takes 10 ms there, so that case needs smaller grants, and is unsolved |
+| Also space the grants of circuits that wait several round trips for a turn | On a middle with a symmetric 10 Mbit/s link and 8 senders: 58 and 124 ms, against 96 and 97. One grant takes 10 ms there, so that case needs smaller grants |
+
+## Small grants on slow links
+
+Most relays have symmetric links, and a slow one missed P3 although its uplink FIFO was empty. Spacing 12 KiB grants did not
+help, and neither did capping spaced grants at 6 KiB: a quarter of the bytes still went out as urgent grants of 16 kB. What
+works is packet conservation. Each cell that leaves a standing queue is granted at once, so the input inherits the pacer's
+spacing. `symmetric-relay`, 15 s runs, two at a time on 4 vCPUs:
+
+| Grant | Added p99, ms | Goodput, Mbit/s |
+|---|---|---|
+| 12 KiB or more | 68, 103, 107 | 4.6-5.9 |
+| 4 KiB | 33 | 6.1 |
+| 2 KiB, within the self-tuning window | 53 | 5.8 |
+| **2 KiB, within the initial window** (`1c86957`) | 9, 12, 14 | 6.7-6.8 |
+
+The third row surprised us. The self-tuning window moves with every drain, which probably turns even drains into uneven
+grants. We had also expected small grants to cost goodput. Here they raise it, because the estimator no longer reads the
+downlink's queue as a slow uplink. With a fast downlink and 40 senders they cost 3% (6.93 to 6.71 Mbit/s).
+
+An untuned case with 25 Mbit/s, 70 downloads and 70 ms links went from 44 and 78 ms to 5 and 13. At 50 Mbit/s, grants of 6 KiB gave
+22 and 49 ms against 35 and 43 (8 and 40 senders, one run each), so the rule ends at 32 Mbit/s.
 
 ## An exit's downlink
 
@@ -75,3 +96,5 @@ with a fixed `SO_RCVBUF` it drops what does not fit. The server then backs off f
 | Fixed at each step | 625 | 49 | 11 |
 | Autotuned | 0 | 95, 112 | 51, 53 |
 | **Autotuned, and set back to the step after each read** (`5c035f9`) | 0 | 58, 63, 68 | 17-23 |
+
+[Destination windows](destination-windows.md) has the design that replaced these.
