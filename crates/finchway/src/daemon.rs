@@ -82,7 +82,7 @@ fn run_life_cycle<D: Daemon>(config_path: &Path, start_daemon: impl Start<D>) ->
     apply_parent_death_signal()?;
     let (config, settings) = Config::load(config_path)?;
     let runtime = create_runtime(config.data_path.worker_threads)?;
-    runtime.spawn(huge_pages::follow_cpu_load());
+    runtime.spawn(huge_pages::follow_load());
     runtime.block_on(handle_signals(config_path, &config, settings, start_daemon))
 }
 

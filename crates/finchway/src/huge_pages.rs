@@ -1,10 +1,11 @@
-//! Transparent huge pages, while the process is busy.
+//! Transparent huge pages, while the process is busy and near its peak size.
 //!
 //! They save a busy relay a fifth of its user time, and would add 10 MiB to an idle one.
 
-use std::{mem, time::Duration};
+use std::{fs, mem, time::Duration};
 
 use rustix::{
+    param::page_size,
     thread::disable_transparent_huge_pages,
     time::{ClockId, clock_gettime},
 };
@@ -15,6 +16,9 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The CPU time per [`SAMPLE_INTERVAL`] from which the process is busy.
 const BUSY_CPU_TIME: Duration = Duration::from_millis(250);
+
+/// Further below its peak, the heap has the gaps of a past burst, which `khugepaged` would fill again.
+const MAX_RELEASED_BYTES: usize = 24 << 20;
 
 /// Disables huge pages, and lets the allocator return parts of one to the kernel.
 pub fn initialize_allocator() {
@@ -32,13 +36,21 @@ fn set_enabled(is_enabled: bool) {
     }
 }
 
-pub async fn follow_cpu_load() {
-    let mut previous_cpu_time = read_cpu_time();
+pub async fn follow_load() {
+    let (mut previous_cpu_time, mut peak_bytes) = (read_cpu_time(), 0);
     loop {
-        tokio::time::sleep(SAMPLE_INTERVAL).await;
+        let resident_bytes = read_resident_bytes().unwrap_or(0);
         let cpu_time = read_cpu_time();
-        set_enabled(cpu_time - mem::replace(&mut previous_cpu_time, cpu_time) >= BUSY_CPU_TIME);
+        let is_busy = cpu_time - mem::replace(&mut previous_cpu_time, cpu_time) >= BUSY_CPU_TIME;
+        peak_bytes = resident_bytes.max(peak_bytes);
+        set_enabled(is_busy && peak_bytes - resident_bytes <= MAX_RELEASED_BYTES);
+        tokio::time::sleep(SAMPLE_INTERVAL).await;
     }
+}
+
+fn read_resident_bytes() -> Option<usize> {
+    let page_counts = fs::read_to_string("/proc/self/statm").ok()?;
+    Some(page_counts.split(' ').nth(1)?.parse::<usize>().ok()? * page_size())
 }
 
 fn read_cpu_time() -> Duration {
