@@ -7,6 +7,7 @@
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
 use strum::VariantArray;
 
 use crate::{ProtocolError, cell::CellSize, handshake::HopKeys, reason::TeardownReason};
@@ -43,13 +44,14 @@ pub struct Report {
 /// The layers that one node holds for a circuit: one per hop at the client, its own at a relay.
 #[derive(Default)]
 pub struct Onion {
-    layers: Vec<Layer>,
+    /// A relay's one layer is inline, which saves a cache miss.
+    layers: SmallVec<[Layer; 1]>,
 }
 
 impl Onion {
     pub fn for_hop(position: u8, keys: &HopKeys) -> Self {
         Self {
-            layers: vec![Layer::new(position.into(), &keys.backward, &keys.forward)],
+            layers: smallvec![Layer::new(position.into(), &keys.backward, &keys.forward)],
         }
     }
 
