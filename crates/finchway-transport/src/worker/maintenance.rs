@@ -10,7 +10,6 @@ use std::{
 };
 
 use finchway_protocol::{
-    cell::Cell,
     reason::{ResetReason, TeardownReason},
     stream::{ACKNOWLEDGEMENT_DELAY, ACKNOWLEDGEMENT_THRESHOLD},
 };
@@ -108,9 +107,6 @@ impl Worker {
         }
         for key in self.channels.collect_key_slice(step, CHANNEL_PERIOD) {
             self.maintain_channel(key);
-        }
-        if step.is_multiple_of(LINK_PERIOD) {
-            Cell::release_pooled_buffers();
         }
         if step.is_multiple_of(CHANNEL_PERIOD) {
             self.release_free_memory();
