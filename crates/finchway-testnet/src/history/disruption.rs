@@ -26,9 +26,6 @@ pub const MAX_TEARDOWN_DELAY: Duration = Duration::from_secs(5);
 /// After a recovery, the exchanges that queued up in the application take this long to clear.
 const BACKLOG_TIME: Duration = Duration::from_millis(500);
 
-/// A machine's outage is recorded until the last other machine has heard from it again.
-const OUTAGE_END_ERROR: Duration = Duration::from_secs(1);
-
 /// The client has position 0.
 const EXIT_POSITION: usize = 3;
 
@@ -295,15 +292,16 @@ impl<'a> Attachment<'a> {
 
     /// A later fault on the same circuit can swallow the teardown, so the delay counts from the last.
     fn measure_teardown(&self, fault: &FaultRecord) -> Option<Duration> {
-        let end_error = fault
-            .machine_index
-            .map_or(Duration::ZERO, |_| OUTAGE_END_ERROR);
+        // An outage is recorded until the last machine has heard from it again, but some paths heal
+        // earlier. A circuit that was completed this late has crossed such a path.
+        let is_built_after_outage = fault.machine_index.is_some()
+            && self.completion_time > fault.period.start + MAX_TEARDOWN_DELAY;
         let breaks_circuit = match fault.kind {
             FaultKind::Terminate => false,
             FaultKind::ChangeAddress => true,
             FaultKind::Cut if self.is_within_failed_machine(fault) => false,
             // A build that the fault delayed can complete afterwards, with the restarted process too.
-            _ if self.completion_time + end_error > fault.period.end => false,
+            _ if self.completion_time > fault.period.end || is_built_after_outage => false,
             kind => {
                 kind.ends_process() || fault.period.end >= fault.period.start + MAX_TEARDOWN_DELAY
             }

@@ -47,8 +47,6 @@ pub struct RelayOutlier {
     pub uplink_use_percent: f64,
     /// At the end of the loaded phase.
     pub estimate_mbit_per_second: f64,
-    /// The daemon's own measurement for interactive cells. Any other delay arose after the write.
-    pub mean_queue_delay_ms: f64,
     /// Waits of a circuit for a write, of 500 ms or more.
     pub write_wait_count: usize,
 }
@@ -93,7 +91,6 @@ impl Outliers {
             "Slow exchanges",
             "Use, %",
             "Estimate, Mbit/s",
-            "Own delay, ms",
             "Write waits",
         ];
         let machine_header = ["Machine", "Tunnel lateness p99, ms", "CPU, %", "Steal, %"];
@@ -110,10 +107,6 @@ impl RelayOutlier {
     fn new(run: &RunView, node: &Node, [exchange_count, slow_exchange_count]: [usize; 2]) -> Self {
         let process = run.records.processes.get(&node.name);
         let metrics = Metrics(process.cloned().unwrap_or_default().metrics);
-        let get_delay_metric = |suffix: &str| {
-            let series = format!("finchway_queue_delay_seconds_{suffix}{{class=\"interactive\"}}");
-            metrics.0.get(&series).copied().unwrap_or(f64::NAN)
-        };
         let history = run.records.histories.get(&node.name);
         let channels = history.iter().flat_map(|history| &history.channels);
         Self {
@@ -125,7 +118,6 @@ impl RelayOutlier {
             estimate_mbit_per_second: to_megabits(
                 metrics.sum_samples("finchway_uplink_estimate_bytes_per_second"),
             ),
-            mean_queue_delay_ms: 1e3 * get_delay_metric("sum") / get_delay_metric("count"),
             write_wait_count: channels.map(|channel| channel.waits.len()).sum(),
         }
     }
@@ -200,14 +192,13 @@ fn tabulate_samples(title: &str, samples: &[WorstSample]) -> Table {
     Table::new([title, "At, s", "ms"], rows)
 }
 
-fn format_relay(relay: &RelayOutlier) -> [String; 7] {
+fn format_relay(relay: &RelayOutlier) -> [String; 6] {
     [
         relay.name.clone(),
         relay.machine_index.to_string(),
         format!("{} of {}", relay.slow_exchange_count, relay.exchange_count),
         format_number(relay.uplink_use_percent),
         format_number(relay.estimate_mbit_per_second),
-        format_number(relay.mean_queue_delay_ms),
         relay.write_wait_count.to_string(),
     ]
 }
