@@ -1,77 +1,96 @@
 # The promises on a whole network
 
-One run for each row, with `finchway testnet generate`. "Excess" is the loaded latency over each
-flow's own idle median, for flows that cross a saturated relay.
+One run for each row, with `finchway testnet generate` and no machine failure. "Excess" is the loaded
+latency over each flow's own idle median, for flows that cross a saturated relay.
 [many-machines.md](many-machines.md) describes the harness.
 
-| Machines × cores | Relays, clients | Scheduler | Last client ready | CPU, median machine | Tunnel lateness p99 | Excess p50 / p99 | Longest write wait |
+| Machines × cores | Relays, clients | Build | Last client ready | CPU, median machine | Tunnel lateness p99 | Excess p50 / p99 | Longest write wait |
 |---|---|---|---|---|---|---|---|
-| 1 × 8 | 500, 1,000 | paced | 19 s | 90% | | starved | 1.5 s |
-| 10 × 4, free bulk paths | 360, 3,300 | paced | 11 s | 79% | 124 ms | starved | 2.6 s |
-| 10 × 4, free bulk paths | 200, 1,850 | paced | 8 s | 73% | 38 ms | 29 / 142 ms | under 0.5 s |
-| 50 × 8 | 1,900, 17,500 | paced | 20 s | 44% | 11 ms | 17 / 100 ms | 1.6 s |
-| 50 × 8, at `f6a269d` | 1,900, 17,500 | paced | 17 s | 45% | 11 ms | 17 / 78 ms | 1.4 s |
-| 50 × 8 | 1,900, 17,500 | kist | 25 s | 42% | 13 ms | 662 / 10,734 ms | 24.9 s |
-| 174 × 8 | 6,500, 60,000 | paced | 55 s | 42% | 15 ms | 12 / 89 ms | 3.1 s |
-| 174 × 8 | 6,500, 60,000 | kist | 57 s | 42% | 14 ms | 502 / 8,377 ms | 17.9 s |
+| 1 × 8 | 500, 1,000 | first | 19 s | 90% | | starved | 1.5 s |
+| 10 × 4, free bulk paths | 360, 3,300 | first | 11 s | 79% | 124 ms | starved | 2.6 s |
+| 10 × 4, free bulk paths | 200, 1,850 | first | 8 s | 73% | 38 ms | 29 / 142 ms | under 0.5 s |
+| 50 × 8 | 1,900, 17,500 | first | 20 s | 44% | 11 ms | 17 / 100 ms | 1.6 s |
+| 50 × 8 | 1,900, 17,500 | `f6a269d` | 17 s | 45% | 11 ms | 17 / 78 ms | 1.4 s |
+| 50 × 8, kist | 1,900, 17,500 | first | 25 s | 42% | 13 ms | 662 / 10,734 ms | 24.9 s |
+| 174 × 8 | 6,500, 60,000 | `f68bf9f` | 55 s | 42% | 15 ms | 12 / 89 ms | 3.1 s |
+| 174 × 8, kist | 6,500, 60,000 | `f68bf9f` | 57 s | 42% | 14 ms | 502 / 8,377 ms | 17.9 s |
+| 6 × 8 | 224, 2,070 | `6417650` | 10 s | 36% | 7.7 ms | 14 / 76 ms | 0.50 s |
+| 6 × 8 | 224, 2,070 | delay at the receiver | 8 s | 35% | 1.9 ms | 10 / 48 ms | 0.52 s |
+| 50 × 8 | 1,900, 17,500 | and a draft of the pulse estimator | 18 s | 36% | 3.7 ms | 6 / 47 ms | 0.56 s |
+| 50 × 8, a process for each client | 1,900, 17,500 | the same | 71 s | 45% | 6.9 ms | 7 / 203 ms | 1.9 s |
+| 180 × 8, a process for each client | 6,500, 60,000 | `ebb2dc1` | 110 s | 47% | 6.7 ms | 7 / 49 ms | 2.1 s |
+| 10 × 8 | 360, 3,330 | `fdaf099` | 8 s | 29% | 1.6 ms | 7 / 43 ms | under 0.5 s |
+| 180 × 8 | 6,500, 60,000 | `fdaf099` | 46 s | 42% | 7.3 ms | 7 / 65 ms | 3.8 s |
+| 188 × 8, kist | 6,500, 60,000 | `fdaf099` | 44 s | 42% | 7.2 ms | 523 / 6,422 ms | 21.7 s |
 
-The full-size runs are of `f68bf9f`. Details marked * come from 153 of the 174 machines.
 The 500 relays of one machine took 4 GiB and delivered every byte, but its delay line was 284 ms late.
+The 203 ms came from one guard that served [the directory](directory-format.md) to all bulk clients.
 
-## What held
+With 5% of the machines killed, 5% paused and 5% cut off, at full size:
 
-- **Cold start.** All 9,509 daemons started at once. Authorities reset many connections in the first
-  seconds, relays retried, and every relay was listed after 50 s.
-- **P1**, and P2's acknowledged bytes, in every run.
-- **Teardown.** With 9 machines killed, 9 paused and 9 cut off (1,522 faults of nodes, churn
-  included), the slowest took 0.57 s after a kill, 4.43 s after a pause and 4.46 s after a cut. The
-  median stream had data again 1.1 to 1.3 s after the kill of its guard or middle, and 4.6 to 5.2 s
-  after a pause or cut. 5,999 streams lost their client or exit.
-
-## What did not
-
-**A full exit refused resumes (P2).** A 5 Mbit/s exit admits circuits freely until it has measured its
-uplink, and may then hold more than its capacity. When a middle died, one such exit refused 746
-circuits, and a detached stream timed out after 60 s with both ends alive. The checker passed that run
-on P2: it excuses one reset for each lost stream and does not match them. The 60 s in the recovery
-column gave it away, and `history.unresumed_stream_count` now checks it directly.
-
-Since `f6a269d` a full exit admits resumes. The full-size run was not repeated. On 50 machines with
-failures, neither the earlier nor the later build left a stream unresumed, so that size does not test the change:
-
-| One run each | Resumes | Slowest teardown | Slowest recovery | Added p99 | Longest unexplained bulk gap |
+| Build | Failures | Resumes | Slowest teardown | Added p99 | Longest unexplained bulk gap |
 |---|---|---|---|---|---|
-| `f68bf9f` | 9,183 | 4.32 s | 27 s | 90 ms | 9.9 s |
-| `f6a269d` | 9,199 | 4.04 s | 17 s | 143 ms | 12.7 s |
+| `f68bf9f` | injected | 28,236, and at least one refused for good | 4.46 s | 133 ms | 58 s |
+| `ebb2dc1`, one machine with 58% steal time | real | 25,796 | 4.54 s | 78 ms | 4.6 s |
+| `fdaf099` | real | 26,632 | 4.47 s | 60 ms | 2.0 s |
 
-The 12.7 s gap coincides with a pause or cut, but the checker found no fault on that flow's path. The
-full-size run had such a gap of 58 s. We traced neither.
+## Where the added delay was (P3)
 
-**Write waits of seconds (P4).** Two patterns account for most of the 282 waits over 1 s.*
+We first took the tail for the machines' jitter, because it did not grow with the number of saturated
+relays. To check, a temporary patch logged the time of every cell at both ends of every link. For
+interactive cells under load, p50 / p90 / p99 in ms:
 
-- When all bulk flows start at once, probes have a p99 of 1.07 s for the first seconds, and about 60
-  waits exceed 1 s. The likely cause is that the estimate is then 11 to 18 Mbit/s on these 5 Mbit/s
-  uplinks, so the FIFO overflows and a link waits for retransmission timeouts. We did not confirm it.
-- One guard of 195 had over 200 waits of 1 to 3 s within 12 s. The cause is unknown. The saturated
-  relays' final estimates had a median of 4.8 Mbit/s, a p10 of 3.5 and a minimum of 1.2, so an
-  estimate that falls too low under jitter is the first suspect.
+| | In a saturated relay's queue | After the write of an idle relay | After the write of a saturated middle | The same as bulk starts, p99 |
+|---|---|---|---|---|
+| 6 machines, `6417650` | 0 / 0.1 / 0.5 | 0.6 / 3.9 / 10.0 | 3.9 / 11.6 / 22.5 | 89 |
+| Delay at the receiver | 0 / 0.1 / 0.2 | 0.4 / 1.3 / 3.2 | 2.6 / 9.1 / 15.3 | 60 |
+| And the pulse estimator, 50 machines | 0 / 0.1 / 0.2 | 0.4 / 1.4 / 4.9 | 1.6 / 6.5 / 15.8 | 33 |
 
-**Added p99 of 64 ms (P3).** Flows that crossed no saturated relay had 49 ms, and probes across three
-had 53 ms, so most of the tail does not grow with the number of saturated relays. That is no proof of
-P3: a relay whose estimate has collapsed uses less than 85% of its uplink and counts as unsaturated.
-Separating the two needs machines with less jitter.
+The priority queue was never the cause. The jitter was part of it, and the uplink's FIFO the rest: an
+exchange crosses each relay's uplink twice. The old estimator also started at 10 Mbit/s and overflowed
+5 Mbit/s FIFOs when the bulk flows began; at exits the p99 of that phase fell from 144–253 to 46 ms.
+[uplink-estimator.md](uplink-estimator.md) has the redesign.
 
-**Refusal p99 of 93 ms (P5).** A refusal is timed at the neighbour, so it includes both saturated
-FIFOs (p99 11 to 24 ms) and two crossings of the tunnel. We did not separate these from the relay's share.
+At full size the tail now belongs to the worst machines. All eight relays with the most slow exchanges
+ran on the two machines with the latest packets, and flows across no saturated relay have the same p99
+as the others. Leaving out the machines with the most steal time in one run did not help the next,
+because it moves: another machine then had 52%.
 
-Three links were torn down without a fault, and one in a run on 50 machines. The cause is unknown.
+## Gaps that were errors of the checker (P4)
+
+| Symptom | Cause |
+|---|---|
+| Gaps of seconds, several seconds after the cut of an exit had healed | The server's TCP backs off for as long as the cut lasted. The checker allowed 4 s, which is right only for links, since they die by then |
+| A gap of 4.6 s on a flow without a path | Two flows of one client process had the same source port, toward different proxies, so one lost its faults (`caa2154`) |
+| A teardown after 32 s | The circuit was built after a real cut had healed there, but 1.1 s before the last machine noticed. The table above has the figure under the corrected rule |
+
+The first two probably explain the earlier gaps of 10 to 58 s, whose records we did not examine again.
+
+## What still misses
+
+**Fast relays in the opening burst (P4, P5).** 55,000 streams open within a second. Five to eight relays
+of 18 to 96 Mbit/s, most with 600 to 1,700 links, then kept circuits waiting for 1.1 to 7.9 s. None had
+ever been saturated, and their estimates were still below 4.6 Mbit/s at the end of the run. The
+machines are at 80% CPU in that second, so late packets probably pass for a queue and stop the growth.
+
+**Refusal p99 of 22 to 26 ms (P5).** The median is 1.4 to 2.3 ms. A refusal is timed at the neighbour,
+behind up to two saturated FIFOs with a p99 of 16 ms each. In the run with failures the slowest come in
+the seconds of the mass resumes.
+
+**Two bulk gaps of 1.2 and 2.0 s** began within a second of the partition, on flows that it did not
+touch. The intact machines lost up to 36 packets each in that run, so a lost window update between exit
+and server is the likely cause. A gap of 2.9 s on 50 machines remains unexplained.
+
+**One link closed without a fault** under a circuit request. It had never carried a circuit, so the peer
+had probably just closed it as unused.
 
 ## Other observations
 
-- Bulk payload was 59% of the saturated exits' capacity (`kist`: 65%), against over 80% on a single
-  path. Any of three equal hops can be a flow's bottleneck, and each flow has about 120 kbit/s on
-  links of its own, so writes are small.
-- The bulk flows' Jain index was 0.5 under both schedulers.
-- The peak RSS of a lightly loaded relay had a median of 28 MiB.* The largest was 63 MiB.
-- The checker missed an exit that died while a stream was detached, and reported six correct resets
-  as failures on 10 machines (`52d335f`).
+- A full exit used to refuse resumes until a stream timed out. The checker missed it, since it excuses
+  one reset for each lost stream without matching them. `history.unresumed_stream_count` now checks it,
+  and was 0 in both full-size runs since the fixes (`f6a269d`, `35f9ac5`).
+- A machine that dies sends no reset. Its exits' streams cannot be told from paused ones, so the
+  application gets its reset after 63 s, and not after 1.3 s as when only the daemon is killed.
+- Bulk payload is 62% of the saturated exits' capacity, against over 80% on a single path. Any of three
+  equal hops can be a flow's bottleneck, and each flow has about 120 kbit/s on links of its own, so
+  writes are small. The bulk flows' Jain index is 0.5 under both schedulers.
