@@ -98,3 +98,11 @@ had probably just closed it as unused.
 - Bulk payload is 62% of the saturated exits' capacity, against over 80% on a single path. Any of three
   equal hops can be a flow's bottleneck, and each flow has about 120 kbit/s on links of its own, so
   writes are small. The bulk flows' Jain index is 0.5 under both schedulers.
+
+## Overdrawing a cold estimate failed
+
+`5729218` kept the pacing rate at 2.4 kB/s per waiting flow until a capacity was measured, to end the waits in the opening burst.
+The independent check woke 300 downloads on cold 4 and 10 Mbit/s relays: added p99 rose from 93 to 1,088 ms and from 15 to 885 ms, and
+the longest gap from about 1 s to 2.5 s. The bound also applied during a drain, so the relay could not empty its own queue,
+never measured a capacity, and kept the bound. Its count of flows was also too high with several workers. No run had shown a
+gain, so we reverted it. A next attempt must end at the first sign of a queue, and needs a reproduction of the burst first.

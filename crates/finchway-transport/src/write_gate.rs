@@ -50,8 +50,6 @@ pub struct WriteGate {
     /// The result of the latest [`Uplink::update_estimate`], and its time.
     shared_delay: Option<Duration>,
     estimated_at: Instant,
-    /// About how many flows wait for the uplink, on all workers.
-    pub waiting_flow_count: usize,
     kist_rounds: KistRounds,
 }
 
@@ -68,7 +66,6 @@ impl WriteGate {
             delay_samples: Vec::new(),
             shared_delay: Some(Duration::ZERO),
             estimated_at: now,
-            waiting_flow_count: 0,
             kist_rounds: KistRounds::new(now),
         }
     }
@@ -290,12 +287,9 @@ impl WriteGate {
 
     fn update_estimate(&mut self, poll_lateness: Option<Duration>, now: Instant) {
         self.estimated_at = now;
-        self.shared_delay = self.uplink.update_estimate(
-            self.delay_samples.drain(..),
-            poll_lateness,
-            self.waiting_flow_count,
-            now,
-        );
+        self.shared_delay =
+            self.uplink
+                .update_estimate(self.delay_samples.drain(..), poll_lateness, now);
     }
 }
 

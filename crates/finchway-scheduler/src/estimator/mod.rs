@@ -76,12 +76,6 @@ const COMPETING_HEADROOM: f64 = 1.5;
 const COMPETE_DURATION: Duration = Duration::from_secs(8);
 const MAX_COMPETING_LOSS_RATIO: f64 = 0.1;
 
-/// A small cell in a packet of its own, four times a second.
-const PROGRESS_RATE_PER_FLOW: f64 = 2400.0;
-/// A longer delay halves that rate. Only loss proves that the link cannot carry it.
-const MAX_PROGRESS_QUEUE_DELAY: Duration = Duration::from_millis(50);
-const MAX_PROGRESS_LOSS_RATIO: f64 = 0.05;
-
 #[derive(Debug)]
 enum Phase {
     /// The rate is constant and the FIFO is empty.
@@ -102,7 +96,6 @@ enum Phase {
 pub struct UplinkEstimator {
     link_rate: f64,
     ceiling: f64,
-    waiting_flow_count: usize,
     /// A slowly decaying maximum of the link rate under full load, and when it was last measured.
     capacity: Option<(f64, Instant)>,
     confirmation_count: u64,
@@ -126,7 +119,6 @@ impl UplinkEstimator {
         Self {
             link_rate: INITIAL_LINK_RATE,
             ceiling: MAX_RATE,
-            waiting_flow_count: 0,
             capacity: None,
             confirmation_count: 0,
             phase: Phase::Cruise,
@@ -148,24 +140,7 @@ impl UplinkEstimator {
             Phase::Pulse(pulse) => pulse.get_gain(),
             Phase::Drain(_) => Drain::compute_gain(&self.filter),
         };
-        self.bound_rate((gain * self.link_rate).max(self.compute_progress_rate())) as u64
-    }
-
-    pub fn set_waiting_flow_count(&mut self, flow_count: usize) {
-        self.waiting_flow_count = flow_count;
-    }
-
-    /// An estimate that no load has tested is not a capacity, so it must not stall waiting flows.
-    fn compute_progress_rate(&self) -> f64 {
-        if self.capacity.is_some() || self.loss.ratio > MAX_PROGRESS_LOSS_RATIO {
-            return 0.0;
-        }
-        let rate = self.waiting_flow_count as f64 * PROGRESS_RATE_PER_FLOW;
-        if self.filter.queue_delay > MAX_PROGRESS_QUEUE_DELAY {
-            rate / 2.0
-        } else {
-            rate
-        }
+        self.bound_rate(gain * self.link_rate) as u64
     }
 
     /// Returns the latest estimate of the link rate. Under light load the link may be far faster.

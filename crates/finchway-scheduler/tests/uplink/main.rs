@@ -4,7 +4,7 @@ mod simulation;
 
 use std::time::{Duration, Instant};
 
-use finchway_scheduler::{UplinkCounters, UplinkEstimator};
+use finchway_scheduler::UplinkCounters;
 use simulation::{MBIT, Outcome, Simulation};
 
 /// Link rates in Mbit/s with RTTs in milliseconds.
@@ -254,13 +254,4 @@ fn capacity_rises_without_a_queue() {
     simulation.senders[0].offered_rate = 100.0 * MBIT;
     simulation.run_for(10);
     assert!(simulation.senders[0].estimator.get_capacity().unwrap() as f64 > 80.0 * MBIT);
-}
-
-#[test]
-fn an_untested_estimate_serves_every_waiting_flow_within_the_ceiling() {
-    let mut estimator = UplinkEstimator::new(Instant::now());
-    estimator.set_waiting_flow_count(5_000);
-    assert!(estimator.get_rate() >= 5_000 * 4 * 512);
-    estimator.set_ceiling(Some(1_000_000));
-    assert_eq!(estimator.get_rate(), 1_000_000);
 }

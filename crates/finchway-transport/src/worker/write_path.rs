@@ -50,7 +50,6 @@ impl Worker {
             self.unblock_socket(socket);
         }
         let flow_count = self.scheduler.get_ready_flow_count();
-        self.gate.waiting_flow_count = flow_count * self.shared.workers.len();
         self.shard_rate = self.shard.share_rate(self.gate.get_rate(), flow_count);
         self.scheduler
             .promote_overdue_flows(self.shard_rate, self.now);

@@ -103,11 +103,9 @@ impl Uplink {
         &self,
         samples: impl Iterator<Item = DelaySample>,
         poll_lateness: Option<Duration>,
-        waiting_flow_count: usize,
         now: Instant,
     ) -> Option<Duration> {
         let estimator = &mut self.control.lock().estimator;
-        estimator.set_waiting_flow_count(waiting_flow_count);
         estimator.update(self.read_counters(now), now);
         if let Some(lateness) = poll_lateness {
             estimator.record_timer_lateness(lateness);
