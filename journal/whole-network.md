@@ -73,7 +73,7 @@ of 18 to 96 Mbit/s, most with 600 to 1,700 links, then kept circuits waiting for
 ever been saturated, and their estimates were still below 4.6 Mbit/s at the end of the run. The
 machines are at 80% CPU in that second, so late packets probably pass for a queue and stop the growth.
 
-`5729218` lets waiting flows overdraw such an estimate, but has not run at this size. On 4 shared cores,
+`5729218` let waiting flows overdraw such an estimate, and was reverted (see below). On 4 shared cores,
 with 1,500 clients on one fast guard, five runs had waits of 1.1 to 4.3 s before it and of 1.2 to 3.9 s
 after it. The CPUs were saturated during the burst, so this neither confirms nor refutes the fix.
 
