@@ -1,8 +1,8 @@
 # Comparing with Tor
 
-The tables in `docs/performance.md` are from commit 32cbae1, with Tor 0.4.9.11 on the same scenario
-files. The ten-vCPU cross-traffic runs are from 1d1373d. This entry records how we kept the comparison fair, and what it
-does not show.
+We ran two full series with Tor 0.4.9.11 on the same scenario files: the first at 32cbae1 on 4-vCPU
+guests, the second at 588cb62 on 8-vCPU guests. `docs/performance.md` has the second. This entry records
+how we kept the comparison fair, and what it does not show.
 
 ## Added latency is the wrong number for Tor
 
@@ -19,7 +19,7 @@ filled the link. Our explanation, which we did not confirm: with `KISTSockBufSiz
 rarely looks limited by its congestion window, so the window stays wherever earlier traffic left it.
 
 We could have compared against the runs that fill the link, or against the design prototype's
-299-308 ms. We report the last three runs as they came, and the tenfold target is therefore missed
+299-308 ms. We report the three runs of each series as they came, and the tenfold target is therefore missed
 under cubic. Under bbr tuned Tor is steady, and the target is met.
 
 ## Which runs count
@@ -28,12 +28,19 @@ under cubic. Under bbr tuned Tor is steady, and the target is met.
 |---|---|
 | All runs | `cross-traffic-30` adds up to 530 ms on four vCPUs, which measures the guest |
 | Repeat until the targets pass | Selects on the result |
-| Exclude by the emulation's own lateness, repeat once, and show the worst excluded run | Chosen. The 4 ms bound was set before the first run |
+| Exclude by the emulation's own lateness, repeat once, and show the worst excluded run | The first series. The 4 ms bound was set before the first run |
+| Repeat nothing, print every run, and mark the invalid ones | The second series |
 
-This excluded 60 of 216 Finchway runs. The rule is not neutral, since a sender that bursts also makes
-the delay line late: nearly every run of `typing-burst` was excluded, so we list it as a miss. The same
-rule would have excluded 54 of Tor's 116 runs. We kept those, because lateness of some milliseconds, or tens
-under bbr with 200 downloads, is small beside Tor's hundreds. It does count against Tor.
+The first rule excluded 60 of 216 Finchway runs, and would have excluded 54 of Tor's 116. It is not
+neutral, since a sender that bursts also made the old delay line late. With a
+[faster delay line](network-emulation.md#why-it-ran-late) and larger guests, the counts are 19 of 260
+and 20 of 156. Noise below the bound still matters: the two runs of `cross-traffic-1` with 2.5-3.1 ms
+of lateness added 37 and 43 ms, and the four with 0.7 ms or less added 6-8. We did not tighten the
+bound after seeing that.
+
+Added latency can flatter Finchway too. One change raised the idle p99 from 69 to 78 ms, and the added
+p99 of a run fell to 0.7 ms, below its added p50. The tables therefore also give the loaded p99 over the
+bare path.
 
 ## Starting a private Tor network
 
@@ -43,10 +50,6 @@ under bbr with 200 downloads, is small beside Tor's hundreds. It does count agai
 | Also copy the authority's cached documents to every node | About 12 s, but 4 of 136 networks found no path |
 | Guarantee the Stable and Fast flags, and wait only for a relay's `enough_dirinfo` message | 10 of 39 runs gave no report. Tor omits that message when it passes the stage quickly |
 | Accept any later stage too | 80 of 80 started |
-
-The third attempt cost the Tor runs that are missing from the single-download table. Tor's runs of
-`cross-traffic-1`, `home-relay`, `client-*`, `jitter`, `route-change`, `greedy-flow` and `typing-burst`
-predate ef59572, so their idle p99 may be too high and their added p99 too low.
 
 ## Unexplained
 
@@ -59,6 +62,11 @@ the cause is Tor or our private network, and claim nothing from those figures.
 
 `testnet random` draws three to nine relays, asymmetric links, FIFOs of 20-1,000 ms and mixed traffic.
 Seeds 1 to 14 guided tuning: their worst added p99 fell from 936 ms to 80 ms between the first two
-sweeps. Seeds 101 to 112 ran only for the final table, and three of eleven valid runs missed 50 ms, while
+sweeps. Seeds 101 to 112 ran only for the first series, and three of eleven valid runs missed 50 ms, while
 the named steady scenarios, which we tuned on, all stay under 30 ms. That gap is the best estimate
-we have of overfitting. These paths can cross eight shaped queues, and we have not split their delay by hop.
+we have of overfitting.
+
+The second series drew new seeds, 900 to 909, and ran each six times. Four missed 50 ms at least once, and
+the worst run added 103 ms, where seed 101 had added up to 5.5 s. In every one of these misses the
+longest sampled queue is a relay's downlink: 25-74 ms at p99, against at most 28 ms in any uplink. A relay
+still has no estimate of its downlink, and paces what it invites by the rate of its uplink.
