@@ -2,65 +2,108 @@
 
 ## Problem
 
-The pacer must run just under a link rate that nobody tells it. The design prototype did that with 13 rules, tuned on one
-sender with an endless backlog. The aim was fewer rules, and answers to its open problems: route changes, jitter, steep
-drops and fast links.
+[The first estimator](uplink-sawtooth.md) found the link rate by exceeding it until a queue appeared. Three measurements
+showed that this search was itself the remaining latency.
 
-We did not get fewer. The first version (`079b6a9`) had one growth phase in place of two and no per-socket exclusions, and
-it met the 50 ms promise on `saturated-path` at once. Then each new kind of run broke it. Nearly all failures had one of two shapes,
-**stuck low** or **drifted high**, and none of them appears with a lone, backlogged sender.
+- On `saturated-path`, added p50 / p99 was 2.0 / 9.4 ms. With `bandwidth_rate` fixed at 96% of the link it was
+  0.02 / 0.04 ms, at 40.5 instead of 42.0 Mbit/s. The middle's FIFO had a p99 of only 3.6 ms and its kernel queue none, but
+  an exchange crosses six uplinks.
+- The overshoot grew with the RTT and with jitter. On `slow-relays`, the FIFO p99 was 20 to 90 ms on 11 of 12 relays.
+- It started at 10 Mbit/s and grew on bursts, so the first bulk traffic overflowed 5 Mbit/s uplinks.
 
-Figures are single runs of 15 to 30 s of `finchway testnet run` on 2 to 4 shared vCPUs, so small differences mean nothing.
-"Model" is the fluid simulation in `crates/finchway-scheduler/tests/uplink`. It runs in under a second and found a few
-of these; it has no TCP, no credit and no CPU, and missed the rest.
+Figures are single runs of 10 to 30 s on 4 vCPUs of a busy host, often two at a time. Small differences mean nothing.
+"Model" is the fluid simulation in `crates/finchway-scheduler/tests/uplink`.
 
-## Stuck low
+## Design (`ebb2dc1`)
 
-| Symptom | Cause | Change | After |
-|---|---|---|---|
-| 2 of 50 Mbit/s beside a greedy flow; 1.5 after a route change | The drain rate is the link rate only if the queue is ours. Otherwise it is our own last rate, so each cut justified the next | A link that is k times slower builds (k - 1) loop delays of queue before a cut acts, so the queue bounds the cut (`2ce8411`) | 18.5; 41.7 |
-| 3 Mbit/s with 1,000 downloads | All were slow enough to count as interactive, interactive writes were not probed, and a cut never ended | Probe any write that finds the bucket empty; end a cut when samples stop (`f7c00a3`) | 96% use |
-| 1.3 Mbit/s after a mass resume | The drain rate was averaged over the idle time before the burst | Without full load, a cut starts from the capacity | `fault-partial`: added p99 2,821 to 15 ms |
-| 43% use with 10 ms of jitter | Jitter that keeps packets in order is a constant delay at a high packet rate | A delay that a cut does not change becomes the base delay | 97-99% |
-| 1% beside a Reno flow (model) | The threshold includes two packets' time, so cuts raised it above the competitor's queue | Bound that term | 45% |
-| 30-36 Mbit/s on a busy host | Each 10 ms stall of the path looked like a slower link, and late wake-ups lost tokens | Bound the cut (39.1); deepen the bucket by the timer lateness (39.5); count simultaneous samples once and return fast to the last confirmed rate (40.7) | 40.7 of 42 |
+Hold a constant rate just under the link, and test for more with short pulses.
 
-## Drifted high
+- **A pulse is open-loop.** It ends when a link of the estimated rate would have queued a few milliseconds, so the RTT
+  does not enter the queue.
+- **The estimate rises to a delivered rate:** the bytes since the start of the pulse, over the time until a probe behind
+  them had certainly left. Jitter, stalls and late polls only lower that figure. Light traffic proves nothing, so the
+  rules about whether the pacer was binding, saturated or bursting all went.
+- **One experiment classifies a delay.** Under a lower rate, our own queue shrinks, a longer route stays constant, and
+  another sender's queue does neither.
 
-| Symptom | Cause | Change | After |
-|---|---|---|---|
-| Exit at 1.6 times its link, FIFO p99 35 ms | Behind an equally fast relay it is limited by credit and sends bursts. Their queue empties every 100 ms, so the filter saw none, and the jitter margin learned them as noise | Grow only when 96% saturated; above the confirmed rate, decay and learn no noise (`786fc76`, `62352e1`) | 4-6 ms |
-| The same bursts, and in a relay's downlink | Fair queueing drains equal circuits in step, so all their grants coincide | Dither the grant threshold (`9573003`) | `relay-downlink` 44 to 24 ms |
-| Added p99 70-130 ms with a shaper on the relay's own host | TCP Small Queues hold the backlog in the socket, and probes did not count time spent unsent | Count it when the windows are open. Limiting writes alone gained nothing | 5-23 ms |
-| A 600 kbit/s uplink "competed" with its own 250 ms queue | TCP's window kept the queue short enough that the bounded cut never reached the link rate | Deepen a cut that has not reduced the traffic (`d955c5c`) | Median queue 0; p99 still 150 ms |
+| | Before | After |
+|---|---|---|
+| `saturated-path` and `-200`, delay line at most 1 ms late: added p50 / p99, ms | 2.0 / 9.4 | 0.5-1.4 / 5.5, 6.1, 6.5, 10.5 |
+| The same, 3.4 to 6.3 ms late | 6.1 / 31 | 6.6-9.8 / 8, 29, 40, 50 |
+| Goodput in those two rows, Mbit/s | 42.0; 39.5 | 40.6-41.0; 37.2-39.4 |
+| `slow-relays`: FIFO p99, ms | 4-90 | 8-18 |
+| `route-change`: use | 89% in two of six runs | 93-96% |
+| `greedy-flow-first`, Mbit/s | 0.3 | 10, 12, 21 |
+| 600 kbit/s client uplink: added p99, ms | 189 | 80 |
+| Two busy loops on the network's two cores, Mbit/s | 29.3 | 30.5 |
+| `relay-downlink`: added p99, ms | 17-30 | 24-51 |
+| Smaller share of two senders, worst path (model) | Bound of 0.1 | Bound of 0.35; mean of all paths 0.45 |
+| Lines | 1,057 | 1,045 |
+
+It is no shorter. The first draft met most of the model's bounds, and each row below added a rule.
+
+## What broke it
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Added p99 of 11 and 20 ms, with estimates above the link | The next pulse's height followed the time that the last one had saved, which a shaper's burst inflates | Height follows the relative increase: 4 and 12 ms |
+| Stuck at 0.55 of 5 Mbit/s (model) | A pulse was smaller than two writes | Height includes two packets; a pulse that shows neither an increase nor a queue triples the next |
+| 66% and 18% use on `jitter` | A delay too short for a drain made every pulse look full | A pulse measures against the delay just before it: 97% |
+| `route-change` at 7% use | Competing at 1.5 times the delivered rate spirals down with bursty traffic. Polling to 1/8 probably hid that the delay was constant | Never lower the rate there; poll to 1/16 |
+| No samples on a lossy path | Probes were discarded during loss recovery | Count departed segments, not acknowledged bytes: 87.5 Mbit/s at 0.1% loss |
+| `relay-downlink` at 100 ms | A small sender always gains from a pulse in a shared FIFO, and a downlink answers a pulse one credit round trip late | A standing queue limits the next pulses (`10f48e1`) |
+| The same at 70-89% use | Each short drain postponed the next pulse | The schedule survives drains |
+| 9.9 Mbit/s estimated on a bursty 5 Mbit/s exit | Not traced; a `min_rtt` that includes a queue would explain it | Discard probes whose `min_rtt` falls; decay an unused estimate |
+| Idle fast guards with a capacity of 1.4-5.5 Mbit/s | A drain under light load measures the traffic, not the link | It at most halves the estimate; a capacity needs three pulses and expires (`aca3a86`) |
+| 0.4 Mbit/s on `greedy-flow-first` | The exit saw 80 ms on its link and none on a few destination sockets, so each drain ended early at a lower rate | No single-segment probes during a long delay (`6ee1427`) |
+| Write waits of up to 7.9 s on 5 to 8 of 6,500 relays, when 55,000 streams opened in a second | Fast relays stayed at 2-4.6 Mbit/s while late packets read as a queue. It was 1.0 s at `ebb2dc1`; the decay and the denser single-segment probes are the suspects | Without a capacity, pace at least 2.4 kB/s for each waiting flow (`5729218`) |
 
 ## Tried and dropped
 
 | Idea | Result |
 |---|---|
-| Adopt any constant delay as the base | A slowly growing competitor was absorbed in steps: 1% share (model). Above 25 ms it now needs a known capacity and happens once |
-| Ignore a sudden delay of under 10 ms | Added p99 21, 22 and 69 ms against 11, 14 and 15, and no more throughput |
-| Threshold that grows with the RTT, for fairness between two relays | Shares 82/16 to 78/20, queue 8 to 24 ms (model, 200 ms). Fast growth until the capacity is known gave 47/52 by accident |
-| Undo a cut if the queue fell faster than the cut explains | Credit-limited traffic pauses by itself, so every cut was undone. The test is now the measured drain rate |
-| Subtract two packets' time twice from the jitter margin | Stayed at 7 Mbit/s for 7 s under jitter |
-| Restart at 95% and grow 5% a second, as in the prototype | 41.4 Mbit/s against 42.0 at 97% and 3% |
-| Writes of 2 KiB at 50 Mbit/s, not 4 | Median about 1 ms lower, but 40.6 Mbit/s |
+| A base delay that creeps upward | Two senders absorbed their own queue, up to the full FIFO (model). Bounded at 8 ms, it left an added p50 of 13 ms on `shared-uplink` |
+| Jitter measured as the mean queue, or as a window's spread | Both learn a real queue. The second difference of samples does not |
+| Exclude the queue from the delay that layer 2 discounts | `relay-downlink` 29-41 ms, but `greedy-flow` kept only 13-17 Mbit/s |
+| Limit how fast the queue estimate falls | `greedy-flow-first` 0.4 and 7 Mbit/s |
+| Largest pulse 15 ms instead of 30 | No gain on `typing-burst`, and a slower start under jitter (model) |
+| Cruise at 98% | 0.4% more use, but a second sender's share fell from 0.439 to 0.429 (model) |
+| Trust a pulse's second-best sample | 21 missed bounds instead of 8 (model) |
 
-## A wrong guess
+The smaller overdraft (`2367b3d`) gave 27 and 31 ms on `typing-burst`, against 23 and 40. That shows no gain; we kept it
+because the old one could put 59 ms into a 5 Mbit/s FIFO.
 
-One download got half of plain TCP's rate, and we spent several rounds making the estimator less sensitive. The queue was
-real: the reference flow ran at the same time and saturated the emulator's delay-line thread. Alone, the download got 88
-of 95 Mbit/s.
+## Ablation
+
+The model at `c50e2e7` with one rule removed, summed over four seeds.
+
+| Removed | Missed bounds | Main effect |
+|---|--:|---|
+| Nothing | 5 | |
+| Higher pulses at a larger excess | 306 | 87% use |
+| The pulse's own base delay | 199 | No growth under a constant delay |
+| Jitter in the resolution | 66 | 78% use under jitter |
+| Shorter interval after a change | 48 | Slow recovery behind a policer |
+| Decay of 0.5% for each pulse | 42 | Smaller share 0.40 instead of 0.44 |
+| Tripling an inconclusive pulse | 33 | No capacity is measured |
+| Correction for the polling interval | 24 | Low use after a route change |
+| Continuing after a large increase despite a queue | 11 | Slow start under jitter |
+| Allowance for a shaper's burst | 10 | Overshoots a policer |
+| Growth of the excess within a pulse | 10 | |
+| Limit after an overshoot | 6 | Many senders: p99 25 instead of 16 ms |
+| A larger pulse after an increase beside a queue | 6 | |
+| Upper bound from a pulse; end of a drain's measurement; competing after yielding | 5 each | None. Kept for what real runs showed |
+| Draining a short persistent queue | 4 | Many senders: p99 20 ms |
+| Jitter correction of the base delay | 3 | Removed (`b8b4e33`) |
+
+The model has no TCP, credit or bursts, and missed most rows of "What broke it". The four rules without a clear effect in
+it were not removed one by one in real runs.
 
 ## Still open
 
-- With two busy loops on the same two cores as the whole network, goodput is 26 Mbit/s at 50-120 ms of added p99. `kist`
-  gets 33 at 1,376 ms.
-- Two senders on a 1 Gbit/s link settle at 76/23 (model). Their thresholds differ too little.
-- Of 17 random topologies (`finchway testnet random`), seeds 3, 4, 5, 9, 10 and 11 missed 50 ms in their last runs, with
-  60-91 ms (before `d955c5c`). Where we looked, the queue was in an exit's downlink; see [downlinks](downlinks.md).
-- From a cold start on loopback, the first MiB takes 0.17 s against 0.01 s under `fifo`. From then on they are equal.
-- A queue in a neighbour's uplink delays our ACKs, and a relay with few links takes it for its own. When 1,000 downloads
-  started, a guard fell from 25 to 3 Mbit/s and needed 2 s to recover. In the 6,500-relay run, 1% of the saturated
-  5 Mbit/s relays ended at 2.2 Mbit/s or less, and writes waited up to 4.4 s at the onset of load. We have not traced those.
-- Untested: fq_codel, and real paths.
+- On a host whose timers are 3 ms or more late, `saturated-path` misses its latency and goodput targets, as it did before.
+- `greedy-flow-first` usually misses 35%, and `relay-downlink` is worse than before and close to its bound.
+- One of five `route-change` runs had a bulk gap of 1.18 s without a write wait. We did not trace it.
+- With other seeds than the committed one, the model misses 7 bounds in ten runs: cold starts under heavy ordered jitter,
+  and a second sender's early share.
+- Untested: fq_codel, shapers with a large burst, and real paths.
