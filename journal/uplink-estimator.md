@@ -56,7 +56,6 @@ It is no shorter. The first draft met most of the model's bounds, and each row b
 | 9.9 Mbit/s estimated on a bursty 5 Mbit/s exit | Not traced; a `min_rtt` that includes a queue would explain it | Discard probes whose `min_rtt` falls; decay an unused estimate |
 | Idle fast guards with a capacity of 1.4-5.5 Mbit/s | A drain under light load measures the traffic, not the link | It at most halves the estimate; a capacity needs three pulses and expires (`aca3a86`) |
 | 0.4 Mbit/s on `greedy-flow-first` | The exit saw 80 ms on its link and none on a few destination sockets, so each drain ended early at a lower rate | No single-segment probes during a long delay (`6ee1427`) |
-| Write waits of up to 7.9 s on 5 to 8 of 6,500 relays, when 55,000 streams opened in a second | Fast relays stayed at 2-4.6 Mbit/s while late packets read as a queue. It was 1.0 s at `ebb2dc1`; the decay and the denser single-segment probes are the suspects | Without a capacity, pace at least 2.4 kB/s for each waiting flow (`5729218`) |
 
 ## Tried and dropped
 
@@ -101,6 +100,9 @@ it were not removed one by one in real runs.
 
 ## Still open
 
+- When 55,000 streams opened in a second, 5 to 8 of 6,500 relays had write waits of over 1 s, up to 7.9 s. They were fast
+  relays that stayed at 2-4.6 Mbit/s. The longest wait was 1.0 s at `ebb2dc1`, so the decay of an unused estimate and the
+  denser single-segment probes are the suspects. A minimum rate for each waiting flow (`5729218`) was reverted (`23bd376`).
 - On a host whose timers are 3 ms or more late, `saturated-path` misses its latency and goodput targets, as it did before.
 - `greedy-flow-first` usually misses 35%, and `relay-downlink` is worse than before and close to its bound.
 - One of five `route-change` runs had a bulk gap of 1.18 s without a write wait. We did not trace it.
