@@ -145,6 +145,11 @@ list, keep delisted relays for an hour, and download early after a miss.
 
 ## Still open
 
+- A relay that has never saturated its uplink has no bandwidth limit. It admitted 1,000 circuits on 10 Mbit/s, and
+  when all woke the slowest waited 1.9 s. We considered a self-test with padding once the circuits outgrow the proven
+  rate, and did not build it: one slow peer could make an idle gigabit relay refuse circuits, with no traffic to correct it.
+- The refusal p99 of `handshake-backlog` was 5.9 to 35 ms in seven runs on a busy machine, and over 10 ms in the last four.
+  We did not separate the machine from the code.
 - On a 2 Mbit/s middle, a burst that builds all its circuits at once adds 230-290 ms to another
   client's p99. Their first cells are low-rate traffic too, and only the number of circuits is
   limited, not the rate at which they start.
@@ -156,3 +161,6 @@ list, keep delisted relays for an hour, and download early after a miss.
 No target found a defect. First runs, of 2 minutes each: `frame` 1.9 million inputs, `message` 3.3,
 `onion` 2.1, `directory` 2.2, `proxy` 1.8, `handshake` 0.28 and `tls` 0.09; `data_path` ran 55,371 in
 10 minutes. It starts threads and two TLS sessions per input, so it deserves the longest runs.
+
+After the changes to heartbeats, `Create`, `Extend` and connection refusals, every target ran for 2 minutes again, and
+`tls` and `data_path` for 5 more, without a finding.
