@@ -42,6 +42,22 @@ Added latency can flatter Finchway too. One change raised the idle p99 from 69 t
 p99 of a run fell to 0.7 ms, below its added p50. The tables therefore also give the loaded p99 over the
 bare path.
 
+After the second series, 23bd376 removed a rule that affects only relays with hundreds of waiting circuits,
+and we ran those six scenarios again. The new runs replace the old ones whichever way they came out. The old
+added p99, in ms:
+
+| Scenario, at 588cb62 | cubic | bbr |
+|---|---|---|
+| `saturated-path-200` | 7, 22, 6 | 11, 14, 8 |
+| `cross-traffic-300` | 10, 45†, 8 | 22, 14, 11 |
+| `cross-traffic-300-pinned` | 11, 17†, 14† | 10, 9†, 15† |
+| `typing-1000` | 8, 11, 64† | 12, 20, 7 |
+| `typing-burst` | 32, 42, 40† | 31, 18, 38 |
+| `typing-churn` | 8, 17, 8 | 24, 8, 26 |
+
+In one valid run of `cross-traffic-300-pinned`, refusals took 46 ms at p99. All six new runs of that scenario
+are invalid because the load generator was 12-69 ms late; we have not traced that.
+
 ## Starting a private Tor network
 
 | Attempt | Result |
@@ -70,3 +86,9 @@ The second series drew new seeds, 900 to 909, and ran each six times. Four misse
 the worst run added 103 ms, where seed 101 had added up to 5.5 s. In every one of these misses the
 longest sampled queue is a relay's downlink: 25-74 ms at p99, against at most 28 ms in any uplink. A relay
 still has no estimate of its downlink, and paces what it invites by the rate of its uplink.
+
+One run of seed 909 broke the progress promise, with a pause of 5.0 s. We ran that seed 108 more times,
+and five runs had a pause of 1.6-3.9 s. All five were at the one exit of three whose server is 48 ms away,
+on a stream that had been fast and then slowed down. We suspect that the stream's shrunken receive buffer
+drops a segment, and that the server's retransmission timer backs off while the buffer drains. The exit's
+kernel does count such drops when streams slow down, but we have not tied one to a pause.
