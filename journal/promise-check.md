@@ -178,7 +178,7 @@ repeated on 5431a46 and 10f48e1.
 
 One of the 12 failures was the harness's own. Five servers recorded an end of file because a concurrent
 send had consumed `ECONNRESET`. After a real FIN, Linux would have reported `EPIPE`, so the rule now
-distinguishes the two. Nobody else has reviewed that change. A race in the harness's setup also kept one
+distinguishes the two. The third check reviewed that change. A race in the harness's setup also kept one
 scenario from running on 5431a46.
 
 Still not checked: packet loss, IPv6, overload of handshakes or the CPU, the refusal delay,
@@ -199,3 +199,72 @@ Still not checked: packet loss, IPv6, overload of handshakes or the CPU, the ref
 | d611606, d53089b, 9bd5f18 | No bound changes, but the measurement does. After d53089b the router's CPU time no longer counts as the relay's, so earlier figures are not comparable |
 | 600ed56, c6f15aa | New scenarios with relaxed targets: no gap bound for late downloads, admitted ones included; no latency bound in `lossy-path`, and 100 ms in `short-fifo` |
 | Others | Add tests or follow the wire format. The cut test of 9588f94 is skipped where `pidfd_getfd` is denied |
+
+## Third check
+
+A third model that had written none of the code ran all 31 scenarios with a new seed and the same limits
+and workloads, on eight shared cores, six timed scenarios at a time. It ran them once on 5729218, and once
+on 9e0cffe, after finding 19 had led to the revert of that commit.
+
+| | 5729218 | 9e0cffe |
+|---|---|---|
+| Checks passed / failed / invalid | 557 / 2 / 0 | 556 / 3 / 0 |
+| Faults, connections, bytes | 443, 15,851, 12 GB | 444, 16,160, 16 GB |
+| P1; no repeated request, false end of file, hang or crash | Held | Held |
+| P2: no acknowledged byte lost; teardown within 5 s | Held; 45 of 45 | Held; 45 of 45 |
+| P2: slowest resume after a kill or SIGTERM / a pause or cut | 0.95 / 4.64 s | 0.67 / 4.65 s |
+| P3 over the whole path: periods missed | 2 of 34 | 3 of 34 |
+| P4: longest gap | 0.77 s | 0.86 s |
+| P5: admitted of 1,000 opens. The rest got reply 1, and another client was served | 62 to 119 | 61 to 119 |
+| Resets across faults, the resume window, replies, isolation, guards, authorities, RSS, logs | Held | Held |
+
+Every failed check was P3. These are all of them, as the worst class's added p99 in ms:
+
+| Period | 5729218 | 9e0cffe | What the record shows |
+|---|--:|--:|---|
+| 1,000 opens at a full 20 Mbit/s exit | **51** | 22 | Sampled FIFOs were at most 5 ms, and the exit's own mean delay 0.2 ms. The cores were about 85% busy and the generator 6 ms late, which suggests the host |
+| From 1 s after a client's 2 s pause, four workers | **64** | **53** | Only the period's first 14 kB bursts were slow. They were sent just as their streams' backlog from the pause cleared (finding 14) |
+| From 1 s after a guard's 2 s pause, bottleneck on its host | 12 | **83** | All classes had spikes for 5 s. The guard's own mean delay was under 2 ms and its sampled FIFO under 10 ms, which points to its kernel, as in finding 8. Not confirmed |
+| Stopped readers continue, with segmentation offload | 24 | **54** | Finding 21 |
+
+Finding 13 remains: beside stopped readers, chat had a round-trip p99 of 161 to 348 ms. Findings 10 (31 and
+43 ms) and 18 did not recur. [Destination windows](destination-windows.md) explains 18.
+
+### Downloads that start on cold relays
+
+Reading 5729218 suggested a case that no scenario had: 300 open circuits start downloads at once on relays
+that have never been loaded. Ranges cover three runs, or two in the last pair of rows. Each pair ran side by
+side. The parent commit, 5b7846c, has the same daemon as 9e0cffe.
+
+| Uplink, workers | Commit | Added p99 in the first 10 s, ms | In the next 20 s, ms | Longest gap, s | Drops at the exit's FIFO |
+|---|---|--:|--:|--:|--:|
+| 10 Mbit/s, four | 5b7846c | 117-201 | 15-35 | 0.59-0.91 | 0 |
+| | 5729218 | 1,193-1,752 | 885-1,373 | 2.44-4.31 | 859-989 |
+| 4 Mbit/s, one | 5b7846c | 286-388 | 54-165 | 1.09-1.21 | 0 |
+| | 5729218 | 1,144-1,241 | 406-1,088 | 1.12-2.47 | 236-536 |
+| 10 Mbit/s, one | 5b7846c | 119-123 | 20-29 | 0.55-0.88 | 0 |
+| | 5729218 | 200-221 | 25-77 | 0.82-0.88 | 0 |
+
+| | Finding | State |
+|---|---|---|
+| 19 | 5729218 overflowed a cold relay's FIFO. Its minimum rate also applied during a drain, and it multiplied one worker's flow count by the worker count. Its test had no link, and the 31 scenarios did not show it | Reverted by 23bd376 |
+| 20 | Without that commit, P3 is still missed in the first 10 s, in all eight runs. At 4 Mbit/s a cold relay admits all 300 circuits, twice the limit of a measured uplink, and then also misses P4, and P3 in the next 20 s | Open |
+| 21 | When stopped readers continued, a 30 Mbit/s exit's estimate jumped from 4 to 161 Mbit/s and its FIFO held 215 kB, or 57 ms. The estimate peaked at 40 to 161 Mbit/s in the four runs whose path to the server bypasses the bottleneck, as on a LAN, and at 31 in the two others. Uploads on that path are the probable cause | Open |
+
+The second check's list of omissions still applies.
+
+### Test changes from 10f48e1 to f80ce14
+
+| Commit | Verdict |
+|---|---|
+| The harness's end-of-file rule | As strict. On plain sockets, a send after a reset failed with `EPIPE` if a FIN had arrived, and otherwise with `ECONNRESET`, after which `recv` returned 0. The rule excuses only the second case |
+| 31a2005 | As strict while an outage's start is dated correctly: every circuit that existed then, or was completed within 5 s, needs a teardown. It is stricter for outages of 5 to 6 s. But the exemption no longer depends on the outage's end and also covers kills, which never heal. If two outages merge into one record, or a start is over 5 s early, it hides missing teardowns. No test covers the rule |
+| caa2154 | As strict: it assigns faults to the right flow, and changes no rule |
+| d636643 | Same bounds, lighter load: emulated peers mark bodies over 20 KiB as bulk. That is the daemon's burst size, but they mark from the first cell |
+| 31efd4d | Same bounds, lighter load: emulated circuits no longer all close at the end of the loaded phase. Earlier busy-relay figures are not comparable |
+| 059315b | Stricter: `busy-exit` has the default memory limit instead of 1 GiB, and a property gains an assertion |
+| 3baa624 | The record layer's tests leave with its code. Slightly weaker in one assertion: a refused server may fail with any error, not only an alert, as before 8f6459a |
+| d73f5f6, 2367b3d, b43955c | Follow new rules, and are as exact. One loss test has longer loss; the pacer test's debt falls from 20 to 15 kB with the overdraft |
+| 1c86957, ca8f9f9 | New scenarios. `greedy-flow-first` has no latency bound, which is a stated limit of P3 |
+| 23bd376 | Removes only the test of the reverted commit |
+| Others | Add tests. No existing simulation bound changes |
