@@ -108,7 +108,18 @@ Two stalls turned up after that:
 - A shrunken window of 8 to 18 kB was below the segment size of a server on loopback, which then waited for its persist
   timer. 11 of 200 restarted readers stalled for over 10 s. With `TCP_MAXSEG` at 1,460 the longest gap is 0.49 s.
 - A 5 Mbit/s exit still dropped one segment in 55 s. We reset the size after each arrival, which locked the buffer just
-  when the rest of a burst came. A shrunken buffer is now unlocked at once.
+  when the rest of a burst came. Unlocking a shrunken buffer at once was only half a fix: 5 of 108 runs of random scenario 909
+  still stalled a transfer for 1.6 to 3.9 s.
+
+Shrinking makes overflows routine, and any lock that an arrival triggers meets the rest of that burst. We counted drops under 30
+churning downloads from a server 48 ms away, in about a minute per run:
+
+| Lock | Runs | Overflows | Drops | Runs with a gap over 1 s |
+|---|--:|--:|--:|--:|
+| During each read, which also sets the size | 9 | 15,700 | 25 | 2 |
+| Only for an instant, if there is a backlog | 8 | 10,000 | 3 | 1 |
+| Also skipped after new arrivals | 8 | 13,800 | 6 | 0 |
+| **Never with a backlog; a timer sets the size** | 12 | 26,500 | 0 | 0 |
 
 ## The same drop at the application
 

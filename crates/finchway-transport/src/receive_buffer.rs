@@ -69,6 +69,12 @@ pub(crate) fn read_buffered_byte_count(socket: &TcpStream) -> usize {
     rustix::io::ioctl_fionread(socket).unwrap_or(0) as usize
 }
 
+/// Neither call fails on a kernel that can unlock a buffer.
+fn resize_buffer(socket: &TcpStream, window_bytes: usize) {
+    let _ = SockRef::from(socket).set_recv_buffer_size(window_bytes);
+    let _ = set_receive_buffer_lock(socket, false);
+}
+
 pub(crate) struct ReceiveBuffer {
     window_bytes: usize,
     min_window_bytes: usize,
@@ -90,7 +96,10 @@ impl ReceiveBuffer {
             // An older kernel keeps autotuning.
             (Err(_), _) => MAX_WINDOW_BYTES,
             (Ok(()), Pacing::Paced) => MIN_WINDOW_BYTES,
-            (Ok(()), Pacing::Unpaced) => UNPACED_WINDOW_BYTES,
+            (Ok(()), Pacing::Unpaced) => {
+                resize_buffer(socket, UNPACED_WINDOW_BYTES);
+                UNPACED_WINDOW_BYTES
+            }
         };
         // Linux reserves about half of a buffer for its overhead.
         let window_bytes = SockRef::from(socket).recv_buffer_size().unwrap_or(0) / 2;
@@ -112,18 +121,25 @@ impl ReceiveBuffer {
         self.window_bytes.saturating_sub(INITIAL_WINDOW_BYTES)
     }
 
-    /// Call before reading: the kernel autotunes a buffer when it is read.
+    /// Call before reading: the kernel autotunes a buffer when it is read. One that holds a backlog
+    /// may overflow at any moment, and stays unlocked.
     pub fn lock_size(&self, socket: &TcpStream) {
-        // These calls fail only on a kernel that keeps autotuning.
-        let _ = match self.window_bytes {
-            ..=UNPACED_WINDOW_BYTES => {
-                SockRef::from(socket).set_recv_buffer_size(self.window_bytes)
-            }
-            _ => set_receive_buffer_lock(socket, true),
+        if self.unread_bytes == 0 {
+            // This fails only on a kernel that keeps autotuning.
+            let _ = set_receive_buffer_lock(socket, true);
+        }
+    }
+
+    /// Shrinks a backlogged buffer to the window. That locks it briefly, so call this from a timer:
+    /// reads coincide with arrivals.
+    pub fn trim_size(&self, socket: &TcpStream) {
+        let is_too_large = || {
+            SockRef::from(socket)
+                .recv_buffer_size()
+                .is_ok_and(|size| size > 2 * self.window_bytes)
         };
-        // A shrunken buffer overflows often, and is read too slowly for autotuning.
-        if self.window_bytes < INITIAL_WINDOW_BYTES {
-            self.unlock_size(socket);
+        if self.unread_bytes > 0 && self.window_bytes <= UNPACED_WINDOW_BYTES && is_too_large() {
+            resize_buffer(socket, self.window_bytes);
         }
     }
 
@@ -251,7 +267,8 @@ mod tests {
         assert_eq!(buffer.window_bytes, 400_000);
 
         buffer.record_read(6_000, now + Duration::from_secs(60));
-        buffer.lock_size(&socket);
+        buffer.count_arrivals(100_000);
+        buffer.trim_size(&socket);
         assert_eq!(read_buffer_size(&socket), 2 * 6_000);
     }
 }

@@ -332,6 +332,9 @@ impl Worker {
         {
             connection.enable_keepalive();
         }
+        if let Some(connection) = &stream.connection {
+            connection.trim_receive_buffer();
+        }
         stream.sender.release_idle_resources(now);
         stream.receiver.release_idle_resources();
         match &mut stream.side {

@@ -114,6 +114,10 @@ impl Connection {
                 .is_ok();
     }
 
+    pub fn trim_receive_buffer(&self) {
+        self.receive_buffer.trim_size(&self.socket);
+    }
+
     pub fn close_gracefully(self) {
         // If this fails the socket is already broken, and closing it is all that is left.
         let _ = SockRef::from(&self.socket).set_linger(None);
