@@ -3,8 +3,9 @@
 **Problem.** A middle relay with 3,000 links and 25,000 circuits should fill 1 Gbit/s on 0.7 core. The
 first run needed a whole core for half of that.
 
-**Outcome.** One worker fills 90-96% of the link on 1.04 cores, about 0.3 of which is the emulated
-network. The target is missed. Unless stated otherwise, figures are from 8 AMD EPYC vCPUs.
+**Outcome.** The changes below fill 90-96% of the link on 1.04 cores, about 0.3 of which is the emulated
+network. [busy-relay-cpu.md](busy-relay-cpu.md) and [memory-after-bursts.md](memory-after-bursts.md)
+continue from there. Unless stated otherwise, figures are from 8 AMD EPYC vCPUs.
 
 ## Measuring it
 
@@ -114,7 +115,7 @@ Alternating runs on one 32-vCPU machine, three each. Other work landed between t
 
 The higher RSS probably comes from credit windows that now cover a stall; we did not isolate it.
 
-## Open
+## Open at `651f319`
 
 - Added p99 is 14 ms, not 10 (it was 8-10 in one series whose idle p99 was higher). The distribution
   has a second peak one link RTT above the first, with 2% of the exchanges. We expected four segments of each
