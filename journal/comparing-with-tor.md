@@ -89,6 +89,15 @@ still has no estimate of its downlink, and paces what it invites by the rate of 
 
 One run of seed 909 broke the progress promise, with a pause of 5.0 s. We ran that seed 108 more times,
 and five runs had a pause of 1.6-3.9 s. All five were at the one exit of three whose server is 48 ms away,
-on a stream that had been fast and then slowed down. We suspect that the stream's shrunken receive buffer
-drops a segment, and that the server's retransmission timer backs off while the buffer drains. The exit's
-kernel does count such drops when streams slow down, but we have not tied one to a pause.
+on a stream that had been fast and then slowed down. Its shrunken receive buffer had probably dropped
+segments: in a similar scenario, the server's sockets showed 20-36 lost segments behind a closed window,
+and a timeout that had backed off to 2.1 s. With b4c8f18, no pause in 96 runs exceeded 0.75 s.
+
+That fix has a cost, which we saw only because we ran four scenarios again. The new runs are in the tables.
+
+| Added p99, ms | Before b4c8f18 | After |
+|---|---|---|
+| `exit-downlink` | 52, 45, 57, 52, 55, 51 | 134, 108, 65, 131, 146, 53 |
+| Seed 900 | 70, 66†, 44, 62, 75, 78 | 90, 73, 105, 137, 130, 92 |
+| `saturated-path` | 10, 6, 10, 11, 7, 35† | 17, 6, 9, 8, 19, 11 |
+| `typing-burst` | 27, 31, 40, 27, 29, 22 | 23, 14, 34, 21, 26, 29 |
