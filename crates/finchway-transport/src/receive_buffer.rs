@@ -44,6 +44,9 @@ const READ_DELAY: Duration = Duration::from_millis(1);
 /// With four round trips, the time constant with which a backlogged stream loses a surplus window.
 const SHRINK_TIME_CONSTANT: Duration = Duration::from_millis(750);
 
+/// A peer uses up a window that it was offered within this many round trips.
+const OVERCOMMIT_ROUND_TRIPS: u32 = 6;
+
 /// The kernel's buffer for each direction of a stream's socket, outside `max_queue_memory`.
 /// Unread bytes beyond it are charged to the stream.
 pub(crate) const KERNEL_BUFFER_BYTES: usize = 256 * 1024;
@@ -86,6 +89,8 @@ pub(crate) struct ReceiveBuffer {
     /// Bytes read, decayed with `round_trip` as time constant.
     recently_read_bytes: f32,
     last_read_at: Instant,
+    /// Until then the peer may send more than the trimmed buffer holds.
+    overcommitted_until: Instant,
     /// Bytes in the buffer that are already counted as arrived.
     unread_bytes: usize,
 }
@@ -112,6 +117,7 @@ impl ReceiveBuffer {
             round_trip: min_rtt + READ_DELAY,
             recently_read_bytes: 0.0,
             last_read_at: now,
+            overcommitted_until: now,
             unread_bytes: 0,
         }
     }
@@ -121,10 +127,11 @@ impl ReceiveBuffer {
         self.window_bytes.saturating_sub(INITIAL_WINDOW_BYTES)
     }
 
-    /// Call before reading: the kernel autotunes a buffer when it is read. One that holds a backlog
-    /// may overflow at any moment, and stays unlocked.
-    pub fn lock_size(&self, socket: &TcpStream) {
-        if self.unread_bytes == 0 {
+    /// Call before reading: the kernel autotunes a buffer when it is read. A backlog that is read
+    /// slowly, or was just trimmed, may overflow at any moment, and stays unlocked.
+    pub fn lock_size(&self, socket: &TcpStream, now: Instant) {
+        let is_read_fast = self.needed_bytes > INITIAL_WINDOW_BYTES.max(self.window_bytes * 3 / 4);
+        if self.unread_bytes == 0 || (is_read_fast && now >= self.overcommitted_until) {
             // This fails only on a kernel that keeps autotuning.
             let _ = set_receive_buffer_lock(socket, true);
         }
@@ -132,7 +139,7 @@ impl ReceiveBuffer {
 
     /// Shrinks a backlogged buffer to the window. That locks it briefly, so call this from a timer:
     /// reads coincide with arrivals.
-    pub fn trim_size(&self, socket: &TcpStream) {
+    pub fn trim_size(&mut self, socket: &TcpStream, now: Instant) {
         let is_too_large = || {
             SockRef::from(socket)
                 .recv_buffer_size()
@@ -140,6 +147,7 @@ impl ReceiveBuffer {
         };
         if self.unread_bytes > 0 && self.window_bytes <= UNPACED_WINDOW_BYTES && is_too_large() {
             resize_buffer(socket, self.window_bytes);
+            self.overcommitted_until = now + OVERCOMMIT_ROUND_TRIPS * self.round_trip;
         }
     }
 
@@ -245,7 +253,8 @@ mod tests {
     async fn reads_under_the_lock_do_not_enlarge_the_buffer() {
         let (socket, mut server) = connect_pair().await;
         std::thread::spawn(move || server.write_all(&[0; 1 << 20]).unwrap());
-        ReceiveBuffer::new(&socket, Pacing::Paced, Instant::now()).lock_size(&socket);
+        ReceiveBuffer::new(&socket, Pacing::Paced, Instant::now())
+            .lock_size(&socket, Instant::now());
         assert_eq!((&socket).read_to_end(&mut Vec::new()).unwrap(), 1 << 20);
         assert_eq!(read_buffer_size(&socket), 2 * INITIAL_WINDOW_BYTES);
     }
@@ -268,7 +277,7 @@ mod tests {
 
         buffer.record_read(6_000, now + Duration::from_secs(60));
         buffer.count_arrivals(100_000);
-        buffer.trim_size(&socket);
+        buffer.trim_size(&socket, now);
         assert_eq!(read_buffer_size(&socket), 2 * 6_000);
     }
 }

@@ -332,8 +332,8 @@ impl Worker {
         {
             connection.enable_keepalive();
         }
-        if let Some(connection) = &stream.connection {
-            connection.trim_receive_buffer();
+        if let Some(connection) = &mut stream.connection {
+            connection.trim_receive_buffer(now);
         }
         stream.sender.release_idle_resources(now);
         stream.receiver.release_idle_resources();

@@ -117,7 +117,7 @@ impl Worker {
         let mut is_due =
             sender.get_unsent_bytes() < READ_THRESHOLD || get_budget(Invitation::Refill) > Some(0);
         if is_due && connection.is_readable {
-            connection.receive_buffer.lock_size(&connection.socket);
+            connection.receive_buffer.lock_size(&connection.socket, now);
             while is_due
                 && let Some(size) =
                     compute_read_size(sender, max_size, self.memory.get_spare_bytes())
