@@ -93,7 +93,8 @@ on a stream that had been fast and then slowed down. Its shrunken receive buffer
 segments: in a similar scenario, the server's sockets showed 20-36 lost segments behind a closed window,
 and a timeout that had backed off to 2.1 s. With b4c8f18, no pause in 96 runs exceeded 0.75 s.
 
-That fix has a cost, which we saw only because we ran four scenarios again. The new runs are in the tables.
+That fix has a cost, which we saw only because we ran four scenarios again.
+[Destination windows](destination-windows.md) has its correction.
 
 | Added p99, ms | Before b4c8f18 | After |
 |---|---|---|

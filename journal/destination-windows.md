@@ -119,7 +119,14 @@ churning downloads from a server 48 ms away, in about a minute per run:
 | During each read, which also sets the size | 9 | 15,700 | 25 | 2 |
 | Only for an instant, if there is a backlog | 8 | 10,000 | 3 | 1 |
 | Also skipped after new arrivals | 8 | 13,800 | 6 | 0 |
-| **Never with a backlog; a timer sets the size** | 12 | 26,500 | 0 | 0 |
+| Never with a backlog; a timer sets the size (`b4c8f18`) | 12 | 26,500 | 0 | 0 |
+| The same, but also during fast reads | 12 | 18,100 | 9 | 2 |
+| **The same, except for six round trips after a resize** (`00f2344`) | 12 | 20,900 | 0 | 0 |
+
+`b4c8f18` let the kernel autotune every fast stream. `exit-downlink` went from 45-57 to 53-146 ms, and `busy-exit` refused most new
+circuits for lack of memory. We had one warning before we committed it, a run at 84 ms, and blamed the late delay line. With
+`00f2344`, `exit-downlink` adds 38-57 ms. `busy-exit` still refused part of its bursts in both runs, which were invalid; it had
+refused none before these changes.
 
 ## The same drop at the application
 
