@@ -253,7 +253,39 @@ side. The parent commit, 5b7846c, has the same daemon as 9e0cffe.
 
 The second check's list of omissions still applies.
 
-### Test changes from 10f48e1 to f80ce14
+### After two changes to receive buffers
+
+All 31 scenarios ran once more on each, with the same seed. The last run had 16 cores: four for the untimed
+scenarios, and twelve for nine timed ones at a time.
+
+| | b4c8f18 | 00f2344 |
+|---|---|---|
+| Checks passed / failed / invalid | 554 / 5 / 0 | 555 / 4 / 0 |
+| Faults, connections, bytes | 442, 16,261, 24 GB | 441, 15,787, 11 GB |
+| P1; no acknowledged byte lost; no repeated request, false end of file or crash | Held | Held |
+| Every connection ends | Held | All but one: finding 22 |
+| P2: teardown within 5 s | 45 of 45 | 45 of 45 |
+| P2: slowest resume after a kill or SIGTERM / a pause or cut | 0.74 / 4.80 s | 0.88 / 4.82 s |
+| P3 over the whole path: periods missed | 5 of 34 | 3 of 34 |
+| P4: longest gap | 0.63 s | 0.90 s |
+| P5: admitted of 1,000 opens | 61 to 119 | 61 to 122 |
+| Finding 20, in six and three further runs: added p99 in the first 10 s | 106-308 ms | 121-295 ms |
+| The longest gap in those runs | 1.25 s at 4 Mbit/s | 1.12 s at 10 Mbit/s |
+
+On b4c8f18, one P3 miss followed a middle's pause (54 ms). The other four had the bottleneck on the relay's
+host: 66 to 119 ms, including 82 ms in the steady period. In most slow seconds that we traced, the guard
+estimated 10.2 to 10.5 Mbit/s on its 10 Mbit/s link and its FIFO stood near 10 kB. So finding 8 has probably
+returned intermittently: that scenario missed 0, 1, 4 and 0 periods in the four runs.
+
+On 00f2344, the misses were 57 ms during the flood at 4 Mbit/s (finding 10), 71 ms for the first burst after a
+guard's pause (finding 14), and 59 ms when stopped readers continued (finding 21: an estimate of 55 Mbit/s and
+209 kB in the FIFO).
+
+| | Finding | State |
+|---|---|---|
+| 22 | A server that had half-closed never learned of its client's reset, although no daemon kept the stream. An exit's output was cut 50 ms after that reset. The probable cause is that the cut dropped the exit's RST, which TCP does not retransmit; the record does not name the stream's exit | Open. A direct connection has the same limit, but `docs/failure.md` says without exception that a reset crosses a fault |
+
+### Test changes from 10f48e1 to 00f2344
 
 | Commit | Verdict |
 |---|---|
@@ -267,4 +299,5 @@ The second check's list of omissions still applies.
 | d73f5f6, 2367b3d, b43955c | Follow new rules, and are as exact. One loss test has longer loss; the pacer test's debt falls from 20 to 15 kB with the overdraft |
 | 1c86957, ca8f9f9 | New scenarios. `greedy-flow-first` has no latency bound, which is a stated limit of P3 |
 | 23bd376 | Removes only the test of the reverted commit |
+| b4c8f18, 00f2344 | As strict: the same assertions through the new functions. Neither fix adds a test |
 | Others | Add tests. No existing simulation bound changes |
