@@ -21,4 +21,4 @@ pub use link::{CircuitAcceptor, Link};
 pub use stream::{Pacing, PendingStream, Stream, StreamEvent};
 
 /// A value that the data path drops when the link, circuit or stream that it was given for closes.
-pub type Permit = Box<dyn Send + Sync + Sync>;
+pub type Permit = Box<dyn Send + Sync>;

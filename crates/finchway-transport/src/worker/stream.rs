@@ -326,13 +326,11 @@ impl Worker {
         if stream.sender.get_buffered_bytes() + stream.receiver.get_undelivered_bytes() == 0 {
             stream.last_progress_at = now;
         }
-        // Not earlier, or the answer to a probe would reset a stream that still has data to deliver.
-        if stream.sender.is_finished()
-            && let Some(connection) = &mut stream.connection
-        {
-            connection.enable_keepalive();
-        }
         if let Some(connection) = &mut stream.connection {
+            // Not earlier, or the answer to a probe would reset a stream that still has data to deliver.
+            if stream.sender.is_finished() {
+                connection.enable_keepalive();
+            }
             connection.trim_receive_buffer(now);
         }
         stream.sender.release_idle_resources(now);
