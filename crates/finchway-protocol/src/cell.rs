@@ -2,6 +2,8 @@
 
 use std::ops::{Deref, DerefMut};
 
+use smallvec::SmallVec;
+
 use crate::ProtocolError;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,7 +20,7 @@ impl CellSize {
         }
     }
 
-    fn from_bytes(length: usize) -> Result<Self, ProtocolError> {
+    pub fn from_bytes(length: usize) -> Result<Self, ProtocolError> {
         [Self::Small, Self::Large]
             .into_iter()
             .find(|size| size.to_bytes() == length)
@@ -26,20 +28,19 @@ impl CellSize {
     }
 }
 
-/// A buffer of one [`CellSize`].
-///
-/// There is no pool: reused buffers stay scattered over the pages of a past burst, and the allocator
-/// can then release none of those.
-pub struct Cell(Box<[u8]>);
+/// An inline buffer of one [`CellSize`], in which the end of a circuit builds or opens a cell.
+pub struct Cell(SmallVec<[u8; CellSize::Large.to_bytes()]>);
 
 impl Cell {
+    #[inline]
     pub fn zeroed(size: CellSize) -> Self {
-        Self(vec![0; size.to_bytes()].into())
+        Self(SmallVec::from_buf_and_len([0; _], size.to_bytes()))
     }
 
+    #[inline]
     pub fn copy_from(bytes: &[u8]) -> Result<Self, ProtocolError> {
         CellSize::from_bytes(bytes.len())?;
-        Ok(Self(bytes.into()))
+        Ok(Self(SmallVec::from_slice(bytes)))
     }
 }
 

@@ -99,6 +99,25 @@ impl<'a> Frame<'a> {
         }
     }
 
+    /// Removes the first frame from `input` if it is a cell that differs from this one only in its
+    /// contents, and returns those.
+    pub fn decode_similar_cell(&self, input: &mut &'a [u8]) -> Option<&'a [u8]> {
+        let split_cell = |frame: &Self| match *frame {
+            Self::Cell {
+                circuit_id,
+                is_backlogged,
+                cell,
+            } => Some(((circuit_id, is_backlogged, cell.len()), cell)),
+            _ => None,
+        };
+        let mut remainder = *input;
+        let (header, cell) = split_cell(&Self::decode(&mut remainder).ok()??)?;
+        (header == split_cell(self)?.0).then(|| {
+            *input = remainder;
+            cell
+        })
+    }
+
     pub fn get_circuit_id(&self) -> Option<CircuitId> {
         match *self {
             Self::Heartbeat { .. } => None,

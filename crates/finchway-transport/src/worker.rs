@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `sockets` | epoll registration and retry timers |
 //! | `link` | Reading frames, queueing control frames, liveness |
-//! | `channel`, `grants` | Queues, credit and onion layers of open circuits |
+//! | `channel`, `cell_queue`, `grants` | Queues, credit and onion layers of open circuits |
 //! | `setup`, `teardown` | The start and the end of a channel |
 //! | `multiplexer` | Streams into cells and back, where a circuit ends |
 //! | `stream_state`, `stream`, `stream_io` | A stream, its life cycle, and its socket |
@@ -16,6 +16,7 @@
 //! | `write_path` | What is written next |
 //! | `maintenance` | The timer and the memory limit |
 
+mod cell_queue;
 mod channel;
 mod client_end;
 mod far_end;
@@ -44,7 +45,8 @@ use mio::{Events, Poll, event::Event};
 
 pub(crate) use self::client_end::ClientEnd;
 use self::{
-    channel::{Channel, QueuedCell},
+    cell_queue::CellBatch,
+    channel::Channel,
     link::LinkState,
     maintenance::MaintenanceTimer,
     sockets::{SocketOwner, Sockets},
@@ -69,13 +71,13 @@ const MAX_EVENTS_PER_ITERATION: usize = 1024;
 /// How long events accumulate while a fast uplink is full.
 const EVENT_BATCH_DURATION: Duration = Duration::from_micros(500);
 
-/// Work for a worker from another thread. The two per-cell commands need no allocation.
+/// Work for a worker from another thread. The two frequent commands are not boxed.
 pub(crate) enum Command {
     Call(Box<dyn FnOnce(&mut Worker) + Send>),
-    /// A cell for the channel's queue, from the circuit's other channel.
+    /// Cells for the channel's queue, from the circuit's other channel.
     Forward {
         key: Key,
-        cell: QueuedCell,
+        batch: CellBatch,
         is_backlogged: bool,
     },
     /// The circuit's other channel has written bytes that this channel had received.
@@ -210,9 +212,9 @@ impl Worker {
             Command::Call(call) => call(self),
             Command::Forward {
                 key,
-                cell,
+                batch,
                 is_backlogged,
-            } => self.enqueue_cell(key, cell, is_backlogged),
+            } => self.enqueue_cells(key, batch, is_backlogged),
             Command::Drained {
                 key,
                 byte_count,

@@ -203,3 +203,27 @@ proptest! {
         prop_assert_eq!(Message::decode(&mut &payload[..length]), Err(ProtocolError::MalformedMessage));
     }
 }
+
+#[test]
+fn only_a_complete_cell_with_the_same_header_is_similar() {
+    let create_cell = |circuit_id, is_backlogged, cell| Frame::Cell {
+        circuit_id: CircuitId(circuit_id),
+        is_backlogged,
+        cell,
+    };
+    let first_frame = create_cell(1, true, &[1; 512]);
+    for (next_frame, missing_bytes, expected_cell) in [
+        (create_cell(1, true, &[2; 512]), 0, Some(&[2; 512][..])),
+        (create_cell(1, true, &[2; 512]), 1, None),
+        (create_cell(3, true, &[2; 512]), 0, None),
+        (create_cell(1, false, &[2; 512]), 0, None),
+        (create_cell(1, true, &[2; 2048]), 0, None),
+        (Frame::Heartbeat { elapsed_ms: 1 }, 0, None),
+    ] {
+        let mut buffer = [0; MAX_FRAME_SIZE];
+        let length = next_frame.encode(&mut buffer) - missing_bytes;
+        let mut input = &buffer[..length];
+        assert_eq!(first_frame.decode_similar_cell(&mut input), expected_cell);
+        assert_eq!(input.len(), expected_cell.map_or(length, |_| 0));
+    }
+}

@@ -1,7 +1,7 @@
 //! A channel: the queue, credit and onion layers of one circuit on one link.
 
 use std::{
-    collections::VecDeque,
+    iter,
     time::{Duration, Instant},
 };
 
@@ -14,16 +14,20 @@ use finchway_protocol::{
     reason::TeardownReason,
 };
 use finchway_scheduler::priority::{Backlog, FlowId, Source};
+use smallvec::SmallVec;
 
 use super::{
-    Command, Worker, grants::LOW_RATE_WAIT, multiplexer::Multiplexer, setup::ReplySender,
+    Command, Worker,
+    cell_queue::{CellBatch, CellQueue, MAX_BATCH_CELL_COUNT},
+    grants::LOW_RATE_WAIT,
+    multiplexer::Multiplexer,
+    setup::ReplySender,
     teardown::Origin,
 };
 use crate::{
     Permit,
     history::{CellDigests, ChannelName, Direction, Event},
     memory::{Charge, MemoryAccount},
-    prefetch::prefetch_value,
     shared::Address,
     table::Key,
 };
@@ -63,39 +67,6 @@ pub(super) enum Role {
     Forwarding(Address),
 }
 
-pub(crate) struct QueuedCell {
-    pub(super) cell: Cell,
-    pub(super) arrived_at: Instant,
-    /// The cell used credit of the circuit's other channel.
-    pub(super) is_forwarded: bool,
-}
-
-#[derive(Default)]
-pub(super) struct CellQueue {
-    cells: VecDeque<QueuedCell>,
-    byte_count: usize,
-}
-
-impl CellQueue {
-    pub fn get_oldest_arrival(&self) -> Option<Instant> {
-        self.cells.front().map(|queued| queued.arrived_at)
-    }
-
-    fn push_cell(&mut self, queued: QueuedCell) {
-        self.byte_count += queued.cell.len();
-        self.cells.push_back(queued);
-    }
-
-    fn pop_cell(&mut self) -> Option<QueuedCell> {
-        let queued = self.cells.pop_front()?;
-        self.byte_count -= queued.cell.len();
-        if let Some(next) = self.cells.front() {
-            prefetch_value(&*next.cell);
-        }
-        Some(queued)
-    }
-}
-
 impl Channel {
     pub fn get_circuit_id(&self) -> CircuitId {
         CircuitId(self.name.circuit)
@@ -109,8 +80,8 @@ impl Channel {
     }
 
     fn get_backlog(&self) -> Backlog {
-        let next_cell_bytes = match (self.queue.cells.front(), &self.role) {
-            (Some(queued), _) => queued.cell.len(),
+        let next_cell_bytes = match (self.queue.peek_cell(), &self.role) {
+            (Some((cell, _)), _) => cell.len(),
             (None, Role::End(multiplexer)) if multiplexer.has_messages() => {
                 CellSize::Large.to_bytes()
             }
@@ -124,17 +95,19 @@ impl Channel {
     }
 
     pub fn update_charge(&mut self, memory: &mut MemoryAccount, now: Instant) {
-        let used = self.queue.byte_count + self.queue.cells.capacity() * size_of::<QueuedCell>();
+        let used = self.queue.get_allocated_bytes();
         let reserved = self.window.get_reserved_bytes(now);
         memory.replace_charge(&mut self.charge, Charge { used, reserved });
     }
 }
 
 impl Worker {
-    pub(super) fn handle_channel_frame(
+    /// A cell takes the rest of its batch from `following_frames`.
+    pub(super) fn handle_channel_frame<'a>(
         &mut self,
         key: Key,
-        frame: Frame<'_>,
+        frame: Frame<'a>,
+        following_frames: &mut &'a [u8],
     ) -> Result<(), ProtocolError> {
         self.channels.prefetch_entry(key);
         match frame {
@@ -142,7 +115,14 @@ impl Worker {
                 cell,
                 is_backlogged,
                 ..
-            } => self.handle_cell(key, cell, is_backlogged)?,
+            } => {
+                let following_cells = iter::from_fn(|| frame.decode_similar_cell(following_frames));
+                let cells: SmallVec<[_; MAX_BATCH_CELL_COUNT]> = iter::once(cell)
+                    .chain(following_cells)
+                    .take(MAX_BATCH_CELL_COUNT)
+                    .collect();
+                self.handle_cells(key, &cells, is_backlogged)?;
+            }
             Frame::Credit { byte_count, .. } => self.handle_credit(key, byte_count),
             Frame::ReturnCredit { byte_count, .. } => {
                 self.channels[key].window.record_returned(byte_count)?;
@@ -161,18 +141,18 @@ impl Worker {
         Ok(())
     }
 
-    pub(super) fn enqueue_cell(&mut self, key: Key, queued: QueuedCell, is_backlogged: bool) {
+    pub(super) fn enqueue_cells(&mut self, key: Key, batch: CellBatch, is_backlogged: bool) {
         self.channels.prefetch_entry(key);
         let Some(channel) = self.channels.get_mut(key) else {
             return;
         };
         self.scheduler.record_arrival(
             channel.flow,
-            queued.cell.len(),
+            batch.get_byte_count(),
             Source::from_hop(is_backlogged),
             self.now,
         );
-        channel.queue.push_cell(queued);
+        channel.queue.push_batch(batch);
         channel.update_charge(&mut self.memory, self.now);
         self.schedule_channel(key);
     }
@@ -202,25 +182,30 @@ impl Worker {
         let wait = self.scheduler.get_wait(flow, now);
         let (mut length, mut forwarded_bytes) = (0, 0);
         while length < limit && self.channels[key].get_backlog() == Backlog::Ready {
-            let (cell, delay) = match self.channels[key].queue.pop_cell() {
-                Some(queued) => {
-                    forwarded_bytes += usize::from(queued.is_forwarded) * queued.cell.len();
-                    (queued.cell, now - queued.arrived_at)
-                }
-                None => match self.build_stream_cell(key, quantum) {
-                    Some(cell) => (cell, wait),
-                    None => continue,
-                },
+            let circuit_id = self.channels[key].get_circuit_id();
+            let mut encode_cell = |cell: &[u8]| {
+                let frame = Frame::Cell {
+                    circuit_id,
+                    is_backlogged,
+                    cell,
+                };
+                let end = length + frame.encode(&mut output[length..]);
+                end - cell.len()..end
             };
-            let channel = &mut self.channels[key];
-            let frame = Frame::Cell {
-                circuit_id: channel.get_circuit_id(),
-                is_backlogged,
-                cell: &cell,
+            let queue = &mut self.channels[key].queue;
+            let (range, delay) = if let Some((cell, batch)) = queue.peek_cell() {
+                forwarded_bytes += usize::from(batch.is_forwarded) * cell.len();
+                let encoded = (encode_cell(cell), now - batch.arrived_at);
+                queue.remove_cell();
+                encoded
+            } else if let Some(cell) = &self.build_stream_cell(key, quantum) {
+                (encode_cell(cell), wait)
+            } else {
+                continue;
             };
-            let end = length + frame.encode(&mut output[length..]);
             // A queued cell has left the cache, and a copy fetches it faster than the cipher does.
-            let cell = &mut output[end - cell.len()..end];
+            let (channel, end) = (&mut self.channels[key], range.end);
+            let cell = &mut output[range];
             if let Err(error) = channel.onion.seal_cell(cell) {
                 self.reject_circuit_input(key, error);
                 return length;
@@ -274,7 +259,7 @@ impl Worker {
         if channel.get_backlog() != Backlog::Empty {
             return channel.update_charge(&mut self.memory, self.now);
         }
-        channel.queue.cells.shrink_to_fit();
+        channel.queue.release_capacity();
         channel.update_charge(&mut self.memory, self.now);
         let is_abandoned = match &channel.role {
             Role::Requested(reply) => reply.is_closed(),
@@ -295,40 +280,44 @@ impl Worker {
         }
     }
 
-    fn handle_cell(
+    fn handle_cells(
         &mut self,
         key: Key,
-        bytes: &[u8],
+        cells: &[&[u8]],
         is_backlogged: bool,
     ) -> Result<(), ProtocolError> {
         let channel = &mut self.channels[key];
-        let mut cell = Cell::copy_from(bytes)?;
-        channel.window.record_received(bytes.len())?;
-        self.history.record_cell(
-            channel.name,
-            Direction::Received,
-            &mut channel.digests,
-            bytes,
-        );
-        let Role::Forwarding(Address { worker, key }) = channel.role else {
-            let payload = channel.onion.open_cell(&mut cell)?;
-            // Stream windows are backed by memory, so the end of a circuit always drains it.
-            self.record_drained(key, bytes.len(), Duration::ZERO);
-            return self.handle_payload(key, payload, is_backlogged);
-        };
-        if channel.is_inbound {
-            channel.onion.open_cell(&mut cell)?;
+        let byte_count = cells.iter().map(|cell| cell.len()).sum();
+        channel.window.record_received(byte_count)?;
+        for cell in cells {
+            self.history.record_cell(
+                channel.name,
+                Direction::Received,
+                &mut channel.digests,
+                cell,
+            );
         }
-        let cell = QueuedCell {
-            cell,
-            arrived_at: self.now,
-            is_forwarded: true,
+        let Role::Forwarding(Address { worker, key }) = channel.role else {
+            // Stream windows are backed by memory, so the end of a circuit always drains it.
+            self.record_drained(key, byte_count, Duration::ZERO);
+            for cell in cells {
+                let mut cell = Cell::copy_from(cell)?;
+                let payload = self.channels[key].onion.open_cell(&mut cell)?;
+                self.handle_payload(key, payload, is_backlogged)?;
+            }
+            return Ok(());
         };
+        let mut batch = CellBatch::new(cells, true, self.now)?;
+        if channel.is_inbound {
+            for cell in batch.iter_mut() {
+                channel.onion.open_cell(cell)?;
+            }
+        }
         self.send_command(
             worker,
             Command::Forward {
                 key,
-                cell,
+                batch,
                 is_backlogged,
             },
         );

@@ -351,7 +351,7 @@ impl Worker {
                 _ => {
                     let channels = &self.links[key].channels;
                     if let Some(&channel) = frame.get_circuit_id().and_then(|id| channels.get(&id))
-                        && let Err(error) = self.handle_channel_frame(channel, frame)
+                        && let Err(error) = self.handle_channel_frame(channel, frame, &mut input)
                     {
                         self.reject_circuit_input(channel, error);
                     }

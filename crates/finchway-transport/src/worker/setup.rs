@@ -17,7 +17,8 @@ use tokio::sync::oneshot;
 
 use super::{
     FlowOwner, Worker,
-    channel::{Channel, QueuedCell, Role},
+    cell_queue::CellBatch,
+    channel::{Channel, Role},
     multiplexer::Multiplexer,
     teardown::Origin,
 };
@@ -132,15 +133,8 @@ impl Worker {
             PayloadWriter::new(&mut cell[..channel.onion.get_payload_size(CellSize::Small)]);
         let is_appended = writer.append_message(&Message::Control(message));
         assert!(is_appended, "every control message fits a small cell");
-        self.enqueue_cell(
-            key,
-            QueuedCell {
-                cell,
-                arrived_at: self.now,
-                is_forwarded: false,
-            },
-            false,
-        );
+        let batch = CellBatch::new(&[&cell], false, self.now).expect("a cell has a valid length");
+        self.enqueue_cells(key, batch, false);
     }
 
     pub(super) fn handle_create(
