@@ -3,6 +3,7 @@
 //! The encoding is postcard's, so the order of variants and fields is part of the wire format.
 
 use serde::{Deserialize, Serialize};
+use strum::VariantArray;
 
 use crate::{
     ProtocolError,
@@ -12,7 +13,7 @@ use crate::{
     reason::RefusalReason,
 };
 
-/// The largest frame: a large cell with its type, circuit identifier, flag and length.
+/// The largest frame: a large cell with its type, circuit identifier, demand and length.
 pub const MAX_FRAME_SIZE: usize = CellSize::Large.to_bytes() + 9;
 
 /// Names a circuit on one link.
@@ -21,6 +22,19 @@ pub const MAX_FRAME_SIZE: usize = CellSize::Large.to_bytes() + 9;
 /// are never reused, so a late frame of a closed circuit cannot reach a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CircuitId(pub u32);
+
+/// How much the origin of a cell offers. Later hops cannot observe that: behind a bottleneck a
+/// download arrives as slowly as a chat, and after a resume it is as new as a page load.
+///
+/// A higher value only lowers the cell's priority. Each hop also measures the circuit itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, VariantArray)]
+pub enum Demand {
+    Low,
+    /// More than a low rate.
+    Backlogged,
+    /// Backlogged for longer than a page load takes.
+    Sustained,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CreateRequest {
@@ -38,9 +52,7 @@ pub enum Frame<'a> {
     Heartbeat { elapsed_ms: u32 },
     Cell {
         circuit_id: CircuitId,
-        /// The data's origin offers more than a low rate. Behind a bottleneck a download may arrive
-        /// slowly, and only this flag distinguishes it from an interactive circuit.
-        is_backlogged: bool,
+        demand: Demand,
         #[serde(with = "serde_bytes")]
         cell: &'a [u8],
     },
@@ -105,9 +117,9 @@ impl<'a> Frame<'a> {
         let split_cell = |frame: &Self| match *frame {
             Self::Cell {
                 circuit_id,
-                is_backlogged,
+                demand,
                 cell,
-            } => Some(((circuit_id, is_backlogged, cell.len()), cell)),
+            } => Some(((circuit_id, demand, cell.len()), cell)),
             _ => None,
         };
         let mut remainder = *input;

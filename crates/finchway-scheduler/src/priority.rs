@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use activity::Activity;
 pub use activity::{LOW_RATE_BYTES_PER_SECOND, Source};
+use finchway_protocol::frame::Demand;
 use floor::ProgressFloor;
 use share::ShareLimit;
 use slab::Slab;
@@ -304,9 +305,9 @@ impl<T: Copy> Scheduler<T> {
         )
     }
 
-    /// Returns whether the flow's origin offers more than a low rate; see [`Source`].
-    pub fn is_backlogged(&self, id: FlowId, now: Instant) -> bool {
-        self.flows[id.0].activity.is_backlogged(self.to_micros(now))
+    /// Returns the demand to declare to the next hop.
+    pub fn get_demand(&self, id: FlowId, now: Instant) -> Demand {
+        self.flows[id.0].activity.get_demand(self.to_micros(now))
     }
 
     pub fn is_bulk(&self, id: FlowId, now: Instant) -> bool {

@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use finchway_protocol::frame::Demand;
 use finchway_scheduler::{
     SchedulerKind, Urgency,
     priority::{Backlog, FlowId, Scheduler, Source},
@@ -178,7 +179,7 @@ fn a_new_circuit_ranks_between_interactive_and_bulk_for_three_cells() {
     let mut scheduler = Scheduler::new(SchedulerKind::Paced, now);
     let id = scheduler.add_circuit_flow(0, ());
     let urgencies = [(); 4].map(|()| {
-        scheduler.record_arrival(id, CELL_SIZE, Source::Hop, now);
+        scheduler.record_arrival(id, CELL_SIZE, Source::Declared(Demand::Low), now);
         scheduler.mark_ready(id, now);
         let (_, urgency) = scheduler.select_socket().unwrap();
         scheduler.record_service(id, CELL_SIZE, Backlog::Empty, now);
@@ -186,6 +187,24 @@ fn a_new_circuit_ranks_between_interactive_and_bulk_for_three_cells() {
     });
     assert_eq!(urgencies[..3], [Urgency::Floor; 3]);
     assert_eq!(urgencies[3], Urgency::Interactive);
+}
+
+#[test]
+fn a_resumed_backlog_overtakes_resumed_downloads() {
+    let mut uplink = Uplink::new(SchedulerKind::Paced, 1_250_000, 3);
+    for index in 1..=12 {
+        uplink.enqueue_cells(index, ENDLESS_CELL_COUNT);
+        let (id, source) = (uplink.flows[&index].id, Source::Declared(Demand::Sustained));
+        uplink.scheduler.record_arrival(id, 0, source, uplink.now);
+        assert_eq!(
+            uplink.scheduler.get_demand(id, uplink.now),
+            Demand::Sustained
+        );
+    }
+    // These cells take 82 ms of the uplink, and over a second at an equal share.
+    uplink.enqueue_cells(0, 200);
+    uplink.run_for(Duration::from_millis(160), 0..0);
+    assert_eq!(uplink.flows[&0].queued_cell_count, 0);
 }
 
 #[test]

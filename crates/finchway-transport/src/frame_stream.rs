@@ -6,7 +6,7 @@ use std::{io, time::Instant};
 
 use finchway_protocol::{
     cell::{Cell, CellSize},
-    frame::{CircuitId, Frame, MAX_FRAME_SIZE},
+    frame::{CircuitId, Demand, Frame, MAX_FRAME_SIZE},
     liveness::HeartbeatSender,
     message::{Message, PayloadWriter},
     onion::Onion,
@@ -50,7 +50,7 @@ impl FrameStream {
     pub fn queue_cell(&mut self, circuit_id: CircuitId, cell: &[u8]) {
         self.queue_frame(&Frame::Cell {
             circuit_id,
-            is_backlogged: false,
+            demand: Demand::Low,
             cell,
         });
     }

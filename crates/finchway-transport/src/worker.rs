@@ -40,6 +40,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use finchway_protocol::frame::Demand;
 use finchway_scheduler::{priority::Scheduler, shards::Shard};
 use mio::{Events, Poll, event::Event};
 
@@ -78,7 +79,7 @@ pub(crate) enum Command {
     Forward {
         key: Key,
         batch: CellBatch,
-        is_backlogged: bool,
+        demand: Demand,
     },
     /// The circuit's other channel has written bytes that this channel had received.
     Drained {
@@ -210,11 +211,7 @@ impl Worker {
     fn handle_command(&mut self, command: Command) {
         match command {
             Command::Call(call) => call(self),
-            Command::Forward {
-                key,
-                batch,
-                is_backlogged,
-            } => self.enqueue_cells(key, batch, is_backlogged),
+            Command::Forward { key, batch, demand } => self.enqueue_cells(key, batch, demand),
             Command::Drained {
                 key,
                 byte_count,

@@ -2,7 +2,7 @@
 
 use finchway_protocol::{
     ProtocolError,
-    frame::{CircuitId, CreateRequest, Frame, MAX_FRAME_SIZE},
+    frame::{CircuitId, CreateRequest, Demand, Frame, MAX_FRAME_SIZE},
     identity::Identity,
     message::{
         ControlMessage, MAX_HOST_LENGTH, Message, OpenRequest, PayloadWriter, ResumePoint,
@@ -39,13 +39,15 @@ fn generate_frame() -> impl Strategy<Value = Frame<'static>> {
             let generate_report = || vec(any::<u8>(), 0..66).prop_map(SealedReport);
             prop_oneof![
                 any::<u32>().prop_map(|elapsed_ms| Frame::Heartbeat { elapsed_ms }),
-                (any::<bool>(), generate_slice(select(&[512, 2048][..]))).prop_map(
-                    move |(is_backlogged, cell)| Frame::Cell {
+                (
+                    select(Demand::VARIANTS),
+                    generate_slice(select(&[512, 2048][..]))
+                )
+                    .prop_map(move |(demand, cell)| Frame::Cell {
                         circuit_id,
-                        is_backlogged,
+                        demand,
                         cell
-                    }
-                ),
+                    }),
                 any::<u32>().prop_map(move |byte_count| Frame::Credit {
                     circuit_id,
                     byte_count
@@ -206,18 +208,22 @@ proptest! {
 
 #[test]
 fn only_a_complete_cell_with_the_same_header_is_similar() {
-    let create_cell = |circuit_id, is_backlogged, cell| Frame::Cell {
+    let create_cell = |circuit_id, demand, cell| Frame::Cell {
         circuit_id: CircuitId(circuit_id),
-        is_backlogged,
+        demand,
         cell,
     };
-    let first_frame = create_cell(1, true, &[1; 512]);
+    let first_frame = create_cell(1, Demand::Backlogged, &[1; 512]);
     for (next_frame, missing_bytes, expected_cell) in [
-        (create_cell(1, true, &[2; 512]), 0, Some(&[2; 512][..])),
-        (create_cell(1, true, &[2; 512]), 1, None),
-        (create_cell(3, true, &[2; 512]), 0, None),
-        (create_cell(1, false, &[2; 512]), 0, None),
-        (create_cell(1, true, &[2; 2048]), 0, None),
+        (
+            create_cell(1, Demand::Backlogged, &[2; 512]),
+            0,
+            Some(&[2; 512][..]),
+        ),
+        (create_cell(1, Demand::Backlogged, &[2; 512]), 1, None),
+        (create_cell(3, Demand::Backlogged, &[2; 512]), 0, None),
+        (create_cell(1, Demand::Low, &[2; 512]), 0, None),
+        (create_cell(1, Demand::Backlogged, &[2; 2048]), 0, None),
         (Frame::Heartbeat { elapsed_ms: 1 }, 0, None),
     ] {
         let mut buffer = [0; MAX_FRAME_SIZE];

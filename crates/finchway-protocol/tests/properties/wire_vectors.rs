@@ -5,7 +5,7 @@
 
 use finchway_protocol::{
     cell::CellSize,
-    frame::{CircuitId, CreateRequest, Frame},
+    frame::{CircuitId, CreateRequest, Demand, Frame},
     identity::Identity,
     message::{
         ControlMessage, Message, OpenRequest, PayloadWriter, ResumePoint, StreamId, StreamMessage,
@@ -54,7 +54,7 @@ fn frames_match_their_vectors() {
         (
             Frame::Cell {
                 circuit_id,
-                is_backlogged: true,
+                demand: Demand::Backlogged,
                 cell: &[0xab; 512],
             },
             "01 ac02 01 8004 ab*512",

@@ -1,5 +1,7 @@
 //! Classifies a flow by its recent behaviour. `journal/priority.md` explains the constants.
 
+use finchway_protocol::frame::Demand;
+
 use super::{Micros, ShareLimit};
 
 /// 256 kbit/s with a quarter of slack, because earlier hops compress a flow's timing.
@@ -23,6 +25,8 @@ const STANDING_DURATION: Micros = 100_000;
 const SHORT_TRANSFER_DURATION: Micros = 2_000_000;
 const COST_DOUBLING_DURATION: Micros = 125_000;
 const MAX_COST_SHIFT: u64 = 8;
+const SUSTAINED_DURATION: Micros =
+    SHORT_TRANSFER_DURATION + MAX_COST_SHIFT * COST_DOUBLING_DURATION;
 const MAX_BULK_DURATION: Micros = 5_000_000;
 
 /// This much of a transfer has that weight even if short transfers exceed their share.
@@ -43,20 +47,8 @@ pub enum Source {
     /// This node, which therefore sees the offered rate. Above the low-rate bound the flow is
     /// *backlogged*, and stays so until its queue empties, however slowly it is served.
     Local,
-    /// A previous hop, without the backlogged flag.
-    Hop,
-    /// An origin, here or before a previous hop, that is known to be backlogged.
-    Backlogged,
-}
-
-impl Source {
-    pub fn from_hop(is_backlogged: bool) -> Self {
-        if is_backlogged {
-            Self::Backlogged
-        } else {
-            Self::Hop
-        }
-    }
+    /// An origin whose demand is known, from the previous hop or from the state of a stream.
+    Declared(Demand),
 }
 
 #[derive(Debug, Default)]
@@ -97,9 +89,11 @@ impl Activity {
                 drain_time > self.drain_time
                     || (is_large_burst && !large_bursts.admit_bytes(byte_count, now))
             }
-            Source::Hop => false,
-            Source::Backlogged => true,
+            Source::Declared(demand) => demand != Demand::Low,
         };
+        if source == Source::Declared(Demand::Sustained) {
+            self.bulk_duration = self.bulk_duration.max(SUSTAINED_DURATION);
+        }
         if is_backlogged {
             self.bulk_until = now + BULK_HOLD;
         }
@@ -128,7 +122,17 @@ impl Activity {
         self.is_backlogged(now) || self.service_drain_time > now + BURST_DURATION
     }
 
-    pub fn is_backlogged(&self, now: Micros) -> bool {
+    pub fn get_demand(&self, now: Micros) -> Demand {
+        if !self.is_backlogged(now) {
+            Demand::Low
+        } else if self.bulk_duration < SUSTAINED_DURATION {
+            Demand::Backlogged
+        } else {
+            Demand::Sustained
+        }
+    }
+
+    fn is_backlogged(&self, now: Micros) -> bool {
         self.has_bulk_backlog || now < self.bulk_until
     }
 

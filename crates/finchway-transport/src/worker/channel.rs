@@ -9,7 +9,7 @@ use finchway_protocol::{
     ProtocolError,
     cell::{Cell, CellSize},
     credit::{ReceiveWindow, SendCredit},
-    frame::{CircuitId, Frame},
+    frame::{CircuitId, Demand, Frame},
     onion::Onion,
     reason::TeardownReason,
 };
@@ -111,17 +111,13 @@ impl Worker {
     ) -> Result<(), ProtocolError> {
         self.channels.prefetch_entry(key);
         match frame {
-            Frame::Cell {
-                cell,
-                is_backlogged,
-                ..
-            } => {
+            Frame::Cell { cell, demand, .. } => {
                 let following_cells = iter::from_fn(|| frame.decode_similar_cell(following_frames));
                 let cells: SmallVec<[_; MAX_BATCH_CELL_COUNT]> = iter::once(cell)
                     .chain(following_cells)
                     .take(MAX_BATCH_CELL_COUNT)
                     .collect();
-                self.handle_cells(key, &cells, is_backlogged)?;
+                self.handle_cells(key, &cells, demand)?;
             }
             Frame::Credit { byte_count, .. } => self.handle_credit(key, byte_count),
             Frame::ReturnCredit { byte_count, .. } => {
@@ -141,7 +137,7 @@ impl Worker {
         Ok(())
     }
 
-    pub(super) fn enqueue_cells(&mut self, key: Key, batch: CellBatch, is_backlogged: bool) {
+    pub(super) fn enqueue_cells(&mut self, key: Key, batch: CellBatch, demand: Demand) {
         self.channels.prefetch_entry(key);
         let Some(channel) = self.channels.get_mut(key) else {
             return;
@@ -149,7 +145,7 @@ impl Worker {
         self.scheduler.record_arrival(
             channel.flow,
             batch.get_byte_count(),
-            Source::from_hop(is_backlogged),
+            Source::Declared(demand),
             self.now,
         );
         channel.queue.push_batch(batch);
@@ -177,7 +173,7 @@ impl Worker {
     ) -> usize {
         self.channels.prefetch_entry(key);
         let (now, flow) = (self.now, self.channels[key].flow);
-        let is_backlogged = self.scheduler.is_backlogged(flow, now);
+        let demand = self.scheduler.get_demand(flow, now);
         let is_bulk = self.scheduler.is_bulk(flow, now);
         let wait = self.scheduler.get_wait(flow, now);
         let (mut length, mut forwarded_bytes) = (0, 0);
@@ -186,7 +182,7 @@ impl Worker {
             let mut encode_cell = |cell: &[u8]| {
                 let frame = Frame::Cell {
                     circuit_id,
-                    is_backlogged,
+                    demand,
                     cell,
                 };
                 let end = length + frame.encode(&mut output[length..]);
@@ -284,7 +280,7 @@ impl Worker {
         &mut self,
         key: Key,
         cells: &[&[u8]],
-        is_backlogged: bool,
+        demand: Demand,
     ) -> Result<(), ProtocolError> {
         let channel = &mut self.channels[key];
         let byte_count = cells.iter().map(|cell| cell.len()).sum();
@@ -303,7 +299,7 @@ impl Worker {
             for cell in cells {
                 let mut cell = Cell::copy_from(cell)?;
                 let payload = self.channels[key].onion.open_cell(&mut cell)?;
-                self.handle_payload(key, payload, is_backlogged)?;
+                self.handle_payload(key, payload, demand)?;
             }
             return Ok(());
         };
@@ -313,14 +309,7 @@ impl Worker {
                 channel.onion.open_cell(cell)?;
             }
         }
-        self.send_command(
-            worker,
-            Command::Forward {
-                key,
-                batch,
-                is_backlogged,
-            },
-        );
+        self.send_command(worker, Command::Forward { key, batch, demand });
         Ok(())
     }
 

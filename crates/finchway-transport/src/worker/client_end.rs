@@ -9,12 +9,12 @@ use std::{
 
 use finchway_protocol::{
     ProtocolError,
+    frame::Demand,
     identity::Identity,
     message::{OpenRequest, ResumePoint, StreamId, StreamMessage, StreamToken, Target},
     reason::ResetReason,
     stream::UPLOAD_WINDOW,
 };
-use finchway_scheduler::priority::Source;
 use tokio::sync::mpsc;
 
 use super::{
@@ -110,7 +110,7 @@ impl ClientEnd {
     pub(super) fn check_message(
         &mut self,
         message: &StreamMessage<'_>,
-        is_backlogged: bool,
+        demand: Demand,
     ) -> Result<(), ProtocolError> {
         match (message, self.is_awaiting_confirmation) {
             (StreamMessage::Reset(_), _) => {}
@@ -118,7 +118,9 @@ impl ClientEnd {
             (StreamMessage::Opened(_), false) | (_, true) => {
                 return Err(ProtocolError::Unexpected("this stream message"));
             }
-            (StreamMessage::Data(data), _) if is_backlogged => self.bulk.new_bytes += data.len(),
+            (StreamMessage::Data(data), _) if demand != Demand::Low => {
+                self.bulk.new_bytes += data.len()
+            }
             _ => {}
         }
         Ok(())
@@ -192,17 +194,10 @@ impl Worker {
         ) else {
             return Err(ProtocolError::Unexpected("a confirmation from the client"));
         };
-        if attachment.is_awaiting_resume_point {
+        let is_resume = mem::take(&mut attachment.is_awaiting_resume_point);
+        let channel = attachment.channel;
+        if is_resume {
             stream.sender.rewind_to(resume_point)?;
-            attachment.is_awaiting_resume_point = false;
-            self.statistics.resume_count += 1;
-            let flow = self.channels[attachment.channel].flow;
-            self.scheduler.record_arrival(
-                flow,
-                stream.sender.get_unsent_bytes(),
-                Source::Local,
-                self.now,
-            );
         }
         if let Some((_, success_reply)) = client.request.take() {
             connection.write_reply(&success_reply, self.now);
@@ -210,6 +205,10 @@ impl Worker {
         client.send_event(StreamEvent::Opened);
         stream.detached_since = None;
         stream.record_change(&mut self.history, StreamChange::Opened);
+        if is_resume {
+            self.statistics.resume_count += 1;
+            self.record_initial_backlog(key, channel);
+        }
         Ok(())
     }
 

@@ -10,7 +10,7 @@ use std::{
 
 use finchway_protocol::{
     ProtocolError,
-    frame::{CircuitId, Frame},
+    frame::{CircuitId, Demand, Frame},
     liveness::{HEARTBEAT_TIMEOUT, HeartbeatSender, PeerLiveness},
     reason::TeardownReason,
 };
@@ -221,7 +221,7 @@ impl Worker {
         self.scheduler.record_arrival(
             link.control_flow,
             length / scale.max(1) as usize,
-            Source::Hop,
+            Source::Declared(Demand::Low),
             self.now,
         );
         self.scheduler.mark_ready(link.control_flow, self.now);

@@ -11,6 +11,7 @@ use std::{
 use finchway_protocol::{
     ProtocolError,
     cell::{Cell, CellSize},
+    frame::Demand,
     identity::Identity,
     message::{Message, PayloadWriter, StreamId, StreamMessage},
     reason::ResetReason,
@@ -119,7 +120,7 @@ impl Worker {
         &mut self,
         key: Key,
         mut payload: &[u8],
-        is_backlogged: bool,
+        demand: Demand,
     ) -> Result<(), ProtocolError> {
         let is_inbound = self.channels[key].is_inbound;
         while let Some(message) = Message::decode(&mut payload)?
@@ -138,7 +139,7 @@ impl Worker {
                 // A message for an unknown stream crossed its close or its move, and is ignored.
                 Message::Stream(id, message) => {
                     if let Some(&stream) = multiplexer.streams.get(&id) {
-                        self.handle_stream_message(stream, message, is_backlogged)?;
+                        self.handle_stream_message(stream, message, demand)?;
                     }
                 }
             }
@@ -159,7 +160,7 @@ impl Worker {
         let channel = &mut self.channels[key];
         let mut cell = Cell::zeroed(size);
         let mut writer = PayloadWriter::new(&mut cell[..channel.onion.get_payload_size(size)]);
-        let is_bulk = self.scheduler.is_backlogged(channel.flow, self.now);
+        let demand = self.scheduler.get_demand(channel.flow, self.now);
         let multiplexer = channel.get_multiplexer()?;
         multiplexer.last_used_at = self.now;
         while let Some(&(id, reason)) = multiplexer.resets.front()
@@ -176,7 +177,7 @@ impl Worker {
                 .get_multiplexer(key)
                 .and_then(|end| end.ready_streams.pop_front())
             {
-                self.write_stream_messages(stream, &mut writer, is_bulk);
+                self.write_stream_messages(stream, &mut writer, demand);
             }
         }
         self.get_multiplexer(key)?

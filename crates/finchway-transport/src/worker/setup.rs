@@ -6,7 +6,7 @@ use finchway_protocol::{
     ProtocolError,
     cell::{Cell, CellSize},
     credit::{CIRCUIT_WINDOW, ReceiveWindow, SendCredit},
-    frame::{CircuitId, CreateRequest, Frame},
+    frame::{CircuitId, CreateRequest, Demand, Frame},
     handshake::{HandshakeReply, HopKeys},
     identity::Identity,
     message::{ControlMessage, Message, PayloadWriter},
@@ -134,7 +134,7 @@ impl Worker {
         let is_appended = writer.append_message(&Message::Control(message));
         assert!(is_appended, "every control message fits a small cell");
         let batch = CellBatch::new(&[&cell], false, self.now).expect("a cell has a valid length");
-        self.enqueue_cells(key, batch, false);
+        self.enqueue_cells(key, batch, Demand::Low);
     }
 
     pub(super) fn handle_create(

@@ -4,6 +4,7 @@ use std::{mem, sync::Arc};
 
 use finchway_protocol::{
     ProtocolError,
+    frame::Demand,
     message::{PayloadWriter, StreamId, StreamMessage, StreamToken},
     reason::ResetReason,
     stream::{ACKNOWLEDGEMENT_DELAY, ACKNOWLEDGEMENT_THRESHOLD, RESUME_WINDOW},
@@ -147,22 +148,29 @@ impl Worker {
             is_reset: false,
             is_ready: false,
         });
-        let channel = &self.channels[channel];
-        // A resume request is a single cell, and must not wait as bulk behind its own backlog.
-        if !is_awaiting_resume_point {
-            self.scheduler.record_arrival(
-                channel.flow,
-                stream.sender.get_unsent_bytes(),
-                Source::Local,
-                self.now,
-            );
-        }
         let change = StreamChange::Attached {
-            channel: channel.name,
+            channel: self.channels[channel].name,
             epoch: stream.epoch,
         };
         stream.record_change(&mut self.history, change);
+        // A resume request is a single cell, and must not wait as bulk behind its own backlog.
+        if !is_awaiting_resume_point {
+            self.record_initial_backlog(key, channel);
+        }
         self.update_stream(key);
+    }
+
+    /// Reports the data that the stream brings to `channel`. A long transfer stays one, so that it
+    /// does not compete with the backlog of the interactive streams that resume with it.
+    pub(super) fn record_initial_backlog(&mut self, key: Key, channel: Key) {
+        let stream = &self.streams[key];
+        let byte_count = stream.sender.get_unsent_bytes();
+        let source = match stream.sent_demand {
+            Demand::Sustained if byte_count > 0 => Source::Declared(Demand::Sustained),
+            _ => Source::Local,
+        };
+        self.scheduler
+            .record_arrival(self.channels[channel].flow, byte_count, source, self.now);
     }
 
     pub(super) fn detach_stream(&mut self, key: Key) -> Option<Attachment> {
@@ -197,11 +205,11 @@ impl Worker {
         &mut self,
         key: Key,
         message: StreamMessage<'_>,
-        is_backlogged: bool,
+        demand: Demand,
     ) -> Result<(), ProtocolError> {
         let stream = &mut *self.streams[key];
         match &mut stream.side {
-            Side::Client(client) => client.check_message(&message, is_backlogged)?,
+            Side::Client(client) => client.check_message(&message, demand)?,
             Side::Far(far_end) => far_end.record_message(&message),
         }
         match message {
@@ -211,7 +219,7 @@ impl Worker {
                     self.scheduler.record_arrival(
                         flow,
                         data.len(),
-                        Source::from_hop(is_backlogged),
+                        Source::Declared(demand),
                         self.now,
                     );
                 }
@@ -229,8 +237,12 @@ impl Worker {
                     && let Some(attachment) = &stream.attachment
                 {
                     let flow = self.channels[attachment.channel].flow;
-                    self.scheduler
-                        .record_arrival(flow, 0, Source::Backlogged, self.now);
+                    self.scheduler.record_arrival(
+                        flow,
+                        0,
+                        Source::Declared(Demand::Backlogged),
+                        self.now,
+                    );
                 }
             }
             StreamMessage::ReturnCredit(byte_count) => {
@@ -252,19 +264,19 @@ impl Worker {
         &mut self,
         key: Key,
         writer: &mut PayloadWriter<'_>,
-        is_bulk: bool,
+        demand: Demand,
     ) {
         let stream = &mut *self.streams[key];
         let unsent_bytes = stream.sender.get_unsent_bytes();
         stream.write_messages(writer, self.now);
+        let byte_count = unsent_bytes - stream.sender.get_unsent_bytes();
+        if byte_count > 0 {
+            stream.sent_demand = demand;
+        }
         if let Side::Client(client) = &mut stream.side
             && stream.sender.get_sent_offset() > 0
         {
-            client.record_sent(
-                unsent_bytes - stream.sender.get_unsent_bytes(),
-                is_bulk,
-                self.now,
-            );
+            client.record_sent(byte_count, demand != Demand::Low, self.now);
         }
         self.update_stream(key);
     }

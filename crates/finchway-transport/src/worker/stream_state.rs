@@ -3,6 +3,7 @@
 use std::{mem, time::Instant};
 
 use finchway_protocol::{
+    frame::Demand,
     message::{Message, PayloadWriter, StreamId, StreamMessage, StreamToken},
     stream::{DOWNLOAD_WINDOW, StreamReceiver, StreamSender, UPLOAD_WINDOW},
 };
@@ -21,6 +22,8 @@ pub(super) struct StreamState {
     pub side: Side,
     pub sender: StreamSender,
     pub receiver: StreamReceiver,
+    /// The demand of the cell that carried the stream's latest data.
+    pub sent_demand: Demand,
     /// `None` while the far end is connecting.
     pub connection: Option<Connection>,
     pub attachment: Option<Attachment>,
@@ -76,6 +79,7 @@ impl StreamState {
             side,
             sender: StreamSender::new(send_window, now),
             receiver,
+            sent_demand: Demand::Low,
             connection: None,
             attachment: None,
             detached_since: Some(now),

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use finchway_protocol::cell::CellSize;
 use finchway_protocol::credit::{CIRCUIT_WINDOW, ReceiveWindow, SendCredit};
-use finchway_protocol::frame::{CircuitId, CreateRequest, Frame, MAX_FRAME_SIZE};
+use finchway_protocol::frame::{CircuitId, CreateRequest, Demand, Frame, MAX_FRAME_SIZE};
 use finchway_protocol::handshake::REPLY_SIZE;
 use finchway_protocol::liveness::HeartbeatSender;
 use finchway_transport::tcp_info::read_tcp_info;
@@ -89,7 +89,11 @@ impl Channel {
         self.credit.record_sent(cell.len(), now);
         output.push_frame(&Frame::Cell {
             circuit_id,
-            is_backlogged: self.end.is_bulk(),
+            demand: if self.end.is_bulk() {
+                Demand::Backlogged
+            } else {
+                Demand::Low
+            },
             cell: &cell,
         });
         Ok(true)
