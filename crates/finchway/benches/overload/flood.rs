@@ -1,6 +1,6 @@
 //! Floods the guard with circuit requests.
 
-use std::{collections::BTreeMap, io, time::Duration};
+use std::{collections::BTreeMap, hint, io, sync::LazyLock, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use finchway_protocol::{
@@ -9,8 +9,12 @@ use finchway_protocol::{
 };
 use finchway_testnet::monitor::read_cpu_time;
 use finchway_transport::{connection_refusal::ConnectionRefusal, frame_stream::FrameStream};
-use rustix::process::Signal;
+use rustix::{
+    process::{Pid, Signal},
+    thread::{sched_getaffinity, sched_setaffinity},
+};
 use tokio::{
+    runtime::{Builder, Runtime},
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
@@ -24,6 +28,25 @@ use crate::{
 const FLOOD_DURATION: Duration = Duration::from_secs(5);
 const SEND_INTERVAL: Duration = Duration::from_millis(2);
 
+/// The main thread generates and verifies the downloads, which would delay the reading of answers.
+static FLOOD_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let result = Builder::new_multi_thread()
+        .worker_threads(1)
+        .thread_name("flood")
+        .enable_all()
+        .build();
+    result.expect("cannot start the flood thread")
+});
+
+/// What takes the CPU away from the guard during a flood.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Interference {
+    /// The guard runs for only 5 ms in every 50, as on an overcommitted hypervisor.
+    Pauses,
+    /// Nine busy threads share the guard's CPUs.
+    BusyThreads,
+}
+
 #[derive(Clone, Copy)]
 pub struct Flood {
     /// Sets every relay's uplink, which the bystanders saturate.
@@ -35,8 +58,14 @@ pub struct Flood {
     pub typing_count: usize,
     /// Closes each circuit at once, so that only the rate of requests is too high.
     pub closes_circuits: bool,
-    /// Lets the guard run for only 5 ms in every 50, as an overcommitted host would.
-    pub pauses_guard: bool,
+    pub interference: Option<Interference>,
+}
+
+#[derive(Clone)]
+struct Exchange {
+    sent_at: Instant,
+    answer: &'static str,
+    latency: Duration,
 }
 
 impl Flood {
@@ -48,7 +77,7 @@ impl Flood {
             link_count: 8,
             typing_count: 5,
             closes_circuits: false,
-            pauses_guard: false,
+            interference: None,
         }
     }
 
@@ -60,8 +89,17 @@ impl Flood {
         let mut latencies = BTreeMap::<_, Durations>::new();
         for _ in 0..self.link_count {
             let started_at = Instant::now();
-            match network.connect_to_guard().await {
-                Ok(link) => senders.push(self.send_requests(link, create_request(network)?)),
+            match FLOOD_RUNTIME.spawn(network.connect_to_guard()).await? {
+                Ok(link) => {
+                    // Growing these during the flood would stop the reading of answers for 30 ms.
+                    let exchange = Exchange {
+                        sent_at: started_at,
+                        answer: "",
+                        latency: Duration::ZERO,
+                    };
+                    let exchanges = vec![exchange; (self.request_count / self.link_count) as usize];
+                    senders.push(self.send_requests(link, create_request(network)?, exchanges));
+                }
                 Err(error) => {
                     let ConnectionRefusal(reason) = error.downcast::<io::Error>()?.downcast()?;
                     latencies
@@ -72,16 +110,22 @@ impl Flood {
                 }
             }
         }
-        let senders: JoinSet<_> = senders.into_iter().collect();
+        let mut tasks = JoinSet::new();
+        for sender in senders {
+            tasks.spawn_on(sender, FLOOD_RUNTIME.handle());
+        }
         tokio::try_join!(
             bystanders.measure_service("during", FLOOD_DURATION),
-            self.pause_guard(network)
+            self.run_interference(network.manifest.relays[0].pid)
         )?;
-        for result in timeout(FLOOD_DURATION, senders.join_all())
+        for result in timeout(FLOOD_DURATION, tasks.join_all())
             .await
             .context("a request has no answer")?
         {
-            for (answer, latency) in result?.0 {
+            for Exchange {
+                answer, latency, ..
+            } in result?.0
+            {
                 latencies.entry(answer).or_default().0.push(latency);
             }
         }
@@ -91,21 +135,22 @@ impl Flood {
         network.print_memory()
     }
 
-    /// Returns each answer with its latency, and the link, so that its circuits stay open.
+    /// Fills in `exchanges`, and returns them with the link, so that its circuits stay open.
     async fn send_requests(
         self,
         mut link: FrameStream,
         request: CreateRequest,
-    ) -> Result<(Vec<(&'static str, Duration)>, FrameStream)> {
-        let request_count = self.request_count / self.link_count;
-        let spacing = FLOOD_DURATION / request_count;
+        mut exchanges: Vec<Exchange>,
+    ) -> Result<(Vec<Exchange>, FrameStream)> {
+        let spacing = FLOOD_DURATION / exchanges.len() as u32;
         let mut due_at = Instant::now() + spacing.mul_f64(rand::random());
-        let (mut send_times, mut answers, mut created_ids) = (Vec::new(), Vec::new(), Vec::new());
-        while answers.len() < request_count as usize {
+        let (mut sent_count, mut answer_count, mut created_ids) = (0, 0, Vec::new());
+        while answer_count < exchanges.len() {
             let now = Instant::now();
-            while due_at <= now && send_times.len() < request_count as usize {
-                queue_request(&mut link, send_times.len() as u32, &request);
-                send_times.push(now);
+            while due_at <= now && sent_count < exchanges.len() {
+                queue_request(&mut link, sent_count as u32, &request);
+                exchanges[sent_count].sent_at = now;
+                sent_count += 1;
                 due_at += spacing;
             }
             for circuit_id in created_ids.drain(..).filter(|_| self.closes_circuits) {
@@ -120,29 +165,56 @@ impl Flood {
                     }
                     _ => return None::<()>,
                 };
-                answers.push((
-                    answer,
-                    send_times[frame.get_circuit_id()?.0 as usize / 2].elapsed(),
-                ));
+                let exchange = &mut exchanges[frame.get_circuit_id()?.0 as usize / 2];
+                (exchange.answer, exchange.latency) = (answer, exchange.sent_at.elapsed());
+                answer_count += 1;
                 None
             });
             timeout(SEND_INTERVAL.max(due_at - now), record_answers)
                 .await
                 .unwrap_or(Ok(()))?;
         }
-        Ok((answers, link))
+        Ok((exchanges, link))
     }
 
-    async fn pause_guard(self, network: &Network) -> Result<()> {
-        let started_at = Instant::now();
-        while self.pauses_guard && started_at.elapsed() < FLOOD_DURATION {
-            for (signal, milliseconds) in [(Signal::STOP, 45), (Signal::CONT, 5)] {
-                send_signal(network.manifest.relays[0].pid, signal)?;
-                sleep(Duration::from_millis(milliseconds)).await;
-            }
+    async fn run_interference(self, guard_pid: u32) -> Result<()> {
+        let deadline = Instant::now() + FLOOD_DURATION;
+        match self.interference {
+            Some(Interference::Pauses) => pause_repeatedly(guard_pid, deadline).await,
+            Some(Interference::BusyThreads) => run_busy_threads(guard_pid, deadline).await,
+            None => Ok(()),
         }
-        Ok(())
     }
+}
+
+async fn pause_repeatedly(pid: u32, deadline: Instant) -> Result<()> {
+    while Instant::now() < deadline {
+        for (signal, milliseconds) in [(Signal::STOP, 45), (Signal::CONT, 5)] {
+            send_signal(pid, signal)?;
+            sleep(Duration::from_millis(milliseconds)).await;
+        }
+    }
+    Ok(())
+}
+
+/// The threads run on the CPUs of process `pid`.
+async fn run_busy_threads(pid: u32, deadline: Instant) -> Result<()> {
+    const THREAD_COUNT: usize = 9;
+
+    let cpus = sched_getaffinity(Pid::from_raw(pid.try_into()?))?;
+    let threads = [(); THREAD_COUNT].map(|()| {
+        std::thread::spawn(move || {
+            sched_setaffinity(None, &cpus)?;
+            while Instant::now() < deadline {
+                hint::spin_loop();
+            }
+            anyhow::Ok(())
+        })
+    });
+    tokio::time::sleep_until(deadline).await;
+    threads
+        .into_iter()
+        .try_for_each(|thread| thread.join().expect("the thread cannot panic"))
 }
 
 /// Keeps a backlog of requests at the guard, which also relays the bystanders' 50 Mbit/s.

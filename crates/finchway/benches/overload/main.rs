@@ -13,7 +13,11 @@ mod wake;
 use anyhow::Result;
 use clap::{Parser, ValueEnum};
 
-use crate::{flood::Flood, network::Network, stall::LinkStall};
+use crate::{
+    flood::{Flood, Interference},
+    network::Network,
+    stall::LinkStall,
+};
 
 #[derive(Parser)]
 struct Arguments {
@@ -38,6 +42,7 @@ enum Case {
     Descriptors,
     HandshakeBacklog,
     CpuBound,
+    CpuContention,
     EventLoopLag,
     WakeSlow,
     WakeFast,
@@ -100,8 +105,13 @@ async fn run_case(case: Case, network: &Network) -> Result<()> {
             closes_circuits: true,
             ..Flood::new("", 250_000)
         },
+        Case::CpuContention => Flood {
+            relay_config: "bandwidth_rate = '20 Mbit/s'",
+            interference: Some(Interference::BusyThreads),
+            ..Flood::new("max_circuits = 500", 5000)
+        },
         Case::EventLoopLag => Flood {
-            pauses_guard: true,
+            interference: Some(Interference::Pauses),
             ..Flood::new("bandwidth_rate = '1 Gbit/s'", 5000)
         },
     };

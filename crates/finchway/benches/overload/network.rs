@@ -137,15 +137,18 @@ impl Network {
     }
 
     /// The fixed receive buffer makes a stall reach the guard quickly.
-    pub async fn connect_to_guard(&self) -> Result<FrameStream> {
-        let (guard, socket) = (&self.records[0], TcpSocket::new_v4()?);
-        socket.set_recv_buffer_size(64 * 1024)?;
-        let socket = socket.connect(guard.addresses[0]).await?;
-        Ok(FrameStream::new(
-            Connector::new(None)
-                .connect_over(socket, guard.identity, Service::Link)
-                .await?,
-        ))
+    pub fn connect_to_guard(&self) -> impl Future<Output = Result<FrameStream>> + use<> {
+        let guard = self.records[0].clone();
+        async move {
+            let socket = TcpSocket::new_v4()?;
+            socket.set_recv_buffer_size(64 * 1024)?;
+            let socket = socket.connect(guard.addresses[0]).await?;
+            Ok(FrameStream::new(
+                Connector::new(None)
+                    .connect_over(socket, guard.identity, Service::Link)
+                    .await?,
+            ))
+        }
     }
 
     /// Prints the memory use of the relays and the first client.
