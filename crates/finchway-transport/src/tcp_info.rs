@@ -92,21 +92,6 @@ pub(crate) fn set_min_retransmission_timeout(
     set_integer_option(socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, value)
 }
 
-/// Sets the calling thread's time slice, and keeps its policy and nice value. Linux ignores the
-/// value before 6.12.
-pub(crate) fn set_time_slice(slice: Duration) -> io::Result<()> {
-    // SAFETY: `sched_attr` contains only integers, for which zero is a valid value.
-    let mut attributes: libc::sched_attr = unsafe { std::mem::zeroed() };
-    let size = size_of_val(&attributes);
-    // SAFETY: the kernel writes at most `size` bytes to `attributes`.
-    let status = unsafe { libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size, 0) };
-    check_status(status as libc::c_int)?;
-    attributes.sched_runtime = slice.as_nanos() as u64;
-    // SAFETY: the kernel reads `attributes.size` bytes, which it has set to at most `size`.
-    let status = unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
-    check_status(status as libc::c_int)
-}
-
 fn set_integer_option(
     socket: &impl AsRawFd,
     level: libc::c_int,

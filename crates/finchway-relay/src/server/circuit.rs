@@ -3,6 +3,7 @@
 use std::{
     io, iter,
     sync::{Arc, Weak},
+    thread,
     time::Duration,
 };
 
@@ -113,6 +114,7 @@ async fn complete_handshakes(hop: Arc<impl Hop>) {
             .take(MAX_BATCH_SIZE)
             .collect()
     };
+    let has_backlog = batch.len() == MAX_BATCH_SIZE;
     batch.retain(|pending| pending.circuit.get_teardown().is_none());
     let mut answers = Vec::new();
     for pending in batch {
@@ -141,6 +143,10 @@ async fn complete_handshakes(hop: Arc<impl Hop>) {
             }
         }
     });
+    // A data-path thread on the same CPU would otherwise wait until the kernel's next tick.
+    if has_backlog {
+        thread::yield_now();
+    }
 }
 
 /// Rejects new work. The data path resumes streams by itself, and once the handle is dropped it

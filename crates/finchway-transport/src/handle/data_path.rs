@@ -97,11 +97,7 @@ impl DataPath {
             let worker = Worker::new(index, poll, shard, shared.clone(), settings)?;
             thread::Builder::new()
                 .name(format!("data-path-{index}"))
-                .spawn(move || {
-                    // An older kernel keeps its default.
-                    let _ = crate::tcp_info::set_time_slice(Duration::from_micros(500));
-                    worker.run_event_loop()
-                })?;
+                .spawn(move || worker.run_event_loop())?;
         }
         Ok(data_path)
     }
