@@ -11,8 +11,8 @@ mod sockets;
 
 use std::time::{Duration, Instant};
 
-use activity::Activity;
-pub use activity::{LOW_RATE_BYTES_PER_SECOND, Source};
+pub use activity::Source;
+use activity::{Activity, LOW_RATE_BYTES_PER_SECOND};
 use finchway_protocol::frame::Demand;
 use floor::ProgressFloor;
 use share::ShareLimit;
@@ -44,6 +44,9 @@ const MAX_SHORT_TRANSFER_SURGE: Micros = 1_000_000;
 
 /// Three small cells build a circuit and open its first stream.
 const SETUP_BYTES: usize = 3 * 512;
+
+/// A link's control frames go first while they take less than a tenth of the uplink.
+const CONTROL_SHARE_DIVISOR: u64 = 10;
 
 /// Tor reconsiders priority after every cell.
 const BASELINE_QUANTUM_BYTES: usize = 2048;
@@ -80,12 +83,15 @@ pub struct Scheduler<T> {
     floor: ProgressFloor,
     large_bursts: ShareLimit,
     short_transfers: ShareLimit,
+    /// This many bytes of a control flow count as one against the low-rate bound.
+    control_scale: usize,
 }
 
 #[derive(Debug)]
 struct Flow<T> {
     owner: T,
     socket: usize,
+    is_control: bool,
     activity: Activity,
     /// The socket's virtual time at which the flow's last bulk service ended.
     virtual_finish: u64,
@@ -108,6 +114,7 @@ impl<T: Copy> Scheduler<T> {
             floor: ProgressFloor::default(),
             large_bursts: ShareLimit::new(MAX_LARGE_BURST_SURGE),
             short_transfers: ShareLimit::new(MAX_SHORT_TRANSFER_SURGE),
+            control_scale: 1,
         }
     }
 
@@ -117,6 +124,7 @@ impl<T: Copy> Scheduler<T> {
         FlowId(self.flows.insert(Flow {
             owner,
             socket,
+            is_control: false,
             activity: Activity::default(),
             virtual_finish: 0,
             last_service_bytes: 0,
@@ -134,6 +142,13 @@ impl<T: Copy> Scheduler<T> {
         id
     }
 
+    /// Adds the flow of a link's control frames, whose low-rate bound grows with the uplink.
+    pub fn add_control_flow(&mut self, socket: usize, owner: T) -> FlowId {
+        let id = self.add_flow(socket, owner);
+        self.flows[id.0].is_control = true;
+        id
+    }
+
     pub fn remove_flow(&mut self, id: FlowId) {
         self.remove_from_queues(id);
         self.flows.remove(id.0);
@@ -141,7 +156,7 @@ impl<T: Copy> Scheduler<T> {
 
     /// Classifies the flow.
     pub fn record_arrival(&mut self, id: FlowId, byte_count: usize, source: Source, now: Instant) {
-        let now = self.to_micros(now);
+        let (byte_count, now) = (self.scale_bytes(id, byte_count), self.to_micros(now));
         self.flows[id.0]
             .activity
             .record_arrival(byte_count, source, &mut self.large_bursts, now);
@@ -167,6 +182,8 @@ impl<T: Copy> Scheduler<T> {
     pub fn promote_overdue_flows(&mut self, rate: u64, now: Instant) {
         self.large_bursts.rate = Some(rate);
         self.short_transfers.rate = Some(rate);
+        self.control_scale =
+            (rate / CONTROL_SHARE_DIVISOR / LOW_RATE_BYTES_PER_SECOND).max(1) as usize;
         if self.kind != SchedulerKind::Paced {
             return;
         }
@@ -248,6 +265,7 @@ impl<T: Copy> Scheduler<T> {
         now: Instant,
     ) {
         let now = self.to_micros(now);
+        let scaled_bytes = self.scale_bytes(id, byte_count);
         let waiting = self.remove_from_queues(id);
         let flow = &mut self.flows[id.0];
         let start = match waiting {
@@ -270,7 +288,7 @@ impl<T: Copy> Scheduler<T> {
         flow.setup_bytes = flow.setup_bytes.saturating_sub(byte_count);
         flow.floor_start = flow.floor_start.max(now + floor::compute_delay(byte_count));
         flow.activity
-            .record_service(byte_count, backlog == Backlog::Empty, now);
+            .record_service(scaled_bytes, backlog == Backlog::Empty, now);
         if self.kind == SchedulerKind::Kist {
             flow.activity.add_to_decayed_count(byte_count, now);
         }
@@ -324,6 +342,14 @@ impl<T: Copy> Scheduler<T> {
                 .take_escalation(now - promoted_at, self.flows[id.0].last_service_bytes)
         {
             self.set_rank(id, ESCALATED_RANK, since);
+        }
+    }
+
+    fn scale_bytes(&self, id: FlowId, byte_count: usize) -> usize {
+        if self.flows[id.0].is_control {
+            byte_count / self.control_scale
+        } else {
+            byte_count
         }
     }
 

@@ -229,6 +229,25 @@ fn constant_churn_leaves_long_downloads_a_share() {
     );
 }
 
+#[test]
+fn control_frames_turn_bulk_only_above_a_tenth_of_the_uplink() {
+    const RATE: u64 = 12_500_000;
+    for (percent, expected_urgency) in [(9, Urgency::Interactive), (12, Urgency::Bulk)] {
+        let mut now = Instant::now();
+        let mut scheduler = Scheduler::new(SchedulerKind::Paced, now);
+        let id = scheduler.add_control_flow(0, ());
+        let byte_count = RATE as usize / 1000 * percent / 100;
+        for _ in 0..5000 {
+            now += Duration::from_millis(1);
+            scheduler.promote_overdue_flows(RATE, now);
+            scheduler.record_arrival(id, byte_count, Source::Declared(Demand::Low), now);
+            scheduler.record_service(id, byte_count, Backlog::Empty, now);
+        }
+        scheduler.mark_ready(id, now);
+        assert_eq!(scheduler.select_socket(), Some((0, expected_urgency)));
+    }
+}
+
 proptest! {
     #![proptest_config(Config {
         cases: 64,

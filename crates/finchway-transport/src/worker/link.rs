@@ -14,7 +14,7 @@ use finchway_protocol::{
     liveness::{HEARTBEAT_TIMEOUT, HeartbeatSender, PeerLiveness},
     reason::TeardownReason,
 };
-use finchway_scheduler::priority::{FlowId, LOW_RATE_BYTES_PER_SECOND, Source};
+use finchway_scheduler::priority::{FlowId, Source};
 use foldhash::HashMap;
 use mio::event::Event;
 use socket2::SockRef;
@@ -39,9 +39,6 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// causes more is not reading our answers.
 const MAX_CONTROL_BYTES: usize = 32 * 1024;
 const MAX_CONTROL_BYTES_PER_CIRCUIT: usize = 256;
-
-/// A link's control frames go first while they take less than a tenth of the uplink.
-const CONTROL_SHARE_DIVISOR: u64 = 10;
 
 /// No control frame is longer.
 const MAX_CONTROL_FRAME_SIZE: usize = 96;
@@ -142,7 +139,9 @@ impl Worker {
             acceptor,
             channels: HashMap::default(),
             control_bytes: VecDeque::new(),
-            control_flow: self.scheduler.add_flow(socket_index, FlowOwner::Socket),
+            control_flow: self
+                .scheduler
+                .add_control_flow(socket_index, FlowOwner::Socket),
             last_written_at: self.now,
             heartbeats: HeartbeatSender::new(self.now),
             peer: PeerLiveness::new(self.now),
@@ -216,11 +215,9 @@ impl Worker {
     /// `length` bytes of the link's control frames are new.
     fn schedule_control_flow(&mut self, key: Key, length: usize) {
         let link = &self.links[key];
-        // Scaled, so that control frames turn bulk only above their share of the uplink.
-        let scale = self.gate.get_rate() / CONTROL_SHARE_DIVISOR / LOW_RATE_BYTES_PER_SECOND;
         self.scheduler.record_arrival(
             link.control_flow,
-            length / scale.max(1) as usize,
+            length,
             Source::Declared(Demand::Low),
             self.now,
         );
