@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
-pub use self::pool::{Holder, Lease};
-use self::{pool::Pool, rules::Resources};
+pub use self::pool::{Holder, Lease, Pool};
+use self::rules::Resources;
 use crate::DaemonError;
 
 /// For listeners, event loops, files, the directory and the metrics and status servers.
@@ -118,10 +118,15 @@ impl Admission {
         })
     }
 
+    /// Returns whose share a connection from `address` counts against.
+    pub fn get_holder(&self, address: Holder) -> Option<Holder> {
+        (!self.testing_network).then_some(address)
+    }
+
     /// Takes a descriptor for a connection from `address`.
     pub fn admit_connection(&self, address: Holder) -> Result<Lease, RefusalReason> {
         let (capacity, reason) = self.get_resources().compute_incoming_capacity();
-        let holder = (!self.testing_network).then_some(address);
+        let holder = self.get_holder(address);
         self.descriptors
             .acquire_lease(holder, capacity, MAX_CONNECTIONS_PER_ADDRESS)
             .map_err(|shortage| shortage.to_reason(reason))

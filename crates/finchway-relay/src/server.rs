@@ -5,6 +5,7 @@ mod connection;
 mod stream;
 mod tasks;
 mod tls_backlog;
+mod tls_pacer;
 
 use std::{
     collections::VecDeque,
@@ -30,6 +31,7 @@ pub use self::{
     circuit::{Peer, add_link},
     connection::{bind_listeners, remove_covered_addresses, start_accepting},
     stream::{connect_destination, open_stream},
+    tls_pacer::charge_tls_handshake,
 };
 use crate::{
     AdmissionStatus, DaemonError,

@@ -3,13 +3,11 @@
 //! The refusal is a plaintext TLS alert in place of the ServerHello. Like a TCP reset it is not
 //! authenticated, and only makes the initiator try another node.
 
-use std::{
-    io::{self, Write},
-    net::TcpStream,
-};
+use std::io::{self, Write};
 
 use finchway_protocol::reason::RefusalReason;
 use strum::VariantArray;
+use tokio::net::TcpStream;
 
 /// Alert descriptions from here up are unassigned. The reason's index is added.
 const FIRST_DESCRIPTION: u8 = 224;
@@ -18,11 +16,14 @@ const FIRST_DESCRIPTION: u8 = 224;
 #[error("the node refused the connection: {0}")]
 pub struct ConnectionRefusal(pub RefusalReason);
 
-/// Sends the refusal on a socket that has just been accepted, and closes it.
-pub fn refuse_connection(mut socket: TcpStream, reason: RefusalReason) -> io::Result<()> {
+/// Sends the refusal on an accepted socket, and closes it.
+pub fn refuse_connection(socket: TcpStream, reason: RefusalReason) {
     // The record type "alert", the legacy version, the length, and the level "fatal".
     let record = [21, 3, 3, 0, 2, 2, FIRST_DESCRIPTION + reason as u8];
-    socket.write_all(&record)
+    // An error means that the peer has already left.
+    let _ = socket
+        .into_std()
+        .and_then(|mut socket| socket.write_all(&record));
 }
 
 /// Replaces the error of a refused TLS handshake with one that contains a [`ConnectionRefusal`].

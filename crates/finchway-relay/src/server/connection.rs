@@ -25,7 +25,11 @@ use tokio::{
     time::timeout,
 };
 
-use super::{Hop, tls_backlog::TlsBacklog};
+use super::{
+    Hop, Server, charge_tls_handshake,
+    tls_backlog::TlsBacklog,
+    tls_pacer::{TlsPacer, charge_refused_connection},
+};
 use crate::{DaemonError, admission::Holder};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -64,6 +68,7 @@ pub fn start_accepting(
 ) {
     let handshaker = Arc::new(Handshaker {
         acceptor: Acceptor::new(identity_key),
+        pacer: TlsPacer::new(),
         backlog: Mutex::new(TlsBacklog::new()),
     });
     for listener in listeners {
@@ -85,18 +90,15 @@ async fn accept_connections(
         let descriptor = match server.admission.admit_connection(address) {
             Ok(descriptor) => descriptor,
             Err(reason) => {
-                // An error means that the peer has already left.
-                let _ = socket
-                    .into_std()
-                    .and_then(|socket| refuse_connection(socket, reason));
+                charge_refused_connection(server.data_path.get_uplink());
+                refuse_connection(socket, reason);
                 continue;
             }
         };
         let (hop, handshaker) = (hop.clone(), handshaker.clone());
         server.tasks.spawn_handshake(async move {
-            if let Ok(Ok(connection)) =
-                timeout(HANDSHAKE_TIMEOUT, handshaker.accept_tls(socket)).await
-            {
+            let handshake = handshaker.accept_tls(hop.get_server(), socket, address);
+            if let Ok(Ok(connection)) = timeout(HANDSHAKE_TIMEOUT, handshake).await {
                 let task = hop
                     .clone()
                     .serve_connection(connection, address, descriptor);
@@ -108,14 +110,31 @@ async fn accept_connections(
 
 struct Handshaker {
     acceptor: Acceptor,
+    pacer: TlsPacer,
     /// Connections wait for this lock in their order of arrival.
     backlog: Mutex<TlsBacklog>,
 }
 
 impl Handshaker {
-    async fn accept_tls(&self, socket: TcpStream) -> io::Result<Accepted> {
+    async fn accept_tls(
+        &self,
+        server: &Server,
+        socket: TcpStream,
+        address: Holder,
+    ) -> io::Result<Accepted> {
         wait_for_client_hello(&socket).await?;
+        let uplink = server.data_path.get_uplink();
+        let holder = server.admission.get_holder(address);
+        if let Some(capacity) = uplink.get_capacity()
+            && let Err(reason) = self.pacer.wait_for_turn(holder, capacity).await
+        {
+            server.data_path.count_refusal(reason);
+            charge_refused_connection(uplink);
+            refuse_connection(socket, reason);
+            return Err(ErrorKind::ConnectionRefused.into());
+        }
         let slot = self.backlog.lock().await.reserve_slot().await;
+        charge_tls_handshake(uplink);
         // Boxed, so that a connection has no memory for TLS until it has a slot.
         let result = slot
             .run_handshake(Box::pin(self.acceptor.accept(socket)))
