@@ -6,7 +6,8 @@
 //! See `journal/destination-windows.md`.
 
 use std::{
-    io, mem,
+    io::{self, Read},
+    mem,
     net::{SocketAddr, TcpStream},
     time::{Duration, Instant},
 };
@@ -44,8 +45,8 @@ const READ_DELAY: Duration = Duration::from_millis(1);
 /// With four round trips, the time constant with which a backlogged stream loses a surplus window.
 const SHRINK_TIME_CONSTANT: Duration = Duration::from_millis(750);
 
-/// A peer uses up a window that it was offered within this many round trips.
-const OVERCOMMIT_ROUND_TRIPS: u32 = 6;
+/// Ten segments: the kernel autotunes no buffer from which less is read per round trip.
+const MIN_AUTOTUNED_BYTES: usize = 14_000;
 
 /// The kernel's buffer for each direction of a stream's socket, outside `max_queue_memory`.
 /// Unread bytes beyond it are charged to the stream.
@@ -78,6 +79,10 @@ fn resize_buffer(socket: &TcpStream, window_bytes: usize) {
     let _ = set_receive_buffer_lock(socket, false);
 }
 
+fn compute_decay(elapsed: Duration, time_constant: Duration) -> f32 {
+    (-elapsed.div_duration_f32(time_constant)).exp()
+}
+
 pub(crate) struct ReceiveBuffer {
     window_bytes: usize,
     min_window_bytes: usize,
@@ -89,8 +94,6 @@ pub(crate) struct ReceiveBuffer {
     /// Bytes read, decayed with `round_trip` as time constant.
     recently_read_bytes: f32,
     last_read_at: Instant,
-    /// Until then the peer may send more than the trimmed buffer holds.
-    overcommitted_until: Instant,
     /// Bytes in the buffer that are already counted as arrived.
     unread_bytes: usize,
 }
@@ -117,7 +120,6 @@ impl ReceiveBuffer {
             round_trip: min_rtt + READ_DELAY,
             recently_read_bytes: 0.0,
             last_read_at: now,
-            overcommitted_until: now,
             unread_bytes: 0,
         }
     }
@@ -127,19 +129,32 @@ impl ReceiveBuffer {
         self.window_bytes.saturating_sub(INITIAL_WINDOW_BYTES)
     }
 
-    /// Call before reading: the kernel autotunes a buffer when it is read. A backlog that is read
-    /// slowly, or was just trimmed, may overflow at any moment, and stays unlocked.
-    pub fn lock_size(&self, socket: &TcpStream, now: Instant) {
-        let is_read_fast = self.needed_bytes > INITIAL_WINDOW_BYTES.max(self.window_bytes * 3 / 4);
-        if self.unread_bytes == 0 || (is_read_fast && now >= self.overcommitted_until) {
-            // This fails only on a kernel that keeps autotuning.
-            let _ = set_receive_buffer_lock(socket, true);
+    /// Reads `socket`, with the buffer's size locked if the kernel would otherwise autotune it.
+    ///
+    /// It does so when one round trip's reads exceed what they leave unread (`tcp_rcv_space_adjust`).
+    /// A fuller buffer stays unlocked: the kernel drops the segments that overflow a locked one, and
+    /// their sender then backs off for seconds.
+    pub fn read_socket(
+        &self,
+        mut socket: &TcpStream,
+        output: &mut [u8],
+        now: Instant,
+    ) -> io::Result<usize> {
+        let read_bytes = self.compute_recently_read_bytes(now) as usize + output.len();
+        let remaining_bytes = self.unread_bytes.saturating_sub(output.len());
+        let is_locked = read_bytes > remaining_bytes + MIN_AUTOTUNED_BYTES
+            && set_receive_buffer_lock(socket, true).is_ok();
+        let result = socket.read(output);
+        if is_locked {
+            // The same option has just been accepted.
+            let _ = set_receive_buffer_lock(socket, false);
         }
+        result
     }
 
     /// Shrinks a backlogged buffer to the window. That locks it briefly, so call this from a timer:
     /// reads coincide with arrivals.
-    pub fn trim_size(&mut self, socket: &TcpStream, now: Instant) {
+    pub fn trim_size(&self, socket: &TcpStream) {
         let is_too_large = || {
             SockRef::from(socket)
                 .recv_buffer_size()
@@ -147,14 +162,7 @@ impl ReceiveBuffer {
         };
         if self.unread_bytes > 0 && self.window_bytes <= UNPACED_WINDOW_BYTES && is_too_large() {
             resize_buffer(socket, self.window_bytes);
-            self.overcommitted_until = now + OVERCOMMIT_ROUND_TRIPS * self.round_trip;
         }
-    }
-
-    /// Call after reading. The kernel can only estimate the overhead of the segments that it invites.
-    /// It drops those that overflow a locked buffer, and their sender then backs off for seconds.
-    pub fn unlock_size(&self, socket: &TcpStream) {
-        let _ = set_receive_buffer_lock(socket, false);
     }
 
     /// Call when the stream runs out of data. Returns the window's growth, at most `max_growth`.
@@ -179,15 +187,14 @@ impl ReceiveBuffer {
 
     /// Returns how many of `byte_count` bytes that were just read are new arrivals.
     pub fn record_read(&mut self, byte_count: usize, now: Instant) -> usize {
+        let earlier_bytes = self.compute_recently_read_bytes(now);
         let elapsed = now - mem::replace(&mut self.last_read_at, now);
-        let compute_decay = |time_constant| (-elapsed.div_duration_f32(time_constant)).exp();
-        let earlier_bytes = self.recently_read_bytes * compute_decay(self.round_trip);
         self.recently_read_bytes = earlier_bytes + byte_count as f32;
         self.needed_bytes = (WINDOW_GAIN * earlier_bytes) as usize + byte_count;
         // The kernel merges queued segments and frees them together. So however it is read, a large
         // buffer reopens in large steps.
         if mem::replace(&mut self.is_backlogged, true) {
-            let decay = compute_decay(SHRINK_TIME_CONSTANT + 4 * self.round_trip);
+            let decay = compute_decay(elapsed, SHRINK_TIME_CONSTANT + 4 * self.round_trip);
             self.window_bytes = ((self.window_bytes as f32 * decay) as usize)
                 .max(self.needed_bytes)
                 .clamp(self.min_window_bytes, self.window_bytes);
@@ -215,6 +222,11 @@ impl ReceiveBuffer {
         self.unread_bytes.saturating_sub(KERNEL_BUFFER_BYTES)
     }
 
+    /// Returns the bytes that were read within about one round trip.
+    pub fn compute_recently_read_bytes(&self, now: Instant) -> f32 {
+        self.recently_read_bytes * compute_decay(now - self.last_read_at, self.round_trip)
+    }
+
     fn count_arrivals(&mut self, buffered_bytes: usize) -> usize {
         let new_bytes = buffered_bytes.saturating_sub(self.unread_bytes);
         self.unread_bytes += new_bytes;
@@ -224,10 +236,7 @@ impl ReceiveBuffer {
 
 #[cfg(test)]
 mod tests {
-    use std::{
-        io::{Read, Write},
-        net::TcpListener,
-    };
+    use std::{io::Write, net::TcpListener};
 
     use super::*;
 
@@ -250,13 +259,17 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn reads_under_the_lock_do_not_enlarge_the_buffer() {
+    async fn large_reads_of_a_backlog_do_not_enlarge_the_buffer() {
         let (socket, mut server) = connect_pair().await;
         std::thread::spawn(move || server.write_all(&[0; 1 << 20]).unwrap());
-        ReceiveBuffer::new(&socket, Pacing::Paced, Instant::now())
-            .lock_size(&socket, Instant::now());
-        assert_eq!((&socket).read_to_end(&mut Vec::new()).unwrap(), 1 << 20);
-        assert_eq!(read_buffer_size(&socket), 2 * INITIAL_WINDOW_BYTES);
+        let mut buffer = ReceiveBuffer::new(&socket, Pacing::Paced, Instant::now());
+        while socket.peek(&mut [0]).unwrap() > 0 {
+            buffer.measure_unread_bytes(&socket);
+            let byte_count = buffer.read_socket(&socket, &mut [0; 1 << 16], Instant::now());
+            buffer.unread_bytes = buffer.unread_bytes.saturating_sub(byte_count.unwrap());
+        }
+        // An overflow between two reads may add a little.
+        assert!(read_buffer_size(&socket) <= 3 * INITIAL_WINDOW_BYTES);
     }
 
     #[tokio::test]
@@ -277,7 +290,7 @@ mod tests {
 
         buffer.record_read(6_000, now + Duration::from_secs(60));
         buffer.count_arrivals(100_000);
-        buffer.trim_size(&socket, now);
+        buffer.trim_size(&socket);
         assert_eq!(read_buffer_size(&socket), 2 * 6_000);
     }
 }

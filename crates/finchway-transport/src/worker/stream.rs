@@ -343,7 +343,7 @@ impl Worker {
             if stream.sender.is_finished() {
                 connection.enable_keepalive();
             }
-            connection.trim_receive_buffer(now);
+            connection.trim_receive_buffer();
         }
         stream.sender.release_idle_resources(now);
         stream.receiver.release_idle_resources();

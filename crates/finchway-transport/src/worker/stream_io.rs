@@ -114,8 +114,8 @@ impl Connection {
                 .is_ok();
     }
 
-    pub fn trim_receive_buffer(&mut self, now: Instant) {
-        self.receive_buffer.trim_size(&self.socket, now);
+    pub fn trim_receive_buffer(&self) {
+        self.receive_buffer.trim_size(&self.socket);
     }
 
     pub fn close_gracefully(self) {

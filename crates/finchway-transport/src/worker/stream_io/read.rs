@@ -1,9 +1,6 @@
 //! When and how much a stream's socket is read. That also sets when and how much its peer sends.
 
-use std::{
-    io::Read,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use finchway_protocol::{
     cell::CellSize,
@@ -26,7 +23,7 @@ const READ_THRESHOLD: usize = CellSize::Large.to_bytes();
 /// socket is read from this threshold on, at a moment when the downlink has room.
 const EARLY_READ_THRESHOLD: usize = 16 * 1024;
 
-/// Reads follow the circuit's credit, from this size up.
+/// Reads follow the stream's rate, from this size up. The circuit's credit is no measure of it.
 const PREFERRED_READ_SIZE: usize = 32 * 1024;
 
 /// The peer answers a read with a burst of the same size. On a paced socket, that burst takes at
@@ -61,7 +58,7 @@ impl Connection {
         totals: &mut ReadTotals,
         now: Instant,
     ) {
-        match allow_would_block((&*self.socket).read(buffer)) {
+        match allow_would_block(self.receive_buffer.read_socket(&self.socket, buffer, now)) {
             Ok(None) => self.is_readable = false,
             Ok(Some(0)) => {
                 totals.invited_bytes -= self.receive_buffer.get_added_window_bytes() as isize;
@@ -91,7 +88,6 @@ impl Worker {
         let StreamState {
             connection: Some(connection),
             sender,
-            attachment,
             ..
         } = &mut *self.streams[key]
         else {
@@ -105,29 +101,21 @@ impl Worker {
         let get_budget = |invitation| {
             downlink.map(|downlink| downlink.get_available_bytes(invitation, rate, now))
         };
-        let credit = attachment.as_ref().map_or(0, |attachment| {
-            self.channels[attachment.channel].credit.get_available()
-        });
+        let recent_bytes = connection.receive_buffer.compute_recently_read_bytes(now) as usize;
         let max_burst_bytes = downlink.map_or(usize::MAX, |_| {
             (rate as f64 * MAX_READ_DURATION.as_secs_f64()) as usize
         });
-        let max_size = credit.max(PREFERRED_READ_SIZE).min(max_burst_bytes);
+        let max_size = recent_bytes.max(PREFERRED_READ_SIZE).min(max_burst_bytes);
 
         let mut totals = ReadTotals::default();
         let mut is_due =
             sender.get_unsent_bytes() < READ_THRESHOLD || get_budget(Invitation::Refill) > Some(0);
-        if is_due && connection.is_readable {
-            connection.receive_buffer.lock_size(&connection.socket, now);
-            while is_due
-                && let Some(size) =
-                    compute_read_size(sender, max_size, self.memory.get_spare_bytes())
-            {
-                connection.read_into(sender, &mut self.read_buffer[..size], &mut totals, now);
-                is_due = connection.is_readable
-                    && !connection.is_read_finished
-                    && sender.get_unsent_bytes() < READ_THRESHOLD;
-            }
-            connection.receive_buffer.unlock_size(&connection.socket);
+        while is_due
+            && connection.is_readable
+            && let Some(size) = compute_read_size(sender, max_size, self.memory.get_spare_bytes())
+        {
+            connection.read_into(sender, &mut self.read_buffer[..size], &mut totals, now);
+            is_due = !connection.is_read_finished && sender.get_unsent_bytes() < READ_THRESHOLD;
         }
         if !connection.is_readable && sender.get_unsent_bytes() < READ_THRESHOLD {
             let max_growth = get_budget(Invitation::WindowGrowth).unwrap_or(usize::MAX);
