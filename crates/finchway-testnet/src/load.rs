@@ -165,7 +165,7 @@ async fn run_flow(flow: Flow, recorder: &Recorder) -> Result<()> {
     } else {
         timeline.idle.start..timeline.loaded.end
     };
-    let stop_time = period.end;
+    let stop_time = timeline.get_active_period(workload).end;
     let traffic = async {
         match workload.kind {
             WorkloadKind::Interactive => latency::run_interactive_flow(flow, period).await?,

@@ -26,4 +26,5 @@ pub use handle::{
     BuildError, Circuit, CircuitAcceptor, CircuitEvent, DataPath, DataPathSettings, DataPathStatus,
     Link, Load, MAX_STREAMS_PER_CIRCUIT, Pacing, PendingStream, Permit, Stream, StreamEvent,
 };
+pub use memory::{CIRCUIT_STATE_BYTES, LINK_STATE_BYTES, STREAM_STATE_BYTES};
 pub use write_gate::Uplink;

@@ -9,7 +9,7 @@
 //! | `sockets` | epoll registration and retry timers |
 //! | `link` | Reading frames, queueing control frames, liveness |
 //! | `channel`, `cell_queue`, `grants` | Queues, credit and onion layers of open circuits |
-//! | `setup`, `teardown` | The start and the end of a channel |
+//! | `setup`, `teardown`, `teardown_pacer` | The start and the end of a channel |
 //! | `multiplexer` | Streams into cells and back, where a circuit ends |
 //! | `stream_state`, `stream`, `stream_io` | A stream, its life cycle, and its socket |
 //! | `client_end`, `far_end` | Open and resume |
@@ -30,6 +30,7 @@ mod stream;
 mod stream_io;
 mod stream_state;
 mod teardown;
+mod teardown_pacer;
 mod write_path;
 
 use std::{
@@ -52,6 +53,8 @@ use self::{
     maintenance::MaintenanceTimer,
     sockets::{SocketOwner, Sockets},
     stream_state::StreamState,
+    teardown::Teardown,
+    teardown_pacer::TeardownPacer,
     write_path::FlowOwner,
 };
 use crate::{
@@ -114,6 +117,7 @@ pub(crate) struct Worker {
     readable_links: Vec<Key>,
     /// Links whose control frames wait for a write to share: until when, and since when.
     deferred_links: BTreeSet<(Instant, Key, Instant)>,
+    teardowns: TeardownPacer<Teardown>,
     /// Streams that received messages from the link being read.
     updated_streams: Vec<Key>,
     read_buffer: Box<[u8]>,
@@ -151,6 +155,7 @@ impl Worker {
             outboxes: shared.workers.iter().map(|_| Vec::new()).collect(),
             readable_links: Vec::new(),
             deferred_links: BTreeSet::new(),
+            teardowns: TeardownPacer::new(now),
             updated_streams: Vec::new(),
             read_buffer: vec![0; IO_BUFFER_SIZE].into(),
             frame_buffer: Vec::new(),
@@ -173,20 +178,21 @@ impl Worker {
             }
             self.sockets.wait_for_events(&mut events, wake_at);
             self.now = Instant::now();
-            self.memory.synchronize_with(&self.shared.memory);
+            self.synchronize_memory();
 
             self.shared.workers[self.index].take_commands(&mut commands);
             commands
                 .drain(..)
                 .for_each(|command| self.handle_command(command));
             events.iter().for_each(|event| self.handle_event(event));
+            self.run_deferred_teardowns();
             self.read_links();
             self.run_maintenance();
             self.flush_outboxes();
 
             let write_at = self.write_sockets();
             self.flush_outboxes();
-            wake_at = if self.readable_links.is_empty() {
+            wake_at = if self.readable_links.is_empty() && !self.teardowns.has_backlog() {
                 let tick_at = self.schedule_tick();
                 write_at.map_or(tick_at, |write_at| write_at.min(tick_at))
             } else {

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use finchway_protocol::reason::RefusalReason;
-use finchway_transport::Load;
+use finchway_transport::{CIRCUIT_STATE_BYTES, LINK_STATE_BYTES, Load, STREAM_STATE_BYTES};
 
 /// Seven small cells a second. If every circuit wakes at once, the requests, the ACKs to their
 /// destinations and a first cell each still cross three hops within a second.
@@ -17,7 +17,7 @@ const MAX_INTERACTIVE_PERCENT: u64 = 70;
 /// A cell waits for about one event loop iteration to be read and for another to be written.
 const MAX_EVENT_LOOP_LAG: Duration = Duration::from_millis(25);
 
-/// Between the 50% at which windows stop growing and the 100% at which circuits are torn down.
+/// Between the 70% at which windows stop growing and the 100% at which circuits are torn down.
 const CIRCUIT_MEMORY_PERCENT: u64 = 85;
 
 /// The rest is for links to next hops, so that connected clients can still build and resume.
@@ -26,13 +26,6 @@ const INCOMING_LINK_PERCENT: usize = 85;
 /// Below the limits for circuits, or detached streams could prevent their own resumption.
 const STREAM_DESCRIPTOR_PERCENT: usize = 75;
 const STREAM_MEMORY_PERCENT: u64 = 80;
-
-/// The state of an idle circuit, and of an idle link or stream, which no queue accounts for.
-const CIRCUIT_STATE_BYTES: u64 = 4096;
-const SOCKET_STATE_BYTES: u64 = 10_240;
-
-/// How much less than a link an open stream needs, since it has no TLS state.
-const TLS_STATE_BYTES: u64 = 6144;
 
 /// What a node has and uses at one instant.
 #[derive(Clone, Copy, Debug)]
@@ -47,7 +40,7 @@ pub struct Resources {
 impl Resources {
     /// Returns how many circuits may be open, and the reason for refusing the next one.
     pub fn compute_circuit_capacity(&self) -> (usize, RefusalReason) {
-        let socket_bytes = self.descriptor_count as u64 * SOCKET_STATE_BYTES;
+        let socket_bytes = self.descriptor_count as u64 * LINK_STATE_BYTES;
         let available_bytes = self.compute_available_memory(CIRCUIT_MEMORY_PERCENT, socket_bytes);
         let by_memory = (available_bytes / CIRCUIT_STATE_BYTES) as usize;
         let by_uplink = self
@@ -108,15 +101,16 @@ impl Resources {
         )
     }
 
+    /// The callers count each descriptor as a link, so this adds the difference for open streams.
     fn compute_available_memory(&self, percent: u64, state_bytes: u64) -> u64 {
         (self.load.max_queue_memory / 100 * percent
-            + self.load.stream_count as u64 * TLS_STATE_BYTES)
+            + self.load.stream_count as u64 * (LINK_STATE_BYTES - STREAM_STATE_BYTES))
             .saturating_sub(self.load.queue_memory + state_bytes)
     }
 }
 
 fn compute_socket_capacity(memory_bytes: u64, descriptor_count: usize) -> (usize, RefusalReason) {
-    let by_memory = (memory_bytes / SOCKET_STATE_BYTES) as usize;
+    let by_memory = (memory_bytes / LINK_STATE_BYTES) as usize;
     if by_memory < descriptor_count {
         (by_memory, RefusalReason::Memory)
     } else {

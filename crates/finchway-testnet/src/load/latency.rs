@@ -40,7 +40,10 @@ pub async fn run_interactive_flow(mut flow: Flow, period: Range<Duration>) -> Re
     match stream {
         Stream::Tcp(_) => clock.sleep_until(period.end).await,
         // Thousands of equal timers stall Tokio's timer wheel, and so would delay other exchanges.
-        Stream::Emulated(_, sender) => sender.keep_circuit_open(),
+        Stream::Emulated(_, sender) => {
+            let resolve_offset = |stop| clock.start + recorder.timeline.resolve_offset(stop);
+            sender.keep_circuit_open(recorder.workload.stop.map(resolve_offset))?;
+        }
     }
     Ok(())
 }

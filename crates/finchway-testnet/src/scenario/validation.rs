@@ -267,9 +267,11 @@ fn validate_workload(
         ),
     )?;
     require(
-        workload.kind.is_bulk() || workload.start.or(workload.stop).is_none(),
+        workload.kind.is_bulk()
+            || (workload.start.is_none()
+                && (workload.stop.is_none() || workload.kind == WorkloadKind::Idle)),
         "kind",
-        "only download, upload and churn take `start` and `stop`",
+        "only download, upload and churn take `start` and `stop`, and idle takes `stop`",
     )?;
     require(
         workload

@@ -22,7 +22,7 @@ pub struct Workload {
     /// Names a workload whose SOCKS credentials, and therefore circuits, these flows share.
     pub share_circuits_with: Option<String>,
     /// Offsets from the start of the loaded phase, for bulk kinds. By default a bulk flow runs
-    /// from the start of the warm-up to the end of the run.
+    /// from the start of the warm-up to the end of the run. An idle flow also closes at `stop`.
     pub start: Option<TimeSpan>,
     pub stop: Option<TimeSpan>,
     /// The time after a bulk workload starts in which it is not measured.

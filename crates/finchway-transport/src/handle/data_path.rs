@@ -48,7 +48,7 @@ impl Default for DataPathSettings {
 /// The inputs of admission control.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Load {
-    /// Bytes in circuit queues and stream buffers. Windows stop growing at half of the limit.
+    /// Bytes in circuit queues and stream buffers. Windows stop growing before admission refuses.
     pub queue_memory: u64,
     pub max_queue_memory: u64,
     /// The smoothed lateness of the slowest worker's timer.

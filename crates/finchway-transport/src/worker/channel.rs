@@ -8,7 +8,7 @@ use std::{
 use finchway_protocol::{
     ProtocolError,
     cell::{Cell, CellSize},
-    credit::{ReceiveWindow, SendCredit},
+    credit::{CIRCUIT_WINDOW, ReceiveWindow, SendCredit},
     frame::{CircuitId, Demand, Frame},
     onion::Onion,
     reason::TeardownReason,
@@ -97,7 +97,15 @@ impl Channel {
     pub fn update_charge(&mut self, memory: &mut MemoryAccount, now: Instant) {
         let used = self.queue.get_allocated_bytes();
         let reserved = self.window.get_reserved_bytes(now);
-        memory.replace_charge(&mut self.charge, Charge { used, reserved });
+        let standing = used.saturating_sub(CIRCUIT_WINDOW as usize);
+        memory.replace_charge(
+            &mut self.charge,
+            Charge {
+                used,
+                reserved,
+                standing,
+            },
+        );
     }
 }
 
@@ -127,7 +135,7 @@ impl Worker {
             Frame::Created { reply, .. } => self.handle_created(key, reply)?,
             Frame::Refused { reason, .. } => self.handle_refused(key, reason)?,
             Frame::Destroy { report, .. } => {
-                self.tear_down_channel(key, TeardownReason::Neighbor, Origin::Neighbor(report));
+                self.request_teardown((key, TeardownReason::Neighbor, Origin::Neighbor(report)));
             }
             Frame::Draining { report, .. } => self.handle_draining(key, report)?,
             Frame::Heartbeat { .. } | Frame::Create { .. } => {

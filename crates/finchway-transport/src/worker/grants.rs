@@ -36,7 +36,10 @@ impl Worker {
             return;
         };
         let round_trip = self.gate.get_min_rtt(channel.socket_index) + CREDIT_LOOP_DELAY;
-        let (rate, spare_memory) = (self.gate.get_rate(), self.memory.get_spare_bytes());
+        let (rate, spare_memory) = (
+            self.gate.get_rate(),
+            self.memory.get_spare_queue_bytes(self.shard_rate),
+        );
         let window = &mut channel.window;
         window.record_drained(byte_count, round_trip, self.now);
         let queued_bytes = window.get_queued_bytes();

@@ -15,7 +15,7 @@ use finchway_protocol::{
 };
 
 use super::Worker;
-use crate::table::Key;
+use crate::{CIRCUIT_STATE_BYTES, LINK_STATE_BYTES, STREAM_STATE_BYTES, table::Key};
 
 pub(super) const TICK: Duration = Duration::from_millis(20);
 
@@ -177,7 +177,15 @@ impl Worker {
                 break;
             }
         }
-        self.memory.synchronize_with(&self.shared.memory);
+        self.synchronize_memory();
+    }
+
+    pub(super) fn synchronize_memory(&mut self) {
+        let state_bytes = self.statistics.circuit_count * CIRCUIT_STATE_BYTES
+            + self.streams.len() as u64 * STREAM_STATE_BYTES
+            + self.links.len() as u64 * LINK_STATE_BYTES;
+        self.memory
+            .synchronize_with(&self.shared.memory, state_bytes as usize);
     }
 
     /// The allocator returns free pages to the kernel only while it is called, which an idle node

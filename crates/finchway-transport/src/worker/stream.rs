@@ -302,6 +302,7 @@ impl Worker {
                     connection.receive_buffer.get_chargeable_bytes()
                 }),
             reserved: stream.receiver.get_reserved_bytes(self.now),
+            standing: 0,
         };
         self.memory.replace_charge(&mut stream.charge, charge);
         if stream.has_messages()

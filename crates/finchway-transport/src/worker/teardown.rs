@@ -29,6 +29,8 @@ pub(super) enum Origin {
     OtherChannel(Option<SealedReport>),
 }
 
+pub(super) type Teardown = (Key, TeardownReason, Origin);
+
 impl Worker {
     pub fn tear_down_circuit(&mut self, key: Key, reason: TeardownReason) {
         self.tear_down_channel(key, reason, Origin::Local);
@@ -49,6 +51,22 @@ impl Worker {
     pub(super) fn reject_circuit_input(&mut self, key: Key, error: ProtocolError) {
         tracing::debug!(%error, "protocol violation on a circuit");
         self.tear_down_circuit(key, TeardownReason::ProtocolViolation);
+    }
+
+    /// Runs `teardown` at once, unless this loop iteration has already run many.
+    pub(super) fn request_teardown(&mut self, teardown: Teardown) {
+        if let Some((key, reason, origin)) =
+            self.teardowns.admit_teardown(teardown, self.channels.len())
+        {
+            self.tear_down_channel(key, reason, origin);
+        }
+    }
+
+    pub(super) fn run_deferred_teardowns(&mut self) {
+        self.teardowns.start_iteration();
+        while let Some((key, reason, origin)) = self.teardowns.pop_teardown() {
+            self.tear_down_channel(key, reason, origin);
+        }
     }
 
     pub(super) fn tear_down_channel(&mut self, key: Key, reason: TeardownReason, origin: Origin) {
@@ -92,7 +110,7 @@ impl Worker {
             }
             Role::Forwarding(_) if is_from_other_channel => {}
             Role::Forwarding(other) => self.send_call(other.worker, move |worker| {
-                worker.tear_down_channel(other.key, reason, Origin::OtherChannel(later_report));
+                worker.request_teardown((other.key, reason, Origin::OtherChannel(later_report)));
             }),
         }
     }
@@ -169,7 +187,9 @@ impl Worker {
             circuit_id: channel.get_circuit_id(),
             report: report.flatten().unwrap_or_default(),
         };
-        self.send_control_frame(channel.link, &frame);
+        let needs_write = self.links[channel.link].control_bytes.is_empty();
+        let delay = self.teardowns.schedule_frame(needs_write, self.now);
+        self.send_control_frame_within(channel.link, &frame, delay);
     }
 }
 

@@ -52,9 +52,12 @@ struct Progress {
 }
 
 impl RequestSender {
-    /// Leaves the circuit open until the run ends.
-    pub fn keep_circuit_open(mut self) {
+    /// Leaves the circuit open until `close_at`, or else until the run ends.
+    pub fn keep_circuit_open(mut self, close_at: Option<Instant>) -> Result<()> {
         self.closes_circuit = false;
+        close_at.map_or(Ok(()), |time| {
+            send_command(&self.link, Command::CloseAt(self.circuit_id, time))
+        })
     }
 
     pub fn send_request(&self, request: Request) -> Result<()> {

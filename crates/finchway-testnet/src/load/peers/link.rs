@@ -1,6 +1,6 @@
 //! One peer's link to the relay: frames, credit and heartbeats.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
@@ -32,6 +32,14 @@ pub enum Command {
     Create(CreateRequest, Box<ClientEnd>),
     Send(CircuitId, Request),
     Close(CircuitId),
+    /// For a circuit without a stream. A link closes all such circuits that are due in one write.
+    CloseAt(CircuitId, Instant),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum TimerAction {
+    Acknowledge,
+    Close,
 }
 
 pub struct PeerLink<'a> {
@@ -43,7 +51,7 @@ pub struct PeerLink<'a> {
     next_circuit_id: u32,
     /// Channels that may have something to send, with those that are not bulk in front.
     ready_channels: VecDeque<CircuitId>,
-    acknowledgement_timers: VecDeque<(Instant, CircuitId)>,
+    timers: BTreeSet<(Instant, CircuitId, TimerAction)>,
     output: Output,
     heartbeats: HeartbeatSender,
     round_trip: Duration,
@@ -120,7 +128,7 @@ impl<'a> PeerLink<'a> {
             channels: HashMap::default(),
             next_circuit_id: 1,
             ready_channels: VecDeque::new(),
-            acknowledgement_timers: VecDeque::new(),
+            timers: BTreeSet::new(),
             output: Output::default(),
             heartbeats: HeartbeatSender::new(Instant::now()),
             now: Instant::now(),
@@ -150,27 +158,27 @@ impl<'a> PeerLink<'a> {
         }
     }
 
-    /// Returns when to call this again. A later acknowledgement timer cannot be due before that.
+    /// Returns when to call this again. A timer that is set meanwhile runs no earlier than that.
     fn run_timers(&mut self) -> Instant {
         self.now = Instant::now();
         if self.heartbeats.get_due_time() <= self.now {
             self.push_heartbeat();
         }
         let heartbeat_at = self.heartbeats.get_due_time();
-        while let Some((due_at, id)) = self
-            .acknowledgement_timers
-            .pop_front_if(|(due_at, _)| *due_at <= self.now)
-        {
-            self.update_channel(id, |channel| {
-                channel.end.handle_timeout(due_at);
-                Ok(())
-            });
+        while let Some(&(due_at, id, action)) = self.timers.first() {
+            if due_at > self.now {
+                return due_at.min(heartbeat_at);
+            }
+            self.timers.pop_first();
+            match action {
+                TimerAction::Close => self.close_circuit(id),
+                TimerAction::Acknowledge => self.update_channel(id, |channel| {
+                    channel.end.handle_timeout(due_at);
+                    Ok(())
+                }),
+            }
         }
-        let acknowledgement_at = self
-            .acknowledgement_timers
-            .front()
-            .map(|&(due_at, _)| due_at);
-        heartbeat_at.min(acknowledgement_at.unwrap_or(heartbeat_at))
+        heartbeat_at
     }
 
     fn push_heartbeat(&mut self) {
@@ -216,11 +224,12 @@ impl<'a> PeerLink<'a> {
                 channel.end.push_request(request);
                 Ok(())
             }),
+            Command::CloseAt(id, time) => _ = self.timers.insert((time, id, TimerAction::Close)),
             Command::Close(circuit_id) => {
-                if let Some(mut channel) = self.channels.remove(&circuit_id) {
+                if let Some(channel) = self.channels.get_mut(&circuit_id) {
                     channel.end.reset_stream();
                     channel.send_cell(circuit_id, &mut self.output, self.now)?;
-                    self.send_destroy(circuit_id);
+                    self.close_circuit(circuit_id);
                 }
             }
         }
@@ -262,6 +271,10 @@ impl<'a> PeerLink<'a> {
                 // The channel stays, so that its flow reports no error.
                 self.teardowns.lock().times.push(self.clock.now());
             }
+            Frame::Destroy { .. } if id.0.is_multiple_of(2) => {
+                // The relay created the circuit, so this is the destination's end and has no flow.
+                self.channels.remove(&id);
+            }
             _ => self.update_channel(id, |channel| {
                 match frame {
                     Frame::Credit { byte_count, .. } => channel.credit.add_grant(byte_count),
@@ -294,11 +307,11 @@ impl<'a> PeerLink<'a> {
         let had_timeout = channel.end.get_next_timeout().is_some();
         self.update_channel(circuit_id, |channel| channel.end.handle_cell(cell, now));
         if !had_timeout && let Some(channel) = self.channels.get(&circuit_id) {
-            self.acknowledgement_timers.extend(
+            self.timers.extend(
                 channel
                     .end
                     .get_next_timeout()
-                    .map(|due_at| (due_at, circuit_id)),
+                    .map(|due_at| (due_at, circuit_id, TimerAction::Acknowledge)),
             );
         }
         Ok(())
@@ -311,8 +324,7 @@ impl<'a> PeerLink<'a> {
         };
         if let Err(error) = update(channel) {
             channel.end.report_failure(error);
-            self.channels.remove(&id);
-            self.send_destroy(id);
+            self.close_circuit(id);
         } else if !channel.is_ready && channel.end.has_messages() {
             channel.is_ready = true;
             if channel.end.is_bulk() {
@@ -333,7 +345,8 @@ impl<'a> PeerLink<'a> {
         self.channels.insert(id, channel);
     }
 
-    fn send_destroy(&mut self, circuit_id: CircuitId) {
+    fn close_circuit(&mut self, circuit_id: CircuitId) {
+        self.channels.remove(&circuit_id);
         self.output.push_frame(&Frame::Destroy {
             circuit_id,
             report: Default::default(),
