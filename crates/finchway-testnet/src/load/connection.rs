@@ -52,3 +52,42 @@ fn create_socket(host: &Host) -> Result<TcpSocket> {
     SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     Ok(socket)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+    use crate::scenario::Scenario;
+
+    #[tokio::test]
+    async fn connections_to_different_clients_of_one_process_have_distinct_ports() {
+        /// Independent draws from 28,232 ephemeral ports collide in 5 rounds with probability 0.9996.
+        const CLIENT_COUNT: usize = 300;
+
+        let text = format!(
+            "version = 1\nnodes = [{{ name = 'client', clients_per_process = {CLIENT_COUNT} }}]"
+        );
+        let host = Host {
+            node: toml::from_str::<Scenario>(&text)
+                .unwrap()
+                .list_nodes()
+                .remove(0),
+            address: Ipv4Addr::LOCALHOST,
+            is_local: true,
+            attachment: None,
+        };
+        for _ in 0..5 {
+            let (mut ports, mut sockets) = (HashSet::new(), Vec::new());
+            for _ in 0..CLIENT_COUNT {
+                let proxy = open_listener(&host, (host.address, 0).into()).unwrap();
+                let connection = connect_to_client(&host, proxy.local_addr().unwrap())
+                    .await
+                    .unwrap();
+                ports.insert(connection.local_addr().unwrap().port());
+                sockets.push((proxy, connection));
+            }
+            assert_eq!(ports.len(), CLIENT_COUNT);
+        }
+    }
+}
