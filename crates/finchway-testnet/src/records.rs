@@ -207,7 +207,10 @@ pub struct Silence {
 pub struct MachineOutage {
     pub machine_index: usize,
     pub kind: FaultKind,
+    /// Ends when the last other machine has heard from this one again.
     pub period: Range<Duration>,
+    /// When a datagram first passed between this machine and an intact one again.
+    pub first_contact_time: Duration,
 }
 
 /// A histogram of how late packets were released.

@@ -31,6 +31,7 @@ pub fn record_outages(experiment: &Experiment, records: &mut Records) {
             machine_index,
             kind,
             period,
+            ..
         } in get_outages(node.index)
         {
             records.faults.push(FaultRecord {
@@ -120,6 +121,7 @@ fn find_outages(machines: &[MachineRecords], machine_count: usize) -> Vec<Machin
                 continue;
             }
             let (mut kind, mut period) = (FaultKind::Cut, time..time);
+            let mut first_contact_time = NEVER;
             for (ends, silence) in iter_silences(machines).filter(|pair| pair.1.contains(&time)) {
                 if ends == [machine_index; 2] {
                     kind = FaultKind::Pause;
@@ -127,16 +129,18 @@ fn find_outages(machines: &[MachineRecords], machine_count: usize) -> Vec<Machin
                     && ends.iter().any(|&index| failure_times[index].is_empty())
                 {
                     period = period.start.min(silence.start)..period.end.max(silence.end);
+                    first_contact_time = first_contact_time.min(silence.end);
                 }
             }
             if machines.iter().all(|other| other.index != machine_index) {
-                (kind, period.end) = (FaultKind::Kill, NEVER);
+                (kind, period.end, first_contact_time) = (FaultKind::Kill, NEVER, NEVER);
             }
             end = period.end;
             outages.push(MachineOutage {
                 machine_index,
                 kind,
                 period,
+                first_contact_time,
             });
         }
     }
@@ -212,15 +216,16 @@ mod tests {
                 outage.machine_index,
                 outage.kind,
                 start.as_secs(),
+                outage.first_contact_time.as_secs(),
                 end.as_secs(),
             )
         });
         assert_eq!(
             Vec::from_iter(outages),
             [
-                (2, FaultKind::Pause, 30, 40),
-                (3, FaultKind::Cut, 60, 72),
-                (4, FaultKind::Kill, 9, NEVER.as_secs())
+                (2, FaultKind::Pause, 30, 40, 40),
+                (3, FaultKind::Cut, 60, 70, 72),
+                (4, FaultKind::Kill, 9, NEVER.as_secs(), NEVER.as_secs())
             ]
         );
     }

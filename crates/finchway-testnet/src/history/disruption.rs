@@ -228,7 +228,7 @@ impl<'a> Attachment<'a> {
         let end_time = client_loss.map_or(NEVER, |loss| loss.fault.period.start);
         let faults = self.faults.iter();
         let disruptions = faults
-            .map(|&(position, fault)| self.assess_fault(position, fault, load))
+            .map(|&(position, fault)| self.assess_fault(position, fault, topology, load))
             .chain(loss);
         disruptions
             .map(|disruption| Disruption {
@@ -242,10 +242,11 @@ impl<'a> Attachment<'a> {
         &self,
         position: usize,
         fault: &'a FaultRecord,
+        topology: &Topology<'a>,
         load: &LoadIndex<'a>,
     ) -> Disruption<'a> {
         let flow = load.find_flow(self.node, self.stream);
-        let teardown_delay = self.measure_teardown(fault);
+        let teardown_delay = self.measure_teardown(fault, topology);
         let has_survived = teardown_delay.is_none() && self.period.end > get_effect_end(fault);
         let is_far_end = position >= EXIT_POSITION && position + 1 == self.path.len();
         Disruption {
@@ -285,23 +286,19 @@ impl<'a> Attachment<'a> {
             .filter(|(_, fault)| (self.period.end..end_time).contains(&fault.period.start))
             .map(|(position, fault)| Disruption {
                 teardown_delay: None,
-                ..self.assess_fault(position, fault, load)
+                ..self.assess_fault(position, fault, topology, load)
             })
             .find(Disruption::is_fatal)
     }
 
     /// A later fault on the same circuit can swallow the teardown, so the delay counts from the last.
-    fn measure_teardown(&self, fault: &FaultRecord) -> Option<Duration> {
-        // An outage is recorded until the last machine has heard from it again, but some paths heal
-        // earlier. A circuit that was completed this late has crossed such a path.
-        let is_built_after_outage = fault.machine_index.is_some()
-            && self.completion_time > fault.period.start + MAX_TEARDOWN_DELAY;
+    fn measure_teardown(&self, fault: &FaultRecord, topology: &Topology) -> Option<Duration> {
         let breaks_circuit = match fault.kind {
             FaultKind::Terminate => false,
             FaultKind::ChangeAddress => true,
             FaultKind::Cut if self.is_within_failed_machine(fault) => false,
             // A build that the fault delayed can complete afterwards, with the restarted process too.
-            _ if self.completion_time > fault.period.end || is_built_after_outage => false,
+            _ if self.completion_time > topology.find_earliest_end(fault) => false,
             kind => {
                 kind.ends_process() || fault.period.end >= fault.period.start + MAX_TEARDOWN_DELAY
             }

@@ -6,11 +6,14 @@ use std::{fs, path::PathBuf, time::Duration};
 use finchway_protocol::{reason::ResetReason, stream::RESUME_WINDOW};
 use finchway_transport::history::{Direction, Event, Record, StreamChange};
 
-use super::{NodeHistory, summary::Change};
+use super::{
+    HistoryReport, NodeHistory,
+    summary::{Answer, Change},
+};
 use crate::{
     experiment::Experiment,
     fault::{FaultRecord, NEVER},
-    records::{Exchange, ExchangeTiming, ProxyConnection, Records, WorkloadRecords},
+    records::{Exchange, ExchangeTiming, MachineOutage, ProxyConnection, Records, WorkloadRecords},
     report::Report,
     scenario::{FaultKind, Scenario},
 };
@@ -223,6 +226,57 @@ fn late_teardown_at_either_end_violates_p2() {
         &load_edited_records("client0", delay_records),
         &["P2: history.teardown", "P2: history.recovery_after_timeout"],
     );
+}
+
+#[test]
+fn circuit_across_a_failed_machine_needs_a_teardown_unless_built_after_its_first_contact() {
+    // `middle1` fails at 0 s. Its circuits are completed at 9 s, and never torn down.
+    let to_time = Duration::from_millis;
+    for (kind, first_contact_time, end_time, is_violation) in [
+        (FaultKind::Cut, Some(to_time(8900)), to_time(10_000), false),
+        (
+            FaultKind::Pause,
+            Some(to_time(8900)),
+            to_time(10_000),
+            false,
+        ),
+        (FaultKind::Cut, Some(to_time(9100)), to_time(10_000), true),
+        (FaultKind::Kill, Some(NEVER), NEVER, true),
+        // The run has injected this fault, so its end is exact.
+        (FaultKind::Cut, None, to_time(9100), true),
+    ] {
+        let mut records = load_records();
+        for history in records.histories.values_mut() {
+            history.end_time = to_time(30_000);
+        }
+        for channel in &mut records.histories.get_mut("middle1").unwrap().channels {
+            channel.answer = Some(Answer::Created {
+                time: to_time(9000),
+            });
+        }
+        let period = Duration::ZERO..end_time;
+        records.faults = vec![FaultRecord {
+            machine_index: Some(1),
+            kind,
+            node: "middle1".to_owned(),
+            peer: None,
+            period: period.clone(),
+        }];
+        records
+            .outages
+            .extend(first_contact_time.map(|first_contact_time| MachineOutage {
+                machine_index: 1,
+                kind,
+                period,
+                first_contact_time,
+            }));
+        let teardown = HistoryReport::new(&records).unwrap().faults.teardown;
+        assert_eq!(
+            teardown.max_ms > 5000.0,
+            is_violation,
+            "{kind} with first contact at {first_contact_time:?}: {teardown:?}"
+        );
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use finchway_transport::history::ChannelName;
 use super::summary::{Answer, ChannelRecord};
 use crate::{
     fault::{FaultRecord, NEVER},
-    records::Records,
+    records::{MachineOutage, Records},
     scenario::FaultKind,
 };
 
@@ -19,6 +19,7 @@ pub struct Topology<'a> {
     links: HashMap<u64, LinkEnds<'a>>,
     faults_by_node: HashMap<&'a str, Vec<&'a FaultRecord>>,
     faults: &'a [FaultRecord],
+    outages: &'a [MachineOutage],
 }
 
 #[derive(Clone, Copy)]
@@ -64,6 +65,7 @@ impl<'a> Topology<'a> {
             links,
             faults_by_node,
             faults: &records.faults,
+            outages: &records.outages,
         }
     }
 
@@ -161,6 +163,14 @@ impl<'a> Topology<'a> {
             fault.period.start <= period.end && period.start <= get_effect_end(fault)
         });
         faults
+    }
+
+    /// Returns when `fault` ended on the first path. A real outage does not end on all at once.
+    pub fn find_earliest_end(&self, fault: &FaultRecord) -> Duration {
+        let outage = self.outages.iter().find(|outage| {
+            Some(outage.machine_index) == fault.machine_index && outage.period == fault.period
+        });
+        outage.map_or(fault.period.end, |outage| outage.first_contact_time)
     }
 
     pub fn get_link_start_time(&self, link: u64) -> Duration {
