@@ -4,9 +4,12 @@
 //! round trip. While credit is the limit, that multiplies the window every round trip. When the
 //! receiver's queue stands, the drain rate is the limit and the window follows it down.
 
-use std::time::{Duration, Instant};
+use std::{
+    ops::RangeInclusive,
+    time::{Duration, Instant},
+};
 
-use crate::ProtocolError;
+use crate::{ProtocolError, cell::CellSize};
 
 /// A circuit's initial window on each hop.
 ///
@@ -32,6 +35,14 @@ const STALL_GAIN: f32 = 2.0;
 /// The time that a loss recovery takes beyond one round trip.
 const LOSS_DETECTION_DELAY: Duration = Duration::from_millis(50);
 const STALL_TIME_CONSTANT: Duration = Duration::from_secs(5);
+
+/// A sender can release all its unused credit at once. Paced grants therefore leave it at most this
+/// multiple of one round trip's bytes, plus one step or a few cells.
+const PACED_CREDIT_GAIN: f32 = 1.5;
+const MIN_PACED_CREDIT: usize = 2 * MIN_PACED_STEP;
+
+/// The smallest `step` of [`ReceiveWindow::take_paced_grant`].
+pub const MIN_PACED_STEP: usize = 2 * CellSize::Large.to_bytes();
 
 /// The receiver stops reserving memory for credit that is neither used nor returned in this time,
 /// so that a peer cannot hold the memory budget with idle circuits.
@@ -154,9 +165,7 @@ impl ReceiveWindow {
         let was_starved = std::mem::replace(&mut self.is_starved, self.queued == 0);
         let stall = u32::from(was_starved) * elapsed.min(round_trip + LOSS_DETECTION_DELAY);
         self.stall_seconds = retained.max(stall.as_secs_f32());
-        let horizon_seconds = round_trip.max(Duration::from_micros(1)).as_secs_f32()
-            + STALL_GAIN * self.stall_seconds;
-        let decay = (-elapsed.as_secs_f32() / horizon_seconds).exp();
+        let decay = (-elapsed.as_secs_f32() / self.compute_horizon_seconds(round_trip)).exp();
         self.recently_drained = self.recently_drained * decay + byte_count as f32;
         self.last_drained_at = now;
     }
@@ -165,42 +174,51 @@ impl ReceiveWindow {
     ///
     /// `spare_memory` bounds the growth of [`Self::get_reserved_bytes`].
     pub fn take_grant(&mut self, spare_memory: usize) -> Option<u32> {
-        let affordable = (self.outstanding + self.queued)
-            .max(self.initial_window)
-            .saturating_add(u32::try_from(spare_memory).unwrap_or(u32::MAX));
-        let is_low_rate = self.recently_drained + self.queued as f32 <= LOW_RATE_BURST_BYTES;
-        let growth = if is_low_rate {
-            0.0
+        let window = self.compute_window(spare_memory);
+        self.take_room(window, self.compute_threshold(window)..=usize::MAX)
+    }
+
+    /// Like [`Self::take_grant`], for a receiver whose link cannot absorb bursts: the grant is at
+    /// most `step` bytes, and the sender keeps little unused credit.
+    pub fn take_paced_grant(
+        &mut self,
+        spare_memory: usize,
+        round_trip: Duration,
+        step: usize,
+    ) -> Option<u32> {
+        let window = if self.has_slow_queue() {
+            self.initial_window
         } else {
-            WINDOW_GAIN * self.recently_drained
+            self.compute_window(spare_memory)
         };
-        let window = (growth as u32)
-            .saturating_add(self.initial_window)
-            .min(affordable)
-            .min(MAX_WINDOW);
-        let grant = window.saturating_sub(self.outstanding + self.queued);
-        let threshold = (self.initial_window / 8 * 3).max(window / 4);
-        if grant < threshold - threshold / 1024 * u32::from(self.dither.unwrap_or(0)) {
+        let rate = self.recently_drained / self.compute_horizon_seconds(round_trip);
+        let needed_credit = (PACED_CREDIT_GAIN * rate * round_trip.as_secs_f32()) as usize;
+        let max_window = needed_credit + step.max(MIN_PACED_CREDIT) + self.queued as usize;
+        let window = max_window.min(window as usize) as u32;
+        let threshold = (step / 4)
+            .max(CellSize::Large.to_bytes())
+            .min(self.compute_threshold(window));
+        self.take_room(window, threshold..=step)
+    }
+
+    /// Returns the grant, if any, that an idle sender needs for a low-rate burst after paced grants.
+    pub fn take_idle_grant(&mut self, now: Instant) -> Option<u32> {
+        if now.duration_since(self.last_drained_at) < IDLE_TIMEOUT / 2 {
             return None;
         }
-        self.outstanding += grant;
-        Some(grant)
+        self.take_room(
+            self.initial_window,
+            self.compute_threshold(self.initial_window)..=usize::MAX,
+        )
+    }
+
+    pub fn has_standing_queue(&self) -> bool {
+        self.queued > self.initial_window / 4
     }
 
     /// Returns whether a queue stands, and drains so slowly that the initial window keeps it filled.
     pub fn has_slow_queue(&self) -> bool {
-        self.queued > self.initial_window / 4
-            && (self.recently_drained as u32) < self.initial_window / 3
-    }
-
-    /// Returns a grant of one to two `step`s as soon as the initial window has room for it.
-    pub fn take_small_grant(&mut self, step: u32) -> Option<u32> {
-        let room = self
-            .initial_window
-            .saturating_sub(self.outstanding + self.queued);
-        let grant = (room >= step).then_some(room.min(2 * step))?;
-        self.outstanding += grant;
-        Some(grant)
+        self.has_standing_queue() && (self.recently_drained as u32) < self.initial_window / 3
     }
 
     /// Returns the outstanding credit that memory must back. Initial windows are overcommitted.
@@ -210,6 +228,41 @@ impl ReceiveWindow {
             return 0;
         }
         reserved as usize
+    }
+
+    /// Returns the time constant of `recently_drained`.
+    fn compute_horizon_seconds(&self, round_trip: Duration) -> f32 {
+        round_trip.max(Duration::from_micros(1)).as_secs_f32() + STALL_GAIN * self.stall_seconds
+    }
+
+    fn compute_window(&self, spare_memory: usize) -> u32 {
+        let affordable = (self.outstanding + self.queued)
+            .max(self.initial_window)
+            .saturating_add(u32::try_from(spare_memory).unwrap_or(u32::MAX));
+        let is_low_rate = self.recently_drained + self.queued as f32 <= LOW_RATE_BURST_BYTES;
+        let growth = if is_low_rate {
+            0.0
+        } else {
+            WINDOW_GAIN * self.recently_drained
+        };
+        (growth as u32)
+            .saturating_add(self.initial_window)
+            .min(affordable)
+            .min(MAX_WINDOW)
+    }
+
+    /// Returns the size from which a grant is worth a write.
+    fn compute_threshold(&self, window: u32) -> usize {
+        let threshold = (self.initial_window / 8 * 3).max(window / 4);
+        (threshold - threshold / 1024 * u32::from(self.dither.unwrap_or(0))) as usize
+    }
+
+    /// Grants the largest of `sizes` that fits into `window`.
+    fn take_room(&mut self, window: u32, sizes: RangeInclusive<usize>) -> Option<u32> {
+        let room = window.saturating_sub(self.outstanding + self.queued) as usize;
+        let grant = (room >= *sizes.start()).then_some(room.min(*sizes.end()) as u32)?;
+        self.outstanding += grant;
+        Some(grant)
     }
 }
 

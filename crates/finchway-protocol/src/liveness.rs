@@ -42,10 +42,10 @@ impl HeartbeatSender {
     pub fn take_heartbeat(&mut self, now: Instant) -> Option<Frame<'static>> {
         let elapsed = now - self.last_sent_at;
         (elapsed >= PIGGYBACK_INTERVAL).then(|| {
-            self.last_sent_at = now;
-            Frame::Heartbeat {
-                elapsed_ms: elapsed.as_millis().try_into().unwrap_or(u32::MAX),
-            }
+            // The fraction of a millisecond carries over, so the receiver's sum does not drift.
+            let elapsed_ms = elapsed.as_millis().try_into().unwrap_or(u32::MAX);
+            self.last_sent_at += Duration::from_millis(elapsed_ms.into());
+            Frame::Heartbeat { elapsed_ms }
         })
     }
 }

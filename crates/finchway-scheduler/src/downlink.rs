@@ -1,92 +1,114 @@
-//! One budget over everything that a node invites its peers to send.
+//! One budget over everything that a relay invites its peers to send.
 //!
-//! A relay forwards what it receives, so on average it needs no more input than its pacer's rate.
-//! But each window that it opens comes back as one burst, and unrelated bursts meet in the
-//! downlink's FIFO. The budget spaces them at the pacer's rate. See `journal/downlinks.md`.
+//! A relay forwards what it receives, so on average it needs no more input than its uplink's rate.
+//! But each window that it opens comes back as one burst, and on a symmetric link unrelated bursts
+//! queue in the downlink's FIFO. There the budget spaces them. See `journal/downlinks.md`.
+
+mod queue_detector;
 
 use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
-/// The share of a link that is left for TCP payload beside packet headers and ACKs.
-const PAYLOAD_SHARE: f64 = 0.925;
+pub use queue_detector::{DownlinkQueueDetector, OneWayDelay};
 
-/// Unused time that the budget retains.
-const DEPTH: Duration = Duration::from_millis(2);
+use crate::Pacer;
 
-/// How far the growth of windows may run ahead of the rate.
-const GROWTH_OVERDRAFT: Duration = Duration::from_millis(12);
+/// The share of the link rate that is left for TCP payload beside packet headers, ACKs and the
+/// estimator's margin.
+const PAYLOAD_SHARE: f64 = 0.9;
+
+/// The transmission time of one invitation's bytes.
+const STEP_DURATION: Duration = Duration::from_millis(2);
 
 /// Some invitations cannot be withheld, so the debt needs a bound.
 const MAX_DEBT: Duration = Duration::from_millis(24);
 
-/// Grants may exceed the rate by this fraction, so that deferred ones catch up.
-const GRANT_HEADROOM_DIVISOR: u64 = 16;
+/// The budget makes transfers accelerate more slowly, so it applies only for this long after the
+/// downlink has held a queue.
+const ENFORCEMENT_DURATION: Duration = Duration::from_secs(60);
 
-/// Why a peer is invited to send. Growth takes precedence.
+/// How soon the invited bytes are needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Invitation {
-    WindowGrowth,
-    /// Replaces bytes that have left a queue which is not about to run empty.
+    /// Their queue is about to run empty.
+    Urgent,
     Refill,
 }
 
-/// A token bucket whose state is the time at which all invited bytes will have arrived.
-/// Every `rate` is the pacer's, in bytes per second.
+impl Invitation {
+    /// Returns how far invitations may run ahead of the rate.
+    fn get_overdraft(self) -> Duration {
+        match self {
+            Self::Urgent => Duration::from_millis(7),
+            Self::Refill => STEP_DURATION,
+        }
+    }
+}
+
 #[derive(Debug)]
 pub struct DownlinkBudget {
+    bucket: Pacer,
     epoch: Instant,
-    idle_at_nanos: AtomicU64,
+    enforced_until_millis: AtomicU64,
 }
 
 impl DownlinkBudget {
     pub fn new(now: Instant) -> Self {
         Self {
+            bucket: Pacer::new(0, now),
             epoch: now,
-            idle_at_nanos: AtomicU64::new(0),
+            enforced_until_millis: AtomicU64::new(0),
         }
     }
 
-    /// Returns how many bytes may be invited now.
-    pub fn get_available_bytes(&self, invitation: Invitation, rate: u64, now: Instant) -> usize {
-        let overdraft = match invitation {
-            Invitation::WindowGrowth => GROWTH_OVERDRAFT,
-            Invitation::Refill => Duration::ZERO,
-        };
-        let idle_at = self.limit_idle_time(self.idle_at_nanos.load(Relaxed), now);
-        let available = (now - self.epoch + overdraft).saturating_sub(idle_at);
-        (available.as_secs_f64() * rate as f64 * PAYLOAD_SHARE) as usize
+    /// Sets the estimated rate of the link, in bytes per second.
+    pub fn set_link_rate(&self, link_rate: u64, now: Instant) {
+        let payload_rate = link_rate as f64 * PAYLOAD_SHARE;
+        self.bucket.set_rate(payload_rate as u64, now);
     }
 
-    /// Charges invited bytes, or refunds them if `byte_count` is negative.
-    pub fn charge_bytes(&self, byte_count: isize, rate: u64, now: Instant) {
-        let cost_nanos = (byte_count as f64 * 1e9 / (rate as f64 * PAYLOAD_SHARE)) as i64;
-        let latest_nanos = (now - self.epoch + MAX_DEBT).as_nanos() as u64;
-        self.idle_at_nanos
-            .update(Relaxed, Relaxed, |idle_at_nanos| {
-                (self.limit_idle_time(idle_at_nanos, now).as_nanos() as u64)
-                    .saturating_add_signed(cost_nanos)
-                    .min(latest_nanos)
-            });
+    /// Records that the downlink holds a queue.
+    pub fn record_queue(&self, now: Instant) {
+        let until = now - self.epoch + ENFORCEMENT_DURATION;
+        self.enforced_until_millis
+            .store(until.as_millis() as u64, Relaxed);
     }
 
-    /// Takes and charges a credit grant, unless the bytes of earlier invitations are still due.
-    pub fn pace_grant(
-        &self,
-        rate: u64,
-        now: Instant,
-        take_grant: impl FnOnce() -> Option<u32>,
-    ) -> Option<u32> {
-        let rate = rate + rate / GRANT_HEADROOM_DIVISOR;
-        if self.get_available_bytes(Invitation::Refill, rate, now) == 0 {
-            return None;
+    pub fn is_enforced(&self, now: Instant) -> bool {
+        now - self.epoch < Duration::from_millis(self.enforced_until_millis.load(Relaxed))
+    }
+
+    /// Returns the size of an invitation whose burst causes no noticeable queue.
+    pub fn get_step_bytes(&self) -> usize {
+        self.convert_to_bytes(STEP_DURATION)
+    }
+
+    /// Returns how many bytes may be invited now, which is unlimited unless the budget is enforced.
+    pub fn get_available_bytes(&self, invitation: Invitation, now: Instant) -> usize {
+        if !self.is_enforced(now) {
+            return usize::MAX;
         }
-        take_grant().inspect(|&byte_count| self.charge_bytes(byte_count as isize, rate, now))
+        self.compute_room(invitation.get_overdraft(), now)
     }
 
-    fn limit_idle_time(&self, idle_at_nanos: u64, now: Instant) -> Duration {
-        Duration::from_nanos(idle_at_nanos).max((now - self.epoch).saturating_sub(DEPTH))
+    /// Charges invited bytes.
+    pub fn charge_bytes(&self, byte_count: usize, now: Instant) {
+        if self.is_enforced(now) {
+            let byte_count = byte_count.min(self.compute_room(MAX_DEBT, now));
+            self.bucket.charge_write(byte_count, now);
+        }
+    }
+
+    /// Returns the bytes whose charge would raise the debt to `max_debt`.
+    fn compute_room(&self, max_debt: Duration, now: Instant) -> usize {
+        let debt_bytes = self.bucket.compute_overdraft_bytes(now) as usize;
+        self.convert_to_bytes(max_debt).saturating_sub(debt_bytes)
+    }
+
+    fn convert_to_bytes(&self, duration: Duration) -> usize {
+        (duration.as_secs_f64() * self.bucket.get_rate() as f64) as usize
     }
 }
 
@@ -94,43 +116,43 @@ impl DownlinkBudget {
 mod tests {
     use super::*;
 
-    /// 1,000 payload bytes per millisecond.
-    const RATE: u64 = (1e6 / PAYLOAD_SHARE) as u64;
+    /// Returns an enforced budget of 1,000 payload bytes per millisecond, and its start time.
+    fn create_budget() -> (DownlinkBudget, Instant) {
+        let now = Instant::now();
+        let budget = DownlinkBudget::new(now);
+        budget.set_link_rate((1e6 / PAYLOAD_SHARE) as u64, now);
+        budget.record_queue(now);
+        (budget, now)
+    }
 
     fn get_available_kilobytes(budget: &DownlinkBudget, now: Instant) -> [usize; 2] {
-        [Invitation::WindowGrowth, Invitation::Refill].map(|invitation| {
-            budget
-                .get_available_bytes(invitation, RATE, now)
-                .div_ceil(1000)
-        })
+        [Invitation::Urgent, Invitation::Refill]
+            .map(|invitation| (budget.get_available_bytes(invitation, now) + 500) / 1000)
     }
 
     #[test]
-    fn refills_leave_room_for_growth() {
-        let budget = DownlinkBudget::new(Instant::now());
-        let now = budget.epoch + Duration::from_secs(60);
-        assert_eq!(get_available_kilobytes(&budget, now), [14, 2]);
-        budget.charge_bytes(5_000, RATE, now);
-        assert_eq!(get_available_kilobytes(&budget, now), [9, 0]);
+    fn refills_leave_room_for_urgent_invitations() {
+        let (budget, now) = create_budget();
+        assert_eq!(get_available_kilobytes(&budget, now), [7, 2]);
+        budget.charge_bytes(3_000, now);
+        assert_eq!(get_available_kilobytes(&budget, now), [4, 0]);
     }
 
     #[test]
-    fn grant_waits_for_the_bytes_of_the_previous_grant() {
-        let budget = DownlinkBudget::new(Instant::now());
-        let grants = [100, 100, 107, 108].map(|time_ms| {
-            let now = budget.epoch + Duration::from_millis(time_ms);
-            budget.pace_grant(RATE, now, || Some(10_000))
-        });
-        assert_eq!(grants, [Some(10_000), None, None, Some(10_000)]);
+    fn debt_is_bounded() {
+        let (budget, now) = create_budget();
+        budget.charge_bytes(1 << 30, now);
+        assert_eq!(get_available_kilobytes(&budget, now + MAX_DEBT), [7, 2]);
     }
 
     #[test]
-    fn debt_and_refunds_are_bounded() {
-        let budget = DownlinkBudget::new(Instant::now());
-        budget.charge_bytes(1 << 30, RATE, budget.epoch);
-        let now = budget.epoch + MAX_DEBT;
-        assert_eq!(get_available_kilobytes(&budget, now), [12, 0]);
-        budget.charge_bytes(-1 << 30, RATE, now);
-        assert_eq!(get_available_kilobytes(&budget, now), [14, 2]);
+    fn budget_is_unlimited_without_a_recent_queue() {
+        let (budget, now) = create_budget();
+        let now = now + ENFORCEMENT_DURATION;
+        budget.charge_bytes(1 << 30, now);
+        assert_eq!(
+            budget.get_available_bytes(Invitation::Refill, now),
+            usize::MAX
+        );
     }
 }

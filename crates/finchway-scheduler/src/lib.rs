@@ -13,7 +13,7 @@ mod tcp_sample;
 mod write_limit;
 
 pub use congestion_control::{CongestionControl, CongestionControlSelector};
-pub use downlink::{DownlinkBudget, Invitation};
+pub use downlink::{DownlinkBudget, DownlinkQueueDetector, Invitation, OneWayDelay};
 pub use estimator::{DelaySample, UplinkCounters, UplinkEstimator};
 pub use in_flight_cap::InFlightCap;
 pub use kind::{SchedulerKind, Urgency};

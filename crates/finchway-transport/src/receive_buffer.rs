@@ -96,6 +96,8 @@ pub(crate) struct ReceiveBuffer {
     last_read_at: Instant,
     /// Bytes in the buffer that are already counted as arrived.
     unread_bytes: usize,
+    /// The part of the handshake's window that the peer has not used yet.
+    initial_bytes: usize,
 }
 
 impl ReceiveBuffer {
@@ -121,12 +123,15 @@ impl ReceiveBuffer {
             recently_read_bytes: 0.0,
             last_read_at: now,
             unread_bytes: 0,
+            initial_bytes: INITIAL_WINDOW_BYTES,
         }
     }
 
-    /// Returns what growth has added to the window.
-    pub fn get_added_window_bytes(&self) -> usize {
-        self.window_bytes.saturating_sub(INITIAL_WINDOW_BYTES)
+    /// Returns how many of `byte_count` new arrivals the handshake invited, and not a read.
+    pub fn take_initial_bytes(&mut self, byte_count: usize) -> usize {
+        let byte_count = byte_count.min(self.initial_bytes);
+        self.initial_bytes -= byte_count;
+        byte_count
     }
 
     /// Reads `socket`, with the buffer's size locked if the kernel would otherwise autotune it.
@@ -141,6 +146,8 @@ impl ReceiveBuffer {
         now: Instant,
     ) -> io::Result<usize> {
         let read_bytes = self.compute_recently_read_bytes(now) as usize + output.len();
+        // A queue lengthens the round trip that the kernel uses, until a whole buffer is read in one.
+        let read_bytes = read_bytes.max(self.window_bytes * 3 / 2);
         let remaining_bytes = self.unread_bytes.saturating_sub(output.len());
         let is_locked = read_bytes > remaining_bytes + MIN_AUTOTUNED_BYTES
             && set_receive_buffer_lock(socket, true).is_ok();
@@ -165,17 +172,22 @@ impl ReceiveBuffer {
         }
     }
 
-    /// Call when the stream runs out of data. Returns the window's growth, at most `max_growth`.
-    pub fn handle_underrun(&mut self, socket: &TcpStream, max_growth: usize) -> io::Result<usize> {
+    /// Call when the stream runs out of data. Returns the window's growth, which is at most
+    /// `budget_bytes` rounded up to the smallest step.
+    pub fn handle_underrun(
+        &mut self,
+        socket: &TcpStream,
+        budget_bytes: usize,
+    ) -> io::Result<usize> {
         self.is_backlogged = false;
         let growth = self
             .needed_bytes
             .clamp(INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES)
-            .saturating_sub(self.window_bytes)
-            .min(max_growth);
-        if growth < MIN_WINDOW_BYTES {
+            .saturating_sub(self.window_bytes);
+        if growth < MIN_WINDOW_BYTES || budget_bytes == 0 {
             return Ok(0);
         }
+        let growth = growth.min(budget_bytes.max(MIN_WINDOW_BYTES));
         self.window_bytes += growth;
         // This enlarges the buffer within the host's limit for TCP (`tcp_rmem`). `SO_RCVBUF` has a
         // separate limit, by default too small for a distant peer.

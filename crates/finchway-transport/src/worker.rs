@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `sockets` | epoll registration and retry timers |
 //! | `link` | Reading frames, queueing control frames, liveness |
-//! | `channel`, `cell_queue`, `grants` | Queues, credit and onion layers of open circuits |
+//! | `channel`, `cell_queue`, `grants`, `grant_queue` | Queues, credit and onion layers of open circuits |
 //! | `setup`, `teardown`, `teardown_pacer` | The start and the end of a channel |
 //! | `multiplexer` | Streams into cells and back, where a circuit ends |
 //! | `stream_state`, `stream`, `stream_io` | A stream, its life cycle, and its socket |
@@ -20,6 +20,7 @@ mod cell_queue;
 mod channel;
 mod client_end;
 mod far_end;
+mod grant_queue;
 mod grants;
 mod link;
 mod maintenance;
@@ -42,13 +43,14 @@ use std::{
 };
 
 use finchway_protocol::frame::Demand;
-use finchway_scheduler::{priority::Scheduler, shards::Shard};
+use finchway_scheduler::{DownlinkQueueDetector, priority::Scheduler, shards::Shard};
 use mio::{Events, Poll, event::Event};
 
 pub(crate) use self::client_end::ClientEnd;
 use self::{
     cell_queue::CellBatch,
     channel::Channel,
+    grant_queue::GrantQueue,
     link::LinkState,
     maintenance::MaintenanceTimer,
     sockets::{SocketOwner, Sockets},
@@ -88,8 +90,8 @@ pub(crate) enum Command {
     Drained {
         key: Key,
         byte_count: usize,
-        /// The expected time until that channel's next write.
-        next_wait: Duration,
+        /// The expected time until that channel's next write, if it is bulk.
+        next_wait: Option<Duration>,
     },
 }
 
@@ -107,6 +109,8 @@ pub(crate) struct Worker {
     shard: Shard,
     /// The part of the pacer's rate that is due to this worker's flows, in bytes per second.
     shard_rate: u64,
+    queue_detector: DownlinkQueueDetector,
+    grant_queue: GrantQueue,
     links: Table<LinkState>,
     channels: Table<Channel>,
     streams: Table<Box<StreamState>>,
@@ -149,6 +153,8 @@ impl Worker {
             scheduler: Scheduler::new(settings.scheduler, now),
             shard,
             shard_rate: shared.uplink.get_rate(),
+            queue_detector: DownlinkQueueDetector::default(),
+            grant_queue: GrantQueue::default(),
             links: Table::new(),
             channels: Table::new(),
             streams: Table::new(),
@@ -187,6 +193,7 @@ impl Worker {
             events.iter().for_each(|event| self.handle_event(event));
             self.run_deferred_teardowns();
             self.read_links();
+            self.serve_grant_queue();
             self.run_maintenance();
             self.flush_outboxes();
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use finchway_protocol::credit::{
-    CIRCUIT_WINDOW, IDLE_TIMEOUT, MAX_WINDOW, ReceiveWindow, SendCredit,
+    CIRCUIT_WINDOW, IDLE_TIMEOUT, MAX_WINDOW, MIN_PACED_STEP, ReceiveWindow, SendCredit,
 };
 use proptest::{collection::vec, prelude::*, sample::select};
 
@@ -19,6 +19,7 @@ enum Operation {
     DeliverGrants,
     Drain(usize),
     Advance(Duration),
+    SetPacedStep(Option<usize>),
 }
 
 enum ForwardFrame {
@@ -32,6 +33,7 @@ struct Hop {
     round_trip: Duration,
     /// Memory for queued cells and reserved credit together.
     memory_budget: usize,
+    paced_step: Option<usize>,
     sender: SendCredit,
     receiver: ReceiveWindow,
     forward_frames: VecDeque<ForwardFrame>,
@@ -47,6 +49,7 @@ impl Hop {
             now,
             round_trip,
             memory_budget,
+            paced_step: None,
             sender: SendCredit::new(CIRCUIT_WINDOW, now),
             receiver: ReceiveWindow::new(CIRCUIT_WINDOW, now),
             forward_frames: VecDeque::new(),
@@ -66,6 +69,7 @@ impl Hop {
             Operation::DeliverGrants => self.deliver_grants(),
             Operation::Drain(cell_count) => self.drain_cells(cell_count),
             Operation::Advance(duration) => self.advance_time(duration),
+            Operation::SetPacedStep(step) => self.paced_step = step,
         }
     }
 
@@ -107,7 +111,12 @@ impl Hop {
                 .record_drained(size, self.round_trip, self.now);
             let used_memory = self.queued_bytes + self.receiver.get_reserved_bytes(self.now);
             let spare_memory = self.memory_budget.saturating_sub(used_memory);
-            self.grants.extend(self.receiver.take_grant(spare_memory));
+            self.grants.extend(match self.paced_step {
+                Some(step) => self
+                    .receiver
+                    .take_paced_grant(spare_memory, self.round_trip, step),
+                None => self.receiver.take_grant(spare_memory),
+            });
         }
     }
 
@@ -145,6 +154,8 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
         ),
         generate_count().prop_map(Operation::DeliverToReceiver),
         Just(Operation::DeliverGrants),
+        select(&[None, Some(MIN_PACED_STEP), Some(30_000), Some(1 << 22)][..])
+            .prop_map(Operation::SetPacedStep),
         generate_count().prop_map(Operation::Drain),
         milliseconds.prop_map(|count| Operation::Advance(Duration::from_millis(count))),
     ]
@@ -155,15 +166,19 @@ fn generate_round_trip() -> impl Strategy<Value = Duration> {
 }
 
 #[test]
-fn small_grants_refill_a_window_in_bounded_steps() {
-    let now = Instant::now();
+fn paced_grants_leave_the_sender_little_credit_until_it_is_idle() {
+    let (now, round_trip) = (Instant::now(), Duration::from_millis(10));
     let mut window = ReceiveWindow::new(CIRCUIT_WINDOW, now);
     window.record_received(CIRCUIT_WINDOW as usize).unwrap();
-    window.record_drained(9_000, Duration::ZERO, now);
-    let grants = [(); 3].map(|()| window.take_small_grant(2_000));
-    assert_eq!(grants, [Some(4_000), Some(4_000), None]);
-    window.record_drained(1_500, Duration::ZERO, now);
-    assert_eq!(window.take_small_grant(2_000), Some(2_500));
+    window.record_drained(CIRCUIT_WINDOW as usize - 2_000, round_trip, now);
+    let now = now + 100 * round_trip;
+    window.record_drained(2_000, round_trip, now);
+
+    let grants = [(); 4].map(|()| window.take_paced_grant(usize::MAX, round_trip, 4_100));
+    assert_eq!(grants, [Some(4_100), Some(4_100), Some(2_992), None]);
+    assert_eq!(window.take_idle_grant(now), None);
+    window.take_idle_grant(now + IDLE_TIMEOUT).unwrap();
+    assert_eq!(window.get_outstanding_credit(), CIRCUIT_WINDOW);
 }
 
 proptest! {
@@ -173,8 +188,10 @@ proptest! {
     fn memory_is_bounded_and_no_credit_is_lost(
         round_trip in generate_round_trip(),
         memory_budget in prop_oneof![Just(0), 0..1usize << 20],
-        operations in vec(generate_operation(), 1..400),
+        mut operations in vec(generate_operation(), 1..400),
+        may_pace: bool,
     ) {
+        operations.retain(|operation| may_pace || !matches!(operation, Operation::SetPacedStep(_)));
         let mut hop = Hop::new(round_trip, memory_budget);
         for operation in &operations {
             hop.apply_operation(operation);
@@ -184,6 +201,12 @@ proptest! {
         hop.flush_all();
         let available = hop.sender.get_available();
         prop_assert_eq!(available, hop.receiver.get_outstanding_credit() as usize);
+        prop_assert!(available >= LARGE_CELL_SIZE);
+        if operations.iter().any(|operation| matches!(operation, Operation::SetPacedStep(Some(_)))) {
+            hop.grants.extend(hop.receiver.take_idle_grant(hop.now + IDLE_TIMEOUT));
+            hop.deliver_grants();
+        }
+        let available = hop.sender.get_available();
         prop_assert!(available >= 20 * 1024, "an interactive burst must not wait for credit");
         prop_assert!(hop.receiver.record_received(available + 1).is_err());
         prop_assert!(hop.receiver.record_returned(available as u32 + 1).is_err());

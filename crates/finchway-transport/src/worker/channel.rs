@@ -19,7 +19,6 @@ use smallvec::SmallVec;
 use super::{
     Command, Worker,
     cell_queue::{CellBatch, CellQueue, MAX_BATCH_CELL_COUNT},
-    grants::LOW_RATE_WAIT,
     multiplexer::Multiplexer,
     setup::ReplySender,
     teardown::Origin,
@@ -130,7 +129,7 @@ impl Worker {
             Frame::Credit { byte_count, .. } => self.handle_credit(key, byte_count),
             Frame::ReturnCredit { byte_count, .. } => {
                 self.channels[key].window.record_returned(byte_count)?;
-                self.record_drained(key, 0, Duration::ZERO);
+                self.record_drained(key, 0, None);
             }
             Frame::Created { reply, .. } => self.handle_created(key, reply)?,
             Frame::Refused { reason, .. } => self.handle_refused(key, reason)?,
@@ -238,11 +237,10 @@ impl Worker {
         if let Role::Forwarding(Address { worker, key }) = channel.role
             && forwarded_bytes > 0
         {
-            let next_wait = if self.scheduler.is_bulk(flow, now) {
-                channel.last_wait
-            } else {
-                LOW_RATE_WAIT
-            };
+            let next_wait = self
+                .scheduler
+                .is_bulk(flow, now)
+                .then_some(channel.last_wait);
             self.send_command(
                 worker,
                 Command::Drained {
@@ -271,8 +269,9 @@ impl Worker {
             Role::Forwarding(_) => false,
         };
         if is_abandoned {
-            self.tear_down_circuit(key, TeardownReason::Finished);
-        } else if let Some(byte_count) = channel.credit.take_idle_credit(self.now) {
+            return self.tear_down_circuit(key, TeardownReason::Finished);
+        }
+        if let Some(byte_count) = channel.credit.take_idle_credit(self.now) {
             let (link, circuit_id) = (channel.link, channel.get_circuit_id());
             self.send_control_frame(
                 link,
@@ -282,6 +281,7 @@ impl Worker {
                 },
             );
         }
+        self.restore_idle_window(key);
     }
 
     fn handle_cells(
@@ -303,7 +303,8 @@ impl Worker {
         }
         let Role::Forwarding(Address { worker, key }) = channel.role else {
             // Stream windows are backed by memory, so the end of a circuit always drains it.
-            self.record_drained(key, byte_count, Duration::ZERO);
+            let next_wait = (demand != Demand::Low).then_some(Duration::ZERO);
+            self.record_drained(key, byte_count, next_wait);
             for cell in cells {
                 let mut cell = Cell::copy_from(cell)?;
                 let payload = self.channels[key].onion.open_cell(&mut cell)?;

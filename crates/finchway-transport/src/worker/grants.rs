@@ -3,9 +3,16 @@
 
 use std::time::Duration;
 
-use finchway_protocol::{cell::CellSize, frame::Frame};
+use finchway_protocol::{
+    credit::{CIRCUIT_WINDOW, MIN_PACED_STEP},
+    frame::Frame,
+};
+use finchway_scheduler::Invitation;
 
-use super::Worker;
+use super::{
+    Worker,
+    channel::{Channel, Role},
+};
 use crate::table::Key;
 
 /// Added to a link's minimum RTT to size windows: the time that a grant and the cells it releases
@@ -16,68 +23,130 @@ const CREDIT_LOOP_DELAY: Duration = Duration::from_millis(5);
 const MAX_GRANT_DELAY: Duration = Duration::from_millis(200);
 
 /// When a grant is due, the sender's remaining credit lasts longer than this at the low rate.
-pub(super) const LOW_RATE_WAIT: Duration = Duration::from_millis(300);
+const LOW_RATE_WAIT: Duration = Duration::from_millis(300);
 
 /// A shorter queue is always refilled, because the previous hop may be slow too.
 const MIN_COVERING_BYTES: usize = 20 * 1024;
 
-/// Below 32 Mbit/s, the bursts of a few ordinary grants add up to a queue of tens of milliseconds.
-/// A slow queue is then refilled as it drains.
-const MAX_SLOW_LINK_RATE: u64 = 4_000_000;
-
 impl Worker {
     /// Grants credit for received bytes that have left this node's queues.
     ///
-    /// The cells that a grant releases are not needed for `next_wait`, so the grant may wait for
-    /// another write to its link.
-    pub(super) fn record_drained(&mut self, key: Key, byte_count: usize, next_wait: Duration) {
+    /// The cells that a grant releases are not needed for `next_wait`, which is `None` for a
+    /// low-rate circuit.
+    pub(super) fn record_drained(
+        &mut self,
+        key: Key,
+        byte_count: usize,
+        next_wait: Option<Duration>,
+    ) {
         self.channels.prefetch_entry(key);
-        let Some(channel) = self.channels.get_mut(key) else {
+        let Some(channel) = self.channels.get(key) else {
             return;
         };
-        let round_trip = self.gate.get_min_rtt(channel.socket_index) + CREDIT_LOOP_DELAY;
-        let (rate, spare_memory) = (
-            self.gate.get_rate(),
-            self.memory.get_spare_queue_bytes(self.shard_rate),
-        );
-        let window = &mut channel.window;
+        let round_trip = self.compute_credit_round_trip(channel);
+        // A client forwards nothing, so its uplink's rate says nothing about its input.
+        let is_relay = channel.is_inbound || matches!(channel.role, Role::Forwarding(_));
+        let window = &mut self.channels[key].window;
         window.record_drained(byte_count, round_trip, self.now);
-        let queued_bytes = window.get_queued_bytes();
-        let is_small = rate < MAX_SLOW_LINK_RATE && window.has_slow_queue();
-        let grant = if is_small {
-            window.take_small_grant(CellSize::Large.to_bytes() as u32)
-        } else if next_wait > 2 * round_trip {
-            // Credit can refill the queue between two turns. The circuit gets it for a few turns at
-            // once, when its queue no longer covers the next.
-            (queued_bytes <= byte_count.max(MIN_COVERING_BYTES))
-                .then(|| window.take_grant(spare_memory.min(2 * byte_count)))
+        let downlink = &self.shared.downlink;
+        // On a fast link, the whole window of a slow circuit is less than one step.
+        let may_burst = |next_wait| {
+            !is_slow(next_wait, round_trip) || downlink.get_step_bytes() < CIRCUIT_WINDOW as usize
+        };
+        if is_relay && downlink.is_enforced(self.now) && next_wait.is_some_and(may_burst) {
+            self.request_paced_credit(key);
+        } else {
+            self.grant_batched_credit(key, byte_count, next_wait.unwrap_or(LOW_RATE_WAIT));
+        }
+        self.channels[key].update_charge(&mut self.memory, self.now);
+    }
+
+    /// Gives the initial window back to a channel whose paced transfer has ended.
+    pub(super) fn restore_idle_window(&mut self, key: Key) {
+        if let Some(byte_count) = self.channels[key].window.take_idle_grant(self.now) {
+            self.send_grant(key, byte_count, MAX_GRANT_DELAY);
+        }
+    }
+
+    /// Makes few and large grants, which may wait for another write to their link.
+    fn grant_batched_credit(&mut self, key: Key, drained_bytes: usize, next_wait: Duration) {
+        let round_trip = self.compute_credit_round_trip(&self.channels[key]);
+        let spare_memory = self.memory.get_spare_queue_bytes(self.shard_rate);
+        let window = &mut self.channels[key].window;
+        let grant = if is_slow(next_wait, round_trip) {
+            // Credit for a few turns at once, when the queue no longer covers the next.
+            (window.get_queued_bytes() <= drained_bytes.max(MIN_COVERING_BYTES))
+                .then(|| window.take_grant(spare_memory.min(2 * drained_bytes)))
                 .flatten()
-        } else if queued_bytes > MIN_COVERING_BYTES {
-            let downlink = &self.shared.downlink;
-            downlink.pace_grant(rate, self.now, || window.take_grant(spare_memory))
         } else {
             window.take_grant(spare_memory)
         };
-        channel.update_charge(&mut self.memory, self.now);
-        let Some(byte_count) = grant else {
+        if let Some(byte_count) = grant {
+            let delay = (next_wait * 2 / 3).saturating_sub(round_trip);
+            self.send_grant(key, byte_count, delay.min(MAX_GRANT_DELAY));
+        }
+    }
+
+    /// A standing queue can wait for its next drain. A slow one is refilled as it drains, so that
+    /// its input inherits the pacer's spacing.
+    fn request_paced_credit(&mut self, key: Key) {
+        let window = &self.channels[key].window;
+        let invitation = if window.has_standing_queue() {
+            Invitation::Refill
+        } else {
+            Invitation::Urgent
+        };
+        if window.has_slow_queue()
+            || self
+                .shared
+                .downlink
+                .get_available_bytes(invitation, self.now)
+                > 0
+        {
+            self.grant_paced_credit(key);
+        } else if invitation == Invitation::Urgent {
+            self.grant_queue.push_channel(key, self.now);
+        }
+    }
+
+    /// Grants up to one step of the downlink budget, and queues the channel if it needs more.
+    pub(super) fn grant_paced_credit(&mut self, key: Key) {
+        let Some(channel) = self.channels.get(key) else {
             return;
         };
-        let (link, circuit_id) = (channel.link, channel.get_circuit_id());
-        let max_delay = if is_small {
-            Duration::ZERO
-        } else {
-            MAX_GRANT_DELAY
+        let round_trip = self.compute_credit_round_trip(channel);
+        let spare_memory = self.memory.get_spare_queue_bytes(self.shard_rate);
+        let step = self.shared.downlink.get_step_bytes().max(MIN_PACED_STEP);
+        let channel = &mut self.channels[key];
+        let window = &mut channel.window;
+        let Some(byte_count) = window.take_paced_grant(spare_memory, round_trip, step) else {
+            return;
         };
-        let delay = (next_wait * 2 / 3)
-            .saturating_sub(round_trip)
-            .min(max_delay);
-        self.send_control_frame_within(
-            link,
-            &Frame::Credit {
-                circuit_id,
-                byte_count,
-            },
-            delay,
-        );
+        if byte_count as usize == step && !window.has_standing_queue() {
+            self.grant_queue.push_channel(key, self.now);
+        }
+        channel.update_charge(&mut self.memory, self.now);
+        self.send_grant(key, byte_count, Duration::ZERO);
     }
+
+    fn send_grant(&mut self, key: Key, byte_count: u32, max_delay: Duration) {
+        self.shared
+            .downlink
+            .charge_bytes(byte_count as usize, self.now);
+        let channel = &self.channels[key];
+        let frame = Frame::Credit {
+            circuit_id: channel.get_circuit_id(),
+            byte_count,
+        };
+        self.send_control_frame_within(channel.link, &frame, max_delay);
+    }
+
+    fn compute_credit_round_trip(&self, channel: &Channel) -> Duration {
+        self.gate.get_min_rtt(channel.socket_index) + CREDIT_LOOP_DELAY
+    }
+}
+
+/// Returns whether credit can refill a circuit's queue between two of its turns.
+fn is_slow(next_wait: Duration, round_trip: Duration) -> bool {
+    next_wait > 2 * round_trip
 }

@@ -14,7 +14,10 @@ use finchway_protocol::{
     liveness::{HEARTBEAT_TIMEOUT, HeartbeatSender, PeerLiveness},
     reason::TeardownReason,
 };
-use finchway_scheduler::priority::{FlowId, Source};
+use finchway_scheduler::{
+    OneWayDelay,
+    priority::{FlowId, Source},
+};
 use foldhash::HashMap;
 use mio::event::Event;
 use socket2::SockRef;
@@ -57,6 +60,7 @@ pub(super) struct LinkState {
     pub last_written_at: Instant,
     heartbeats: HeartbeatSender,
     peer: PeerLiveness,
+    input_delay: OneWayDelay,
     last_used_at: Instant,
     peak_channel_count: usize,
     partial_frame: Vec<u8>,
@@ -145,6 +149,7 @@ impl Worker {
             last_written_at: self.now,
             heartbeats: HeartbeatSender::new(self.now),
             peer: PeerLiveness::new(self.now),
+            input_delay: OneWayDelay::default(),
             last_used_at: self.now,
             peak_channel_count: 0,
             partial_frame: Vec::new(),
@@ -334,12 +339,24 @@ impl Worker {
         Ok(())
     }
 
+    fn handle_heartbeat(&mut self, key: Key, elapsed_ms: u32) {
+        let (link_count, now) = (self.links.len(), self.now);
+        let link = &mut self.links[key];
+        link.peer.record_heartbeat(elapsed_ms, now);
+        let elapsed = Duration::from_millis(elapsed_ms.into());
+        let delay = link.input_delay.measure_delay(elapsed, now);
+        if self
+            .queue_detector
+            .detect_queue(link.socket_index, delay, link_count, now)
+        {
+            self.shared.downlink.record_queue(now);
+        }
+    }
+
     fn handle_frames(&mut self, key: Key, mut input: &[u8]) -> Result<(), ProtocolError> {
         while let Some(frame) = Frame::decode(&mut input)? {
             match frame {
-                Frame::Heartbeat { elapsed_ms } => {
-                    self.links[key].peer.record_heartbeat(elapsed_ms, self.now)
-                }
+                Frame::Heartbeat { elapsed_ms } => self.handle_heartbeat(key, elapsed_ms),
                 Frame::Create {
                     circuit_id,
                     request,

@@ -64,6 +64,7 @@ impl Worker {
                 .get_first_retry_timer()
                 .map(|(retry_at, _)| retry_at),
             self.scheduler.get_next_timeout(),
+            self.grant_queue.get_retry_time(self.now),
         ];
         timeouts.into_iter().flatten().min()
     }

@@ -1,12 +1,12 @@
 //! When and how much a stream's socket is read. That also sets when and how much its peer sends.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use finchway_protocol::{
     cell::CellSize,
     stream::{ACKNOWLEDGEMENT_THRESHOLD, StreamSender},
 };
-use finchway_scheduler::{Invitation, priority::Source};
+use finchway_scheduler::{DownlinkBudget, Invitation, priority::Source};
 
 use super::{Connection, Failure};
 use crate::{
@@ -26,10 +26,6 @@ const EARLY_READ_THRESHOLD: usize = 16 * 1024;
 /// Reads follow the stream's rate, from this size up. The circuit's credit is no measure of it.
 const PREFERRED_READ_SIZE: usize = 32 * 1024;
 
-/// The peer answers a read with a burst of the same size. On a paced socket, that burst takes at
-/// most this long at the pacer's rate.
-const MAX_READ_DURATION: Duration = Duration::from_millis(2);
-
 /// Four segments. Each read may cost the uplink a window update.
 const MIN_READ_SIZE: usize = 6 * 1024;
 
@@ -45,8 +41,8 @@ const MIN_ARRIVAL_BYTES: usize = CellSize::Small.to_bytes();
 struct ReadTotals {
     /// Bytes that had not been counted as arrived.
     new_bytes: usize,
-    /// The change in the number of bytes that the peer may send.
-    invited_bytes: isize,
+    /// The further bytes that the peer may send.
+    invited_bytes: usize,
 }
 
 impl Connection {
@@ -61,7 +57,6 @@ impl Connection {
         match allow_would_block(self.receive_buffer.read_socket(&self.socket, buffer, now)) {
             Ok(None) => self.is_readable = false,
             Ok(Some(0)) => {
-                totals.invited_bytes -= self.receive_buffer.get_added_window_bytes() as isize;
                 self.is_read_finished = true;
                 if !matches!(self.failure, Some((Failure::Local, _))) {
                     sender.push_end();
@@ -71,7 +66,7 @@ impl Connection {
                 sender.push_data(&buffer[..byte_count]);
                 totals.new_bytes += self.receive_buffer.record_read(byte_count, now);
                 if !self.receive_buffer.is_overfull() {
-                    totals.invited_bytes += byte_count as isize;
+                    totals.invited_bytes += byte_count;
                 }
             }
             Err(error) => {
@@ -96,15 +91,13 @@ impl Worker {
         if connection.is_read_finished || sender.get_unsent_bytes() >= EARLY_READ_THRESHOLD {
             return;
         }
-        let (rate, now) = (self.gate.get_rate(), self.now);
+        let now = self.now;
         let downlink = (connection.pacing == Pacing::Paced).then_some(&self.shared.downlink);
-        let get_budget = |invitation| {
-            downlink.map(|downlink| downlink.get_available_bytes(invitation, rate, now))
-        };
+        let get_budget =
+            |invitation| downlink.map(|downlink| downlink.get_available_bytes(invitation, now));
         let recent_bytes = connection.receive_buffer.compute_recently_read_bytes(now) as usize;
-        let max_burst_bytes = downlink.map_or(usize::MAX, |_| {
-            (rate as f64 * MAX_READ_DURATION.as_secs_f64()) as usize
-        });
+        // The peer answers a read with a burst of the same size.
+        let max_burst_bytes = downlink.map_or(usize::MAX, DownlinkBudget::get_step_bytes);
         let max_size = recent_bytes.max(PREFERRED_READ_SIZE).min(max_burst_bytes);
 
         let mut totals = ReadTotals::default();
@@ -118,19 +111,17 @@ impl Worker {
             is_due = !connection.is_read_finished && sender.get_unsent_bytes() < READ_THRESHOLD;
         }
         if !connection.is_readable && sender.get_unsent_bytes() < READ_THRESHOLD {
-            let max_growth = get_budget(Invitation::WindowGrowth).unwrap_or(usize::MAX);
+            let max_growth = get_budget(Invitation::Urgent).unwrap_or(usize::MAX);
             match connection
                 .receive_buffer
                 .handle_underrun(&connection.socket, max_growth)
             {
-                Ok(growth) => totals.invited_bytes += growth as isize,
+                Ok(growth) => totals.invited_bytes += growth,
                 Err(error) => connection.record_error(&error, now),
             }
         }
-        if let Some(downlink) = downlink
-            && totals.invited_bytes != 0
-        {
-            downlink.charge_bytes(totals.invited_bytes, rate, now);
+        if let Some(downlink) = downlink {
+            downlink.charge_bytes(totals.invited_bytes, now);
         }
         self.record_stream_arrival(key, totals.new_bytes);
     }
@@ -156,13 +147,16 @@ impl Worker {
         if byte_count == 0 {
             return;
         }
-        let stream = &self.streams[key];
+        let stream = &mut *self.streams[key];
         if let Some(Connection {
+            ref mut receive_buffer,
             registration: Some((index, Some(_))),
             ..
         }) = stream.connection
         {
             self.statistics.received_bytes += byte_count as u64;
+            let initial_bytes = receive_buffer.take_initial_bytes(byte_count);
+            self.shared.downlink.charge_bytes(initial_bytes, self.now);
             self.gate.record_read(index, byte_count, self.now);
         }
         if let Some(channel) = stream

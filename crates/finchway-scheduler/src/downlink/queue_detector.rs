@@ -1,0 +1,117 @@
+//! Detects a queue in the downlink from the arrival times of heartbeats.
+//!
+//! A round trip does not show which direction holds a queue. One link's one-way delay does, but
+//! includes the peer's uplink. Only this node's downlink delays the input of all links at once.
+
+use std::time::{Duration, Instant};
+
+/// A path's delay, or the offset between two clocks, may grow by this fraction of the elapsed time.
+const DRIFT_DIVISOR: u32 = 500;
+
+/// More than a sender's pulse adds.
+const MIN_QUEUE_DELAY: Duration = Duration::from_millis(10);
+
+/// A pause of this process also makes every link late, but only at one instant.
+const MIN_QUEUE_DURATION: Duration = Duration::from_millis(30);
+
+/// Follows the clock of one link's peer.
+#[derive(Debug, Default)]
+pub struct OneWayDelay {
+    /// When the latest heartbeat would have arrived without a queue.
+    expected_at: Option<Instant>,
+}
+
+impl OneWayDelay {
+    /// Returns the queueing delay of a heartbeat that was written `elapsed` after the previous one.
+    pub fn measure_delay(&mut self, elapsed: Duration, now: Instant) -> Duration {
+        let expected_at = self.expected_at.map_or(now, |previous| {
+            now.min(previous + elapsed + elapsed / DRIFT_DIVISOR)
+        });
+        now - *self.expected_at.insert(expected_at)
+    }
+}
+
+/// Combines the one-way delays of a worker's links.
+#[derive(Debug, Default)]
+pub struct DownlinkQueueDetector {
+    late_run: Option<LateRun>,
+}
+
+/// Consecutive late heartbeats.
+#[derive(Debug)]
+struct LateRun {
+    started_at: Instant,
+    first_socket: usize,
+    has_several_sockets: bool,
+}
+
+impl DownlinkQueueDetector {
+    /// Returns whether the downlink holds a queue, given the `delay` of a heartbeat on `socket`.
+    /// With a `link_count` of one, the peer's uplink cannot be ruled out, and counts too.
+    pub fn detect_queue(
+        &mut self,
+        socket: usize,
+        delay: Duration,
+        link_count: usize,
+        now: Instant,
+    ) -> bool {
+        if delay < MIN_QUEUE_DELAY {
+            self.late_run = None;
+            return false;
+        }
+        let run = self.late_run.get_or_insert(LateRun {
+            started_at: now,
+            first_socket: socket,
+            has_several_sockets: false,
+        });
+        run.has_several_sockets |= socket != run.first_socket;
+        (run.has_several_sockets || link_count == 1) && now - run.started_at >= MIN_QUEUE_DURATION
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each heartbeat is its socket, its arrival time and its delay, in milliseconds.
+    fn detect_queue(link_count: usize, heartbeats: &[(usize, u64, u64)]) -> bool {
+        let (mut detector, start) = (DownlinkQueueDetector::default(), Instant::now());
+        heartbeats.iter().any(|&(socket, time_ms, delay_ms)| {
+            let now = start + Duration::from_millis(time_ms);
+            detector.detect_queue(socket, Duration::from_millis(delay_ms), link_count, now)
+        })
+    }
+
+    #[test]
+    fn delay_is_relative_to_the_fastest_heartbeat() {
+        let (mut link, start) = (OneWayDelay::default(), Instant::now());
+        let delays_ms = [30, 100, 225, 300].map(|time_ms| {
+            let now = start + Duration::from_millis(time_ms);
+            link.measure_delay(Duration::from_millis(100), now)
+                .as_millis()
+        });
+        assert_eq!(delays_ms, [0, 0, 24, 0]);
+    }
+
+    #[test]
+    fn lasting_delay_of_all_links_is_a_queue() {
+        assert!(detect_queue(2, &[(0, 0, 20), (1, 10, 20), (0, 50, 20)]));
+        assert!(detect_queue(1, &[(0, 0, 20), (0, 50, 20)]));
+    }
+
+    #[test]
+    fn one_late_peer_is_no_queue() {
+        assert!(!detect_queue(
+            2,
+            &[(0, 0, 90), (0, 50, 90), (1, 60, 0), (0, 100, 90)]
+        ));
+    }
+
+    #[test]
+    fn pause_of_the_receiver_is_no_queue() {
+        assert!(!detect_queue(
+            2,
+            &[(0, 200, 200), (0, 200, 150), (1, 200, 180), (0, 240, 0)]
+        ));
+    }
+}
