@@ -208,6 +208,23 @@ fn a_resumed_backlog_overtakes_resumed_downloads() {
 }
 
 #[test]
+fn a_download_that_is_held_to_the_low_rate_is_backlogged() {
+    let mut now = Instant::now();
+    let mut scheduler = Scheduler::new(SchedulerKind::Paced, now);
+    let id = scheduler.add_flow(0, ());
+    // The destination's window opens only as cells leave, and a cell is larger than its payload.
+    scheduler.record_arrival(id, 6000, Source::Local, now);
+    for _ in 0..500 {
+        now += Duration::from_millis(50);
+        if !scheduler.is_bulk(id, now) {
+            scheduler.record_service(id, 2048, Backlog::Ready, now);
+            scheduler.record_arrival(id, 1990, Source::Local, now);
+        }
+    }
+    assert_ne!(scheduler.get_demand(id, now), Demand::Low);
+}
+
+#[test]
 fn constant_churn_leaves_long_downloads_a_share() {
     let mut uplink = Uplink::new(SchedulerKind::Paced, 2_500_000, 1);
     (0..20).for_each(|index| uplink.enqueue_cells(index, ENDLESS_CELL_COUNT));

@@ -86,7 +86,10 @@ impl Activity {
         let is_large_burst = drain_time > now + LARGE_BURST_DURATION && !self.is_backlogged(now);
         let is_backlogged = match source {
             Source::Local => {
+                // TCP holds arrivals to the service rate, so a queue that outlasts the low rate's
+                // allowance may never overflow the bucket of arrivals.
                 drain_time > self.drain_time
+                    || (self.queued_since.is_some() && self.has_excess_service(now))
                     || (is_large_burst && !large_bursts.admit_bytes(byte_count, now))
             }
             Source::Declared(demand) => demand != Demand::Low,
@@ -119,7 +122,11 @@ impl Activity {
     /// A flow that is not backlogged is bulk only for its excess over the low rate. The burst that
     /// follows a stall therefore drains, however many downloads compete with it.
     pub fn is_bulk(&self, now: Micros) -> bool {
-        self.is_backlogged(now) || self.service_drain_time > now + BURST_DURATION
+        self.is_backlogged(now) || self.has_excess_service(now)
+    }
+
+    fn has_excess_service(&self, now: Micros) -> bool {
+        self.service_drain_time > now + BURST_DURATION
     }
 
     pub fn get_demand(&self, now: Micros) -> Demand {
