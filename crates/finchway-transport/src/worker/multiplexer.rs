@@ -195,7 +195,7 @@ impl Worker {
             .iter()
             .take(SMALL_CELLS_PER_LARGE_CELL);
         let sendable_bytes: usize = next_streams
-            .map(|&key| self.streams[key].sender.get_sendable_bytes())
+            .map(|&key| self.streams[key].get_sendable_bytes())
             .sum();
         let small_payload_size = channel.onion.get_payload_size(CellSize::Small);
         let is_large = sendable_bytes > (SMALL_CELLS_PER_LARGE_CELL - 1) * small_payload_size

@@ -114,6 +114,14 @@ impl StreamState {
         });
     }
 
+    /// Returns the data that the next cell could carry.
+    pub fn get_sendable_bytes(&self) -> usize {
+        match &self.attachment {
+            Some(attachment) if attachment.is_awaiting_resume_point => 0,
+            _ => self.sender.get_sendable_bytes(),
+        }
+    }
+
     pub fn has_messages(&self) -> bool {
         let (Some(attachment), Some(_)) = (&self.attachment, &self.connection) else {
             return false;
