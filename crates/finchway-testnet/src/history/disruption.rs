@@ -142,13 +142,16 @@ impl Disruption<'_> {
         self.is_at_stream_end && (self.fault.kind.ends_process() || duration >= RESUME_WINDOW)
     }
 
+    fn cuts_destination_connection(&self) -> bool {
+        self.is_at_stream_end
+            && self.position == EXIT_POSITION
+            && (self.fault.kind != FaultKind::Pause || self.fault.machine_index.is_some())
+    }
+
     fn get_period(&self) -> Range<Duration> {
         let end = if self.is_fatal() {
             NEVER
-        } else if self.is_at_stream_end
-            && self.position == EXIT_POSITION
-            && (self.fault.kind != FaultKind::Pause || self.fault.machine_index.is_some())
-        {
+        } else if self.cuts_destination_connection() {
             // The exit's connection to the destination survives the cut, with its retransmission backoff.
             self.recovery_time
                 .unwrap_or_default()
@@ -222,14 +225,17 @@ impl<'a> Attachment<'a> {
     }
 
     fn assess_faults(&self, topology: &Topology<'a>, load: &LoadIndex<'a>) -> Vec<Disruption<'a>> {
-        let loss = self.find_loss_while_detached(topology, load);
+        let later_disruptions = self.assess_faults_while_detached(topology, load);
         // A client that was lost while detached has waited until then.
-        let client_loss = loss.as_ref().filter(|loss| loss.position == 0);
+        let client_loss = later_disruptions
+            .iter()
+            .find(|disruption| disruption.is_fatal())
+            .filter(|loss| loss.position == 0);
         let end_time = client_loss.map_or(NEVER, |loss| loss.fault.period.start);
         let faults = self.faults.iter();
         let disruptions = faults
             .map(|&(position, fault)| self.assess_fault(position, fault, topology, load))
-            .chain(loss);
+            .chain(later_disruptions);
         disruptions
             .map(|disruption| Disruption {
                 recovery_time: disruption.recovery_time.map(|time| time.min(end_time)),
@@ -267,16 +273,16 @@ impl<'a> Attachment<'a> {
         }
     }
 
-    /// Returns the fault, if any, that ended the stream's client or far end after this stay and
-    /// before the next, when no circuit connected the stream to it.
-    fn find_loss_while_detached(
+    /// Returns the faults of the stream's client or far end after this stay and before the next,
+    /// when no circuit connected the stream to them.
+    fn assess_faults_while_detached(
         &self,
         topology: &Topology<'a>,
         load: &LoadIndex<'a>,
-    ) -> Option<Disruption<'a>> {
-        self.later_changes
-            .first()
-            .filter(|change| change.kind == StreamChange::Detached)?;
+    ) -> Vec<Disruption<'a>> {
+        if self.later_changes.first().map(|change| change.kind) != Some(StreamChange::Detached) {
+            return Vec::new();
+        }
         let end_time = self
             .later_changes
             .get(1)
@@ -288,7 +294,8 @@ impl<'a> Attachment<'a> {
                 teardown_delay: None,
                 ..self.assess_fault(position, fault, topology, load)
             })
-            .find(Disruption::is_fatal)
+            .filter(|disruption| disruption.is_fatal() || disruption.cuts_destination_connection())
+            .collect()
     }
 
     /// A later fault on the same circuit can swallow the teardown, so the delay counts from the last.

@@ -1,7 +1,7 @@
 //! The checker passes the recording of a correct run, and fails it after a violation of any promise
 //! is written into it. In the run, `middle0` is paused from 4 s to 10 s and `full0` refuses circuits.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{fs, ops::Range, path::PathBuf, time::Duration};
 
 use finchway_protocol::{reason::ResetReason, stream::RESUME_WINDOW};
 use finchway_transport::history::{Direction, Event, Record, StreamChange};
@@ -92,6 +92,16 @@ fn add_connection(records: &mut Records, port: u16) {
         port,
         time: Duration::ZERO,
     });
+}
+
+fn create_exit_cut(period: Range<Duration>) -> FaultRecord {
+    FaultRecord {
+        machine_index: None,
+        kind: FaultKind::CutOutbound,
+        node: "exit0".to_owned(),
+        peer: None,
+        period,
+    }
 }
 
 fn get_workload(records: &mut Records) -> &mut WorkloadRecords {
@@ -276,6 +286,61 @@ fn circuit_across_a_failed_machine_needs_a_teardown_unless_built_after_its_first
             is_violation,
             "{kind} with first contact at {first_contact_time:?}: {teardown:?}"
         );
+    }
+}
+
+#[test]
+fn circuit_whose_acceptance_a_cut_held_back_needs_no_teardown() {
+    // `exit0` accepts its circuits from `middle1` during the cut, and they are never torn down.
+    for (arrival_time_ms, is_violation) in [(8900, true), (9100, false)] {
+        let mut records = load_records();
+        let middle = records.histories.get_mut("middle1").unwrap();
+        for channel in middle
+            .channels
+            .iter_mut()
+            .filter(|channel| channel.is_outbound)
+        {
+            channel.answer = Some(Answer::Created {
+                time: Duration::from_millis(arrival_time_ms),
+            });
+        }
+        let link = middle
+            .channels
+            .iter()
+            .find(|channel| channel.is_outbound)
+            .unwrap()
+            .name
+            .link;
+        records
+            .histories
+            .get_mut("client0")
+            .unwrap()
+            .streams
+            .clear();
+        for stream in &mut records.histories.get_mut("exit0").unwrap().streams {
+            stream.changes.retain(|change| {
+                matches!(change.kind, StreamChange::Attached { channel, .. } if channel.link == link)
+            });
+        }
+        records.faults = vec![create_exit_cut(Duration::ZERO..Duration::from_secs(9))];
+        let teardown = HistoryReport::new(&records).unwrap().faults.teardown;
+        assert_eq!(teardown.max_ms > 5000.0, is_violation, "{teardown:?}");
+    }
+}
+
+#[test]
+fn cut_of_the_exit_of_a_detached_stream_excuses_only_its_retransmission_backoff() {
+    for (latency_ms, expected) in [(800, &[][..]), (1100, &["P3"])] {
+        let mut records = load_records();
+        let period = Duration::from_millis(7930)..Duration::from_millis(8500);
+        records.faults.push(create_exit_cut(period));
+        // The stream's next circuit is unknown, so the cut lies on none of its paths.
+        let client = records.histories.get_mut("client0").unwrap();
+        client.channels.retain(|channel| channel.teardown.is_some());
+        let port = client.streams[0].application_port.unwrap();
+        add_connection(&mut records, port);
+        add_exchange(&mut records, 9, latency_ms);
+        assert_failures(&records, expected);
     }
 }
 

@@ -93,7 +93,8 @@ impl<'a> Topology<'a> {
         first_node.into_iter().chain(neighbors).collect()
     }
 
-    /// Returns when the last hop accepted the circuit that has `channel` at one of its ends.
+    /// Returns when the last hop's acceptance of the circuit that has `channel` at one of its ends
+    /// arrived. A hop whose output is cut accepts a circuit long before that.
     pub fn find_completion_time(
         &self,
         channel: ChannelName,
@@ -101,7 +102,8 @@ impl<'a> Topology<'a> {
     ) -> Option<Duration> {
         let answers = self
             .trace_channels(channel, is_from_client)
-            .filter_map(|end| end.record.answer);
+            .flat_map(|end| [Some(end), self.get_opposite_end(end)])
+            .filter_map(|end| end?.record.answer);
         answers
             .map(|(Answer::Created { time } | Answer::Refused { time, .. })| time)
             .max()
