@@ -91,8 +91,7 @@ fn exclude_failed_flow_ends(
                 ..Transfer::default()
             });
         }
-        let flow_periods = list_outages(flow_index)
-            .map(|outage| outage.period.start..get_backoff_end(&outage.period));
+        let flow_periods = list_outages(flow_index).copied().map(compute_stall_period);
         periods.insert(flow_index, Vec::from_iter(flow_periods));
     }
     *records = exclude_periods(records, &periods);
@@ -105,6 +104,18 @@ fn exclude_failed_flow_ends(
             exchange.scheduled_time = timing.start_time.min(last_start_time);
         }
     }
+}
+
+/// Returns the period in which `outage` can stall a TCP connection of the machine's load generator.
+fn compute_stall_period(outage: &MachineOutage) -> Range<Duration> {
+    let Range { start, end } = outage.period;
+    // A pause delays packets instead of dropping them. One round-trip sample of its length sets the
+    // retransmission timeout to 9/8 of that length (RFC 6298, section 2.3).
+    let inflation = match outage.kind {
+        FaultKind::Pause => (end - start) / 8,
+        _ => Duration::ZERO,
+    };
+    start..get_backoff_end(&outage.period) + inflation
 }
 
 /// An outage lasts from the first to the last silence between its machine and an intact one, so it
@@ -177,7 +188,7 @@ fn iter_silences(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::records::Silence;
+    use crate::records::{Gap, Silence};
 
     /// Each silence has the silent machine's index, and its start and end in seconds.
     fn create_machine(index: usize, silences: &[(usize, u64, u64)]) -> MachineRecords {
@@ -191,6 +202,32 @@ mod tests {
         });
         machine.tunnel.silences.extend(silences);
         machine
+    }
+
+    #[test]
+    fn gap_is_excused_until_the_retransmission_timeout_of_a_failed_server() {
+        let to_time = Duration::from_secs;
+        for (kind, expected_ms) in [(FaultKind::Cut, 26_300), (FaultKind::Pause, 27_300)] {
+            let outage = MachineOutage {
+                machine_index: 1,
+                kind,
+                period: to_time(10)..to_time(18),
+                first_contact_time: to_time(18),
+            };
+            let workload = Workload {
+                count: 2,
+                ..Workload::default()
+            };
+            let mut records = WorkloadRecords::default();
+            records.gaps.extend([0, 1].map(|flow_index| Gap {
+                flow_index,
+                period: to_time(11)..to_time(30),
+            }));
+            let destinations = [&vec![&outage], &vec![]];
+            exclude_failed_flow_ends(&workload, &mut records, &[&vec![]], &destinations, NEVER);
+            let start_times = records.gaps.iter().map(|gap| gap.period.start.as_millis());
+            assert_eq!(Vec::from_iter(start_times), [expected_ms, 11_000]);
+        }
     }
 
     #[test]
