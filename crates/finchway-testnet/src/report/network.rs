@@ -17,7 +17,7 @@ use crate::experiment::Experiment;
 use crate::fault::NEVER;
 use crate::history::{FlowPaths, HistoryReport};
 use crate::records::{DelayLineRecords, MachineOutage, MachineRecords, Records};
-use crate::scenario::{Node, NodeKind};
+use crate::scenario::{Node, NodeKind, Workload};
 use crate::timeline::Timeline;
 use flows::{ExcessLatency, FlowLatency, measure_flows};
 use outliers::Outliers;
@@ -58,6 +58,7 @@ struct RunView<'a> {
     history: Option<&'a HistoryReport>,
     paths: FlowPaths<'a>,
     nodes: Vec<Node>,
+    workloads: &'a [Workload],
     placement: Placement,
     loaded: Range<Duration>,
     /// The machines without an outage.
@@ -122,7 +123,7 @@ impl NetworkReport {
 
 impl<'a> RunView<'a> {
     fn new(
-        experiment: &Experiment,
+        experiment: &'a Experiment,
         records: &'a Records,
         history: Option<&'a HistoryReport>,
     ) -> Self {
@@ -143,6 +144,7 @@ impl<'a> RunView<'a> {
                 (loaded.end - loaded.start).as_secs_f64(),
             ),
             nodes,
+            workloads: &experiment.scenario.workloads,
             loaded,
             machines,
         }

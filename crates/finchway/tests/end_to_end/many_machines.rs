@@ -114,6 +114,7 @@ fn shares_of_a_generated_network_merge_into_one_checked_report() {
     assert!(report["latency"]["chat"]["loaded_ms"]["p90"].as_f64() > Some(80.0));
     let slowest_path = &report["network"]["outliers"]["exchanges"][0]["path"];
     assert!(slowest_path[3].as_str().unwrap().contains("exit"));
+    assert!(slowest_path[4].as_str().unwrap().contains("server"));
 }
 
 #[test]

@@ -34,7 +34,9 @@ pub struct WorstSample {
     pub flow: String,
     pub time_seconds: f64,
     pub duration_ms: f64,
+    /// From the client to the server, and the machine of each node.
     pub path: Vec<String>,
+    pub machine_indices: Vec<usize>,
 }
 
 #[derive(Debug, Serialize)]
@@ -165,13 +167,36 @@ fn locate_samples<'a>(
     let samples = select_worst(samples, |sample| sample.0).into_iter();
     Vec::from_iter(samples.map(|(duration_ms, flow, time)| {
         let (path, _) = run.paths.find_path(flow, time).unwrap_or_default();
+        let find_node = |name| run.nodes.iter().find(|node| node.name == name);
+        let nodes = path
+            .into_iter()
+            .filter_map(find_node)
+            .chain(find_server(run, flow));
+        let (path, machine_indices) = nodes
+            .map(|node| {
+                (
+                    node.name.clone(),
+                    run.placement.get_machine_index(node.index),
+                )
+            })
+            .unzip();
         WorstSample {
             flow: format!("{} {}", flow.0, flow.1),
             time_seconds: time.as_secs_f64(),
             duration_ms,
-            path: path.into_iter().map(str::to_owned).collect(),
+            path,
+            machine_indices,
         }
     }))
+}
+
+fn find_server<'a>(run: &'a RunView, (name, flow_index): FlowName) -> Option<&'a Node> {
+    let workload = run
+        .workloads
+        .iter()
+        .find(|workload| workload.name == name)?;
+    let servers = Vec::from_iter(run.nodes.iter().filter(|node| node.matches(&workload.to)));
+    Some(servers[flow_index % servers.len()])
 }
 
 fn select_worst<T>(items: impl Iterator<Item = T>, get_value: impl Fn(&T) -> f64) -> Vec<T> {
@@ -185,11 +210,12 @@ fn tabulate_samples(title: &str, samples: &[WorstSample]) -> Table {
     let rows = samples.iter().map(|sample| {
         [
             format!("{}: {}", sample.flow, sample.path.join(" ")),
+            format!("{:?}", sample.machine_indices),
             format_number(sample.time_seconds),
             format_number(sample.duration_ms),
         ]
     });
-    Table::new([title, "At, s", "ms"], rows)
+    Table::new([title, "Machines", "At, s", "ms"], rows)
 }
 
 fn format_relay(relay: &RelayOutlier) -> [String; 6] {
