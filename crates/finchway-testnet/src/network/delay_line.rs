@@ -33,6 +33,9 @@ use crate::records::DelayLineRecords;
 
 /// The longest sleep while frames are queued, which is also the shortest accurate delay.
 const MAX_SLEEP: Duration = Duration::from_micros(400);
+/// With a tunnel, frames are read in batches, so that they cause no wake-ups here and fewer in the
+/// machine's own network stack. Their emulated delay absorbs the wait.
+const TUNNEL_BATCH_INTERVAL: Duration = Duration::from_millis(1);
 /// A thread forwards 60,000 frames a second, because it also runs each receiver's TCP input.
 const MAX_THREAD_COUNT: usize = 4;
 const MAX_READS_PER_ITERATION: usize = 64;
@@ -82,15 +85,18 @@ impl DelayLine {
     /// Attaches to all interfaces of the calling thread's network namespace.
     pub fn start(seed: u64, regions: RegionDelays, routes: Routes) -> Result<Self> {
         let (regions, routes) = (Arc::new(regions), Arc::new(routes));
-        let thread_count = thread::available_parallelism()?.get().div_ceil(2);
+        let thread_count = match routes.tunnel {
+            // A second reader of the tunnel would reorder frames.
+            Some(_) => 1,
+            None => thread::available_parallelism()?.get().div_ceil(2),
+        };
         let mut queues = Vec::new();
         for index in 0..thread_count.min(MAX_THREAD_COUNT) as u64 {
             let socket = open_packet_socket().context("cannot open the delay line's socket")?;
             let queue = DelayQueue::new(seed ^ (index << 32), Arc::clone(&regions));
             let queue = Arc::new(Mutex::new(queue));
             queues.push(Arc::clone(&queue));
-            // A second reader of the tunnel would reorder frames.
-            if routes.tunnel.is_some() && index == 0 {
+            if routes.tunnel.is_some() {
                 let (socket, routes) = (socket.try_clone()?, Arc::downgrade(&routes));
                 spawn_thread("tunnel", move || deliver_tunneled_frames(&socket, &routes))?;
             }
@@ -242,6 +248,7 @@ fn forward_frames(
         let next_due_time = queue.get_next_due_time();
         drop(queue);
         match read_result {
+            Err(Errno::EAGAIN) if routes.tunnel.is_some() => thread::sleep(TUNNEL_BATCH_INTERVAL),
             Err(Errno::EAGAIN) => wait_for_frame(socket, next_due_time)?,
             result => result?,
         }
