@@ -20,6 +20,8 @@ const MAX_BATCH_BYTES: usize = 128 * 1024;
 const OVERDRAFT_DURATION: Duration = Duration::from_millis(3);
 /// Covers a few writes. More would only move a surge from the ordered queues into the uplink's FIFO.
 const OVERDRAFT_BYTES: usize = 16 * 1024;
+/// Older unpaced traffic has left the uplink, or has started a drain.
+const MAX_DEFERRED_NANOS: u64 = 50_000_000;
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
 
 /// A token bucket in virtual-scheduling form: its state is the time at which all bytes charged so
@@ -30,6 +32,8 @@ pub struct Pacer {
     idle_at_nanos: AtomicU64,
     rate: AtomicU64,
     depth_nanos: AtomicU64,
+    /// The cost of unpaced traffic that later writes still have to pay.
+    deferred_nanos: AtomicU64,
     charged_bytes: AtomicU64,
 }
 
@@ -41,6 +45,7 @@ impl Pacer {
             idle_at_nanos: AtomicU64::new(0),
             rate: AtomicU64::new(rate.max(1)),
             depth_nanos: AtomicU64::new(BUCKET_DEPTH.as_nanos() as u64),
+            deferred_nanos: AtomicU64::new(0),
             charged_bytes: AtomicU64::new(0),
         }
     }
@@ -99,20 +104,31 @@ impl Pacer {
 
     /// Charges a completed write of `wire_bytes`, including packet headers.
     pub fn charge_write(&self, wire_bytes: usize, now: Instant) {
-        self.charge(wire_bytes, self.compute_transmission_nanos(wire_bytes), now);
+        let cost_nanos = self.compute_transmission_nanos(wire_bytes);
+        let repay = |deferred_nanos: u64| {
+            (deferred_nanos > 0).then(|| deferred_nanos.saturating_sub(cost_nanos))
+        };
+        let deferred_nanos = self
+            .deferred_nanos
+            .fetch_update(Relaxed, Relaxed, repay)
+            .unwrap_or(0);
+        self.charge(wire_bytes, cost_nanos + deferred_nanos.min(cost_nanos), now);
     }
 
     /// Charges ACKs and retransmissions. The kernel sends them unasked, so their debt is bounded:
-    /// a fast download must not block the control frames that keep its link alive.
+    /// a fast download must not block the control frames that keep its link alive. Later writes pay
+    /// the rest, each at most doubling its cost.
     pub fn charge_unpaced_traffic(&self, wire_bytes: usize, now: Instant) {
         let debt_nanos = self.compute_debt_nanos(now);
         let free_nanos =
             (self.compute_overdraft_nanos(Urgency::Floor) * 3 / 4).saturating_sub(debt_nanos);
-        self.charge(
-            wire_bytes,
-            self.compute_transmission_nanos(wire_bytes).min(free_nanos),
-            now,
-        );
+        let cost_nanos = self.compute_transmission_nanos(wire_bytes);
+        self.charge(wire_bytes, cost_nanos.min(free_nanos), now);
+        if cost_nanos > free_nanos {
+            self.deferred_nanos
+                .fetch_add(cost_nanos - free_nanos, Relaxed);
+            self.deferred_nanos.fetch_min(MAX_DEFERRED_NANOS, Relaxed);
+        }
     }
 
     fn charge(&self, wire_bytes: usize, cost_nanos: u64, now: Instant) {
@@ -199,6 +215,18 @@ mod tests {
         pacer.set_rate(RATE, now);
         assert_eq!(pacer.compute_overdraft_bytes(now), 15_000);
         assert!(pacer.check_write(Urgency::Interactive, now).is_ok());
+    }
+
+    #[test]
+    fn acks_count_while_the_floor_overdraws_the_bucket() {
+        let start = Instant::now();
+        let pacer = Pacer::new(RATE, start);
+        for elapsed_ms in 0..1000 {
+            let now = start + Duration::from_millis(elapsed_ms);
+            write_until_refused(&pacer, Urgency::Floor, now);
+            pacer.charge_unpaced_traffic(500, now);
+        }
+        assert!(pacer.get_charged_bytes().abs_diff(RATE) < RATE / 100);
     }
 
     #[test]
