@@ -89,6 +89,8 @@ pub enum Frame<'a> {
         circuit_id: CircuitId,
         report: SealedReport,
     },
+    /// Asks the receiver's TCP not to delay its ACK, because the sender is timing this write.
+    AckRequest,
 }
 
 impl<'a> Frame<'a> {
@@ -132,7 +134,7 @@ impl<'a> Frame<'a> {
 
     pub fn get_circuit_id(&self) -> Option<CircuitId> {
         match *self {
-            Self::Heartbeat { .. } => None,
+            Self::Heartbeat { .. } | Self::AckRequest => None,
             Self::Cell { circuit_id, .. }
             | Self::Credit { circuit_id, .. }
             | Self::ReturnCredit { circuit_id, .. }

@@ -76,6 +76,15 @@ impl InFlightCap {
         }
     }
 
+    /// Forgets all state while the cap is not in force, and continues from the bytes in flight.
+    /// Otherwise the writes of that time would be a debt against the gradual release.
+    pub fn suspend(&mut self, sample: &TcpSample, now: Instant) {
+        *self = Self {
+            cap_bytes: INITIAL_CAP_BYTES.max(sample.compute_outstanding_bytes() as f64),
+            ..Self::new(now)
+        };
+    }
+
     /// Returns the bytes that may be in flight or unsent, given the latest `sample`.
     pub fn get_bytes(&self, sample: &TcpSample) -> usize {
         let released_bytes = self.released.map_or(f64::INFINITY, |(bytes, _)| bytes);
@@ -257,6 +266,16 @@ mod tests {
                 max_queue_delay,
             )
         }
+    }
+
+    #[test]
+    fn writes_during_a_suspension_leave_no_debt() {
+        let mut path = Path::new(250e3, 20);
+        path.run_for(5);
+        path.cap.record_write(30_000_000, 300_000);
+        path.cap
+            .suspend(&TcpSample::with_window(300, 300), path.now);
+        assert_eq!(path.cap.get_bytes(&path.sample), 300_000);
     }
 
     #[test]

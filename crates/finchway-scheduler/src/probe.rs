@@ -9,10 +9,8 @@ use crate::{DelaySample, TcpSample, UplinkCounters};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(800);
 const MAX_MIN_RTT_ERROR: Duration = Duration::from_millis(1);
-/// Longest delay of the ACK for a single segment on Linux (`TCP_DELACK_MIN` plus two timer ticks).
-const DELAYED_ACK_TIMEOUT: Duration = Duration::from_millis(50);
-/// An ACK within this delay was not held back.
-const MAX_PROMPT_ACK_DELAY: Duration = Duration::from_millis(3);
+/// A segment that stays unsent for this long waits for a window, and not for the uplink.
+const TRANSMISSION_TIMEOUT: Duration = Duration::from_millis(50);
 /// Queueing delay at which a probe is reported without waiting for its acknowledgement.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1500);
 
@@ -24,8 +22,6 @@ pub struct Probe {
     segment_number: u32,
     /// While the segment is unsent: the value of [`TcpSample::sent_bytes`] that starts the clock.
     sent_offset: Option<u64>,
-    /// The delay that the peer may add to its ACK.
-    ack_delay: Duration,
     /// The result so far. Its delay is the last at which the segment was seen unacknowledged, so a
     /// late poll cannot inflate it.
     result: DelaySample,
@@ -37,12 +33,12 @@ pub struct Probe {
 pub enum ProbeStatus {
     Pending,
     Complete(DelaySample),
-    /// A retransmission timeout, a delayed ACK or a closed window can explain the delay.
+    /// A retransmission timeout or a closed window can explain the delay.
     Inconclusive,
 }
 
 impl Probe {
-    /// Starts timing a write of `write_bytes`.
+    /// Starts timing a write of `write_bytes`, whose ACK the peer will not delay.
     ///
     /// `sample` was read after the write and `counters` before it. If `is_queued_on_host`, the time
     /// until transmission counts as queueing delay.
@@ -65,11 +61,6 @@ impl Probe {
                 .sent_segments
                 .wrapping_add_signed(preceding_segments + 1),
             sent_offset,
-            ack_delay: if write_bytes > sample.mss {
-                Duration::ZERO
-            } else {
-                DELAYED_ACK_TIMEOUT
-            },
             result: DelaySample {
                 sent_at: now,
                 counters,
@@ -108,15 +99,11 @@ impl Probe {
         if departed_segments.wrapping_sub(self.segment_number) as i32 >= 0
             || self.result.queue_delay > MAX_QUEUE_DELAY
         {
-            return self.compute_result();
+            return ProbeStatus::Complete(self.result);
         }
         let delay = now - (self.result.sent_at + self.result.min_rtt);
         self.result.queue_delay = delay;
-        let mut interval = delay / 16;
-        if delay > MAX_PROMPT_ACK_DELAY {
-            interval = interval.max(self.ack_delay.saturating_sub(delay));
-        }
-        self.poll_at = now + interval.max(MIN_POLL_INTERVAL);
+        self.poll_at = now + (delay / 16).max(MIN_POLL_INTERVAL);
         ProbeStatus::Pending
     }
 
@@ -135,19 +122,10 @@ impl Probe {
                 ..self.result
             };
             self.poll_at += self.result.min_rtt;
-        } else if now - self.result.sent_at > DELAYED_ACK_TIMEOUT {
+        } else if now - self.result.sent_at > TRANSMISSION_TIMEOUT {
             return ProbeStatus::Inconclusive;
         }
         ProbeStatus::Pending
-    }
-
-    fn compute_result(&self) -> ProbeStatus {
-        let delay = self.result.queue_delay;
-        if delay <= MAX_PROMPT_ACK_DELAY || delay >= self.ack_delay {
-            ProbeStatus::Complete(self.result)
-        } else {
-            ProbeStatus::Inconclusive
-        }
     }
 }
 
@@ -211,11 +189,8 @@ mod tests {
     }
 
     #[test]
-    fn delayed_ack_of_a_single_segment_is_not_a_queue() {
-        assert_eq!(measure_delay_ms(500, 0, 20, 0), Some(0));
-        assert_eq!(measure_delay_ms(500, 0, 23, 0), Some(2));
-        assert_eq!(measure_delay_ms(500, 0, 60, 0), None);
-        assert!(measure_delay_ms(500, 0, 220, 0).unwrap() > 100);
+    fn single_segment_measures_a_queue_shorter_than_a_delayed_ack() {
+        assert!((18..=20).contains(&measure_delay_ms(500, 0, 40, 0).unwrap()));
     }
 
     #[test]

@@ -13,7 +13,7 @@ use finchway_protocol::{
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::tls::TlsStream;
+use crate::{tcp_socket::send_pending_ack, tls::TlsStream};
 
 pub struct FrameStream {
     pub stream: TlsStream,
@@ -96,7 +96,9 @@ impl FrameStream {
             let mut input = &self.input[self.consumed_length..];
             while let Some(frame) = Frame::decode(&mut input).map_err(io::Error::other)? {
                 self.consumed_length = self.input.len() - input.len();
-                if let Some(value) = select(frame) {
+                if frame == Frame::AckRequest {
+                    send_pending_ack(self.stream.get_ref().0);
+                } else if let Some(value) = select(frame) {
                     return Ok(value);
                 }
             }

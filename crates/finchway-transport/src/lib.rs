@@ -16,7 +16,7 @@ mod shared;
 mod stream_registry;
 mod table;
 pub mod tcp_info;
-mod tcp_socket;
+pub mod tcp_socket;
 pub mod tls;
 mod tls_session;
 mod worker;

@@ -1,4 +1,4 @@
-//! Creates the sockets that may become links or connect to destinations.
+//! Creates and configures the sockets that may become links or connect to destinations.
 
 use std::{io, net::SocketAddr, os::fd::AsFd};
 
@@ -31,6 +31,12 @@ pub(crate) fn restore_host_congestion_control(socket: &impl AsFd) -> io::Result<
         socket.set_tcp_congestion(&SockRef::from(&TcpSocket::new_v4()?).tcp_congestion()?)?;
     }
     Ok(())
+}
+
+/// Sends the ACK that TCP is delaying, if there is one.
+pub fn send_pending_ack(socket: &impl AsFd) {
+    // A failure leaves the ACK to its timer.
+    let _ = SockRef::from(socket).set_tcp_quickack(true);
 }
 
 #[cfg(test)]

@@ -7,16 +7,17 @@ mod tests;
 mod uplink;
 
 use std::{
-    io,
+    io, mem,
     net::TcpStream,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 pub use finchway_scheduler::Blocked;
-use finchway_scheduler::{DelaySample, Probe, ProbeStatus, SchedulerKind, Urgency};
+use finchway_scheduler::{Probe, ProbeStatus, SchedulerKind, UplinkCounters, Urgency};
 use kist::KistRounds;
 use socket::GatedSocket;
+use uplink::ProbeReport;
 pub use uplink::Uplink;
 
 use crate::prefetch::prefetch_value;
@@ -25,12 +26,12 @@ use crate::prefetch::prefetch_value;
 /// unit, so another encapsulation changes only the reported rate.
 const PACKET_HEADER_BYTES: usize = 66;
 const PROBE_INTERVAL: Duration = Duration::from_micros(2500);
-/// A write of one segment is a poor probe, so it is used only after this long without a better one.
-const SMALL_PROBE_DELAY: Duration = Duration::from_millis(10);
-/// While the bulk sockets share this delay, the second value applies. Stray samples from other
-/// sockets would end every drain before it has identified a foreign queue, each time at a lower rate.
-const LONG_SHARED_DELAY: Duration = Duration::from_millis(20);
-const CONGESTED_SMALL_PROBE_DELAY: Duration = Duration::from_millis(300);
+/// A destination with a shorter RTT is on this host or its LAN.
+const MAX_LOCAL_RTT: Duration = Duration::from_millis(1);
+/// Bounds of [`WriteGate::local_queue_score`]. Pacing starts sooner than it ends, because the end of a
+/// queue reaches local sockets a round trip before the estimator.
+const MIN_LOCAL_QUEUE_SCORE: i32 = -64;
+const MAX_LOCAL_QUEUE_SCORE: i32 = 1024;
 
 /// One worker's view of the uplink and of its sockets.
 ///
@@ -45,10 +46,20 @@ pub struct WriteGate {
     probes: Vec<(usize, Probe)>,
     next_poll_at: Option<Instant>,
     probed_at: Instant,
-    large_write_at: Instant,
-    delay_samples: Vec<DelaySample>,
+    /// The current write asks the peer for an immediate ACK.
+    is_ack_requested: bool,
+    /// A write that is not interactive has happened since `probed_at`.
+    has_unprobed_load: bool,
+    /// Probed sockets whose unsent bytes wait for a queue on this host.
+    held_sockets: Vec<usize>,
+    held_bytes: u64,
+    /// Of the writes to local destinations while the uplink had a queue, those that were delayed
+    /// too, minus those that were not. They are paced while this is positive.
+    local_queue_score: i32,
+    report: ProbeReport,
     /// The result of the latest [`Uplink::update_estimate`], and its time.
     shared_delay: Option<Duration>,
+    is_queued: bool,
     estimated_at: Instant,
     kist_rounds: KistRounds,
 }
@@ -62,9 +73,14 @@ impl WriteGate {
             probes: Vec::new(),
             next_poll_at: None,
             probed_at: now,
-            large_write_at: now,
-            delay_samples: Vec::new(),
+            is_ack_requested: false,
+            has_unprobed_load: false,
+            held_sockets: Vec::new(),
+            held_bytes: 0,
+            local_queue_score: 0,
+            report: ProbeReport::default(),
             shared_delay: Some(Duration::ZERO),
+            is_queued: false,
             estimated_at: now,
             kist_rounds: KistRounds::new(now),
         }
@@ -90,6 +106,7 @@ impl WriteGate {
 
     pub fn remove_socket(&mut self, index: usize) {
         self.sockets[index] = None;
+        self.held_sockets.retain(|held_index| *held_index != index);
         self.probes
             .retain(|(probed_index, _)| *probed_index != index);
     }
@@ -116,6 +133,20 @@ impl WriteGate {
         }
     }
 
+    /// Returns whether a link's next write, of `byte_count` bytes, must ask for an immediate ACK.
+    /// TCP may delay the ACK of a single segment by up to 200 ms, which would hide any shorter queue.
+    pub fn request_ack(
+        &mut self,
+        index: usize,
+        byte_count: usize,
+        urgency: Urgency,
+        now: Instant,
+    ) -> bool {
+        self.is_ack_requested = self.is_probe_due(urgency, now)
+            && byte_count <= get_socket(&mut self.sockets, index).sample.mss;
+        self.is_ack_requested
+    }
+
     /// Accounts for `byte_count` bytes that the kernel has just accepted.
     pub fn record_write(
         &mut self,
@@ -124,30 +155,42 @@ impl WriteGate {
         urgency: Urgency,
         now: Instant,
     ) {
-        let socket = get_socket(&mut self.sockets, index);
-        socket.record_write(byte_count, urgency);
-        let packet_count = byte_count.div_ceil(socket.sample.mss);
-        if self.uplink.kind == SchedulerKind::Paced {
-            if packet_count > 1 {
-                self.large_write_at = now;
-            }
-            let is_probe_due = now - self.probed_at >= PROBE_INTERVAL
-                && (packet_count > 1
-                    || (packet_count == 1
-                        && now - self.large_write_at >= self.get_small_probe_delay()));
-            // A few interactive writes are not worth a probe: no cut of the rate would affect them.
-            if is_probe_due
-                && (urgency != Urgency::Interactive || self.uplink.pacer.is_exhausted(now))
-            {
-                self.start_probe(index, byte_count, now);
-            }
-            if now - self.estimated_at >= PROBE_INTERVAL {
-                self.update_estimate(None, now);
-            }
+        let wire_bytes = self.record_socket_write(index, byte_count, urgency, now);
+        let is_ack_prompt = mem::take(&mut self.is_ack_requested)
+            || byte_count > get_socket(&mut self.sockets, index).sample.mss;
+        if byte_count > 0 && is_ack_prompt && self.is_probe_due(urgency, now) {
+            self.start_probe(index, byte_count, now);
         }
-        self.uplink
-            .pacer
-            .charge_write(byte_count + packet_count * PACKET_HEADER_BYTES, now);
+        self.uplink.pacer.charge_write(wire_bytes, now);
+    }
+
+    /// Returns whether the destination is reached without crossing the uplink's bottleneck.
+    pub fn bypasses_uplink(&self, index: usize) -> bool {
+        self.get_min_rtt(index) < MAX_LOCAL_RTT && self.local_queue_score <= 0
+    }
+
+    /// Like [`record_write`](Self::record_write). A local destination carries no probes, since they
+    /// could hide the uplink's queue, and its bytes count only if it shares that queue.
+    pub fn record_destination_write(
+        &mut self,
+        index: usize,
+        byte_count: usize,
+        urgency: Urgency,
+        now: Instant,
+    ) {
+        if self.get_min_rtt(index) >= MAX_LOCAL_RTT {
+            return self.record_write(index, byte_count, urgency, now);
+        }
+        let wire_bytes = self.record_socket_write(index, byte_count, urgency, now);
+        let rtt = get_socket(&mut self.sockets, index).sample.smoothed_rtt;
+        // The RTT of an interactive socket measures delayed ACKs.
+        if self.is_queued && urgency != Urgency::Interactive {
+            let score = self.local_queue_score + if rtt < MAX_LOCAL_RTT { -1 } else { 1 };
+            self.local_queue_score = score.clamp(MIN_LOCAL_QUEUE_SCORE, MAX_LOCAL_QUEUE_SCORE);
+        }
+        if !self.bypasses_uplink(index) {
+            self.uplink.pacer.charge_write(wire_bytes, now);
+        }
     }
 
     /// Charges the ACKs for `byte_count` received bytes: one for every two segments.
@@ -165,7 +208,8 @@ impl WriteGate {
             && poll_at <= now
         {
             self.poll_probes(now);
-            self.update_estimate(Some(now - poll_at), now);
+            self.report.poll_lateness = Some(now - poll_at);
+            self.update_estimate(now);
         }
     }
 
@@ -235,23 +279,65 @@ impl WriteGate {
         (limit_bytes > socket.bytes_since_sample).then(|| limit_bytes - socket.bytes_since_sample)
     }
 
-    fn get_small_probe_delay(&self) -> Duration {
-        match self.shared_delay {
-            Some(shared_delay) if shared_delay < LONG_SHARED_DELAY => SMALL_PROBE_DELAY,
-            _ => CONGESTED_SMALL_PROBE_DELAY,
+    /// Returns `byte_count` with its packet headers.
+    fn record_socket_write(
+        &mut self,
+        index: usize,
+        byte_count: usize,
+        urgency: Urgency,
+        now: Instant,
+    ) -> usize {
+        self.has_unprobed_load |= urgency != Urgency::Interactive;
+        self.report.has_bulk_write |= urgency == Urgency::Bulk;
+        if self.uplink.kind == SchedulerKind::Paced && now - self.estimated_at >= PROBE_INTERVAL {
+            self.update_estimate(now);
+        }
+        let socket = get_socket(&mut self.sockets, index);
+        socket.record_write(byte_count, urgency);
+        byte_count + byte_count.div_ceil(socket.sample.mss) * PACKET_HEADER_BYTES
+    }
+
+    /// A few interactive writes are not worth a probe: no cut of the rate would affect them.
+    fn is_probe_due(&self, urgency: Urgency, now: Instant) -> bool {
+        self.uplink.kind == SchedulerKind::Paced
+            && now - self.probed_at >= PROBE_INTERVAL
+            && (self.has_unprobed_load
+                || urgency != Urgency::Interactive
+                || self.uplink.pacer.is_exhausted(now))
+    }
+
+    /// Reads the socket at `index` and those that were held, and sums what the host still holds.
+    fn measure_held_bytes(&mut self, index: usize, now: Instant) {
+        if !self.held_sockets.contains(&index) {
+            self.held_sockets.push(index);
+        }
+        self.held_bytes = 0;
+        self.held_sockets.retain(|&index| {
+            let socket = get_socket(&mut self.sockets, index);
+            socket.refresh_sample(&self.uplink, self.shared_delay, now);
+            self.held_bytes += socket.get_held_bytes() as u64;
+            socket.get_held_bytes() > 0
+        });
+    }
+
+    fn read_counters(&self, now: Instant) -> UplinkCounters {
+        UplinkCounters {
+            held_bytes: self.held_bytes,
+            ..self.uplink.read_counters(now)
         }
     }
 
     fn start_probe(&mut self, index: usize, write_bytes: usize, now: Instant) {
-        self.probed_at = now;
+        (self.probed_at, self.has_unprobed_load) = (now, false);
+        self.measure_held_bytes(index, now);
+        let counters = self.read_counters(now);
         let socket = get_socket(&mut self.sockets, index);
-        socket.refresh_sample(&self.uplink, self.shared_delay, now);
         // `now` predates the write, and the difference would be measured as queueing delay.
         let probe = Probe::new(
             &socket.sample,
-            socket.is_queued_on_host(),
+            socket.get_held_bytes() > 0,
             write_bytes,
-            self.uplink.read_counters(now),
+            counters,
             Instant::now(),
         );
         self.next_poll_at = self
@@ -263,7 +349,7 @@ impl WriteGate {
     }
 
     fn poll_probes(&mut self, now: Instant) {
-        let counters = self.uplink.read_counters(now);
+        let counters = self.read_counters(now);
         self.probes.retain_mut(|(index, probe)| {
             if probe.get_poll_time() > now {
                 return true;
@@ -274,7 +360,7 @@ impl WriteGate {
             }
             let status = probe.handle_sample(&socket.sample, counters, now);
             if let ProbeStatus::Complete(sample) = status {
-                self.delay_samples.push(sample);
+                self.report.samples.push(sample);
             }
             status == ProbeStatus::Pending
         });
@@ -285,11 +371,10 @@ impl WriteGate {
             .min();
     }
 
-    fn update_estimate(&mut self, poll_lateness: Option<Duration>, now: Instant) {
+    fn update_estimate(&mut self, now: Instant) {
         self.estimated_at = now;
-        self.shared_delay =
-            self.uplink
-                .update_estimate(self.delay_samples.drain(..), poll_lateness, now);
+        let state = self.uplink.update_estimate(&mut self.report, now);
+        (self.shared_delay, self.is_queued) = (state.shared_delay, state.is_queued);
     }
 }
 

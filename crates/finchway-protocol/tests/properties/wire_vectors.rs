@@ -51,6 +51,7 @@ fn frames_match_their_vectors() {
     };
     for (frame, vector) in [
         (Frame::Heartbeat { elapsed_ms: 1250 }, "00e209"),
+        (Frame::AckRequest, "09"),
         (
             Frame::Cell {
                 circuit_id,

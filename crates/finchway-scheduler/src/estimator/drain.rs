@@ -6,8 +6,10 @@ use super::{CRUISE_GAIN, DelaySample, queue_filter::QueueFilter};
 
 /// A queue is drained over this many loop delays.
 const DRAIN_LOOP_COUNT: f64 = 2.5;
-/// The link rate may fall during this many loop delays.
-const MEASUREMENT_LOOP_COUNT: f64 = 6.0;
+/// Shares of the highest measured rate that remain at least, during a drain and after it. A rate
+/// that keeps falling follows the sender's own reduction, and not the link.
+const MIN_RATE_RATIO: f64 = 0.5;
+const MIN_FINAL_RATE_RATIO: f64 = 0.98;
 const MIN_GAIN: f64 = 0.5;
 /// Samples that were sent or that left the queue closer together give no link rate.
 const MIN_RATE_SPAN: Duration = Duration::from_millis(40);
@@ -19,7 +21,9 @@ pub(super) struct Drain {
     /// The link rate if the delay proves not to be a queue.
     pub previous_link_rate: f64,
     /// Whether the traffic used that rate.
-    pub was_loaded: bool,
+    was_loaded: bool,
+    /// The highest rate that the link has delivered during the drain.
+    peak_rate: f64,
     /// The sample that revealed the delay.
     first_sample: DelaySample,
     /// The delay has stayed near `constant_delay` since `constant_since`.
@@ -37,6 +41,7 @@ impl Drain {
         Self {
             previous_link_rate,
             was_loaded,
+            peak_rate: 0.0,
             first_sample,
             constant_delay: first_sample.queue_delay,
             constant_since: now,
@@ -53,12 +58,7 @@ impl Drain {
 
     /// Returns the rate at which the bytes up to `sample` left the queue. While the queue stands and
     /// has no other sender, that is the link rate.
-    pub fn measure_link_rate(
-        &self,
-        sample: &DelaySample,
-        link_rate: f64,
-        loop_delay: Duration,
-    ) -> Option<f64> {
+    pub fn measure_link_rate(&mut self, sample: &DelaySample) -> Option<f64> {
         let first = &self.first_sample;
         let span = (sample.sent_at + sample.queue_delay) - (first.sent_at + first.queue_delay);
         let byte_count = sample
@@ -66,15 +66,25 @@ impl Drain {
             .subtract(first.counters)
             .compute_delivered_bytes();
         let sent_span = sample.sent_at - first.sent_at;
-        // A rate that keeps falling follows the sender's own reduction, and not the link.
-        let min_rate = if sent_span > loop_delay.mul_f64(MEASUREMENT_LOOP_COUNT) {
-            link_rate
-        } else {
+        if span.min(sent_span) < MIN_RATE_SPAN {
+            return None;
+        }
+        // After a stall, ACKs arrive faster than the link has delivered the bytes.
+        let compute_rate =
+            |span: Duration| (byte_count as f64 / span.as_secs_f64()).min(self.previous_link_rate);
+        self.peak_rate = self.peak_rate.max(compute_rate(span.max(sent_span)));
+        Some(compute_rate(span).max(MIN_RATE_RATIO * self.peak_rate))
+    }
+
+    /// Returns a lower bound of the link rate after the drain. If the delay was not this sender's
+    /// queue, a drain under light load has measured only the traffic.
+    pub fn compute_min_final_rate(&self) -> f64 {
+        let unused_rate = if self.was_loaded {
             0.0
+        } else {
+            self.previous_link_rate
         };
-        let rate = byte_count as f64 / span.as_secs_f64();
-        (span.min(sent_span) >= MIN_RATE_SPAN)
-            .then(|| rate.max(min_rate).min(self.previous_link_rate))
+        (MIN_FINAL_RATE_RATIO * self.peak_rate).max(unused_rate / 2.0)
     }
 
     /// Returns whether `delay` has stayed constant for longer than a queue could at the lower rate.
@@ -99,6 +109,16 @@ impl Drain {
     /// The delay of a FIFO that overflows is constant too, but its link is really slower.
     pub fn record_loss(&mut self, link_rate: f64, now: Instant) {
         (self.previous_link_rate, self.constant_since) = (link_rate, now);
+        self.peak_rate = self.peak_rate.min(link_rate);
+    }
+
+    /// Returns whether the bytes withheld before `sample` would have emptied the queue twice over.
+    pub fn has_withheld_queue(&self, sample: &DelaySample, route_delay: Duration) -> bool {
+        let first = &self.first_sample;
+        let queue_delay = first.queue_delay.saturating_sub(route_delay);
+        let span = (sample.sent_at - first.sent_at).saturating_sub(2 * queue_delay + MIN_RATE_SPAN);
+        (sample.counters.subtract(first.counters).charged_bytes as f64)
+            < self.peak_rate * span.as_secs_f64()
     }
 
     /// Returns whether the queue has lasted so long that another sender must be filling it.

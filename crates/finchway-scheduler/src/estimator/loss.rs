@@ -19,6 +19,9 @@ pub struct UplinkCounters {
     pub retransmitted_bytes: u64,
     /// The part of `charged_bytes` that is ahead of the pacing rate.
     pub overdraft_bytes: u64,
+    /// The part that waits in sockets for a shaper or a slow interface on this host. TCP Small Queues
+    /// keep that FIFO short, and a probe on one socket overtakes the bytes in the others.
+    pub held_bytes: u64,
 }
 
 impl UplinkCounters {

@@ -16,8 +16,15 @@ const MIN_HEIGHT_RATIO: f64 = 0.6;
 /// A shaper's token bucket passes about this time and these bytes without queueing them.
 const SHAPER_BURST_DURATION: Duration = Duration::from_micros(1000);
 const SHAPER_BURST_BYTES: f64 = 1000.0;
+/// Bounds the increase by the initial excess, which sets the height. A larger shaper's burst would
+/// otherwise make a low pulse that has become steep measure up to twice the link rate.
+const MAX_INCREASE_PER_EXCESS: f64 = 4.0;
 /// The base delay derives from lower bounds, which the polling interval makes this much too short.
 const BASE_DELAY_CORRECTION: f64 = 1.05;
+/// A measurement of this multiple of the link rate ends the pulse early.
+const CONCLUSIVE_RATIO: f64 = 1.7;
+/// The deficit of a large pulse removes a queue within this multiple of its delay.
+const REPAYMENT_MULTIPLE: f64 = 3.0;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Time beyond the RTT after which a pulse ends without a sample.
 const SAMPLE_TIMEOUT: Duration = Duration::from_millis(100);
@@ -28,6 +35,7 @@ pub(super) struct Pulse {
     height: Duration,
     /// The pacing rate's excess as a share of `link_rate`.
     excess: f64,
+    max_provable_rate: f64,
     /// The latest time at which a link of `link_rate` was idle, with the totals and the delay then.
     started_at: Instant,
     initial_counters: UplinkCounters,
@@ -62,6 +70,7 @@ impl Pulse {
         Self {
             link_rate,
             height: min_height + MAX_EXTRA_HEIGHT.mul_f64(excess.min(1.0)),
+            max_provable_rate: link_rate * (1.0 + MAX_INCREASE_PER_EXCESS * excess),
             excess,
             started_at: now,
             base_delay,
@@ -125,23 +134,43 @@ impl Pulse {
         // The probe was acknowledged by `now`, so a late poll cannot inflate `min_rate`.
         let max_delay = (now - sample.sent_at)
             .saturating_sub(sample.min_rtt + self.base_delay.mul_f64(BASE_DELAY_CORRECTION));
+        let min_rate = (byte_count - SHAPER_BURST_BYTES)
+            / (span + max_delay + SHAPER_BURST_DURATION).as_secs_f64();
         self.measurements.push(RateMeasurement {
-            min_rate: (byte_count - SHAPER_BURST_BYTES)
-                / (span + max_delay + SHAPER_BURST_DURATION).as_secs_f64(),
+            min_rate: min_rate.min(self.max_provable_rate),
             max_rate: byte_count / (span + queue_delay).as_secs_f64(),
             queue_delay,
         });
+        self.measurements
+            .sort_by(|left, right| right.min_rate.total_cmp(&left.min_rate));
     }
 
-    /// Returns whether the samples from the peak have had time to arrive. The best arrive first.
+    /// Returns whether the samples from the peak have had time to arrive, and the deficit to remove
+    /// the queue that they show. The best samples arrive first.
     pub fn is_complete(&self, rtt: Duration, now: Instant) -> bool {
         let timeout = if self.measurements.is_empty() {
             SAMPLE_TIMEOUT
         } else {
             self.height / 2
         };
-        self.peaked_at
-            .is_some_and(|peaked_at| now - peaked_at > rtt + timeout)
+        let queue_delay = self
+            .select_measurement()
+            .map_or(self.height, |measurement| measurement.queue_delay);
+        self.peaked_at.is_some_and(|peaked_at| {
+            let is_repaid = self.is_drained
+                || now - peaked_at > queue_delay.mul_f64(REPAYMENT_MULTIPLE * self.excess.min(1.0));
+            is_repaid && (now - peaked_at > rtt + timeout || self.is_conclusive())
+        })
+    }
+
+    pub fn has_peaked(&self) -> bool {
+        self.peaked_at.is_some()
+    }
+
+    /// Returns whether near peers have shown a much faster link, so that distant ones can add little.
+    fn is_conclusive(&self) -> bool {
+        self.select_measurement()
+            .is_some_and(|measurement| measurement.min_rate > CONCLUSIVE_RATIO * self.link_rate)
     }
 
     /// Returns whether the traffic has long been too light to reach the height.
@@ -157,11 +186,9 @@ impl Pulse {
         self.compute_transmission_time(dropped_bytes) > self.height / 4
     }
 
-    pub fn select_measurement(&mut self) -> Option<RateMeasurement> {
-        let measurements = &mut self.measurements;
-        measurements.sort_by(|left, right| right.min_rate.total_cmp(&left.min_rate));
-        measurements
-            .get(measurements.len() / OCTILE_DIVISOR)
+    pub fn select_measurement(&self) -> Option<RateMeasurement> {
+        self.measurements
+            .get(self.measurements.len() / OCTILE_DIVISOR)
             .copied()
     }
 

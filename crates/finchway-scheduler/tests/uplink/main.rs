@@ -100,6 +100,83 @@ fn slow_link_with_mixed_rtts_and_jitter_starts_without_overflow_and_stays_full()
     }
 }
 
+/// An idle 80 Mbit/s relay with hundreds of links starts to write one small cell to each.
+fn create_opening_burst(rtt_ms: u64) -> Simulation {
+    let mut simulation = Simulation::new(80.0, rtt_ms);
+    simulation.rtt_spread = Duration::from_millis(290);
+    simulation.write_bytes = 600;
+    simulation.senders[0].has_bulk = false;
+    simulation
+}
+
+#[test]
+fn cold_start_grows_despite_a_constant_foreign_delay() {
+    for extra_delay_seconds in [0.0, 0.01, 0.03] {
+        let mut simulation = create_opening_burst(10);
+        simulation.extra_delay_seconds = extra_delay_seconds;
+        assert_outcome(simulation.run_for(2), 0.25, 50.0);
+    }
+}
+
+#[test]
+fn cold_start_grows_despite_a_varying_foreign_delay() {
+    let mut shares: Vec<_> = (10..21)
+        .map(|rtt_ms| {
+            let mut simulation = create_opening_burst(rtt_ms);
+            simulation.max_varying_delay = Duration::from_millis(50);
+            simulation.run_for(2).shares[0]
+        })
+        .collect();
+    shares.sort_by(f64::total_cmp);
+    assert!(shares[shares.len() / 2] > 0.25, "{shares:.2?}");
+}
+
+#[test]
+fn scattered_delays_neither_lower_a_cold_estimate_nor_stop_its_growth() {
+    for rtt_ms in 10..15 {
+        for (scatter_seconds, min_share) in [(0.1, 0.1), (0.3, 0.1), (1.0, 0.05)] {
+            let mut simulation = create_opening_burst(rtt_ms);
+            simulation.scatter_seconds = scatter_seconds;
+            simulation.senders[0].offered_rate = 0.5 * MBIT;
+            assert_outcome(simulation.run_for(3), 0.006, 0.0);
+            simulation.senders[0].offered_rate = f64::INFINITY;
+            assert_outcome(simulation.run_for(2), min_share, 50.0);
+        }
+    }
+}
+
+#[test]
+fn urgent_traffic_does_not_keep_a_slow_link_queued() {
+    for link_mbit in [1.0, 2.0, 3.0, 4.0, 10.0] {
+        let mut simulation = Simulation::new(link_mbit, 20);
+        simulation.fifo_seconds = 0.5;
+        simulation.write_bytes = 600;
+        simulation.senders[0].has_bulk = false;
+        simulation.run_for(2);
+        assert_outcome(simulation.run_for(10), 0.9, 50.0);
+    }
+}
+
+#[test]
+fn shaper_with_a_large_burst_keeps_a_short_queue() {
+    for burst_bytes in [6000.0, 16_000.0] {
+        for link_mbit in [4.0, 10.0, 50.0] {
+            let mut simulation = Simulation::new(link_mbit, 20);
+            simulation.burst_bytes = burst_bytes;
+            simulation.run_for(12);
+            assert_outcome(simulation.run_for(30), 0.95, 25.0);
+        }
+    }
+}
+
+#[test]
+fn varying_foreign_delay_leaves_most_of_the_rate() {
+    for mut simulation in create_settled_simulations() {
+        simulation.max_varying_delay = Duration::from_millis(20);
+        assert_outcome(simulation.run_for(30), 0.65, 25.0);
+    }
+}
+
 #[test]
 fn stalls_of_a_busy_host_do_not_lower_the_rate() {
     for mut simulation in create_settled_simulations() {

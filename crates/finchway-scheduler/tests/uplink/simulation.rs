@@ -11,13 +11,14 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 pub const MBIT: f64 = 125_000.0;
 const STEP: Duration = Duration::from_millis(1);
 const STEPS_PER_PROBE: u32 = 3;
-/// The smallest bulk write. Each write carries at most one probe.
-const WRITE_BYTES: u64 = 2200;
+const MIN_BULK_WRITE_BYTES: u64 = 2200;
 
 pub struct Sender {
     pub estimator: UplinkEstimator,
     /// The rate that the circuits offer, in bytes per second.
     pub offered_rate: f64,
+    /// Whether the traffic includes bulk writes.
+    pub has_bulk: bool,
     counters: UplinkCounters,
     next_probe_bytes: u64,
     /// Samples with the times at which their ACKs arrive.
@@ -37,11 +38,21 @@ pub struct Simulation {
     pub ordered_jitter: Duration,
     /// Upper bound of the stalls, ten a second, in which a busy host delivers no ACK.
     pub max_stall: Duration,
+    /// Upper bound of a delay of all ACKs that changes ten times a second, as on overloaded hosts.
+    pub max_varying_delay: Duration,
+    /// Upper bound of an independent delay of each ACK, log-uniform over two decades.
+    pub scatter_seconds: f64,
+    /// The bytes that the link's token bucket passes at once.
+    pub burst_bytes: f64,
+    /// The size of a write. Each carries at most one probe.
+    pub write_bytes: u64,
     /// Congestion window of a Reno flow that shares the FIFO.
     pub greedy_window_bytes: Option<f64>,
     pub senders: Vec<Sender>,
     rtt: Duration,
+    varying_delay: Duration,
     stalled_until: Instant,
+    /// Negative while the token bucket has tokens.
     queued_bytes: f64,
     greedy_recovery_end: Instant,
     now: Instant,
@@ -66,6 +77,11 @@ impl Simulation {
             rtt_spread: Duration::ZERO,
             ordered_jitter: Duration::ZERO,
             max_stall: Duration::ZERO,
+            max_varying_delay: Duration::ZERO,
+            scatter_seconds: 0.0,
+            burst_bytes: 0.0,
+            write_bytes: MIN_BULK_WRITE_BYTES,
+            varying_delay: Duration::ZERO,
             stalled_until: now,
             greedy_window_bytes: None,
             senders: Vec::new(),
@@ -83,6 +99,7 @@ impl Simulation {
         self.senders.push(Sender {
             estimator: UplinkEstimator::new(self.now),
             offered_rate: f64::INFINITY,
+            has_bulk: true,
             counters: UplinkCounters::default(),
             next_probe_bytes: 0,
             pending_samples: VecDeque::new(),
@@ -94,7 +111,7 @@ impl Simulation {
         let mut delays = Vec::new();
         for step_index in 0..seconds * 1000 {
             self.now += STEP;
-            let delay_seconds = self.queued_bytes / self.link_rate;
+            let delay_seconds = self.queued_bytes.max(0.0) / self.link_rate;
             delays.push(delay_seconds);
             self.draw_stalls();
             if step_index % STEPS_PER_PROBE == 0 {
@@ -120,6 +137,10 @@ impl Simulation {
             let stall = self.max_stall.mul_f64(self.rng.random());
             self.stalled_until = self.stalled_until.max(self.now) + stall;
         }
+        if !self.max_varying_delay.is_zero() && self.rng.random_bool(0.01) {
+            self.varying_delay = self.max_varying_delay.mul_f64(self.rng.random());
+        }
+        self.stalled_until = self.stalled_until.max(self.now + self.varying_delay);
         if !self.ordered_jitter.is_zero() {
             let packet_count = self.senders[0].compute_step_bytes() / 1500.0;
             let max_ratio = self.rng.random::<f64>().powf(packet_count.recip());
@@ -134,12 +155,17 @@ impl Simulation {
             if sender.counters.charged_bytes < sender.next_probe_bytes {
                 continue;
             }
-            sender.next_probe_bytes = sender.counters.charged_bytes + WRITE_BYTES;
+            sender.next_probe_bytes = sender.counters.charged_bytes + self.write_bytes;
             let min_rtt = self.rtt + self.rtt_spread.mul_f64(self.rng.random());
+            let mut scatter_seconds = self.scatter_seconds;
+            if scatter_seconds > 0.0 {
+                scatter_seconds /= 100f64.powf(self.rng.random());
+            }
             let delay = (self.stalled_until - self.now)
                 + Duration::from_secs_f64(
                     delay_seconds
                         + self.extra_delay_seconds
+                        + scatter_seconds
                         + self.jitter_seconds * self.rng.random::<f64>(),
                 );
             let poll_error = (delay / 16).max(STEP).mul_f64(self.rng.random());
@@ -168,8 +194,9 @@ impl Simulation {
                 .iter()
                 .map(Sender::compute_step_bytes)
                 .sum::<f64>();
-        let backlog_bytes =
-            (self.queued_bytes + arriving_bytes - self.link_rate * STEP.as_secs_f64()).max(0.0);
+        let backlog_bytes = (self.queued_bytes + arriving_bytes
+            - self.link_rate * STEP.as_secs_f64())
+        .max(-self.burst_bytes);
         self.queued_bytes = backlog_bytes.min(self.fifo_seconds * self.link_rate);
         let loss_ratio = (backlog_bytes - self.queued_bytes) / arriving_bytes;
         if let Some(window_bytes) = &mut self.greedy_window_bytes {
@@ -195,6 +222,9 @@ impl Sender {
     }
 
     fn update_estimator(&mut self, now: Instant) {
+        if self.has_bulk {
+            self.estimator.record_bulk_write(now);
+        }
         self.estimator.update(self.counters, now);
         while let Some((_, sample)) = self.pending_samples.pop_front_if(|(time, _)| *time <= now) {
             self.estimator.handle_delay_sample(sample, now);

@@ -137,7 +137,7 @@ impl Worker {
                 self.request_teardown((key, TeardownReason::Neighbor, Origin::Neighbor(report)));
             }
             Frame::Draining { report, .. } => self.handle_draining(key, report)?,
-            Frame::Heartbeat { .. } | Frame::Create { .. } => {
+            Frame::Heartbeat { .. } | Frame::AckRequest | Frame::Create { .. } => {
                 unreachable!("the link handles these frames")
             }
         }

@@ -29,6 +29,7 @@ use crate::{
     receive_buffer::read_buffered_byte_count,
     table::Key,
     tcp_info::read_unacknowledged_bytes,
+    tcp_socket::send_pending_ack,
     tls_session::{TlsSession, allow_would_block},
 };
 
@@ -357,6 +358,7 @@ impl Worker {
         while let Some(frame) = Frame::decode(&mut input)? {
             match frame {
                 Frame::Heartbeat { elapsed_ms } => self.handle_heartbeat(key, elapsed_ms),
+                Frame::AckRequest => send_pending_ack(&self.links[key].session.socket),
                 Frame::Create {
                     circuit_id,
                     request,

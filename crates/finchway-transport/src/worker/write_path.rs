@@ -6,7 +6,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_protocol::{frame::MAX_FRAME_SIZE, reason::TeardownReason};
+use finchway_protocol::{
+    frame::{Frame, MAX_FRAME_SIZE},
+    reason::TeardownReason,
+};
 use finchway_scheduler::{Urgency, priority::Backlog};
 
 use super::{IO_BUFFER_SIZE, SocketOwner, Worker, stream_io::Connection};
@@ -88,7 +91,7 @@ impl Worker {
                     let byte_count = match owner {
                         SocketOwner::Link(key) => self.write_link(key, urgency, limit),
                         SocketOwner::Stream(key) => {
-                            self.write_destination(key, socket, urgency, limit)
+                            self.write_destination(key, socket, urgency, limit, granted_bytes)
                         }
                     };
                     if urgency != Urgency::Interactive {
@@ -151,7 +154,9 @@ impl Worker {
             self.scheduler.mark_ready(link.control_flow, self.now);
             self.scheduler.block_socket(socket, Urgency::Interactive);
         }
-        self.record_write(socket, byte_count, urgency);
+        self.gate
+            .record_write(socket, byte_count, urgency, self.now);
+        self.count_write(byte_count);
         byte_count
     }
 
@@ -180,6 +185,13 @@ impl Worker {
                 }
             };
         }
+        // Queued control bytes may be the rest of a frame.
+        if length > 0
+            && self.links[key].control_bytes.is_empty()
+            && self.gate.request_ack(socket, length, urgency, self.now)
+        {
+            length += Frame::AckRequest.encode(&mut buffer[length..]);
+        }
         length
     }
 
@@ -205,6 +217,7 @@ impl Worker {
         socket: usize,
         urgency: Urgency,
         limit: usize,
+        granted_bytes: usize,
     ) -> usize {
         let selection = self
             .scheduler
@@ -212,7 +225,12 @@ impl Worker {
         let quantum = selection
             .map_or(0, |(_, quantum)| quantum)
             .max(MIN_DESTINATION_WRITE);
-        let byte_count = self.write_stream_data(key, limit.max(MIN_DESTINATION_WRITE).min(quantum));
+        let limit = if self.gate.bypasses_uplink(socket) {
+            granted_bytes.min(IO_BUFFER_SIZE)
+        } else {
+            limit.min(quantum)
+        };
+        let byte_count = self.write_stream_data(key, limit.max(MIN_DESTINATION_WRITE));
         let stream = &self.streams[key];
         let flow = stream.connection.as_ref().and_then(Connection::get_flow);
         let backlog = match stream.receiver.get_undelivered_bytes() {
@@ -226,14 +244,14 @@ impl Worker {
             backlog,
             self.now,
         );
-        self.record_write(socket, byte_count, urgency);
+        self.gate
+            .record_destination_write(socket, byte_count, urgency, self.now);
+        self.count_write(byte_count);
         self.update_stream(key);
         byte_count
     }
 
-    fn record_write(&mut self, socket: usize, byte_count: usize, urgency: Urgency) {
-        self.gate
-            .record_write(socket, byte_count, urgency, self.now);
+    fn count_write(&mut self, byte_count: usize) {
         self.statistics.socket_write_count += 1;
 
         self.statistics.sent_bytes += byte_count as u64;

@@ -19,6 +19,8 @@ use crate::{
     tcp_socket::restore_host_congestion_control,
 };
 
+const MAX_RETRANSMISSION_AGE: Duration = Duration::from_secs(1);
+
 #[derive(Debug)]
 pub(super) struct GatedSocket {
     pub stream: Arc<TcpStream>,
@@ -61,10 +63,13 @@ impl GatedSocket {
         // The read succeeded in `new`, and a TCP socket answers it in every state.
         let sample = read_tcp_info(&self.stream).unwrap_or(self.sample);
         if sample.retransmitted_bytes > self.sample.retransmitted_bytes {
-            uplink.record_retransmission(
-                sample.retransmitted_bytes - self.sample.retransmitted_bytes,
-                now,
-            );
+            // Timeouts and old retransmissions show an outage, and not a rate that is too high now.
+            if sample.cwnd_segments > 1 && self.limit.get_sample_age(now) < MAX_RETRANSMISSION_AGE {
+                uplink.record_retransmission(
+                    sample.retransmitted_bytes - self.sample.retransmitted_bytes,
+                    now,
+                );
+            }
             self.selector.record_loss(now);
         }
         if uplink.kind == SchedulerKind::Paced
@@ -79,10 +84,13 @@ impl GatedSocket {
                 selection.get_min_retransmission_timeout(),
             );
         }
-        let cap_bytes = shared_delay.map_or(usize::MAX, |shared_delay| {
+        let cap_bytes = if let Some(shared_delay) = shared_delay {
             self.cap.handle_sample(&sample, shared_delay, now);
             self.cap.get_bytes(&sample)
-        });
+        } else {
+            self.cap.suspend(&sample, now);
+            usize::MAX
+        };
         self.limit.handle_sample(&sample, cap_bytes, now);
         self.sample = sample;
         self.bytes_since_sample = 0;
@@ -98,10 +106,12 @@ impl GatedSocket {
         }
     }
 
-    /// Returns whether the unsent bytes are already in the uplink's queue. Reno does not pace, so
+    /// Returns the unsent bytes that are already in the uplink's queue. Reno does not pace, so
     /// bytes that the host holds back wait for a shaper or a slow interface there.
-    pub fn is_queued_on_host(&self) -> bool {
-        self.sample.is_held_by_host() && self.selector.get_selection() == CongestionControl::Reno
+    pub fn get_held_bytes(&self) -> usize {
+        let is_held = self.sample.is_held_by_host()
+            && self.selector.get_selection() == CongestionControl::Reno;
+        if is_held { self.sample.unsent_bytes } else { 0 }
     }
 
     fn set_congestion_control(&self, selection: CongestionControl) {

@@ -130,3 +130,39 @@ fn bandwidth_rate_bounds_the_rate_and_the_capacity_of_every_kind() {
         );
     }
 }
+
+#[test]
+fn single_segment_is_probed_only_with_an_ack_request() {
+    let mut fixture = Fixture::new(SchedulerKind::Paced);
+    let (gate, now) = (&mut fixture.gate, Instant::now() + PROBE_INTERVAL);
+    gate.record_write(0, 500, Urgency::Floor, now);
+    assert_eq!(gate.probes.len(), 0);
+    assert!(gate.request_ack(0, 500, Urgency::Floor, now));
+    gate.record_write(0, 500, Urgency::Floor, now);
+    assert_eq!(gate.probes.len(), 1);
+    assert!(!gate.request_ack(0, 500, Urgency::Floor, now));
+}
+
+#[test]
+fn local_destination_is_charged_only_while_it_shares_the_queue() {
+    let mut fixture = Fixture::new(SchedulerKind::Paced);
+    let gate = &mut fixture.gate;
+    for (is_queued, rtt_ms, is_charged) in [
+        (false, 5, false),
+        (true, 0, false),
+        (true, 5, true),
+        (false, 0, true),
+    ] {
+        let sample = &mut get_socket(&mut gate.sockets, 0).sample;
+        (sample.min_rtt, sample.smoothed_rtt) = (Duration::ZERO, Duration::from_millis(rtt_ms));
+        gate.is_queued = is_queued;
+        let initial_bytes = gate.uplink.pacer.get_charged_bytes();
+        for _ in 0..100 {
+            gate.record_destination_write(0, 100_000, Urgency::Bulk, gate.estimated_at);
+        }
+        assert_eq!(
+            gate.uplink.pacer.get_charged_bytes() > initial_bytes,
+            is_charged
+        );
+    }
+}

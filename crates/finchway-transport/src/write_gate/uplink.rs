@@ -1,6 +1,7 @@
 //! The pacer and the estimator that all workers share.
 
 use std::{
+    mem,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant},
 };
@@ -27,6 +28,20 @@ pub struct Uplink {
 struct Control {
     estimator: UplinkEstimator,
     bandwidth_rate: Option<u64>,
+}
+
+/// What one worker has observed since its previous [`Uplink::update_estimate`].
+#[derive(Debug, Default)]
+pub(super) struct ProbeReport {
+    pub samples: Vec<DelaySample>,
+    pub poll_lateness: Option<Duration>,
+    pub has_bulk_write: bool,
+}
+
+pub(super) struct QueueState {
+    /// The delay that all sockets share, or `None` while another sender fills the uplink's FIFO.
+    pub shared_delay: Option<Duration>,
+    pub is_queued: bool,
 }
 
 impl Uplink {
@@ -89,6 +104,7 @@ impl Uplink {
             charged_bytes: self.pacer.get_charged_bytes(),
             retransmitted_bytes: self.retransmitted_bytes.load(Relaxed),
             overdraft_bytes: self.pacer.compute_overdraft_bytes(now),
+            held_bytes: 0,
         }
     }
 
@@ -97,22 +113,18 @@ impl Uplink {
         self.pacer.charge_unpaced_traffic(byte_count as usize, now);
     }
 
-    /// Advances the estimator. Returns the delay that all sockets share, or `None` while another
-    /// sender fills the uplink's FIFO.
-    pub(super) fn update_estimate(
-        &self,
-        samples: impl Iterator<Item = DelaySample>,
-        poll_lateness: Option<Duration>,
-        now: Instant,
-    ) -> Option<Duration> {
+    pub(super) fn update_estimate(&self, report: &mut ProbeReport, now: Instant) -> QueueState {
         let estimator = &mut self.control.lock().estimator;
+        if mem::take(&mut report.has_bulk_write) {
+            estimator.record_bulk_write(now);
+        }
         estimator.update(self.read_counters(now), now);
-        if let Some(lateness) = poll_lateness {
+        if let Some(lateness) = report.poll_lateness.take() {
             estimator.record_timer_lateness(lateness);
             self.pacer
                 .set_scheduling_margin(estimator.get_scheduling_margin());
         }
-        for sample in samples {
+        for sample in report.samples.drain(..) {
             estimator.handle_delay_sample(sample, now);
             tracing::trace!(
                 delay = ?sample.queue_delay,
@@ -124,6 +136,9 @@ impl Uplink {
         }
         self.link_rate.store(estimator.get_link_rate(), Relaxed);
         self.pacer.set_rate(estimator.get_rate(), now);
-        estimator.get_shared_delay(now)
+        QueueState {
+            shared_delay: estimator.get_shared_delay(now),
+            is_queued: estimator.is_queued(),
+        }
     }
 }

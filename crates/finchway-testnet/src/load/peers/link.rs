@@ -11,6 +11,7 @@ use finchway_protocol::frame::{CircuitId, CreateRequest, Demand, Frame, MAX_FRAM
 use finchway_protocol::handshake::REPLY_SIZE;
 use finchway_protocol::liveness::HeartbeatSender;
 use finchway_transport::tcp_info::read_tcp_info;
+use finchway_transport::tcp_socket::send_pending_ack;
 use finchway_transport::tls::TlsStream;
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -248,6 +249,9 @@ impl<'a> PeerLink<'a> {
     }
 
     fn handle_frame(&mut self, frame: Frame<'_>) -> Result<()> {
+        if frame == Frame::AckRequest {
+            send_pending_ack(self.stream.get_ref().0);
+        }
         let Some(id) = frame.get_circuit_id() else {
             return Ok(());
         };
