@@ -74,6 +74,9 @@ pub enum PathError {
 /// local outage nor a network that blocks guards selectively can steer the client to new ones.
 pub struct PathSelector {
     settings: PathSettings,
+    /// Rotates the configured guards. TCP divides the client's downlink among its links, so their
+    /// circuits get equal shares only if the links carry equally many.
+    selection_count: usize,
     samples: Samples,
     data_directory: Option<Arc<DataDirectory>>,
 }
@@ -96,6 +99,7 @@ impl PathSelector {
         };
         let mut selector = Self {
             settings: PathSettings::default(),
+            selection_count: 0,
             samples: samples.unwrap_or_default(),
             data_directory,
         };
@@ -131,6 +135,7 @@ impl PathSelector {
         } else if !matches!(request.exit, ExitRequirement::Fixed(_)) {
             return Err(PathError::NoDirectory);
         }
+        self.selection_count = self.selection_count.wrapping_add(1);
         let resume_middles: Vec<_>;
         let middles = if request.is_resume && self.settings.middles.is_empty() {
             resume_middles = self
@@ -168,8 +173,9 @@ impl PathSelector {
             .iter()
             .filter_map(find_usable)
             .collect();
-        guards.shuffle(&mut rand::rng());
-        if guards.is_empty() {
+        if let Some(first_index) = self.selection_count.checked_rem(guards.len()) {
+            guards.rotate_left(first_index);
+        } else {
             guards.extend(
                 self.samples
                     .guards

@@ -257,6 +257,18 @@ fn other_guards_serve_only_while_all_configured_guards_are_down() {
 }
 
 #[test]
+fn consecutive_paths_use_all_configured_guards() {
+    let (view, mut selector) = (create_view(9, assign_one_role), create_selector());
+    selector.reload(PathSettings {
+        guards: [0, 3, 6].map(get_identity).into(),
+        ..PathSettings::default()
+    });
+    for paths in draw_paths(&mut selector, &view, &create_request()).windows(3) {
+        assert_eq!(collect_hops(paths, Role::Guard).len(), 3);
+    }
+}
+
+#[test]
 fn resume_keeps_guard_and_exit_and_uses_few_middles() {
     let (view, mut selector) = (create_view(300, assign_one_role), create_selector());
     selector.select_path(&view, &create_request()).unwrap();
