@@ -7,7 +7,7 @@
 mod queue_detector;
 
 use std::{
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -28,6 +28,10 @@ const MAX_DEBT: Duration = Duration::from_millis(24);
 /// The budget makes transfers accelerate more slowly, so it applies only for this long after the
 /// downlink has held a queue.
 const ENFORCEMENT_DURATION: Duration = Duration::from_secs(60);
+
+/// The estimator can raise its rate only if input exceeds it. So the budget has doubled this long
+/// after the latest queue. It rises with the cube of the time, which is slow at first.
+const DOUBLING_DURATION: Duration = Duration::from_secs(8);
 
 /// How soon the invited bytes are needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +54,7 @@ impl Invitation {
 #[derive(Debug)]
 pub struct DownlinkBudget {
     bucket: Pacer,
+    step_bytes: AtomicUsize,
     epoch: Instant,
     enforced_until_millis: AtomicU64,
 }
@@ -58,6 +63,7 @@ impl DownlinkBudget {
     pub fn new(now: Instant) -> Self {
         Self {
             bucket: Pacer::new(0, now),
+            step_bytes: AtomicUsize::new(0),
             epoch: now,
             enforced_until_millis: AtomicU64::new(0),
         }
@@ -65,7 +71,14 @@ impl DownlinkBudget {
 
     /// Sets the estimated rate of the link, in bytes per second.
     pub fn set_link_rate(&self, link_rate: u64, now: Instant) {
-        let payload_rate = link_rate as f64 * PAYLOAD_SHARE;
+        let since_queue =
+            ENFORCEMENT_DURATION.saturating_sub(self.compute_remaining_enforcement(now));
+        let gain = 1.0 + since_queue.div_duration_f64(DOUBLING_DURATION).powi(3);
+        let payload_rate = gain * link_rate as f64 * PAYLOAD_SHARE;
+        self.step_bytes.store(
+            (link_rate as f64 * PAYLOAD_SHARE * STEP_DURATION.as_secs_f64()) as usize,
+            Relaxed,
+        );
         self.bucket.set_rate(payload_rate as u64, now);
     }
 
@@ -77,12 +90,12 @@ impl DownlinkBudget {
     }
 
     pub fn is_enforced(&self, now: Instant) -> bool {
-        now - self.epoch < Duration::from_millis(self.enforced_until_millis.load(Relaxed))
+        !self.compute_remaining_enforcement(now).is_zero()
     }
 
     /// Returns the size of an invitation whose burst causes no noticeable queue.
     pub fn get_step_bytes(&self) -> usize {
-        self.convert_to_bytes(STEP_DURATION)
+        self.step_bytes.load(Relaxed)
     }
 
     /// Returns how many bytes may be invited now, which is unlimited unless the budget is enforced.
@@ -104,11 +117,13 @@ impl DownlinkBudget {
     /// Returns the bytes whose charge would raise the debt to `max_debt`.
     fn compute_room(&self, max_debt: Duration, now: Instant) -> usize {
         let debt_bytes = self.bucket.compute_overdraft_bytes(now) as usize;
-        self.convert_to_bytes(max_debt).saturating_sub(debt_bytes)
+        let max_bytes = max_debt.as_secs_f64() * self.bucket.get_rate() as f64;
+        (max_bytes as usize).saturating_sub(debt_bytes)
     }
 
-    fn convert_to_bytes(&self, duration: Duration) -> usize {
-        (duration.as_secs_f64() * self.bucket.get_rate() as f64) as usize
+    fn compute_remaining_enforcement(&self, now: Instant) -> Duration {
+        Duration::from_millis(self.enforced_until_millis.load(Relaxed))
+            .saturating_sub(now - self.epoch)
     }
 }
 
@@ -116,12 +131,14 @@ impl DownlinkBudget {
 mod tests {
     use super::*;
 
+    const LINK_RATE: u64 = (1e6 / PAYLOAD_SHARE) as u64;
+
     /// Returns an enforced budget of 1,000 payload bytes per millisecond, and its start time.
     fn create_budget() -> (DownlinkBudget, Instant) {
         let now = Instant::now();
         let budget = DownlinkBudget::new(now);
-        budget.set_link_rate((1e6 / PAYLOAD_SHARE) as u64, now);
         budget.record_queue(now);
+        budget.set_link_rate(LINK_RATE, now);
         (budget, now)
     }
 
@@ -143,6 +160,16 @@ mod tests {
         let (budget, now) = create_budget();
         budget.charge_bytes(1 << 30, now);
         assert_eq!(get_available_kilobytes(&budget, now + MAX_DEBT), [7, 2]);
+    }
+
+    #[test]
+    fn budget_outgrows_the_link_rate_while_no_queue_forms() {
+        let (budget, start) = create_budget();
+        let available = [Duration::from_secs(1), DOUBLING_DURATION].map(|elapsed| {
+            budget.set_link_rate(LINK_RATE, start + elapsed);
+            get_available_kilobytes(&budget, start + elapsed)
+        });
+        assert_eq!(available, [[7, 2], [14, 4]]);
     }
 
     #[test]

@@ -226,6 +226,11 @@ impl WriteGate {
             .min_rtt
     }
 
+    /// Returns the round-trip delay that all sockets share, or zero while another sender causes it.
+    pub fn get_shared_delay(&self) -> Duration {
+        self.shared_delay.unwrap_or_default()
+    }
+
     /// Returns the uplink's rate in bytes per second.
     pub fn get_rate(&self) -> u64 {
         self.uplink.get_rate()

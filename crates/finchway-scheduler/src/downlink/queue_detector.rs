@@ -14,20 +14,44 @@ const MIN_QUEUE_DELAY: Duration = Duration::from_millis(10);
 /// A pause of this process also makes every link late, but only at one instant.
 const MIN_QUEUE_DURATION: Duration = Duration::from_millis(30);
 
+/// A stall is this much later than a packet that the downlink's own FIFO dropped. The recovery from
+/// such an overflow waits in that FIFO several times.
+const MIN_STALL_DURATION: Duration = Duration::from_millis(30);
+const OVERFLOW_CROSSINGS: u32 = 3;
+const STALL_MEMORY_DURATION: Duration = Duration::from_secs(3);
+
 /// Follows the clock of one link's peer.
 #[derive(Debug, Default)]
 pub struct OneWayDelay {
     /// When the latest heartbeat would have arrived without a queue.
     expected_at: Option<Instant>,
+    stalled_at: Option<Instant>,
 }
 
 impl OneWayDelay {
-    /// Returns the queueing delay of a heartbeat that was written `elapsed` after the previous one.
-    pub fn measure_delay(&mut self, elapsed: Duration, now: Instant) -> Duration {
+    /// Returns whether this link alone was recently late, as in a loss recovery.
+    pub fn has_recent_stall(&self, now: Instant) -> bool {
+        self.stalled_at
+            .is_some_and(|stalled_at| now - stalled_at < STALL_MEMORY_DURATION)
+    }
+
+    /// Times a heartbeat that was written `elapsed` after the previous one, and returns the part of
+    /// its delay that the downlink can explain. The downlink delays ACKs too, so that part is at
+    /// most `max_shared_delay`, the round-trip delay of all sockets.
+    pub fn measure_shared_delay(
+        &mut self,
+        elapsed: Duration,
+        max_shared_delay: Duration,
+        now: Instant,
+    ) -> Duration {
         let expected_at = self.expected_at.map_or(now, |previous| {
             now.min(previous + elapsed + elapsed / DRIFT_DIVISOR)
         });
-        now - *self.expected_at.insert(expected_at)
+        let delay = now - *self.expected_at.insert(expected_at);
+        if delay >= OVERFLOW_CROSSINGS * max_shared_delay + MIN_STALL_DURATION {
+            self.stalled_at = Some(now);
+        }
+        delay.min(max_shared_delay)
     }
 }
 
@@ -87,10 +111,22 @@ mod tests {
         let (mut link, start) = (OneWayDelay::default(), Instant::now());
         let delays_ms = [30, 100, 225, 300].map(|time_ms| {
             let now = start + Duration::from_millis(time_ms);
-            link.measure_delay(Duration::from_millis(100), now)
+            link.measure_shared_delay(Duration::from_millis(100), Duration::from_secs(1), now)
                 .as_millis()
         });
         assert_eq!(delays_ms, [0, 0, 24, 0]);
+        assert!(!link.has_recent_stall(start + Duration::from_secs(1)));
+    }
+
+    #[test]
+    fn loss_recovery_is_a_stall_and_no_shared_delay() {
+        let (mut link, start) = (OneWayDelay::default(), Instant::now());
+        let delays = [0, 300].map(|time_ms| {
+            let now = start + Duration::from_millis(time_ms);
+            link.measure_shared_delay(Duration::from_millis(100), Duration::ZERO, now)
+        });
+        assert_eq!(delays, [Duration::ZERO; 2]);
+        assert!(link.has_recent_stall(start + Duration::from_secs(1)));
     }
 
     #[test]

@@ -46,6 +46,9 @@ impl Worker {
         let round_trip = self.compute_credit_round_trip(channel);
         // A client forwards nothing, so its uplink's rate says nothing about its input.
         let is_relay = channel.is_inbound || matches!(channel.role, Role::Forwarding(_));
+        // A link that loses packets needs unused credit to bridge each recovery.
+        let link = channel.link;
+        let is_lossy = || self.links[link].input_delay.has_recent_stall(self.now);
         let window = &mut self.channels[key].window;
         window.record_drained(byte_count, round_trip, self.now);
         let downlink = &self.shared.downlink;
@@ -53,7 +56,11 @@ impl Worker {
         let may_burst = |next_wait| {
             !is_slow(next_wait, round_trip) || downlink.get_step_bytes() < CIRCUIT_WINDOW as usize
         };
-        if is_relay && downlink.is_enforced(self.now) && next_wait.is_some_and(may_burst) {
+        if is_relay
+            && downlink.is_enforced(self.now)
+            && next_wait.is_some_and(may_burst)
+            && !is_lossy()
+        {
             self.request_paced_credit(key);
         } else {
             self.grant_batched_credit(key, byte_count, next_wait.unwrap_or(LOW_RATE_WAIT));

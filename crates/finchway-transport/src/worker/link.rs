@@ -61,7 +61,7 @@ pub(super) struct LinkState {
     pub last_written_at: Instant,
     heartbeats: HeartbeatSender,
     peer: PeerLiveness,
-    input_delay: OneWayDelay,
+    pub input_delay: OneWayDelay,
     last_used_at: Instant,
     peak_channel_count: usize,
     partial_frame: Vec<u8>,
@@ -345,11 +345,16 @@ impl Worker {
         let link = &mut self.links[key];
         link.peer.record_heartbeat(elapsed_ms, now);
         let elapsed = Duration::from_millis(elapsed_ms.into());
-        let delay = link.input_delay.measure_delay(elapsed, now);
+        let delay =
+            link.input_delay
+                .measure_shared_delay(elapsed, self.gate.get_shared_delay(), now);
         if self
             .queue_detector
             .detect_queue(link.socket_index, delay, link_count, now)
         {
+            if !self.shared.downlink.is_enforced(now) {
+                tracing::info!("the downlink holds a queue; pacing credit grants");
+            }
             self.shared.downlink.record_queue(now);
         }
     }
