@@ -128,6 +128,11 @@ circuits for lack of memory. We had one warning before we committed it, a run at
 `00f2344`, `exit-downlink` adds 38-57 ms. `busy-exit` still refused part of its bursts in both runs, which were invalid; it had
 refused none before these changes.
 
+A trace of each socket on a slow exit showed what an unlocked read costs. One read took the buffer from 32 to 137 kB, and a
+server 1 ms away filled it at once: 35 ms in the downlink's FIFO. Predicting the kernel's test from our own read rate was not
+enough, because the kernel's round trip includes that FIFO and ours is the minimum. A buffer with ten segments of room is now
+locked at any read rate. `symmetric-slow-exit` went from 82-84 to 56-66 ms, and 7,365 overflows in four runs caused no drop.
+
 ## The same drop at the application
 
 The promise check saw a reader get nothing for 25.8 s after a 35 s stop, in one of five runs. The bytes waited in the client's

@@ -98,3 +98,68 @@ with a fixed `SO_RCVBUF` it drops what does not fit. The server then backs off f
 | **Autotuned, and set back to the step after each read** (`5c035f9`) | 0 | 58, 63, 68 | 17-23 |
 
 [Destination windows](destination-windows.md) has the design that replaced these.
+
+## One budget, only where the downlink queues
+
+After those changes, 13 of 59 runs on new random networks still added over 50 ms, all at a symmetric relay. There were four
+grant rules by then. Only one charged the budget, and the one for a new transfer granted four bytes per byte drained.
+
+The whole networks were too noisy to compare variants, because paths differ between runs. We cut each failing relay out into a
+scenario: `symmetric-churn`, `symmetric-short-fifo` and `symmetric-slow-exit`. Each cell is one 20 s run, six at a time on
+6 vCPUs: added p99 in ms, then the downlink FIFO's p95, which is the steadier figure.
+
+| Variant | Churn | Short FIFO | Slow exit | `symmetric-relay` |
+|---|---|---|---|---|
+| Before (`80cac59`) | 76 / 31 | 74 / 19 | 86 / 37 | 21 / 6 |
+| Every grant is charged, and only the initial window is guaranteed | 51 / 22 | 94 / 20 | 122 / 37 | 40 / 18 |
+| The same, and a sender's flight grows by at most half per round trip | 72 / 31 | 49 / 18 | 101 / 33 | 51 / 26 |
+| No guarantee: grants and reads wait for the budget in a queue | 40 / 16 | 97 / 22 | 75 / 34 | 47 / 18 |
+| Also: slow queues are refilled cell by cell, and unused credit is at most 1.5 round trips plus 8 KiB | 57 / 23 | 44 / 16 | 60 / 23 | 16 / 5 |
+| Also: no [autotuned buffers](destination-windows.md), a budget at the cruise rate, a smaller overdraft | 39 / 16 | 31 / 9 | 59 / 23 | |
+| **The same, but reads do not wait** (`93d3ee6`; 30 s runs, each on its own machine) | 42 | 35 | 70 | 12 |
+
+We expected the second row to be enough: if invitations never run more than 14 ms ahead of the rate, how could 47 ms queue?
+A trace of invited and arrived bytes per 20 ms showed it. Senders sat on 300 to 560 kB of credit while they served other
+circuits or while their own pacers recovered, and then released it at once. **Pacing invitations bounds nothing unless unused
+credit is bounded too.** One finished transfer had left 290 kB behind on a path that holds 40.
+
+Two more guesses were wrong:
+
+- We thought that the budget could replace the cell-by-cell refill of slow queues. It doubled that scenario's delay in every
+  form that we tried. A refill per drained cell inherits the pacer's spacing exactly, and a bucket only on average.
+- We thought that grants of two cells would do there. Fair queueing probably keeps circuits in step, so that all of them grant
+  in the same round.
+
+`relay-downlink` went from 17-37 to 21-34 ms, which is no change, and its use from 94-98% to 98%.
+
+### Deciding when to pace
+
+Pacing has a price: a transfer accelerates by half per round trip and not fourfold. So it must stay off where the downlink is
+not the problem.
+
+| Evidence of a full downlink | Result |
+|---|---|
+| The estimator sees a queue, and no burst has arrived at over 1.5 times the uplink's rate | Equal relays in a line look symmetric. `page-load` took 1.79 s instead of 1.30 |
+| The heartbeats of all links arrive over 10 ms late, for 30 ms (`93d3ee6`) | Right in the lossless scenarios. But loss recoveries make links late too: the lossy download at 200 ms fell to 17% of plain TCP |
+| **The same, and the estimator's probes see that delay as well** (`9835a5b`) | Not triggered in three lossy runs, which reached 88, 94 and 115% |
+
+Heartbeats already carried the time since the previous one, for [liveness](liveness.md), so one-way delays cost no wire change.
+
+A symmetric relay will have lossy peers, so we also forced pacing on in those runs. They fell to 13-14%, for two reasons.
+Little unused credit cannot bridge a recovery, so a link that alone was late keeps ordinary grants for 3 s. And a budget at the
+estimated rate never lets a queue stand, so no pulse is filled and the estimate cannot rise. The budget now grows with the cube
+of the time since the last queue. With pacing forced on every 20 s, the two downloads reached 83 and 121%.
+
+### What remains
+
+A new connection to a nearby server brings 16 to 25 kB at once, which is 13 to 20 ms of a 10 Mbit/s link, and a round trip
+crosses that FIFO twice. `symmetric-slow-exit` therefore still misses P3.
+
+| Not kept | Added p99 there, ms; 56-70 without |
+|---|---|
+| Reads of starved streams wait for the budget, like grants | 55-71. A waiting download also looks idle to the scheduler |
+| Windows of bulk streams shrink with a time constant of 100 ms, not 750 | 69, 79 |
+| 30 ms, and `TCP_WINDOW_CLAMP` follows the window | 54, 66, for one more system call per read |
+
+Not built: a rate limit that the receiver announces to each sender. Limits whose sum fits the downlink would move the standing
+queues to the senders, and with them the receiver's priority order.
