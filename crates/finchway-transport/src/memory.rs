@@ -18,10 +18,13 @@ const MAX_ELASTIC_PERCENT: usize = 50;
 /// Elastic memory and state together. Admission starts to refuse at 80%.
 const MAX_TOTAL_PERCENT: usize = 70;
 
-/// Standing queues may together hold what the uplink sends in half a second, and at least the second
-/// value. A transfer that slows down keeps a larger queue for seconds, when new circuits may need it.
-const STANDING_QUEUE_RATE_DIVISOR: u64 = 2;
-const MIN_STANDING_QUEUE_LIMIT: usize = 32 << 20;
+/// Standing queues need to cover about two scheduler rounds, and no more than one full write per flow.
+/// A transfer that slows down keeps a larger queue for seconds, when new circuits may need the memory.
+const STANDING_QUEUE_SECONDS: f64 = 0.4;
+const STANDING_QUEUE_BYTES_PER_FLOW: usize = 128 << 10;
+
+/// One bandwidth-delay product of 1 Gbit/s and 200 ms.
+const MIN_STANDING_QUEUE_LIMIT: usize = 24 << 20;
 
 /// One window or buffer grows by at most this part of what is free.
 const GROWTH_DIVISOR: usize = 4;
@@ -65,7 +68,8 @@ impl MemoryBudget {
 pub(crate) struct Charge {
     pub used: usize,
     pub reserved: usize,
-    /// The part of `used` by which a channel's queue exceeds an initial window.
+    /// The part of `used` by which a channel's queue exceeds an initial window. A queue that waits
+    /// for credit has none, so that a slow next hop does not stop the growth of other windows.
     pub standing: usize,
 }
 
@@ -111,8 +115,10 @@ impl MemoryAccount {
     }
 
     /// As [`Self::get_spare_bytes`], for a channel of a worker that sends `rate` bytes per second.
-    pub fn get_spare_queue_bytes(&self, rate: u64) -> usize {
-        let limit = MIN_STANDING_QUEUE_LIMIT.max((rate / STANDING_QUEUE_RATE_DIVISOR) as usize);
+    pub fn get_spare_queue_bytes(&self, rate: u64, ready_flow_count: usize) -> usize {
+        let limit = ((rate as f64 * STANDING_QUEUE_SECONDS) as usize)
+            .min(ready_flow_count * STANDING_QUEUE_BYTES_PER_FLOW)
+            .max(MIN_STANDING_QUEUE_LIMIT);
         (limit.saturating_sub(self.own.standing) / GROWTH_DIVISOR).min(self.get_spare_bytes())
     }
 
@@ -159,7 +165,7 @@ mod tests {
     }
 
     #[test]
-    fn windows_stop_growing_when_standing_queues_hold_half_a_second() {
+    fn standing_queues_stop_windows_before_memory_is_short() {
         let mut account = MemoryAccount::default();
         account.synchronize_with(&MemoryBudget::new(512 << 20), 0);
         let charge = Charge {
@@ -168,7 +174,8 @@ mod tests {
             standing: 60_000_000,
         };
         account.replace_charge(&mut Charge::default(), charge);
-        assert_eq!(account.get_spare_queue_bytes(120_000_000), 0);
-        assert_eq!(account.get_spare_queue_bytes(128_000_000), 1_000_000);
+        assert_eq!(account.get_spare_queue_bytes(160_000_000, 1000), 1_000_000);
+        assert_eq!(account.get_spare_queue_bytes(150_000_000, 1000), 0);
+        assert_eq!(account.get_spare_queue_bytes(160_000_000, 100), 0);
     }
 }

@@ -96,7 +96,10 @@ impl Channel {
     pub fn update_charge(&mut self, memory: &mut MemoryAccount, now: Instant) {
         let used = self.queue.get_allocated_bytes();
         let reserved = self.window.get_reserved_bytes(now);
-        let standing = used.saturating_sub(CIRCUIT_WINDOW as usize);
+        let standing = match self.get_backlog() {
+            Backlog::Ready => used.saturating_sub(CIRCUIT_WINDOW as usize),
+            Backlog::Empty | Backlog::Blocked => 0,
+        };
         memory.replace_charge(
             &mut self.charge,
             Charge {

@@ -78,7 +78,9 @@ impl Worker {
     /// Makes few and large grants, which may wait for another write to their link.
     fn grant_batched_credit(&mut self, key: Key, drained_bytes: usize, next_wait: Duration) {
         let round_trip = self.compute_credit_round_trip(&self.channels[key]);
-        let spare_memory = self.memory.get_spare_queue_bytes(self.shard_rate);
+        let spare_memory = self
+            .memory
+            .get_spare_queue_bytes(self.shard_rate, self.scheduler.get_ready_flow_count());
         let window = &mut self.channels[key].window;
         let grant = if is_slow(next_wait, round_trip) {
             // Credit for a few turns at once, when the queue no longer covers the next.
@@ -122,7 +124,9 @@ impl Worker {
             return;
         };
         let round_trip = self.compute_credit_round_trip(channel);
-        let spare_memory = self.memory.get_spare_queue_bytes(self.shard_rate);
+        let spare_memory = self
+            .memory
+            .get_spare_queue_bytes(self.shard_rate, self.scheduler.get_ready_flow_count());
         let step = self.shared.downlink.get_step_bytes().max(MIN_PACED_STEP);
         let channel = &mut self.channels[key];
         let window = &mut channel.window;
