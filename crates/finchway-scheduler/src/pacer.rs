@@ -13,7 +13,7 @@ const BUCKET_DEPTH: Duration = Duration::from_millis(2);
 /// Transmission time of one bulk write, and so the longest that it delays an interactive cell.
 const BATCH_DURATION: Duration = Duration::from_micros(600);
 /// More than one segment, so that the peer acknowledges the write without delay.
-const MIN_BATCH_BYTES: usize = 2048;
+pub(crate) const MIN_BATCH_BYTES: usize = 2048;
 /// Larger writes save no further CPU time.
 const MAX_BATCH_BYTES: usize = 128 * 1024;
 /// Urgent writes may run ahead of the rate by this time plus [`OVERDRAFT_BYTES`].

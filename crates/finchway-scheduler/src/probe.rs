@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::{DelaySample, TcpSample, UplinkCounters};
+use crate::{DelaySample, TcpSample, UplinkCounters, pacer::MIN_BATCH_BYTES};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(800);
 const MAX_MIN_RTT_ERROR: Duration = Duration::from_millis(1);
@@ -46,9 +46,12 @@ impl Probe {
         sample: &TcpSample,
         is_queued_on_host: bool,
         write_bytes: usize,
-        counters: UplinkCounters,
+        mut counters: UplinkCounters,
         now: Instant,
     ) -> Self {
+        // A small probe needs fewer of a shaper's tokens, and would prove more than the link rate.
+        let shortfall_bytes = MIN_BATCH_BYTES.saturating_sub(write_bytes) as u64;
+        counters.charged_bytes = counters.charged_bytes.saturating_sub(shortfall_bytes);
         // A peer acknowledges at once only when it has received more than one full segment.
         let trailing_bytes = write_bytes.saturating_sub(sample.mss + 1);
         let waiting_bytes = sample.unsent_bytes.saturating_sub(trailing_bytes) as u64;
@@ -56,6 +59,7 @@ impl Probe {
             (waiting_bytes > 0 && !is_queued_on_host).then_some(sample.sent_bytes + waiting_bytes);
         let preceding_segments =
             (sample.unsent_bytes as i32 - write_bytes as i32).div_euclid(sample.mss as i32);
+        let preceding_segments = sent_offset.map_or(preceding_segments, |_| 0);
         Self {
             segment_number: sample
                 .sent_segments
@@ -91,7 +95,12 @@ impl Probe {
             return ProbeStatus::Inconclusive;
         }
         if let Some(sent_offset) = self.sent_offset {
-            return self.poll_transmission(sample.sent_bytes >= sent_offset, counters, now);
+            let is_sent = sample.sent_bytes >= sent_offset;
+            if !is_sent {
+                // A segment that left before the clock starts would seem to have met no queue.
+                self.segment_number = sample.sent_segments.wrapping_add(1);
+            }
+            return self.poll_transmission(is_sent, counters, now);
         }
         let departed_segments = sample
             .sent_segments
@@ -208,6 +217,24 @@ mod tests {
         assert_eq!(poll_probe(5), ProbeStatus::Pending);
         assert_eq!(poll_probe(2), ProbeStatus::Pending);
         assert!(matches!(poll_probe(1), ProbeStatus::Complete(_)));
+    }
+
+    #[test]
+    fn write_that_is_sent_in_two_parts_is_timed_by_the_second() {
+        let (now, counters) = (Instant::now(), UplinkCounters::default());
+        let create_sample = |sent_segments: u32| TcpSample {
+            sent_segments,
+            sent_bytes: u64::from(sent_segments) * 1000,
+            unsent_bytes: 2000 - sent_segments as usize * 1000,
+            ..TcpSample::with_window(10, 1)
+        };
+        let mut probe = Probe::new(&create_sample(1), false, 2000, counters, now);
+        for _ in 0..2 {
+            assert_eq!(
+                probe.handle_sample(&create_sample(2), counters, now),
+                ProbeStatus::Pending
+            );
+        }
     }
 
     #[test]

@@ -169,8 +169,8 @@ impl WriteGate {
         self.get_min_rtt(index) < MAX_LOCAL_RTT && self.local_queue_score <= 0
     }
 
-    /// Like [`record_write`](Self::record_write). A local destination carries no probes, since they
-    /// could hide the uplink's queue, and its bytes count only if it shares that queue.
+    /// Like [`record_write`](Self::record_write). A destination carries no probes: its `min_rtt`
+    /// includes any queue in which it was connected. A local one counts only if it shares the queue.
     pub fn record_destination_write(
         &mut self,
         index: usize,
@@ -178,13 +178,13 @@ impl WriteGate {
         urgency: Urgency,
         now: Instant,
     ) {
-        if self.get_min_rtt(index) >= MAX_LOCAL_RTT {
-            return self.record_write(index, byte_count, urgency, now);
-        }
         let wire_bytes = self.record_socket_write(index, byte_count, urgency, now);
         let rtt = get_socket(&mut self.sockets, index).sample.smoothed_rtt;
         // The RTT of an interactive socket measures delayed ACKs.
-        if self.is_queued && urgency != Urgency::Interactive {
+        if self.is_queued
+            && self.get_min_rtt(index) < MAX_LOCAL_RTT
+            && urgency != Urgency::Interactive
+        {
             let score = self.local_queue_score + if rtt < MAX_LOCAL_RTT { -1 } else { 1 };
             self.local_queue_score = score.clamp(MIN_LOCAL_QUEUE_SCORE, MAX_LOCAL_QUEUE_SCORE);
         }

@@ -10,6 +10,8 @@ const DRAIN_LOOP_COUNT: f64 = 2.5;
 /// that keeps falling follows the sender's own reduction, and not the link.
 const MIN_RATE_RATIO: f64 = 0.5;
 const MIN_FINAL_RATE_RATIO: f64 = 0.98;
+/// A long queue lowers the gain so far that it is gone within three times its delay, plus this time.
+const LONG_DELAY_MARGIN: Duration = Duration::from_millis(200);
 const MIN_GAIN: f64 = 0.5;
 /// Samples that were sent or that left the queue closer together give no link rate.
 const MIN_RATE_SPAN: Duration = Duration::from_millis(40);
@@ -98,7 +100,7 @@ impl Drain {
         if delay.abs_diff(self.constant_delay) > tolerance + delay / 16 {
             (self.constant_delay, self.constant_since) = (delay, now);
         }
-        now - self.constant_since > 3 * loop_delay + 12 * delay
+        now - self.constant_since > 3 * loop_delay + (12 * delay).min(LONG_DELAY_MARGIN + 3 * delay)
     }
 
     /// Returns whether the delay lasted up to `sample` for longer than a burst or a stall does.

@@ -376,7 +376,7 @@ impl UplinkEstimator {
 
     fn apply_measurement(&mut self, measurement: RateMeasurement, now: Instant) {
         let increase = measurement.min_rate / self.link_rate - 1.0;
-        if measurement.queue_delay < self.filter.compute_uncertainty() {
+        if measurement.queue_delay.max(BASE_RESOLUTION) < self.filter.uncertainty {
             self.set_link_rate(measurement.min_rate.max(self.link_rate));
             return self.schedule.escalate_pulse(increase);
         }

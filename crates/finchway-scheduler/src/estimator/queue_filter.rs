@@ -17,10 +17,10 @@ const MAX_WINDOW_SAMPLES: usize = 64;
 const MAX_SAMPLE_AGE: Duration = Duration::from_millis(500);
 /// Share of the difference by which each lower delay reduces the route delay.
 const ROUTE_DELAY_GAIN: f64 = 0.02;
-/// Weight of one window in the mean delay, the jitter and the spread.
+/// Weight of one window in the mean delay, the uncertainty and the jitter.
 const MEAN_DELAY_GAIN: f64 = 0.02;
+const UNCERTAINTY_GAIN: f64 = 0.05;
 const JITTER_GAIN: f64 = 0.003;
-const SPREAD_GAIN: f64 = 0.05;
 /// The spread that the queues of slow peers cause under the in-flight cap.
 const NORMAL_SPREAD: Duration = Duration::from_millis(20);
 /// More variation comes from slow peers or stalls, which the lowest octile ignores.
@@ -52,8 +52,9 @@ pub(super) struct QueueFilter {
     pub queue_delay: Duration,
     /// The typical variation of the delay between consecutive samples.
     pub jitter: Duration,
-    /// A decaying maximum of the distance from the lowest octile to the median.
-    spread: Duration,
+    /// The delay that the lowest octile may show by chance. A shared queue delays all samples alike,
+    /// so widely scattered ones measure their own paths.
+    pub uncertainty: Duration,
 }
 
 impl QueueFilter {
@@ -71,28 +72,26 @@ impl QueueFilter {
         let selected = *samples[samples.len() / OCTILE_DIVISOR];
         let shortfall = self.route_delay.saturating_sub(selected.queue_delay);
         self.route_delay -= shortfall.mul_f64(ROUTE_DELAY_GAIN);
-        let spread = samples[samples.len() / 2].queue_delay - selected.queue_delay;
-        self.spread = self.spread.max(spread);
-        update_average(&mut self.spread, spread, SPREAD_GAIN);
+        // Between sparse samples, a real queue changes too.
+        let normal_spread = NORMAL_SPREAD.max((now - self.window[0].0) / 2);
+        let spread = samples[samples.len() / 2]
+            .queue_delay
+            .saturating_sub(selected.queue_delay + normal_spread);
+        self.uncertainty = self.uncertainty.max(spread);
+        update_average(&mut self.uncertainty, spread, UNCERTAINTY_GAIN);
         self.queue_delay = selected
             .queue_delay
-            .saturating_sub(self.route_delay + self.compute_uncertainty());
+            .saturating_sub(self.route_delay + self.uncertainty);
         self.delay = selected.queue_delay;
         update_average(&mut self.mean_delay, selected.queue_delay, MEAN_DELAY_GAIN);
         Some(selected)
-    }
-
-    /// Returns the delay that the lowest octile may show by chance. A shared queue delays all samples
-    /// alike, so widely scattered ones measure their own paths.
-    pub fn compute_uncertainty(&self) -> Duration {
-        self.spread.saturating_sub(NORMAL_SPREAD)
     }
 
     /// Returns the delay from which a pulse starts, whatever its cause.
     pub fn compute_base_delay(&self) -> Duration {
         self.delay
             .min(self.mean_delay)
-            .saturating_sub(self.compute_uncertainty())
+            .saturating_sub(self.uncertainty)
     }
 
     /// Returns the longest `min_rtt` among the recent samples.

@@ -30,7 +30,11 @@ impl UrgentSearch {
         self.remaining_attempts > 0 && now >= self.suspended_until && queue_delay < MAX_QUEUE_DELAY
     }
 
+    /// After a failed attempt, bulk ends the search. It would otherwise alternate with drains.
     pub fn record_bulk_write(&mut self, now: Instant) {
+        if self.remaining_attempts < MAX_ATTEMPT_COUNT {
+            self.cancel_attempts();
+        }
         self.suspended_until = now + BULK_TIMEOUT;
     }
 
