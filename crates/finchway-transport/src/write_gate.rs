@@ -1,23 +1,25 @@
 //! Decides how many bytes a socket may receive and when: layers 1 to 3 of the write path.
 
 mod kist;
+mod local_destination;
+mod probing;
 mod socket;
 #[cfg(test)]
 mod tests;
 mod uplink;
 
 use std::{
-    io, mem,
+    io,
     net::TcpStream,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 pub use finchway_scheduler::Blocked;
-use finchway_scheduler::{Probe, ProbeStatus, SchedulerKind, UplinkCounters, Urgency};
+use finchway_scheduler::{SchedulerKind, Urgency};
 use kist::KistRounds;
+use probing::Probing;
 use socket::GatedSocket;
-use uplink::ProbeReport;
 pub use uplink::Uplink;
 
 use crate::prefetch::prefetch_value;
@@ -25,13 +27,6 @@ use crate::prefetch::prefetch_value;
 /// Ethernet, IPv4 and TCP headers with timestamps. The estimator measures the link in the same
 /// unit, so another encapsulation changes only the reported rate.
 const PACKET_HEADER_BYTES: usize = 66;
-const PROBE_INTERVAL: Duration = Duration::from_micros(2500);
-/// A destination with a shorter RTT is on this host or its LAN.
-const MAX_LOCAL_RTT: Duration = Duration::from_millis(1);
-/// Bounds of [`WriteGate::local_queue_score`]. Pacing starts sooner than it ends, because the end of a
-/// queue reaches local sockets a round trip before the estimator.
-const MIN_LOCAL_QUEUE_SCORE: i32 = -64;
-const MAX_LOCAL_QUEUE_SCORE: i32 = 1024;
 
 /// One worker's view of the uplink and of its sockets.
 ///
@@ -42,25 +37,13 @@ const MAX_LOCAL_QUEUE_SCORE: i32 = 1024;
 pub struct WriteGate {
     uplink: Arc<Uplink>,
     sockets: Vec<Option<GatedSocket>>,
-    /// Outstanding probes with their socket indexes.
-    probes: Vec<(usize, Probe)>,
-    next_poll_at: Option<Instant>,
-    probed_at: Instant,
-    /// The current write asks the peer for an immediate ACK.
-    is_ack_requested: bool,
-    /// A write that is not interactive has happened since `probed_at`.
-    has_unprobed_load: bool,
-    /// Probed sockets whose unsent bytes wait for a queue on this host.
-    held_sockets: Vec<usize>,
-    held_bytes: u64,
+    probing: Probing,
     /// Of the writes to local destinations while the uplink had a queue, those that were delayed
     /// too, minus those that were not. They are paced while this is positive.
     local_queue_score: i32,
-    report: ProbeReport,
-    /// The result of the latest [`Uplink::update_estimate`], and its time.
+    /// The result of the latest [`Uplink::update_estimate`].
     shared_delay: Option<Duration>,
     is_queued: bool,
-    estimated_at: Instant,
     kist_rounds: KistRounds,
 }
 
@@ -70,18 +53,10 @@ impl WriteGate {
         Self {
             uplink,
             sockets: Vec::new(),
-            probes: Vec::new(),
-            next_poll_at: None,
-            probed_at: now,
-            is_ack_requested: false,
-            has_unprobed_load: false,
-            held_sockets: Vec::new(),
-            held_bytes: 0,
+            probing: Probing::new(now),
             local_queue_score: 0,
-            report: ProbeReport::default(),
             shared_delay: Some(Duration::ZERO),
             is_queued: false,
-            estimated_at: now,
             kist_rounds: KistRounds::new(now),
         }
     }
@@ -106,9 +81,7 @@ impl WriteGate {
 
     pub fn remove_socket(&mut self, index: usize) {
         self.sockets[index] = None;
-        self.held_sockets.retain(|held_index| *held_index != index);
-        self.probes
-            .retain(|(probed_index, _)| *probed_index != index);
+        self.probing.remove_socket(index);
     }
 
     /// Returns the size of the next write, or the time at which to ask again.
@@ -133,21 +106,7 @@ impl WriteGate {
         }
     }
 
-    /// Returns whether a link's next write, of `byte_count` bytes, must ask for an immediate ACK.
-    /// TCP may delay the ACK of a single segment by up to 200 ms, which would hide any shorter queue.
-    pub fn request_ack(
-        &mut self,
-        index: usize,
-        byte_count: usize,
-        urgency: Urgency,
-        now: Instant,
-    ) -> bool {
-        self.is_ack_requested = self.is_probe_due(urgency, now)
-            && byte_count <= get_socket(&mut self.sockets, index).sample.mss;
-        self.is_ack_requested
-    }
-
-    /// Accounts for `byte_count` bytes that the kernel has just accepted.
+    /// Accounts for `byte_count` bytes that a link's socket has just accepted.
     pub fn record_write(
         &mut self,
         index: usize,
@@ -156,41 +115,8 @@ impl WriteGate {
         now: Instant,
     ) {
         let wire_bytes = self.record_socket_write(index, byte_count, urgency, now);
-        let is_ack_prompt = mem::take(&mut self.is_ack_requested)
-            || byte_count > get_socket(&mut self.sockets, index).sample.mss;
-        if byte_count > 0 && is_ack_prompt && self.is_probe_due(urgency, now) {
-            self.start_probe(index, byte_count, now);
-        }
+        self.probe_write(index, byte_count, urgency, now);
         self.uplink.pacer.charge_write(wire_bytes, now);
-    }
-
-    /// Returns whether the destination is reached without crossing the uplink's bottleneck.
-    pub fn bypasses_uplink(&self, index: usize) -> bool {
-        self.get_min_rtt(index) < MAX_LOCAL_RTT && self.local_queue_score <= 0
-    }
-
-    /// Like [`record_write`](Self::record_write). A destination carries no probes: its `min_rtt`
-    /// includes any queue in which it was connected. A local one counts only if it shares the queue.
-    pub fn record_destination_write(
-        &mut self,
-        index: usize,
-        byte_count: usize,
-        urgency: Urgency,
-        now: Instant,
-    ) {
-        let wire_bytes = self.record_socket_write(index, byte_count, urgency, now);
-        let rtt = get_socket(&mut self.sockets, index).sample.smoothed_rtt;
-        // The RTT of an interactive socket measures delayed ACKs.
-        if self.is_queued
-            && self.get_min_rtt(index) < MAX_LOCAL_RTT
-            && urgency != Urgency::Interactive
-        {
-            let score = self.local_queue_score + if rtt < MAX_LOCAL_RTT { -1 } else { 1 };
-            self.local_queue_score = score.clamp(MIN_LOCAL_QUEUE_SCORE, MAX_LOCAL_QUEUE_SCORE);
-        }
-        if !self.bypasses_uplink(index) {
-            self.uplink.pacer.charge_write(wire_bytes, now);
-        }
     }
 
     /// Charges the ACKs for `byte_count` received bytes: one for every two segments.
@@ -204,17 +130,13 @@ impl WriteGate {
     /// Polls the probes that are due. Call it once per event loop iteration.
     pub fn handle_timeouts(&mut self, now: Instant) {
         self.kist_rounds.finish_iteration();
-        if let Some(poll_at) = self.next_poll_at
-            && poll_at <= now
-        {
-            self.poll_probes(now);
-            self.report.poll_lateness = Some(now - poll_at);
-            self.update_estimate(now);
-        }
+        self.poll_due_probes(now);
     }
 
     pub fn get_next_timeout(&self) -> Option<Instant> {
-        self.next_poll_at.or(self.kist_rounds.get_open_round())
+        self.probing
+            .next_poll_at
+            .or(self.kist_rounds.get_open_round())
     }
 
     /// Returns the socket's minimum RTT as of its latest sample.
@@ -292,94 +214,10 @@ impl WriteGate {
         urgency: Urgency,
         now: Instant,
     ) -> usize {
-        self.has_unprobed_load |= urgency != Urgency::Interactive;
-        self.report.has_bulk_write |= urgency == Urgency::Bulk;
-        if self.uplink.kind == SchedulerKind::Paced && now - self.estimated_at >= PROBE_INTERVAL {
-            self.update_estimate(now);
-        }
+        self.report_write(urgency, now);
         let socket = get_socket(&mut self.sockets, index);
         socket.record_write(byte_count, urgency);
         byte_count + byte_count.div_ceil(socket.sample.mss) * PACKET_HEADER_BYTES
-    }
-
-    /// A few interactive writes are not worth a probe: no cut of the rate would affect them.
-    fn is_probe_due(&self, urgency: Urgency, now: Instant) -> bool {
-        self.uplink.kind == SchedulerKind::Paced
-            && now - self.probed_at >= PROBE_INTERVAL
-            && (self.has_unprobed_load
-                || urgency != Urgency::Interactive
-                || self.uplink.pacer.is_exhausted(now))
-    }
-
-    /// Reads the socket at `index` and those that were held, and sums what the host still holds.
-    fn measure_held_bytes(&mut self, index: usize, now: Instant) {
-        if !self.held_sockets.contains(&index) {
-            self.held_sockets.push(index);
-        }
-        self.held_bytes = 0;
-        self.held_sockets.retain(|&index| {
-            let socket = get_socket(&mut self.sockets, index);
-            socket.refresh_sample(&self.uplink, self.shared_delay, now);
-            self.held_bytes += socket.get_held_bytes() as u64;
-            socket.get_held_bytes() > 0
-        });
-    }
-
-    fn read_counters(&self, now: Instant) -> UplinkCounters {
-        UplinkCounters {
-            held_bytes: self.held_bytes,
-            ..self.uplink.read_counters(now)
-        }
-    }
-
-    fn start_probe(&mut self, index: usize, write_bytes: usize, now: Instant) {
-        (self.probed_at, self.has_unprobed_load) = (now, false);
-        self.measure_held_bytes(index, now);
-        let counters = self.read_counters(now);
-        let socket = get_socket(&mut self.sockets, index);
-        // `now` predates the write, and the difference would be measured as queueing delay.
-        let probe = Probe::new(
-            &socket.sample,
-            socket.get_held_bytes() > 0,
-            write_bytes,
-            counters,
-            Instant::now(),
-        );
-        self.next_poll_at = self
-            .next_poll_at
-            .into_iter()
-            .chain([probe.get_poll_time()])
-            .min();
-        self.probes.push((index, probe));
-    }
-
-    fn poll_probes(&mut self, now: Instant) {
-        let counters = self.read_counters(now);
-        self.probes.retain_mut(|(index, probe)| {
-            if probe.get_poll_time() > now {
-                return true;
-            }
-            let socket = get_socket(&mut self.sockets, *index);
-            if !socket.limit.get_sample_age(now).is_zero() {
-                socket.refresh_sample(&self.uplink, self.shared_delay, now);
-            }
-            let status = probe.handle_sample(&socket.sample, counters, now);
-            if let ProbeStatus::Complete(sample) = status {
-                self.report.samples.push(sample);
-            }
-            status == ProbeStatus::Pending
-        });
-        self.next_poll_at = self
-            .probes
-            .iter()
-            .map(|(_, probe)| probe.get_poll_time())
-            .min();
-    }
-
-    fn update_estimate(&mut self, now: Instant) {
-        self.estimated_at = now;
-        let state = self.uplink.update_estimate(&mut self.report, now);
-        (self.shared_delay, self.is_queued) = (state.shared_delay, state.is_queued);
     }
 }
 

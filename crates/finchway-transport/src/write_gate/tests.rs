@@ -134,12 +134,12 @@ fn bandwidth_rate_bounds_the_rate_and_the_capacity_of_every_kind() {
 #[test]
 fn single_segment_is_probed_only_with_an_ack_request() {
     let mut fixture = Fixture::new(SchedulerKind::Paced);
-    let (gate, now) = (&mut fixture.gate, Instant::now() + PROBE_INTERVAL);
+    let (gate, now) = (&mut fixture.gate, Instant::now() + probing::PROBE_INTERVAL);
     gate.record_write(0, 500, Urgency::Floor, now);
-    assert_eq!(gate.probes.len(), 0);
+    assert_eq!(gate.probing.probes.len(), 0);
     assert!(gate.request_ack(0, 500, Urgency::Floor, now));
     gate.record_write(0, 500, Urgency::Floor, now);
-    assert_eq!(gate.probes.len(), 1);
+    assert_eq!(gate.probing.probes.len(), 1);
     assert!(!gate.request_ack(0, 500, Urgency::Floor, now));
 }
 
@@ -158,11 +158,21 @@ fn local_destination_is_charged_only_while_it_shares_the_queue() {
         gate.is_queued = is_queued;
         let initial_bytes = gate.uplink.pacer.get_charged_bytes();
         for _ in 0..100 {
-            gate.record_destination_write(0, 100_000, Urgency::Bulk, gate.estimated_at);
+            gate.record_destination_write(0, 100_000, Urgency::Bulk, gate.probing.estimated_at);
         }
         assert_eq!(
             gate.uplink.pacer.get_charged_bytes() > initial_bytes,
             is_charged
         );
     }
+}
+
+#[test]
+fn bandwidth_rate_covers_local_destinations() {
+    let mut fixture = Fixture::new(SchedulerKind::Paced);
+    let gate = &mut fixture.gate;
+    get_socket(&mut gate.sockets, 0).sample.min_rtt = Duration::ZERO;
+    assert!(gate.bypasses_uplink(0));
+    gate.uplink.set_bandwidth_rate(Some(100_000));
+    assert!(!gate.bypasses_uplink(0));
 }

@@ -2,7 +2,7 @@
 
 use std::{
     mem,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -18,6 +18,7 @@ pub struct Uplink {
     pub(super) kind: SchedulerKind,
     pub(super) pacer: Pacer,
     link_rate: AtomicU64,
+    has_ceiling: AtomicBool,
     retransmitted_bytes: AtomicU64,
     pub(super) tcp_info_read_count: AtomicU64,
     /// Each worker locks this about a thousand times a second at most, whatever the traffic.
@@ -50,6 +51,7 @@ impl Uplink {
             kind,
             pacer: Pacer::new(UNLIMITED_RATE, now),
             link_rate: AtomicU64::new(UNLIMITED_RATE),
+            has_ceiling: AtomicBool::new(false),
             retransmitted_bytes: AtomicU64::new(0),
             tcp_info_read_count: AtomicU64::new(0),
             control: Mutex::new(Control {
@@ -65,6 +67,7 @@ impl Uplink {
     pub fn set_bandwidth_rate(&self, bandwidth_rate: Option<u64>) {
         let mut control = self.control.lock();
         control.bandwidth_rate = bandwidth_rate;
+        self.has_ceiling.store(bandwidth_rate.is_some(), Relaxed);
         control.estimator.set_ceiling(bandwidth_rate);
         let rate = match self.kind {
             SchedulerKind::Paced => control.estimator.get_link_rate(),
@@ -97,6 +100,10 @@ impl Uplink {
     /// Charges bytes that another part of the process writes to the uplink.
     pub fn charge_external_bytes(&self, byte_count: usize, now: Instant) {
         self.pacer.charge_unpaced_traffic(byte_count, now);
+    }
+
+    pub(super) fn has_ceiling(&self) -> bool {
+        self.has_ceiling.load(Relaxed)
     }
 
     pub(super) fn read_counters(&self, now: Instant) -> UplinkCounters {

@@ -1,0 +1,50 @@
+//! Destinations on this host or its LAN, whose traffic may bypass the uplink's bottleneck.
+//!
+//! Counting that traffic would inflate the estimate, and the links would overflow the FIFO as soon
+//! as it stops. But behind a shaper on this host it shares their queue, and must be paced.
+
+use std::time::{Duration, Instant};
+
+use finchway_scheduler::Urgency;
+
+use super::{WriteGate, get_socket};
+
+/// A destination with a shorter RTT is on this host or its LAN.
+const MAX_LOCAL_RTT: Duration = Duration::from_millis(1);
+/// Bounds of [`WriteGate::local_queue_score`]. Pacing starts sooner than it ends, because the end of a
+/// queue reaches local sockets a round trip before the estimator.
+const MIN_LOCAL_QUEUE_SCORE: i32 = -64;
+const MAX_LOCAL_QUEUE_SCORE: i32 = 1024;
+
+impl WriteGate {
+    /// Returns whether the destination is exempt from pacing. `bandwidth_rate` covers all sockets.
+    pub fn bypasses_uplink(&self, index: usize) -> bool {
+        self.get_min_rtt(index) < MAX_LOCAL_RTT
+            && self.local_queue_score <= 0
+            && !self.uplink.has_ceiling()
+    }
+
+    /// Like [`record_write`](Self::record_write). A destination carries no probes: its `min_rtt`
+    /// includes any queue in which it was connected. A local one counts only if it shares the queue.
+    pub fn record_destination_write(
+        &mut self,
+        index: usize,
+        byte_count: usize,
+        urgency: Urgency,
+        now: Instant,
+    ) {
+        let wire_bytes = self.record_socket_write(index, byte_count, urgency, now);
+        let rtt = get_socket(&mut self.sockets, index).sample.smoothed_rtt;
+        // The RTT of an interactive socket measures delayed ACKs.
+        if self.is_queued
+            && self.get_min_rtt(index) < MAX_LOCAL_RTT
+            && urgency != Urgency::Interactive
+        {
+            let score = self.local_queue_score + if rtt < MAX_LOCAL_RTT { -1 } else { 1 };
+            self.local_queue_score = score.clamp(MIN_LOCAL_QUEUE_SCORE, MAX_LOCAL_QUEUE_SCORE);
+        }
+        if !self.bypasses_uplink(index) {
+            self.uplink.pacer.charge_write(wire_bytes, now);
+        }
+    }
+}
