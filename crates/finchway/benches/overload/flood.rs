@@ -29,7 +29,7 @@ const FLOOD_DURATION: Duration = Duration::from_secs(5);
 const SEND_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The main thread generates and verifies the downloads, which would delay the reading of answers.
-static FLOOD_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+pub static FLOOD_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let result = Builder::new_multi_thread()
         .worker_threads(1)
         .thread_name("flood")

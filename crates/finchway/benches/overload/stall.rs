@@ -19,6 +19,7 @@ use socket2::{SockFilter, SockRef};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
+    flood::FLOOD_RUNTIME,
     network::Network,
     traffic::{Bystanders, Download, encode_download_request, start_server},
 };
@@ -63,7 +64,9 @@ pub async fn stop_readers(network: &Network) -> Result<()> {
 pub async fn stall_link(network: &Network, stall: LinkStall, circuit_count: u32) -> Result<()> {
     network.configure_all_relays(RELAY_CONFIG).await?;
     let mut bystanders = Bystanders::start(network, 5).await?;
-    let (server, mut link) = (start_server()?, network.connect_to_guard().await?);
+    // On the main thread, a burst of connections to this server would delay the typing sessions.
+    let server = FLOOD_RUNTIME.spawn(async { start_server() }).await??;
+    let mut link = network.connect_to_guard().await?;
     let mut circuits = Vec::new();
     for circuit_id in (0..circuit_count).map(|index| CircuitId(2 * index + 1)) {
         circuits.push((
