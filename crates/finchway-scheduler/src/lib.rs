@@ -10,6 +10,7 @@ pub mod priority;
 mod probe;
 pub mod shards;
 mod tcp_sample;
+mod timeout_recovery;
 mod write_limit;
 
 pub use congestion_control::{CongestionControl, CongestionControlSelector};
@@ -20,4 +21,5 @@ pub use kind::{SchedulerKind, Urgency};
 pub use pacer::Pacer;
 pub use probe::{Probe, ProbeStatus};
 pub use tcp_sample::TcpSample;
+pub use timeout_recovery::TimeoutRecovery;
 pub use write_limit::{Blocked, UNSENT_LOW_WATER_BYTES, WriteLimit};

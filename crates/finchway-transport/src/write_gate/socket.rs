@@ -9,7 +9,7 @@ use std::{
 
 use finchway_scheduler::{
     CongestionControl, CongestionControlSelector, InFlightCap, SchedulerKind, TcpSample,
-    UNSENT_LOW_WATER_BYTES, Urgency, WriteLimit,
+    TimeoutRecovery, UNSENT_LOW_WATER_BYTES, Urgency, WriteLimit,
 };
 use socket2::SockRef;
 
@@ -28,6 +28,7 @@ pub(super) struct GatedSocket {
     pub bytes_since_sample: usize,
     pub limit: WriteLimit,
     cap: InFlightCap,
+    timeout_recovery: TimeoutRecovery,
     pub selector: CongestionControlSelector,
 }
 
@@ -40,6 +41,7 @@ impl GatedSocket {
             bytes_since_sample: 0,
             limit: WriteLimit::new(now),
             cap: InFlightCap::new(now),
+            timeout_recovery: TimeoutRecovery::default(),
             selector: CongestionControlSelector::default(),
         };
         if kind == SchedulerKind::Paced {
@@ -62,9 +64,10 @@ impl GatedSocket {
         uplink.tcp_info_read_count.fetch_add(1, Relaxed);
         // The read succeeded in `new`, and a TCP socket answers it in every state.
         let sample = read_tcp_info(&self.stream).unwrap_or(self.sample);
-        if sample.retransmitted_bytes > self.sample.retransmitted_bytes {
-            // Timeouts and old retransmissions show an outage, and not a rate that is too high now.
-            if sample.cwnd_segments > 1 && self.limit.get_sample_age(now) < MAX_RETRANSMISSION_AGE {
+        let has_timed_out = self.timeout_recovery.handle_sample(&sample);
+        if sample.retransmitted_bytes > self.sample.retransmitted_bytes && !has_timed_out {
+            // Old retransmissions do not show a rate that is too high now.
+            if self.limit.get_sample_age(now) < MAX_RETRANSMISSION_AGE {
                 uplink.record_retransmission(
                     sample.retransmitted_bytes - self.sample.retransmitted_bytes,
                     now,
@@ -73,6 +76,7 @@ impl GatedSocket {
             self.selector.record_loss(now);
         }
         if uplink.kind == SchedulerKind::Paced
+            && !has_timed_out
             && let Some(selection) = self.selector.handle_sample(&sample, now)
         {
             // The kernel initializes an algorithm only if it replaces a different one.
