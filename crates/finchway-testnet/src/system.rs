@@ -87,6 +87,9 @@ pub fn start_daemons<'a>(
 /// Gives a large group of clients the CPU weight of four processes. Hundreds of clients that wake
 /// together would otherwise preempt the delay line and the relays for over 100 ms.
 fn compute_niceness(host: &Host, network: &Network) -> u8 {
+    /// All daemons of a machine depend on its tunnel threads, which must not queue behind them.
+    const DISTRIBUTED_NICENESS: u8 = 10;
+
     let client_count = network
         .hosts
         .iter()
@@ -95,6 +98,9 @@ fn compute_niceness(host: &Host, network: &Network) -> u8 {
         .count();
     // Each step of niceness divides the weight by 1.25.
     (client_count as f64 / 4.0).log(1.25) as u8
+        + network
+            .get_machine_index()
+            .map_or(0, |_| DISTRIBUTED_NICENESS)
 }
 
 pub fn collect_ready_times(daemons: &[Daemon]) -> BTreeMap<String, Duration> {
