@@ -171,14 +171,19 @@ impl Experiment {
                 network.take_tunnel_records(clock),
             )
         };
+        let cold_start = take_records();
         clock.block_until(timeline.loaded.start);
-        take_records();
+        let (earlier_delay_line, earlier_tunnel) = take_records();
         for change in self.scenario.list_effective_changes() {
             clock.block_until(timeline.resolve_offset(change.at));
             network.apply_change(change)?;
         }
         clock.block_until(timeline.loaded.end);
-        Ok(take_records())
+        let (delay_line, mut tunnel) = take_records();
+        tunnel.earlier_frames = earlier_tunnel.frames;
+        tunnel.earlier_frames.add_records(earlier_delay_line);
+        tunnel.cold_start_drop_count = cold_start.0.drop_count + cold_start.1.frames.drop_count;
+        Ok((delay_line, tunnel))
     }
 }
 

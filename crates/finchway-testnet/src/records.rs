@@ -193,6 +193,9 @@ pub struct MachineRecords {
 pub struct TunnelRecords {
     pub frames: DelayLineRecords,
     pub silences: Vec<Silence>,
+    /// All frames of the earlier phases, which include the opening of the streams.
+    pub earlier_frames: DelayLineRecords,
+    pub cold_start_drop_count: u64,
 }
 
 /// A period without a datagram from a machine. The observer's own index denotes its own pause.

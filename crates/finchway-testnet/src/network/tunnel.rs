@@ -120,7 +120,7 @@ impl Tunnel {
         let now = get_unix_time();
         let mut records = TunnelRecords {
             frames: std::mem::take(&mut receiver.queue.records),
-            silences: Vec::new(),
+            ..TunnelRecords::default()
         };
         for (machine_index, arrivals) in receiver.senders.iter_mut().enumerate() {
             arrivals.record_activity(now);

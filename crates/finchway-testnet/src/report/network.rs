@@ -42,6 +42,9 @@ pub struct NetworkReport {
     pub tunnel_lateness_p99_ms: f64,
     pub tunnel_loss_percent: f64,
     pub tunnel_packets_per_second: f64,
+    /// Over machines, before the loaded phase. The drops include the cold start.
+    pub earlier_lateness_p99_ms: Distribution,
+    pub earlier_drop_count: Distribution,
     /// Over the relays that have each label.
     pub uplink_use_percent: BTreeMap<String, Distribution>,
     /// Interactive flows that cross at least one saturated relay.
@@ -109,6 +112,13 @@ impl NetworkReport {
             tunnel_loss_percent: 100.0 * tunnel.drop_count as f64 / packet_count.max(1) as f64,
             tunnel_packets_per_second: packet_count as f64
                 / (run.loaded.end - run.loaded.start).as_secs_f64(),
+            earlier_lateness_p99_ms: summarize_machines(&|machine| {
+                let lateness = &machine.tunnel.earlier_frames.lateness;
+                lateness.compute_p99_ms().unwrap_or_default()
+            }),
+            earlier_drop_count: summarize_machines(&|MachineRecords { tunnel, .. }| {
+                (tunnel.cold_start_drop_count + tunnel.earlier_frames.drop_count) as f64
+            }),
             uplink_use_percent: summarize_by_label(&run.nodes, &run.uplink_use),
             saturation: ExcessLatency::new(&Vec::from_iter(saturated_flows)),
             by_saturated_relay_count: groups
@@ -228,6 +238,11 @@ pub(super) fn tabulate_network(report: &Report) -> Table {
                     network.busiest_second_cpu_percent,
                 ),
                 ("Machine memory, GiB", network.used_memory_gib),
+                (
+                    "Lateness p99 before the load, ms",
+                    network.earlier_lateness_p99_ms,
+                ),
+                ("Drops before the load", network.earlier_drop_count),
             ]
             .map(|(name, values)| (name.to_owned(), values)),
         );
