@@ -275,13 +275,22 @@ mod tests {
         let (socket, mut server) = connect_pair().await;
         std::thread::spawn(move || server.write_all(&[0; 1 << 20]).unwrap());
         let mut buffer = ReceiveBuffer::new(&socket, Pacing::Paced, Instant::now());
-        while socket.peek(&mut [0]).unwrap() > 0 {
-            buffer.measure_unread_bytes(&socket);
+        let mut remaining_bytes = 1 << 20;
+        while remaining_bytes > 0 {
+            // A `peek` would autotune the buffer, as any unlocked read does.
+            while buffer.measure_unread_bytes(&socket) == 0 {
+                std::thread::sleep(Duration::from_millis(1));
+            }
             let byte_count = buffer.read_socket(&socket, &mut [0; 1 << 16], Instant::now());
-            buffer.unread_bytes = buffer.unread_bytes.saturating_sub(byte_count.unwrap());
+            remaining_bytes -= byte_count.unwrap();
+            buffer.unread_bytes = 0;
         }
         // An overflow between two reads may add a little.
-        assert!(read_buffer_size(&socket) <= 3 * INITIAL_WINDOW_BYTES);
+        let buffer_size = read_buffer_size(&socket);
+        assert!(
+            buffer_size <= 3 * INITIAL_WINDOW_BYTES,
+            "buffer_size {buffer_size}"
+        );
     }
 
     #[tokio::test]
