@@ -28,7 +28,7 @@ impl CellSize {
     }
 }
 
-/// An inline buffer of one [`CellSize`], in which the end of a circuit builds or opens a cell.
+/// An inline buffer of one [`CellSize`], for a cell that waits in no queue.
 pub struct Cell(SmallVec<[u8; CellSize::Large.to_bytes()]>);
 
 impl Cell {

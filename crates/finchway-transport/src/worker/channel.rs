@@ -34,6 +34,9 @@ use crate::{
 /// Longer waits for a write are recorded in the history.
 const RECORDED_WAIT: Duration = Duration::from_millis(500);
 
+/// The end of a circuit encodes this, and then fills the cell inside the write buffer.
+static EMPTY_CELL: [u8; CellSize::Large.to_bytes()] = [0; _];
+
 pub(super) struct Channel {
     pub link: Key,
     pub socket_index: usize,
@@ -204,10 +207,13 @@ impl Worker {
                 let encoded = (encode_cell(cell), now - batch.arrived_at);
                 queue.remove_cell();
                 encoded
-            } else if let Some(cell) = &self.build_stream_cell(key, quantum) {
-                (encode_cell(cell), wait)
             } else {
-                continue;
+                let size = self.select_cell_size(&self.channels[key], quantum);
+                let range = encode_cell(&EMPTY_CELL[..size.to_bytes()]);
+                match self.fill_stream_cell(key, &mut output[range.clone()], size, quantum) {
+                    Some(()) => (range, wait),
+                    None => continue,
+                }
             };
             // A queued cell has left the cache, and a copy fetches it faster than the cipher does.
             let (channel, end) = (&mut self.channels[key], range.end);

@@ -10,7 +10,7 @@ use std::{
 
 use finchway_protocol::{
     ProtocolError,
-    cell::{Cell, CellSize},
+    cell::CellSize,
     frame::Demand,
     identity::Identity,
     message::{Message, PayloadWriter, StreamId, StreamMessage},
@@ -154,11 +154,16 @@ impl Worker {
         }
     }
 
-    /// Builds the next cell from the circuit's streams. Returns `None` if they had nothing to send.
-    pub(super) fn build_stream_cell(&mut self, key: Key, quantum: usize) -> Option<Cell> {
-        let size = self.select_cell_size(&self.channels[key], quantum);
+    /// Fills the zeroed `cell` of `size` from the circuit's streams. Returns `None` if they had
+    /// nothing to send.
+    pub(super) fn fill_stream_cell(
+        &mut self,
+        key: Key,
+        cell: &mut [u8],
+        size: CellSize,
+        quantum: usize,
+    ) -> Option<()> {
         let channel = &mut self.channels[key];
-        let mut cell = Cell::zeroed(size);
         let mut writer = PayloadWriter::new(&mut cell[..channel.onion.get_payload_size(size)]);
         let demand = self.scheduler.get_demand(channel.flow, self.now);
         let multiplexer = channel.get_multiplexer()?;
@@ -182,11 +187,11 @@ impl Worker {
         }
         self.get_multiplexer(key)?
             .extend_turn(first_stream, size, quantum);
-        (writer.get_length() > 0).then_some(cell)
+        (writer.get_length() > 0).then_some(())
     }
 
     /// A large cell is chosen only if the same data would take as many bytes in small ones.
-    fn select_cell_size(&self, channel: &Channel, quantum: usize) -> CellSize {
+    pub(super) fn select_cell_size(&self, channel: &Channel, quantum: usize) -> CellSize {
         let Role::End(multiplexer) = &channel.role else {
             return CellSize::Small;
         };
