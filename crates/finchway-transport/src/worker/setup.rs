@@ -1,6 +1,6 @@
 //! Circuit setup: requests, answers, and the join of a relay's two channels.
 
-use std::mem;
+use std::{mem, time::Duration};
 
 use finchway_protocol::{
     ProtocolError,
@@ -29,6 +29,9 @@ use crate::{
     table::Key,
 };
 
+/// A later request could cross the initiator's close of the unused link, which is due after 120 s.
+const MAX_REUSE_DELAY: Duration = Duration::from_secs(115);
+
 pub(super) type ReplySender = oneshot::Sender<Result<(Circuit, HandshakeReply), BuildError>>;
 
 impl Worker {
@@ -36,6 +39,11 @@ impl Worker {
         let Some(link) = self.links.get_mut(link_key) else {
             return;
         };
+        let is_unused =
+            link.channels.is_empty() && self.now - link.last_written_at >= MAX_REUSE_DELAY;
+        if is_unused && !link.session.is_initiator() {
+            return self.close_link(link_key, TeardownReason::LinkClosed);
+        }
         let circuit_id = CircuitId(link.next_circuit_id);
         let Some(next_circuit_id) = link.next_circuit_id.checked_add(2) else {
             return self.close_link(link_key, TeardownReason::LinkClosed);
@@ -288,3 +296,6 @@ impl Worker {
         });
     }
 }
+
+#[cfg(test)]
+mod tests;
