@@ -154,6 +154,11 @@ impl Admission {
         self.circuits.get_used_count()
     }
 
+    /// Returns the uplink rate, in bytes per second, that the open circuits need if all of them wake.
+    pub fn compute_required_rate(&self) -> u64 {
+        self.get_circuit_count() as u64 * rules::UPLINK_RATE_PER_CIRCUIT
+    }
+
     pub fn get_status(&self) -> AdmissionStatus {
         let resources = self.get_resources();
         let (circuit_capacity, reason) = resources.compute_circuit_capacity();

@@ -9,6 +9,7 @@ mod quota;
 mod settings;
 mod state;
 mod uplink;
+mod uplink_test;
 
 use std::sync::Arc;
 
@@ -81,19 +82,16 @@ impl Relay {
             links: LinkTable::default(),
             exit: RwLock::new(Exit::from_settings(&settings)?),
             settings: RwLock::new(settings),
+            circuit_opened: Default::default(),
             server,
             publisher,
             quota,
             uplink,
         });
-        state
-            .server
-            .tasks
-            .spawn_control(state.clone().follow_directory());
-        state
-            .server
-            .tasks
-            .spawn_control(state.clone().enforce_quota());
+        let tasks = &state.server.tasks;
+        tasks.spawn_control(state.clone().follow_directory());
+        tasks.spawn_control(state.clone().enforce_quota());
+        tasks.spawn_control(state.clone().test_uplink_on_demand());
         start_accepting(&state, listeners, &identity_key);
         Ok(Self(HopOwner(state)))
     }

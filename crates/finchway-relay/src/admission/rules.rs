@@ -9,7 +9,7 @@ use finchway_transport::{CIRCUIT_STATE_BYTES, LINK_STATE_BYTES, Load, STREAM_STA
 
 /// Seven small cells a second. If every circuit wakes at once, the requests, the ACKs to their
 /// destinations and a first cell each still cross three hops within a second.
-const UPLINK_RATE_PER_CIRCUIT: u64 = 3584;
+pub const UPLINK_RATE_PER_CIRCUIT: u64 = 3584;
 
 /// Priority cannot shorten a queue that low-rate circuits form among themselves.
 const MAX_INTERACTIVE_PERCENT: u64 = 70;

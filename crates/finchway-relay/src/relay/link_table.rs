@@ -82,6 +82,18 @@ impl LinkTable {
         }
     }
 
+    /// Returns up to `max_count` arbitrary links to listed relays.
+    pub fn list_relay_links(&self, max_count: usize) -> Vec<Link> {
+        let entries = self.0.lock();
+        let links = entries
+            .iter()
+            .filter_map(|(next_hop, entry)| match next_hop {
+                NextHop::Relay(_) => entry.link.get()?.clone().ok(),
+                NextHop::Endpoint(..) => None,
+            });
+        links.take(max_count).collect()
+    }
+
     pub fn remove_closed(&self, next_hop: NextHop) {
         let mut entries = self.0.lock();
         if entries

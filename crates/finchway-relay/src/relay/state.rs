@@ -14,6 +14,7 @@ use finchway_transport::{
     tls::{Accepted, Connector, Service},
 };
 use parking_lot::RwLock;
+use tokio::sync::Notify;
 
 use super::{
     RelaySettings,
@@ -40,6 +41,7 @@ pub struct RelayState {
     pub known_relays: KnownRelays,
     pub links: LinkTable,
     pub quota: Quota,
+    pub circuit_opened: Notify,
     pub uplink: Arc<SharedUplink>,
 }
 
@@ -154,6 +156,7 @@ impl Hop for RelayState {
     }
 
     async fn serve_circuit(self: Arc<Self>, circuit: Circuit, position: u8, _: [u8; 32]) {
+        self.circuit_opened.notify_one();
         self.answer_requests(circuit, position).await;
     }
 }

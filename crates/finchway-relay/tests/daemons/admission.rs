@@ -1,13 +1,22 @@
 //! An overloaded relay names its reason, and the circuits that it has admitted keep working.
 
-use finchway_protocol::reason::{ExtendFailure, RefusalReason, ResetReason};
+use std::time::Duration;
+
+use finchway_protocol::{
+    frame::{CircuitId, CreateRequest, Frame},
+    handshake::Initiator,
+    reason::{ExtendFailure, RefusalReason, ResetReason},
+};
 use finchway_relay::RelaySettings;
 use finchway_transport::{
     Circuit,
     tls::{Connector, Service},
 };
+use tokio::time::timeout;
 
-use crate::support::{Network, extend_circuit, get_failure, run_with_timeout, wait_until};
+use crate::support::{
+    Network, extend_circuit, get_failure, open_raw_link, run_with_timeout, wait_until,
+};
 
 /// Builds circuits of `hop_count` hops for one client until a relay refuses one.
 async fn build_until_refused(network: &Network, hop_count: usize) -> (Vec<Circuit>, ExtendFailure) {
@@ -149,4 +158,35 @@ async fn a_full_exit_admits_circuits_only_for_resuming_its_streams() {
     stream.attach_to(&circuit).await.unwrap();
     run_with_timeout(unused_circuit.wait_closed()).await;
     stream.check_echo(5000).await;
+}
+
+#[tokio::test]
+async fn idle_circuits_beyond_the_delivered_rate_cause_a_finite_uplink_test() {
+    let network = Network::start().await;
+    let (mut link, _) = open_raw_link(&network, 1).await;
+    let middle = network.relays[1].get_record();
+    let (_, handshake) = Initiator::start(&middle.identity, &middle.onion_key, 1).unwrap();
+    for index in 1..1000 {
+        link.queue_frame(&Frame::Create {
+            circuit_id: CircuitId(2 * index + 1),
+            request: CreateRequest {
+                position: 1,
+                is_resume: false,
+                handshake,
+            },
+        });
+    }
+    let mut receive_padding = async || {
+        link.queue_heartbeat();
+        let find_padding = link.find_frame(|frame| frame.get_circuit_id().filter(|id| id.0 == 0));
+        find_padding.await.unwrap()
+    };
+    run_with_timeout(async {
+        receive_padding().await;
+        while timeout(Duration::from_millis(500), receive_padding())
+            .await
+            .is_ok()
+        {}
+    })
+    .await;
 }

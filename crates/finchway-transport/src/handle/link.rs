@@ -1,4 +1,4 @@
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use finchway_protocol::{
     frame::CreateRequest,
@@ -70,6 +70,13 @@ impl Link {
                 reason,
             }))
         })
+    }
+
+    /// Sends padding, with the priority of a long download, until `duration` after the latest call.
+    pub fn send_padding(&self, duration: Duration) {
+        self.shared.post_to_owner(self.address, move |worker, key| {
+            worker.send_padding(key, duration);
+        });
     }
 
     pub fn is_closed(&self) -> bool {

@@ -23,7 +23,10 @@ use mio::event::Event;
 use socket2::SockRef;
 use tokio::sync::watch;
 
-use super::{FlowOwner, SocketOwner, Worker, maintenance::TICK, teardown::Origin};
+use super::{
+    FlowOwner, SocketOwner, Worker, maintenance::TICK, teardown::Origin,
+    write_path::padding::Padding,
+};
 use crate::{
     CircuitAcceptor, Link, Pacing,
     receive_buffer::read_buffered_byte_count,
@@ -58,6 +61,7 @@ pub(super) struct LinkState {
     /// Encoded frames. They precede any cell, so a write may end in the middle of one.
     pub control_bytes: VecDeque<u8>,
     pub control_flow: FlowId,
+    pub padding: Option<Padding>,
     pub last_written_at: Instant,
     heartbeats: HeartbeatSender,
     peer: PeerLiveness,
@@ -147,6 +151,7 @@ impl Worker {
             control_flow: self
                 .scheduler
                 .add_control_flow(socket_index, FlowOwner::Socket),
+            padding: None,
             last_written_at: self.now,
             heartbeats: HeartbeatSender::new(self.now),
             peer: PeerLiveness::new(self.now),
@@ -176,6 +181,7 @@ impl Worker {
         for channel in mem::take(&mut link.channels).into_values() {
             self.tear_down_channel(channel, reason, Origin::Link);
         }
+        self.stop_padding(key);
         let link = self.links.remove(key).expect("a teardown closes no link");
         self.scheduler.remove_flow(link.control_flow);
         self.deregister_socket(link.socket_index);

@@ -1,5 +1,7 @@
 //! The write path: the scheduler selects a socket, and the gate says how much it may receive.
 
+pub(super) mod padding;
+
 use std::{
     io::Read,
     mem,
@@ -40,6 +42,7 @@ pub(super) enum FlowOwner {
     /// A link's control frames, or the data for a destination.
     Socket,
     Channel(Key),
+    Padding,
 }
 
 impl Worker {
@@ -180,6 +183,7 @@ impl Worker {
             let (output, remaining) = (&mut buffer[length..], limit - length);
             length += match owner {
                 FlowOwner::Socket => self.serve_control_flow(key, &mut output[..remaining]),
+                FlowOwner::Padding => self.serve_padding_flow(key, output),
                 FlowOwner::Channel(channel) => {
                     self.serve_channel(channel, output, remaining.min(quantum), quantum)
                 }
