@@ -1,0 +1,73 @@
+# Where a refusal waits
+
+Refusals missed their p99 of 10 ms in a handshake flood (10-35 ms), on a CPU-bound guard (10-17), and at a saturated
+exit (30-33). We suspected the receive buffer and the order of ready links. Neither showed up. We timed each refusal
+from its arrival to its write, recorded the kernel's scheduler with `perf sched`, and plotted latency against the
+request's index. Figures are from `cargo bench --bench overload` on four vCPUs, one of them the guard's.
+
+## The benchmark
+
+Latency peaked at requests 8,192, 16,384 and 32,768 of each link, at up to 35 ms: the requester's vectors doubled
+there. It also shared a thread with the verification of 2 Gbit/s of downloads. With preallocated vectors and a thread of
+its own (95070ed), the *unchanged* daemon had a p99 of 6.0 ms in `handshake-backlog`. So the apparent regression from
+5.9 ms was probably never in the daemon.
+
+In `cpu-bound` four busy threads share the other three vCPUs, and the requester still waited up to 6.5 ms for one.
+
+## The handshake thread
+
+On the guard's core, the data path and the handshake thread alternated at the kernel's 4 ms tick, and a refusal could
+lose one turn before its read and another before its write. Two runs of each variant in `cpu-bound`, with a short time
+slice for the requester to hide its own wait:
+
+| Variant | Refusal p99, ms | Downloads, Gbit/s | Handshakes per second |
+|---|--:|--:|--:|
+| Unchanged | 8.7, 8.8 | 1.9, 2.0 | 6,300-6,500 |
+| Slices of 0.5 ms for both threads (`sched_setattr`) | 8.6, 9.5 | 1.4, 1.8 | 5,500-6,700 |
+| Handshake thread at nice 5 | 4.9, 7.2 | 2.9, 3.9 | 3,500-3,700 |
+| **It yields after each full batch** (81de16e) | 5.4, 6.1 | 2.5, 3.2 | 3,900-4,800 |
+| It yields, with short slices | 5.7, 6.2 | 2.6, 2.7 | 5,500 |
+
+We had tried yielding before and dropped it, when the benchmark's own delay hid its gain. It takes handshakes away only
+while open circuits want the CPU: beside 45 Mbit/s the rate was 9,000-12,000 a second against 9,600-10,400, and the
+flood's p99 fell from 5.2 to 2.6 ms. A nice value would also lose against every other program on the host, even without
+a backlog.
+
+Short slices (442c35e) need `unsafe` and Linux 6.12. We expected them to help beside nine busy threads
+(`cpu-contention`), but the p99 was 5.9-24.7 ms with them and 5.8-15.0 without.
+
+## Control frames ranked as bulk
+
+A link's control frames should go first up to a tenth of the uplink. Their arrivals were scaled to that share, but served
+bytes decide the class, and those were not. Above 40 kB/s, or after a burst of 20 kB, a link's refusals, credit and
+teardowns took turns with downloads. In a sample of writes that had waited over 6 ms, 14 of 16 were of that class. The fix
+(fd14aa5) reduced such writes from 72 to 39 and from 253 to 169 in the two floods; the rest waited for the CPU.
+
+## The uplink's FIFO
+
+In `fault-full-exit.toml` the slow refusals that we traced spent at most 0.2 ms in the daemon. Every one fell into one of two episodes in the
+exit's FIFO: the estimator's first large pulses (10-25 ms), and the instant at which 190 downloads start (21-46 ms). Most
+of the run's refusals happen just then, so a quarter of a second decides the p99. No packet can pass that FIFO, so only the
+[estimator](uplink-estimator.md) and the [destination windows](destination-windows.md) can shorten it.
+
+A full relay could tell its neighbours to refuse in its name. We did not build that: it adds state to every link, and the
+first refusals of a burst would be as slow as before.
+
+## TLS handshakes
+
+We believed that uncharged TLS handshakes caused another client's 57-62 ms during a flood of 1,000 opens at 4 Mbit/s. But
+those opens share one link. In eight records the chat p99 was 93-127 ms *before* the flood, with two downloads on three
+saturated hops, and 97-158 ms during it (idle: 68-75).
+
+Handshakes did break the promises in a case that no test had. With ML-KEM each sends 2 kB outside the scheduler. 1,000
+connections a second, for 3 s, at a saturated 10 Mbit/s guard:
+
+| Version | Chat's added p99, ms | FIFO drops | New connections |
+|---|--:|--:|---|
+| Unpaced | 2,800 | 3,090 | All served, p99 4.1 s |
+| Paced at 40% of the capacity, and charged to the pacer | 36 | 0 | All served, p99 8.4 s |
+| **And refused beyond a second of backlog** (bad5c25) | 48, 49 | 0 | A third served within 1.1 s, the rest refused at once |
+
+We chose refusal, because the initiator can use another relay. Without a known capacity, handshakes are charged but not
+paced: at the starting estimate a restarted gigabit relay would need 30 s for 3,000 links. In one run the guard had not yet
+confirmed its capacity, and the added p99 was 2,434 ms.

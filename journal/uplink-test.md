@@ -1,0 +1,51 @@
+# Testing an idle uplink
+
+Admission allows one circuit per 3,584 bytes/s of a *measured* uplink, and only saturation measures it. A relay whose
+circuits were all idle therefore had no limit. On 10 Mbit/s it admitted 1,000, and when they woke the slowest waited 2.1 s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Treat the starting estimate as the capacity | Not built. An idle gigabit relay would stop at 139 circuits |
+| Test at every start | Not built. A relay has no links yet, and most relays are measured by real traffic before it matters |
+| Take one full pulse as a capacity | Not built. One pulse is noisy, and idle circuits cause none |
+| **Send padding once the circuits need more than the estimate** | Chosen |
+
+We had rejected the last one before, because one slow peer could make a fast relay refuse circuits for an hour. That
+remains possible for a relay with a single link, as it is with a real download. With more links the estimator ignores a
+delay that only some of them have, and the test uses up to 32.
+
+Padding is an ordinary bulk flow, so the estimator needed no change, and priority, pacer and in-flight caps protect the
+open circuits. It is a cell for circuit 0, which receivers already discarded. Only listed relays get it, since a client
+may pay for its traffic.
+
+## Results
+
+Circuits open evenly over 8 s through three cold relays, and all start a download 2 s later. The harness is that of the
+[promise check](promise-check.md), on four shared vCPUs. "Before" is bad5c25. Each figure is one run.
+
+| Uplink, opens | Version | Admitted | Longest gap, s | Added p99 in the first 10 s, ms | In the next 20 s, ms |
+|---|---|--:|--:|--:|--:|
+| 4 Mbit/s, 300 | Before | 300 | 1.06 | 297 | 96 |
+| | With the test | 191, 200 | 0.80, 0.83 | 219, 177 | 43, 51 |
+| 10 Mbit/s, 300 | Before | 300 | 0.85 | 202 | 18 |
+| | With the test | 300 | 0.93 | 176 | 22 |
+| 10 Mbit/s, 1,000 | Before | 1,000 | 2.10 | 884 | 323 |
+| | With the test | 446, 556 | 0.91, 1.18 | 221, 227 | 24, 35 |
+
+The first seconds still miss P3. 300 simultaneous requests are 180 kB of low-rate cells, or 144 ms at 10 Mbit/s, and no
+priority can tell them from a chat message.
+
+## Cost
+
+A test that the uplink passes took 20 to 170 ms (1.1 s once), and 14 to 115 kB at the first step. One that saturates took
+1.2 to 4.4 s at the full rate: 1 to 5 MB on home links, 414 MB at 1 Gbit/s with 25,000 idle circuits. The capacities were
+within 5% of the shaped rates. A CPU-bound relay with 250,000 circuits ran into the 5 s timeout twice, and recorded no capacity.
+
+## Still open
+
+Circuits that arrive during the test are admitted, so a fast burst overshoots: 556 against a limit of 348. Refusing by the
+provisional estimate would bound that, but would also refuse a mass resume at a fast relay whose links are still opening.
+Testing to four times the required rate instead of twice would measure home links earlier, for twice the padding on
+every other relay. We built neither.
