@@ -48,6 +48,9 @@ const SETUP_BYTES: usize = 3 * 512;
 /// A link's control frames go first while they take less than a tenth of the uplink.
 const CONTROL_SHARE_DIVISOR: u64 = 10;
 
+/// The headers of a packet and a TLS record, and the ACK of the request that the packet answers.
+const ANSWER_OVERHEAD_BYTES: usize = 128;
+
 /// Tor reconsiders priority after every cell.
 const BASELINE_QUANTUM_BYTES: usize = 2048;
 
@@ -83,6 +86,7 @@ pub struct Scheduler<T> {
     floor: ProgressFloor,
     large_bursts: ShareLimit,
     short_transfers: ShareLimit,
+    setup_answers: ShareLimit,
     /// This many bytes of a control flow count as one against the low-rate bound.
     control_scale: usize,
 }
@@ -112,8 +116,9 @@ impl<T: Copy> Scheduler<T> {
             flows: Slab::new(),
             sockets: SocketQueues::default(),
             floor: ProgressFloor::default(),
-            large_bursts: ShareLimit::new(MAX_LARGE_BURST_SURGE),
-            short_transfers: ShareLimit::new(MAX_SHORT_TRANSFER_SURGE),
+            large_bursts: ShareLimit::new(2, MAX_LARGE_BURST_SURGE),
+            short_transfers: ShareLimit::new(2, MAX_SHORT_TRANSFER_SURGE),
+            setup_answers: ShareLimit::new(4, MAX_LARGE_BURST_SURGE),
             control_scale: 1,
         }
     }
@@ -162,6 +167,18 @@ impl<T: Copy> Scheduler<T> {
             .record_arrival(byte_count, source, &mut self.large_bursts, now);
     }
 
+    /// Counts an answer to a circuit request, before its control flow is marked ready. Admission
+    /// cannot limit these, so beyond a quarter of the uplink they rank with the floor.
+    pub fn record_setup_answer(&mut self, id: FlowId, byte_count: usize, now: Instant) {
+        let now = self.to_micros(now);
+        let flow = &mut self.flows[id.0];
+        let needs_write = flow.waiting.is_none();
+        let wire_bytes = byte_count + usize::from(needs_write) * ANSWER_OVERHEAD_BYTES;
+        if !self.setup_answers.admit_bytes(wire_bytes, now) && needs_write {
+            flow.setup_bytes = byte_count;
+        }
+    }
+
     /// Queues the flow, or updates its rank after an arrival.
     pub fn mark_ready(&mut self, id: FlowId, now: Instant) {
         let previous = self.flows[id.0].waiting;
@@ -182,6 +199,7 @@ impl<T: Copy> Scheduler<T> {
     pub fn promote_overdue_flows(&mut self, rate: u64, now: Instant) {
         self.large_bursts.rate = Some(rate);
         self.short_transfers.rate = Some(rate);
+        self.setup_answers.rate = Some(rate);
         self.control_scale =
             (rate / CONTROL_SHARE_DIVISOR / LOW_RATE_BYTES_PER_SECOND).max(1) as usize;
         if self.kind != SchedulerKind::Paced {

@@ -265,6 +265,31 @@ fn control_frames_turn_bulk_only_above_a_tenth_of_the_uplink() {
     }
 }
 
+#[test]
+fn refusals_on_many_links_are_interactive_for_a_quarter_of_the_uplink() {
+    const WIRE_BYTES: u64 = 134;
+    const REFUSAL_RATE: u64 = 10_000;
+
+    let mut now = Instant::now();
+    let mut scheduler = Scheduler::new(SchedulerKind::Paced, now);
+    let flows = Vec::from_iter((0..100).map(|socket| scheduler.add_control_flow(socket, ())));
+    let mut interactive_count = 0;
+    for &id in flows.iter().cycle().take(100_000) {
+        now += Duration::from_micros(1_000_000 / REFUSAL_RATE);
+        scheduler.promote_overdue_flows(REFUSAL_RATE * WIRE_BYTES, now);
+        scheduler.record_setup_answer(id, 6, now);
+        scheduler.mark_ready(id, now);
+        let (_, urgency) = scheduler.select_socket().unwrap();
+        assert_ne!(urgency, Urgency::Bulk);
+        interactive_count += u32::from(urgency == Urgency::Interactive);
+        scheduler.record_service(id, 6, Backlog::Empty, now);
+    }
+    assert!(
+        (24_000..26_000).contains(&interactive_count),
+        "{interactive_count}"
+    );
+}
+
 proptest! {
     #![proptest_config(Config {
         cases: 64,

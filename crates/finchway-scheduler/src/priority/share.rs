@@ -2,9 +2,6 @@
 
 use super::Micros;
 
-/// Preferred traffic may take this part of the uplink in the long run.
-const SHARE_DIVISOR: u64 = 2;
-
 /// Two full low-rate bursts are within the limit on any uplink.
 const MIN_BURST_BYTES: usize = 40 * 1024;
 
@@ -12,15 +9,17 @@ const MIN_BURST_BYTES: usize = 40 * 1024;
 pub(super) struct ShareLimit {
     /// The pacer's rate in bytes per second, once it is known.
     pub rate: Option<u64>,
+    divisor: u64,
     max_burst: Micros,
     drain_time: Micros,
 }
 
 impl ShareLimit {
-    /// The traffic may run ahead of its share by `max_burst` of the uplink's time.
-    pub fn new(max_burst: Micros) -> Self {
+    /// The traffic may take `1 / divisor` of the uplink, and run ahead by `max_burst` of its time.
+    pub fn new(divisor: u64, max_burst: Micros) -> Self {
         Self {
             rate: None,
+            divisor,
             max_burst,
             drain_time: 0,
         }
@@ -32,9 +31,9 @@ impl ShareLimit {
             return true;
         };
         let compute_duration = |byte_count: usize| byte_count as u64 * 1_000_000 / rate.max(1);
-        let drain_time = self.drain_time.max(now) + SHARE_DIVISOR * compute_duration(byte_count);
+        let drain_time = self.drain_time.max(now) + self.divisor * compute_duration(byte_count);
         let is_admitted = drain_time - now
-            <= SHARE_DIVISOR * self.max_burst.max(compute_duration(MIN_BURST_BYTES));
+            <= self.divisor * self.max_burst.max(compute_duration(MIN_BURST_BYTES));
         if is_admitted {
             self.drain_time = drain_time;
         }

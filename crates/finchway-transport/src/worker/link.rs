@@ -198,7 +198,12 @@ impl Worker {
         frame: &Frame<'_>,
         delay: Duration,
     ) {
-        let length = self.links[key].queue_control_frame(frame);
+        let link = &mut self.links[key];
+        let length = link.queue_control_frame(frame);
+        if matches!(frame, Frame::Created { .. } | Frame::Refused { .. }) {
+            self.scheduler
+                .record_setup_answer(link.control_flow, length, self.now);
+        }
         match delay.checked_sub(TICK) {
             Some(delay) => {
                 _ = self

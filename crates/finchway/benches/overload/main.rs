@@ -37,6 +37,7 @@ enum Case {
     IdleState,
     MaxCircuits,
     Bandwidth,
+    ManyLinks,
     InteractiveLoad,
     Memory,
     Descriptors,
@@ -72,7 +73,7 @@ async fn main() -> Result<()> {
     Ok(())
 }
 
-/// Each flood asks for ten times what its limit admits.
+/// Each flood asks for at least ten times what its limit admits.
 async fn run_case(case: Case, network: &Network) -> Result<()> {
     let flood = match case {
         Case::Handshakes => return flood::measure_handshake_rate(network).await,
@@ -87,6 +88,11 @@ async fn run_case(case: Case, network: &Network) -> Result<()> {
         }
         Case::MaxCircuits => Flood::new("max_circuits = 500", 5000),
         Case::Bandwidth => Flood::new("", 17_430),
+        // One packet for each refusal would fill the uplink.
+        Case::ManyLinks => Flood {
+            link_count: 100,
+            ..Flood::new("bandwidth_rate = '10 Mbit/s'", 50_000)
+        },
         Case::Memory => Flood::new("max_queue_memory = '8 MiB'", 17_000),
         Case::InteractiveLoad => Flood {
             typing_count: 18,
