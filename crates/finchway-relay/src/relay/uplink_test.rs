@@ -9,8 +9,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::state::RelayState;
 
-/// A test ends once the uplink has delivered this multiple of the required rate.
-const HEADROOM_FACTOR: u64 = 2;
+/// A test ends once the uplink has delivered this multiple of the required rate. The first test
+/// thus saturates a 10 Mbit/s uplink, well before its circuits reach the limit.
+const HEADROOM_FACTOR: u64 = 3;
 
 /// Ends a test that the peers, the CPU or another sender limit.
 const TEST_TIMEOUT: Duration = Duration::from_secs(5);
