@@ -34,6 +34,7 @@ struct Hop {
     /// Memory for queued cells and reserved credit together.
     memory_budget: usize,
     paced_step: Option<usize>,
+    was_last_drain_paced: bool,
     sender: SendCredit,
     receiver: ReceiveWindow,
     forward_frames: VecDeque<ForwardFrame>,
@@ -50,6 +51,7 @@ impl Hop {
             round_trip,
             memory_budget,
             paced_step: None,
+            was_last_drain_paced: false,
             sender: SendCredit::new(CIRCUIT_WINDOW, now),
             receiver: ReceiveWindow::new(CIRCUIT_WINDOW, now),
             forward_frames: VecDeque::new(),
@@ -111,6 +113,7 @@ impl Hop {
                 .record_drained(size, self.round_trip, self.now);
             let used_memory = self.queued_bytes + self.receiver.get_reserved_bytes(self.now);
             let spare_memory = self.memory_budget.saturating_sub(used_memory);
+            self.was_last_drain_paced = self.paced_step.is_some();
             self.grants.extend(match self.paced_step {
                 Some(step) => self
                     .receiver
@@ -202,7 +205,7 @@ proptest! {
         let available = hop.sender.get_available();
         prop_assert_eq!(available, hop.receiver.get_outstanding_credit() as usize);
         prop_assert!(available >= LARGE_CELL_SIZE);
-        if operations.iter().any(|operation| matches!(operation, Operation::SetPacedStep(Some(_)))) {
+        if hop.was_last_drain_paced {
             hop.grants.extend(hop.receiver.take_idle_grant(hop.now + IDLE_TIMEOUT));
             hop.deliver_grants();
         }

@@ -30,20 +30,56 @@ impl GrantQueue {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.members.is_empty()
+    }
+
     /// Returns when [`Worker::serve_grant_queue`] must next be called.
     pub fn get_retry_time(&self, now: Instant) -> Option<Instant> {
-        (!self.members.is_empty()).then(|| now + RETRY_INTERVAL)
+        (!self.is_empty()).then(|| now + RETRY_INTERVAL)
+    }
+
+    fn pop_channel(&mut self, has_budget: bool, now: Instant) -> Option<Key> {
+        let (_, channel) = self
+            .deadlines
+            .pop_front_if(|(deadline, _)| has_budget || *deadline <= now)?;
+        self.members.take(&channel)
     }
 }
 
 impl Worker {
     pub(super) fn serve_grant_queue(&mut self) {
-        while let Some((_, channel)) = self.grant_queue.deadlines.pop_front_if(|(deadline, _)| {
-            let downlink = &self.shared.downlink;
-            *deadline <= self.now || downlink.get_available_bytes(Invitation::Urgent, self.now) > 0
-        }) {
-            self.grant_queue.members.remove(&channel);
+        while let Some(channel) = self
+            .grant_queue
+            .pop_channel(self.has_downlink_budget(Invitation::Urgent), self.now)
+        {
             self.grant_paced_credit(channel);
         }
+    }
+
+    pub(super) fn has_downlink_budget(&self, invitation: Invitation) -> bool {
+        self.shared
+            .downlink
+            .get_available_bytes(invitation, self.now)
+            > 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::table::Table;
+
+    #[test]
+    fn a_channel_waits_once_and_at_most_until_its_deadline() {
+        let (mut queue, mut table, now) = (GrantQueue::default(), Table::new(), Instant::now());
+        let [first, second] = [(); 2].map(|()| table.insert(()));
+        for channel in [second, first, second] {
+            queue.push_channel(channel, now);
+        }
+        assert_eq!(queue.pop_channel(true, now), Some(second));
+        assert_eq!(queue.pop_channel(false, now), None);
+        assert_eq!(queue.pop_channel(false, now + MAX_WAIT), Some(first));
+        assert_eq!(queue.get_retry_time(now), None);
     }
 }

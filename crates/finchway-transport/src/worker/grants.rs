@@ -100,20 +100,13 @@ impl Worker {
     /// its input inherits the pacer's spacing.
     fn request_paced_credit(&mut self, key: Key) {
         let window = &self.channels[key].window;
-        let invitation = if window.has_standing_queue() {
-            Invitation::Refill
-        } else {
-            Invitation::Urgent
-        };
-        if window.has_slow_queue()
-            || self
-                .shared
-                .downlink
-                .get_available_bytes(invitation, self.now)
-                > 0
-        {
+        if window.has_standing_queue() {
+            if window.has_slow_queue() || self.has_downlink_budget(Invitation::Refill) {
+                self.grant_paced_credit(key);
+            }
+        } else if self.grant_queue.is_empty() && self.has_downlink_budget(Invitation::Urgent) {
             self.grant_paced_credit(key);
-        } else if invitation == Invitation::Urgent {
+        } else {
             self.grant_queue.push_channel(key, self.now);
         }
     }
