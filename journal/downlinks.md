@@ -130,7 +130,8 @@ Two more guesses were wrong:
 - We thought that grants of two cells would do there. Fair queueing probably keeps circuits in step, so that all of them grant
   in the same round.
 
-`relay-downlink` went from 17-37 to 21-34 ms, which is no change, and its use from 94-98% to 98%.
+`relay-downlink` went from 17-37 to 19-34 ms, which is no change. Its Jain index fell to 0.94 in 3 of 10 runs, because a
+channel that drained often took the budget ahead of those that waited. With a strict queue (`e6cede5`) it was 0.97-1.00 in six.
 
 ### Deciding when to pace
 
@@ -160,6 +161,10 @@ crosses that FIFO twice. `symmetric-slow-exit` therefore still misses P3.
 | Reads of starved streams wait for the budget, like grants | 55-71. A waiting download also looks idle to the scheduler |
 | Windows of bulk streams shrink with a time constant of 100 ms, not 750 | 69, 79 |
 | 30 ms, and `TCP_WINDOW_CLAMP` follows the window | 54, 66, for one more system call per read |
+
+The promise check tried three symmetric 10 Mbit/s relays in a line, with 30 downloads and 6 uploads. Pacing gains nothing
+there: the path adds 42-81 ms, against 65-73 before and 10-12 with unshaped downlinks. No single FIFO exceeds 33 ms at p99.
+At 50 Mbit/s the same line went from 31-46 to 20-38 ms.
 
 Not built: a rate limit that the receiver announces to each sender. Limits whose sum fits the downlink would move the standing
 queues to the senders, and with them the receiver's priority order.
