@@ -5,7 +5,9 @@
 //! `journal/uplink-estimator.md` gives the measurement behind each rule.
 
 mod capacity;
+mod decrease;
 mod drain;
+mod increase;
 mod lateness;
 mod loss;
 mod pulse;
@@ -13,17 +15,14 @@ mod pulse_schedule;
 mod queue_filter;
 mod search;
 
-use std::{
-    mem,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use capacity::Capacity;
 use drain::Drain;
 use lateness::TimerLateness;
 use loss::LossMonitor;
 pub use loss::UplinkCounters;
-use pulse::{Pulse, RateMeasurement};
+use pulse::Pulse;
 use pulse_schedule::PulseSchedule;
 pub use queue_filter::DelaySample;
 use queue_filter::QueueFilter;
@@ -51,29 +50,12 @@ const PERSISTENCE_DURATION: Duration = Duration::from_millis(300);
 /// A longer route delay may be the queue of a flow that grows slowly.
 const MAX_TRUSTED_ROUTE_DELAY: Duration = Duration::from_millis(25);
 
-/// After a larger relative increase, the next pulse follows at once despite a short queue.
-const LARGE_INCREASE: f64 = 0.3;
-/// A pulse that bounds the link below this share of the link rate ends an [`UrgentSearch`].
-const SLOW_LINK_RATIO: f64 = 0.5;
-/// Its pulses last this much longer, so that a delay which remains is not their own.
+/// The pulses of an [`UrgentSearch`] last this much longer, so that a delay which remains is not their own.
 const SEARCH_PULSE_EXTENSION: Duration = Duration::from_millis(80);
-/// Bounds of the share of the link rate that remains after a pulse without an increase.
-const MIN_DECAY: f64 = 0.95;
-const MAX_DECAY: f64 = 0.992;
-/// Share of the link rate that remains after a pulse that the traffic did not fill.
-const IDLE_DECAY: f64 = 0.85;
-/// The least share of the link rate that remains after one interval with excessive loss.
-const MIN_LOSS_DECAY: f64 = 0.7;
 
 /// Share of the link rate from which traffic counts as full load.
 const MIN_LOAD_RATIO: f64 = 0.8;
-/// Share of the capacity claimed against another sender.
-const COMPETING_SHARE: f64 = 0.58;
-/// A sender that drains below this share behind an untrusted route delay is yielding to another.
-const MIN_SHARE: f64 = 0.45;
-/// Without a capacity, this multiple of the delivered rate leaves the share to TCP.
-const COMPETING_HEADROOM: f64 = 1.5;
-const COMPETE_DURATION: Duration = Duration::from_secs(8);
+/// More loss suggests that the full FIFO has become this sender's own.
 const MAX_COMPETING_LOSS_RATIO: f64 = 0.1;
 
 #[derive(Debug)]
@@ -257,168 +239,9 @@ impl UplinkEstimator {
         }
     }
 
-    fn handle_excess_loss(&mut self, now: Instant) {
-        let min_rate = MIN_LOSS_DECAY * self.link_rate;
-        self.set_link_rate(self.loss.delivered_rate.clamp(min_rate, self.link_rate));
-        match &mut self.phase {
-            Phase::Cruise | Phase::Pulse(_) => {
-                self.phase = Phase::Cruise;
-                self.schedule.postpone_pulse(0.0, now);
-            }
-            Phase::Drain(drain) => drain.record_loss(self.link_rate, now),
-            Phase::Compete { .. } => {}
-        }
-    }
-
-    /// The sender's own queue shrinks, a longer route stays constant, and another sender's queue
-    /// does neither.
-    fn continue_drain(&mut self, sample: &DelaySample, now: Instant) {
-        let tolerance = self.compute_resolution() / 2 + self.filter.jitter;
-        let loop_delay = self.filter.compute_loop_delay();
-        let has_yielded = self
-            .capacity
-            .get_recent_rate(now)
-            .is_some_and(|capacity| self.link_rate < MIN_SHARE * capacity);
-        let Phase::Drain(drain) = &mut self.phase else {
-            return;
-        };
-        let previous_link_rate = drain.previous_link_rate;
-        let is_route_trusted = self.filter.route_delay < MAX_TRUSTED_ROUTE_DELAY;
-        let is_foreign = (!is_route_trusted || now < self.retest_until)
-            && drain.has_withheld_queue(sample, self.filter.route_delay);
-        let has_timed_out = is_foreign || drain.has_timed_out(&self.filter, now);
-        let is_constant =
-            drain.detect_constant_delay(sample.queue_delay, tolerance, loop_delay, now);
-        let is_jitter = has_timed_out && sample.queue_delay < MAX_TRUSTED_ROUTE_DELAY;
-        if !self.is_queued {
-            if drain.was_standing_queue(sample, loop_delay) {
-                self.schedule.record_overshoot(now);
-            }
-            self.finish_drain(now);
-        } else if (is_constant || is_jitter || is_foreign)
-            && is_route_trusted
-            && now >= self.contested_until
-        {
-            (self.filter.route_delay, self.unchanged_since) = (sample.queue_delay, now);
-            self.set_link_rate(previous_link_rate);
-            self.restart_search(now);
-        } else if has_timed_out || (has_yielded && !is_route_trusted) {
-            self.filter.route_delay = Duration::ZERO;
-            self.set_link_rate(previous_link_rate);
-            self.phase = Phase::Compete {
-                until: now + COMPETE_DURATION,
-            };
-        } else if let Some(link_rate) = drain.measure_link_rate(sample) {
-            self.set_link_rate(link_rate);
-        }
-    }
-
-    fn finish_drain(&mut self, now: Instant) {
-        let Phase::Drain(drain) = mem::replace(&mut self.phase, Phase::Cruise) else {
-            return;
-        };
-        self.set_link_rate(self.link_rate.max(drain.compute_min_final_rate()));
-        self.schedule
-            .record_decrease(drain.previous_link_rate / self.link_rate - 1.0, now);
-    }
-
-    fn start_due_pulse(&mut self, counters: UplinkCounters, now: Instant) {
-        if let Some(excess) = self.schedule.get_due_excess(now) {
-            let (height, base_delay) =
-                (self.compute_resolution(), self.filter.compute_base_delay());
-            let pulse = Pulse::new(self.link_rate, excess, height, base_delay, counters, now);
-            self.phase = Phase::Pulse(pulse);
-        }
-    }
-
-    fn finish_pulse(&mut self, now: Instant) {
-        let Phase::Pulse(pulse) = mem::replace(&mut self.phase, Phase::Cruise) else {
-            return;
-        };
-        let measurement = pulse.select_measurement();
-        let has_grown = measurement
-            .is_some_and(|result| result.min_rate > (1.0 + LARGE_INCREASE) * self.link_rate);
-        let is_slower =
-            measurement.is_some_and(|result| result.max_rate < SLOW_LINK_RATIO * self.link_rate);
-        if has_grown {
-            self.search.reset_attempts();
-        } else if self.is_searching(now) && (self.is_queued || measurement.is_none()) && !is_slower
-        {
-            self.search.record_failed_attempt();
-            self.schedule = PulseSchedule::new(now);
-            return;
-        } else if pulse.has_peaked() {
-            self.search.cancel_attempts();
-        }
-        match measurement {
-            _ if pulse.was_dropped(self.loss.background_ratio) => {
-                self.schedule.postpone_pulse(0.0, now)
-            }
-            Some(measurement) => self.apply_measurement(measurement, now),
-            None if self.is_queued => {}
-            None => self.schedule.escalate_pulse(0.0),
-        }
-    }
-
-    /// Lowers a rate that no pulse has tested lately until the traffic's bursts do. Bursts shorter
-    /// than the loop delay never trigger a drain, so nothing else would correct an overestimate.
-    /// A rate that a passing delay has lowered returns likewise.
-    fn reset_unused_rate(&mut self) {
-        let safe_rate = self.capacity.get_rate().unwrap_or(INITIAL_LINK_RATE);
-        let link_rate = self.bound_rate(safe_rate.max(IDLE_DECAY * self.link_rate));
-        self.search.reset_attempts();
-        if link_rate != self.link_rate
-            && self.loss.delivered_rate < MIN_LOAD_RATIO * link_rate.min(self.link_rate)
-        {
-            (self.link_rate, self.phase) = (link_rate, Phase::Cruise);
-        }
-    }
-
-    fn apply_measurement(&mut self, measurement: RateMeasurement, now: Instant) {
-        let increase = measurement.min_rate / self.link_rate - 1.0;
-        if measurement.queue_delay.max(BASE_RESOLUTION) < self.filter.uncertainty {
-            self.set_link_rate(measurement.min_rate.max(self.link_rate));
-            return self.schedule.escalate_pulse(increase);
-        }
-        // One low upper bound may come from a stall, so two must agree.
-        let max_rate = mem::replace(&mut self.previous_max_rate, measurement.max_rate)
-            .max(measurement.max_rate);
-        let decay = (max_rate / self.link_rate).clamp(MIN_DECAY, MAX_DECAY);
-        self.set_link_rate(measurement.min_rate.max(decay * self.link_rate));
-        self.schedule.record_increase(increase);
-        let is_full = if increase < LARGE_INCREASE {
-            self.is_visible(measurement.queue_delay)
-        } else {
-            measurement.queue_delay > 2 * self.compute_resolution() && !self.is_searching(now)
-        };
-        if !self.is_loaded() || self.filter.route_delay >= MAX_TRUSTED_ROUTE_DELAY / 2 {
-            self.capacity.reset_confirmations();
-        } else if is_full {
-            self.capacity.record_full_pulse(self.link_rate, now);
-        }
-        if is_full {
-            self.schedule.postpone_pulse(increase, now);
-        } else {
-            self.schedule.escalate_pulse(increase);
-        }
-    }
-
     fn restart_search(&mut self, now: Instant) {
         self.phase = Phase::Cruise;
         self.schedule.restart_search(now);
-    }
-
-    fn continue_competing(&mut self, now: Instant) {
-        self.retest_until = now + COMPETE_DURATION / 2;
-        if self.loss.ratio > 0.0 {
-            self.contested_until = now + 2 * COMPETE_DURATION;
-        }
-        self.set_link_rate(match self.capacity.get_recent_rate(now) {
-            Some(capacity) => COMPETING_SHARE * capacity,
-            None => self
-                .link_rate
-                .max(COMPETING_HEADROOM * self.loss.delivered_rate),
-        });
     }
 
     /// Returns the shortest queue that probes measure reliably.

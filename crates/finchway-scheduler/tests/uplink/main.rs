@@ -4,7 +4,7 @@ mod simulation;
 
 use std::time::{Duration, Instant};
 
-use finchway_scheduler::UplinkCounters;
+use finchway_scheduler::{DelaySample, UplinkCounters, UplinkEstimator};
 use simulation::{MBIT, Outcome, Simulation};
 
 /// Link rates in Mbit/s with RTTs in milliseconds.
@@ -307,6 +307,43 @@ fn delay_spike_under_light_load_at_most_halves_the_rate() {
         simulation.run_for(1);
     }
     assert!(simulation.senders[0].estimator.get_link_rate() as f64 > 45.0 * MBIT);
+}
+
+#[test]
+fn rate_that_a_passing_delay_has_lowered_returns_under_light_load() {
+    let mut simulation = Simulation::new(100.0, 20);
+    simulation.senders[0].offered_rate = 0.8 * MBIT;
+    for (extra_delay_seconds, seconds) in [(0.0, 1), (0.3, 1), (0.0, 6)] {
+        simulation.extra_delay_seconds = extra_delay_seconds;
+        simulation.run_for(seconds);
+    }
+    assert_eq!(simulation.senders[0].estimator.get_link_rate(), 500_000);
+}
+
+#[test]
+fn bytes_that_the_host_holds_back_count_as_a_queue() {
+    for (held_bytes, is_queued) in [(0, false), (10_000, true)] {
+        let start = Instant::now();
+        let mut estimator = UplinkEstimator::new(start);
+        let (min_rtt, counters) = (
+            Duration::from_millis(20),
+            UplinkCounters {
+                held_bytes,
+                ..UplinkCounters::default()
+            },
+        );
+        for index in 0..10 {
+            let sent_at = start + Duration::from_millis(3 * index);
+            let sample = DelaySample {
+                sent_at,
+                counters,
+                queue_delay: Duration::ZERO,
+                min_rtt,
+            };
+            estimator.handle_delay_sample(sample, sent_at + min_rtt);
+        }
+        assert_eq!(estimator.is_queued(), is_queued);
+    }
 }
 
 #[test]
