@@ -26,6 +26,10 @@ use crate::{
 /// `journal/circuit-handshake.md`. It delays the first reply by about 1.5 ms, and only under load.
 const MAX_BATCH_SIZE: usize = 16;
 
+/// A longer queue is a flood, whose handshakes yield the CPU. Those of a burst do not, because on a
+/// busy host they would yield to every other program too.
+const MAX_BURST_SIZE: usize = 1000;
+
 /// How long a circuit to a full node has for resuming a stream.
 const RESUME_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -114,7 +118,6 @@ async fn complete_handshakes(hop: Arc<impl Hop>) {
             .take(MAX_BATCH_SIZE)
             .collect()
     };
-    let has_backlog = batch.len() == MAX_BATCH_SIZE;
     batch.retain(|pending| pending.circuit.get_teardown().is_none());
     let mut answers = Vec::new();
     for pending in batch {
@@ -144,7 +147,7 @@ async fn complete_handshakes(hop: Arc<impl Hop>) {
         }
     });
     // A data-path thread on the same CPU would otherwise wait until the kernel's next tick.
-    if has_backlog {
+    if server.pending_handshakes.lock().len() > MAX_BURST_SIZE {
         thread::yield_now();
     }
 }
