@@ -3,7 +3,10 @@
 
 use std::{fs, ops::Range, path::PathBuf, time::Duration};
 
-use finchway_protocol::{reason::ResetReason, stream::RESUME_WINDOW};
+use finchway_protocol::{
+    reason::{ResetReason, TeardownReason},
+    stream::RESUME_WINDOW,
+};
 use finchway_transport::history::{Direction, Event, Record, StreamChange};
 
 use super::{
@@ -423,6 +426,28 @@ fn teardown_without_a_fault_is_reported() {
     let mut records = load_records();
     records.faults.clear();
     assert_failures(&records, &["history.false_teardown_count"]);
+}
+
+#[test]
+fn reset_from_a_killed_peer_may_precede_the_kill_only_by_the_clock_offset() {
+    for (kill_time_ms, is_false_teardown) in [(4050, false), (4150, true)] {
+        let mut records = load_records();
+        for (node, history) in &mut records.histories {
+            for channel in &mut history.channels {
+                channel.teardown = channel.teardown.filter(|_| node != "middle0");
+                if let Some(teardown) = &mut channel.teardown
+                    && teardown.reason == TeardownReason::LinkTimeout
+                {
+                    teardown.reason = TeardownReason::LinkClosed;
+                    teardown.time = Duration::from_secs(4);
+                }
+            }
+        }
+        records.faults[0].kind = FaultKind::Kill;
+        records.faults[0].period.start = Duration::from_millis(kill_time_ms);
+        let links = HistoryReport::new(&records).unwrap().links;
+        assert_eq!(links.false_teardown_count > 0, is_false_teardown);
+    }
 }
 
 #[test]

@@ -25,6 +25,9 @@ const POSITION_NAMES: [&str; 5] = ["client", "guard", "middle", "exit", "endpoin
 /// A pause of 2 s must tear nothing down. The margin covers the injector's own delay.
 const TOLERATED_PAUSE: Duration = Duration::from_millis(2050);
 
+/// Each machine starts its clock when it passes a barrier, so a reset can appear to precede its kill.
+const MAX_CLOCK_OFFSET: Duration = Duration::from_millis(100);
+
 const MAX_LISTED_TEARDOWNS: usize = 10;
 
 /// What the faults did to the streams that they hit.
@@ -258,13 +261,17 @@ fn is_false_teardown<'a>(topology: &Topology<'a>, end: ChannelEnd<'a>) -> bool {
     let opposite_teardown = topology
         .get_opposite_end(end)
         .and_then(|opposite| opposite.record.teardown);
+    let latest_fault_time = match (teardown.reason, opposite_teardown) {
+        (TeardownReason::LinkClosed, None) => teardown.time + MAX_CLOCK_OFFSET,
+        _ => teardown.time,
+    };
     let mut faults = [end.record.name]
         .into_iter()
         .chain(end.record.joined_channel)
         .flat_map(|channel| {
             topology.list_faults_on_link(
                 channel.link,
-                &(topology.get_link_start_time(channel.link)..teardown.time),
+                &(topology.get_link_start_time(channel.link)..latest_fault_time),
             )
         });
     opposite_teardown.is_none_or(|opposite| is_link_failure(opposite.reason))
