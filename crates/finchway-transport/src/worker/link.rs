@@ -37,7 +37,7 @@ use crate::{
 };
 
 /// The initiator closes a link after this long without a circuit, and the acceptor a minute later.
-const UNUSED_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const UNUSED_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Closes the link to a peer that sends heartbeats and does not read.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);

@@ -19,6 +19,7 @@ use super::{
     FlowOwner, Worker,
     cell_queue::CellBatch,
     channel::{Channel, Role},
+    link::UNUSED_TIMEOUT,
     multiplexer::Multiplexer,
     teardown::Origin,
 };
@@ -29,8 +30,8 @@ use crate::{
     table::Key,
 };
 
-/// A later request could cross the initiator's close of the unused link, which is due after 120 s.
-const MAX_REUSE_DELAY: Duration = Duration::from_secs(115);
+/// A later request could cross the initiator's close of the unused link.
+const MAX_REUSE_DELAY: Duration = UNUSED_TIMEOUT.saturating_sub(Duration::from_secs(5));
 
 pub(super) type ReplySender = oneshot::Sender<Result<(Circuit, HandshakeReply), BuildError>>;
 
