@@ -10,6 +10,7 @@ mod guard_links;
 mod health;
 mod lease;
 mod maintenance;
+mod permits;
 mod pool;
 mod route;
 mod selection;
@@ -25,15 +26,13 @@ use finchway_protocol::{
     message::Target,
 };
 use parking_lot::Mutex;
-use tokio::{
-    sync::{Notify, Semaphore},
-    time::Instant,
-};
+use tokio::{sync::Notify, time::Instant};
 
 use self::{
     guard_links::GuardLinks,
     health::{Cause, Component, Health},
     lease::PooledCircuit,
+    permits::BuildPermits,
     pool::Pool,
 };
 pub use self::{
@@ -75,7 +74,7 @@ pub struct CircuitManager {
     identity_key: IdentityKey,
     tasks: TaskGroup,
     state: Mutex<State>,
-    build_permits: Semaphore,
+    build_permits: BuildPermits,
     /// Wakes the builds that wait for a usable path.
     health_change: Notify,
     /// Wakes the probes of guards that are down.
@@ -118,7 +117,7 @@ impl CircuitManager {
             identity_key,
             tasks,
             state: Mutex::new(State::new(selector, configured_guards)),
-            build_permits: Semaphore::new(MAX_CONCURRENT_BUILDS),
+            build_permits: BuildPermits::new(MAX_CONCURRENT_BUILDS),
             health_change: Notify::new(),
             guard_demand: Notify::new(),
             spare_demand: Notify::new(),

@@ -69,7 +69,7 @@ impl StreamDriver {
                 event = stream.receive_event() => match event {
                     StreamEvent::Opened => (self.has_opened, self.deadline) = (true, None),
                     StreamEvent::OpenFailed(reason) => self.handle_open_failure(reason)?,
-                    StreamEvent::Detached { is_pinned } => self.handle_detachment(is_pinned),
+                    StreamEvent::Detached { is_pinned, is_idle } => self.handle_detachment(is_pinned, is_idle),
                     StreamEvent::SustainedBulk => self.handle_sustained_bulk(),
                     StreamEvent::Closed(result) => return result.map_err(convert_reset_reason),
                 },
@@ -97,6 +97,7 @@ impl StreamDriver {
         self.limiter.record_attachment(now);
         self.requirement.previous_route = Some(lease.route.clone());
         self.requirement.is_bulk |= self.requirement.purpose == Purpose::SeparateBulk;
+        self.requirement.is_idle = false;
         (self.lease, self.next_lease) = (Some(lease), None);
         if self.has_opened {
             self.deadline.get_or_insert(now + RESUME_WINDOW);
@@ -129,7 +130,7 @@ impl StreamDriver {
         Ok(())
     }
 
-    fn handle_detachment(&mut self, is_pinned: bool) {
+    fn handle_detachment(&mut self, is_pinned: bool, is_idle: bool) {
         let Some(lease) = self.lease.take() else {
             return;
         };
@@ -140,6 +141,7 @@ impl StreamDriver {
         if !is_pinned {
             self.repeat_open(&lease);
         } else if !is_resume_pending {
+            self.requirement.is_idle = is_idle;
             self.request_circuit(Purpose::Resume, Duration::ZERO);
         }
     }

@@ -97,9 +97,8 @@ impl Race<'_> {
         loop {
             let permit = manager
                 .build_permits
-                .acquire()
-                .await
-                .expect("the semaphore is never closed");
+                .acquire_permit(self.requirement.is_idle)
+                .await;
             let health_change = manager.health_change.notified();
             if let Some(plan) = self.plan_build()? {
                 return Ok((plan, permit));

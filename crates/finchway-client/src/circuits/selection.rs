@@ -66,6 +66,8 @@ pub struct Requirement {
     pub previous_route: Option<Route>,
     /// The stream has a circuit of its own, and gets one again, or its resent data would delay others.
     pub is_bulk: bool,
+    /// The stream resumes with no recent data, so other builds go first.
+    pub is_idle: bool,
     /// The exits that have rejected the destination although their listed policy might allow it.
     pub rejected_exits: Vec<Identity>,
     /// Reports from before this time do not prove that the far end is absent now.
@@ -86,6 +88,7 @@ impl Requirement {
             destination: None,
             previous_route: None,
             is_bulk: false,
+            is_idle: false,
             rejected_exits: Vec::new(),
             start_time: Instant::now(),
         }

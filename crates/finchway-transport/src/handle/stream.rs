@@ -19,8 +19,8 @@ pub enum StreamEvent {
     OpenFailed(ResetReason),
     /// The circuit is gone, or the attachment was not possible. Attach the stream again within the
     /// resume window. If `is_pinned`, it has opened or sent data, and only a circuit to the same
-    /// far end will do.
-    Detached { is_pinned: bool },
+    /// far end will do. If `is_idle`, it has carried no data for a while.
+    Detached { is_pinned: bool, is_idle: bool },
     /// The stream has kept its circuit in the bulk class for half a second. Sent at most once
     /// per attachment.
     SustainedBulk,

@@ -35,6 +35,9 @@ const SUSTAINED_BULK_DURATION: Duration = Duration::from_millis(350);
 /// A gap of this length between bulk cells starts the count again.
 const BULK_GAP: Duration = Duration::from_millis(500);
 
+/// Well above the time in which a failed circuit carries nothing before its teardown.
+const IDLE_DURATION: Duration = Duration::from_secs(10);
+
 pub(crate) struct ClientEnd {
     /// Replaced with each new far end, so that an earlier one cannot take the stream over.
     pub(super) token: StreamToken,
@@ -42,6 +45,8 @@ pub(crate) struct ClientEnd {
     /// Present until the stream first opens.
     request: Option<(Target, Vec<u8>)>,
     first_sent_at: Option<Instant>,
+    /// When data was last sent or received, or else when the stream was created.
+    last_data_at: Instant,
     is_awaiting_confirmation: bool,
     events: mpsc::UnboundedSender<(u32, StreamEvent)>,
     attach_count: u32,
@@ -68,6 +73,7 @@ impl ClientEnd {
             far_end: None,
             request: Some((target, success_reply)),
             first_sent_at: None,
+            last_data_at: Instant::now(),
             is_awaiting_confirmation: false,
             events,
             attach_count: 0,
@@ -84,9 +90,10 @@ impl ClientEnd {
         let _ = self.events.send((self.attach_count, event));
     }
 
-    pub(super) fn report_detached(&self) {
+    pub(super) fn report_detached(&self, now: Instant) {
         self.send_event(StreamEvent::Detached {
             is_pinned: self.is_pinned(),
+            is_idle: now - self.last_data_at >= IDLE_DURATION,
         });
     }
 
@@ -111,6 +118,7 @@ impl ClientEnd {
         &mut self,
         message: &StreamMessage<'_>,
         demand: Demand,
+        now: Instant,
     ) -> Result<(), ProtocolError> {
         match (message, self.is_awaiting_confirmation) {
             (StreamMessage::Reset(_), _) => {}
@@ -118,8 +126,9 @@ impl ClientEnd {
             (StreamMessage::Opened(_), false) | (_, true) => {
                 return Err(ProtocolError::Unexpected("this stream message"));
             }
-            (StreamMessage::Data(data), _) if demand != Demand::Low => {
-                self.bulk.new_bytes += data.len()
+            (StreamMessage::Data(data), _) => {
+                self.last_data_at = now;
+                self.bulk.new_bytes += usize::from(demand != Demand::Low) * data.len();
             }
             _ => {}
         }
@@ -128,6 +137,9 @@ impl ClientEnd {
 
     pub(super) fn record_sent(&mut self, byte_count: usize, is_bulk: bool, now: Instant) {
         self.first_sent_at.get_or_insert(now);
+        if byte_count > 0 {
+            self.last_data_at = now;
+        }
         self.bulk.new_bytes += usize::from(is_bulk) * byte_count;
     }
 
@@ -226,7 +238,7 @@ impl Worker {
                 && multiplexer.next_stream_id < u32::MAX
                 && (multiplexer.far_end == client.far_end || !client.is_pinned())
         }) else {
-            return client.report_detached();
+            return client.report_detached(self.now);
         };
 
         if client.far_end == multiplexer.far_end {

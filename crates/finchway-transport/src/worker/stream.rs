@@ -195,7 +195,7 @@ impl Worker {
             let stream = &mut self.streams[key];
             stream.record_change(&mut self.history, StreamChange::Detached);
             match &mut stream.side {
-                Side::Client(client) => client.report_detached(),
+                Side::Client(client) => client.report_detached(self.now),
                 Side::Far(far_end) => far_end.lost_circuit_permit.clone_from(&permit),
             }
         }
@@ -209,7 +209,7 @@ impl Worker {
     ) -> Result<(), ProtocolError> {
         let stream = &mut *self.streams[key];
         match &mut stream.side {
-            Side::Client(client) => client.check_message(&message, demand)?,
+            Side::Client(client) => client.check_message(&message, demand, self.now)?,
             Side::Far(far_end) => far_end.record_message(&message),
         }
         match message {

@@ -229,7 +229,10 @@ async fn restarted_exit_resets_a_resumed_stream() {
     stream.attach_to(&network.build_circuit().await);
     assert_eq!(
         stream.receive_event().await,
-        StreamEvent::Detached { is_pinned: true }
+        StreamEvent::Detached {
+            is_pinned: true,
+            is_idle: false
+        }
     );
 
     network.relays[2] = Relay::start_with_key(&settings, &key).await;
