@@ -31,7 +31,7 @@ pub use self::{
     circuit::{Peer, add_link},
     connection::{bind_listeners, remove_covered_addresses, start_accepting},
     stream::{connect_destination, open_stream},
-    tls_pacer::charge_tls_handshake,
+    tls_pacer::charge_outgoing_handshake,
 };
 use crate::{
     AdmissionStatus, DaemonError,

@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use super::{link_table::NextHop, state::RelayState};
 use crate::{
     admission::{Holder, Lease},
-    server::{Peer, add_link, charge_tls_handshake},
+    server::{Peer, add_link, charge_outgoing_handshake},
 };
 
 /// Covers the TCP and TLS handshakes with two lost SYNs.
@@ -84,7 +84,7 @@ impl RelayState {
             NextHop::Endpoint(identity, _) => (identity, admission.admit_destination(circuit)),
         };
         let descriptor = descriptor.ok_or(ExtendFailure::Unreachable)?;
-        charge_tls_handshake(self.server.data_path.get_uplink());
+        charge_outgoing_handshake(self.server.data_path.get_uplink());
         let connect = self.connector.connect(address, identity, Service::Link);
         let stream = timeout(CONNECT_TIMEOUT, connect)
             .await

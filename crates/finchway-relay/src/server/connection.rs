@@ -26,9 +26,9 @@ use tokio::{
 };
 
 use super::{
-    Hop, Server, charge_tls_handshake,
+    Hop, Server,
     tls_backlog::TlsBacklog,
-    tls_pacer::{TlsPacer, charge_refused_connection},
+    tls_pacer::{TlsPacer, charge_incoming_handshake, charge_refused_connection},
 };
 use crate::{DaemonError, admission::Holder};
 
@@ -122,7 +122,7 @@ impl Handshaker {
         socket: TcpStream,
         address: Holder,
     ) -> io::Result<Accepted> {
-        wait_for_client_hello(&socket).await?;
+        let client_hello_bytes = wait_for_client_hello(&socket).await?;
         let uplink = server.data_path.get_uplink();
         let holder = server.admission.get_holder(address);
         if let Some(capacity) = uplink.get_capacity()
@@ -134,7 +134,7 @@ impl Handshaker {
             return Err(ErrorKind::ConnectionRefused.into());
         }
         let slot = self.backlog.lock().await.reserve_slot().await;
-        charge_tls_handshake(uplink);
+        charge_incoming_handshake(uplink, client_hello_bytes);
         // Boxed, so that a connection has no memory for TLS until it has a slot.
         let result = slot
             .run_handshake(Box::pin(self.acceptor.accept(socket)))
@@ -144,7 +144,8 @@ impl Handshaker {
 }
 
 /// Waits until the kernel holds the first TLS record, so that a silent peer takes no backlog slot.
-async fn wait_for_client_hello(socket: &TcpStream) -> io::Result<()> {
+/// Returns the length of that record.
+async fn wait_for_client_hello(socket: &TcpStream) -> io::Result<usize> {
     const HANDSHAKE_RECORD_TYPE: u8 = 22;
 
     let check_record = || {
@@ -153,10 +154,11 @@ async fn wait_for_client_hello(socket: &TcpStream) -> io::Result<()> {
         let [HANDSHAKE_RECORD_TYPE, _, _, length @ ..] = header else {
             return Err(ErrorKind::InvalidData.into());
         };
-        if ioctl_fionread(socket)? < header.len() as u64 + u64::from(u16::from_be_bytes(length)) {
+        let record_bytes = header.len() + usize::from(u16::from_be_bytes(length));
+        if ioctl_fionread(socket)? < record_bytes as u64 {
             return Err(ErrorKind::WouldBlock.into());
         }
-        Ok(())
+        Ok(record_bytes)
     };
     while !socket.ready(Interest::READABLE).await?.is_read_closed() {
         match socket.try_io(Interest::READABLE, check_record) {

@@ -12,6 +12,9 @@ use crate::admission::{Holder, Pool};
 /// What either side sends for one connection, with packet headers. Most is the ML-KEM key share.
 const HANDSHAKE_WIRE_BYTES: usize = 2000;
 
+/// By how much the packets of the accepting side exceed the ClientHello, whose key share they match.
+const REPLY_EXCESS_BYTES: usize = 600;
+
 /// The SYN-ACK, the ACK of the ClientHello, the alert and the RST.
 const REFUSAL_WIRE_BYTES: usize = 280;
 
@@ -67,9 +70,15 @@ impl TlsPacer {
     }
 }
 
-/// Makes the data path leave room for a handshake that starts now, in either direction.
-pub fn charge_tls_handshake(uplink: &Uplink) {
+/// Makes the data path leave room for a handshake that this node starts now.
+pub fn charge_outgoing_handshake(uplink: &Uplink) {
     uplink.charge_external_bytes(HANDSHAKE_WIRE_BYTES, Instant::now().into_std());
+}
+
+/// A charge above the real size would raise the uplink estimate, so it follows the ClientHello.
+pub fn charge_incoming_handshake(uplink: &Uplink, client_hello_bytes: usize) {
+    let byte_count = (client_hello_bytes + REPLY_EXCESS_BYTES).min(HANDSHAKE_WIRE_BYTES);
+    uplink.charge_external_bytes(byte_count, Instant::now().into_std());
 }
 
 pub fn charge_refused_connection(uplink: &Uplink) {
