@@ -33,6 +33,9 @@ while open circuits want the CPU: beside 45 Mbit/s the rate was 9,000-12,000 a s
 flood's p99 fell from 5.2 to 2.6 ms. A nice value would also lose against every other program on the host, even without
 a backlog.
 
+Yielding has that flaw too, as we saw only later: beside nine busy threads, a burst's median admission time rose from
+12-62 to 227 ms. The thread now yields only while over 1,000 requests wait (fe7ced0), which restored 10-55 ms.
+
 Short slices (442c35e) need `unsafe` and Linux 6.12. We expected them to help beside nine busy threads
 (`cpu-contention`), but the p99 was 5.9-24.7 ms with them and 5.8-15.0 without.
 
@@ -43,12 +46,29 @@ bytes decide the class, and those were not. Above 40 kB/s, or after a burst of 2
 teardowns took turns with downloads. In a sample of writes that had waited over 6 ms, 14 of 16 were of that class. The fix
 (fd14aa5) reduced such writes from 72 to 39 and from 253 to 169 in the two floods; the rest waited for the CPU.
 
+That share is per link, and every flood had eight links. With 100 links and 10,000 requests a second (`many-links`), one
+packet for each refusal filled a 10 Mbit/s uplink. Each link had less recent traffic than a typing session, and ranked
+ahead of it. Answers to circuit requests now also have a common share (501be54):
+
+| `many-links` | Typing p99, ms | Refusal p99, ms |
+|---|--:|--:|
+| Before fd14aa5 | 1,588 | 30 |
+| With it | 3,411 | 19 |
+| **Beyond a quarter of the uplink, answers rank with the floor** | 3-5 | 51 |
+
+Open circuits come first. At a third of that request rate, still 50 times the circuits that fit, refusals take 0.7 ms. A
+common share for all control frames would be simpler, but a flood would then delay other links' heartbeats and credit.
+
 ## The uplink's FIFO
 
 In `fault-full-exit.toml` the slow refusals that we traced spent at most 0.2 ms in the daemon. Every one fell into one of two episodes in the
 exit's FIFO: the estimator's first large pulses (10-25 ms), and the instant at which 190 downloads start (21-46 ms). Most
 of the run's refusals happen just then, so a quarter of a second decides the p99. No packet can pass that FIFO, so only the
 [estimator](uplink-estimator.md) and the [destination windows](destination-windows.md) can shorten it.
+
+Since d057be3 the pacer repays its ACKs, and the second episode takes 11-27 ms. The first remains. Comparing the interface's
+counter with the pacer's showed no uncharged traffic, but a pulse at four times an estimate of 17-21 Mbit/s, which queued 25-29 ms.
+The p99 was 12 to 60 ms in twelve runs, most of them shortened, and 100 ms in another that we did not trace.
 
 A full relay could tell its neighbours to refuse in its name. We did not build that: it adds state to every link, and the
 first refusals of a burst would be as slow as before.
@@ -69,5 +89,8 @@ connections a second, for 3 s, at a saturated 10 Mbit/s guard:
 | **And refused beyond a second of backlog** (bad5c25) | 48, 49 | 0 | A third served within 1.1 s, the rest refused at once |
 
 We chose refusal, because the initiator can use another relay. Without a known capacity, handshakes are charged but not
-paced: at the starting estimate a restarted gigabit relay would need 30 s for 3,000 links. In one run the guard had not yet
-confirmed its capacity, and the added p99 was 2,434 ms.
+paced: at the starting estimate a restarted gigabit relay would need 30 s for 3,000 links. In two of six runs the guard
+paced nothing, so it cannot have confirmed its capacity yet, and the added p99 was 2.4 and 2.6 s. That case is open.
+
+A fixed charge of 2,000 bytes was wrong for peers without ML-KEM, and raised the estimate of a 10 Mbit/s link to 14.3. The
+charge now follows the ClientHello's size (b5b8553). That gave 11.5, because the test's ClientHello is padded.

@@ -43,9 +43,24 @@ A test that the uplink passes took 20 to 170 ms (1.1 s once), and 14 to 115 kB a
 1.2 to 4.4 s at the full rate: 1 to 5 MB on home links, 414 MB at 1 Gbit/s with 25,000 idle circuits. The capacities were
 within 5% of the shaped rates. A CPU-bound relay with 250,000 circuits ran into the 5 s timeout twice, and recorded no capacity.
 
+## Overshoot
+
+Circuits that arrive during a test are admitted. The table's version (811cf41) stopped at twice the required rate, so a
+10 Mbit/s link passed the first test, and began the second only near its limit of 348.
+
+| Variant, 1,000 opens in 8 s | Admitted |
+|---|--:|
+| Twice the required rate | 446, 487, 556 |
+| The same, starting 0.5 s late | 354 |
+| **Three times** (659598b) | 341, 363 |
+
+The late start was meant to keep the test's pulses away from the refusals of a burst, and did not change their delay. It
+helped here only because the required rate had grown meanwhile.
+
 ## Still open
 
-Circuits that arrive during the test are admitted, so a fast burst overshoots: 556 against a limit of 348. Refusing by the
-provisional estimate would bound that, but would also refuse a mass resume at a fast relay whose links are still opening.
-Testing to four times the required rate instead of twice would measure home links earlier, for twice the padding on
-every other relay. We built neither.
+- A burst that is over before the test ends is admitted whole. Refusing by the provisional estimate would bound that, but
+  would also refuse a mass resume at a fast relay whose links are still opening.
+- On a network of several hundred relays the test gained nothing, in one run each. On overloaded machines the longest write
+  wait was 2.3 s against 1.5. At normal load, exits that now knew their capacity refused circuits as bulk traffic started,
+  which raised the refusal p99 from 12 to 37 ms. We kept it, because without it P4 fails in every run above the limit.
