@@ -3,7 +3,7 @@
 //! Cells that arrive together are stored, scheduled and passed between workers together, so a
 //! download costs one allocation and one scheduler update per batch. See `journal/cell-buffers.md`.
 
-use std::{cell::RefCell, collections::VecDeque, time::Instant};
+use std::{collections::VecDeque, time::Instant};
 
 use finchway_protocol::{ProtocolError, cell::CellSize};
 
@@ -11,47 +11,6 @@ use crate::prefetch::prefetch_value;
 
 /// Bounds the memory of cells that have left, which is released with the last cell of their batch.
 pub(super) const MAX_BATCH_CELL_COUNT: usize = 4;
-
-const FULL_BATCH_BYTES: usize = MAX_BATCH_CELL_COUNT * CellSize::Large.to_bytes();
-const MAX_POOLED_BUFFER_COUNT: usize = 64;
-
-/// One in this many buffers is freed, so that none pins a page of a past burst for ever.
-const POOL_BYPASS_INTERVAL: usize = 16;
-
-thread_local! {
-    static POOL: RefCell<BufferPool> = RefCell::default();
-}
-
-/// Buffers of full batches, the most recently used last.
-#[derive(Default)]
-struct BufferPool {
-    buffers: Vec<Box<[u8]>>,
-    release_count: usize,
-}
-
-impl BufferPool {
-    fn copy_cells(&mut self, cells: &[&[u8]]) -> Box<[u8]> {
-        let cell_bytes = cells[0].len();
-        let fits = |buffer: &mut Box<[u8]>| buffer.len() == cells.len() * cell_bytes;
-        let Some(mut buffer) = self.buffers.pop_if(fits) else {
-            return cells.concat().into();
-        };
-        for (output, cell) in buffer.chunks_exact_mut(cell_bytes).zip(cells) {
-            output.copy_from_slice(cell);
-        }
-        buffer
-    }
-
-    fn release_buffer(&mut self, buffer: Box<[u8]>) {
-        self.release_count += 1;
-        if buffer.len() == FULL_BATCH_BYTES
-            && self.buffers.len() < MAX_POOLED_BUFFER_COUNT
-            && !self.release_count.is_multiple_of(POOL_BYPASS_INTERVAL)
-        {
-            self.buffers.push(buffer);
-        }
-    }
-}
 
 /// Consecutive cells of one circuit and one size.
 pub(crate) struct CellBatch {
@@ -71,7 +30,7 @@ impl CellBatch {
     ) -> Result<Self, ProtocolError> {
         Ok(Self {
             cell_size: CellSize::from_bytes(cells[0].len())?,
-            bytes: POOL.with_borrow_mut(|pool| pool.copy_cells(cells)),
+            bytes: cells.concat().into(),
             arrived_at: now,
             is_forwarded,
         })
@@ -111,8 +70,7 @@ impl CellQueue {
     pub fn remove_cell(&mut self) {
         self.offset += self.peek_cell().map_or(0, |(cell, _)| cell.len());
         let is_consumed = |batch: &mut CellBatch| batch.bytes.len() == self.offset;
-        if let Some(batch) = self.batches.pop_front_if(is_consumed) {
-            POOL.with_borrow_mut(|pool| pool.release_buffer(batch.bytes));
+        if self.batches.pop_front_if(is_consumed).is_some() {
             self.batch_bytes -= std::mem::take(&mut self.offset);
         }
         if let Some((next_cell, _)) = self.peek_cell() {
