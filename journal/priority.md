@@ -98,3 +98,37 @@ lets one page have all of it for 2 s. One 15 s run each, on 50 Mbit/s relays:
 The time bound was a wrong guess: at 50 Mbit/s, 150 ms covers a whole 900 kB fetch. The churn's own goodput stayed at 30 Mbit/s,
 and loaded fetches of 1 and 5 MiB at 0.40 and 1.29 s. Beside 200 churning users, long downloads still get only a quarter of an equal
 share.
+
+## A download that stayed interactive
+
+A trace of `false-teardown` (2 Mbit/s relays) showed two exits sending 37 and 40% of their download bytes unmarked. Once such a
+download had lost its mark, it was served at exactly the low rate, and TCP matched its arrivals to that. Arrivals count payload and
+service counts cells, which are 3% larger, so the arrival bucket never overflowed again. An origin now also marks a flow whose queue
+outlasts its service allowance (`b587cbd`). One 15 s run each afterwards: `typing-1000` added 10 ms, `typing-churn` 9, `shared-circuit` 8.
+
+## Delays that were not the scheduler's
+
+We logged every write of every circuit at each hop, with its wait and its socket's TCP state.
+
+| Miss | Typing's wait in the scheduler | Cause |
+|---|---|---|
+| `typing-burst`: 24 to 47 ms in six runs | 0 to 1 ms | In both runs over 30 ms, one estimator pulse left 22 to 26 ms in the guard's FIFO, which a round trip crosses twice |
+| `unread-circuits`: p99 of 27 and 32 ms | At most 6 ms | The benchmark accepted 1,000 connections on the thread that also typed and echoed. With that server on another thread: 9.3 and 9.6 ms |
+
+Counting the first 64 KiB of short transfers against their share changed little, and was dropped: the long downloads of
+`typing-churn` got 1.02 Mbit/s instead of 0.95.
+
+## A client with several guards
+
+No scheduler sees all circuits of such a client, and TCP divides its downlink by link. `client-downlink` with three guards and eight
+downloads, six 15 s runs each:
+
+| | Jain index | Added p99, ms |
+|---|---|---|
+| A random guard for each circuit | 0.59 to 1.00, median 0.80 | 9 to 35 |
+| **Guards in rotation** (`70bf43f`) | 0.80 to 0.98, median 0.89 | 13 to 48 |
+| The same, and up to 8 ms more target delay for a small in-flight cap, so that links converge | 0.83 to 0.99, median 0.94 | 4 to 15, and 483 once |
+
+The target of 0.95 is still missed. Rotation cannot know which circuits will be bulk, so splits of 4, 3 and 1 remain. The client could
+equalize circuits with credit, but each needs about 8 kB in flight, a quarter of the initial window. That takes a controller of its
+own for a configuration that is not the default, and we did not build it.

@@ -45,8 +45,4 @@ that had not yet read a 150 kB response got 29 kB and a reset when the exit was 
 acknowledged all of it. The client now delivers everything that it holds before any reset, however long the application
 takes. The one exception is an application that is blocked in a write and does not read; it would hang for ever.
 
-## Open: latency after a resume got worse
-
-At `6417650`, `fault-random` added over 50 ms at p99 in 3 of 14 seeds, and at most 96 ms. With the downlink budget and the pulse
-estimator it does so in 7 of 11, and up to 713 ms. In the three traced runs, resumed streams were draining their own backlog. We
-have not bisected it. Both runs that had enough CPU before the new estimator also missed, at 62 and 91 ms.
+[Latency after a fault](latency-after-faults.md) covers the backlog that a resumed stream brings with it.
