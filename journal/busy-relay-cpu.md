@@ -80,7 +80,9 @@ Alternating runs, three each. `588cb62` includes a pacer change that was reverte
 
 Both values of 95 come from one round, in which the vCPUs waited 155 s in total for the host.
 
-## Open
+## Open at `588cb62`
+
+[cell-buffers.md](cell-buffers.md) and [mass-close.md](mass-close.md) continue from here.
 
 - `cpu-bound` has gained nothing. Against `6417650` the middle is level, and the exit fell from 3.04-3.22
   to 2.65-2.69. We did not isolate the cause; the suspects are the removal of the cell pool, the chunked

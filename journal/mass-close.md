@@ -39,5 +39,8 @@ teardown that followed them. Now they were all forwarded, and reading them took 
 That is a real limit, though not one of teardowns: cells on 20,000 cold circuits at one instant cost 8 µs each,
 and links are read in arrival order. They are also 80 ms of the uplink.
 
+At an exit we closed 15,000 idle circuits at once, and 2 s later 2,000 downloads with their sockets. The slowest exchanges
+took 118 and 105 ms, in one run whose delay line was late.
+
 Not built: delaying every `Destroy` toward the exit. It would save 200 writes a second on a busy middle, but it
 would spend the margin of the 5 s teardown promise on every circuit.
