@@ -98,14 +98,46 @@ The model at `c50e2e7` with one rule removed, summed over four seeds.
 The model has no TCP, credit or bursts, and missed most rows of "What broke it". The four rules without a clear effect in
 it were not removed one by one in real runs.
 
+## Later changes
+
+[The cold start](cold-start.md) and [what a probe measures](probes.md) have their own entries. These came with them
+(`d057be3`), and the estimator grew again.
+
+| Symptom | Cause | Change | Gain |
+|---|---|---|---|
+| A varying foreign delay lowered the rate | A drain measured its own reduction, and kept the last value | It ends near the highest value | 83% use instead of 74% (model). With two busy loops: 34.7 against 33.8 Mbit/s, so no real gain |
+| An exit stayed near 3 Mbit/s for 18 s after competing | Layer 2 was off, but its gradual release kept counting writes as debt | The cap restarts from the bytes in flight | Not seen again |
+| Each test for the other sender cost 1.5 s of every 9.5, at two relays | The drain waited for its timeout | It ends once twice the queue has been withheld | 0.4 s; `greedy-flow` 21.6 and 21.7 Mbit/s instead of 19.0 |
+| 22 to 26 ms stood in the FIFO after a large pulse | The next pulse began before the deficit had ended | A large pulse repays its queue, and a long queue ends the series | Not measured alone |
+| A second sender's share | | Decay of 0.8% for each pulse instead of 0.5% | 5 missed bounds of 120 instead of 16 (model), for 0.2% of use |
+
+`greedy-flow-first` now competes within about 3 s, and then depends on TCP. With CUBIC on both sides, our window stayed at
+200 to 280 segments in one run and near 100 in another, which had lost a packet early. Restarting CUBIC after each loss
+should grow the window by 5% a round trip, but without a capacity nothing would stop it from starving the owner's flow. We
+did not build that.
+
+### Shapers with a large burst
+
+A pulse that fits the shaper's tokens proves a rate that the link does not have, so the estimate overshoots every 2 s.
+With 32 kB at 10 Mbit/s, each FIFO's p99 is 13 to 29 ms, before these changes and after. Over three hops, added p99 was 40
+to 52 ms before and 43 to 70 ms after. From 1 s after a pause it is worse now: 61 to 205 ms against 34 to 43. Both builds
+overshoot to twice the link rate then; we did not find why the new one does so later. None of these helped:
+
+| Idea | Result |
+|---|---|
+| Allow for a burst of 4,000 bytes instead of 1,000 | Queue 6 ms instead of 10, but 91% use on links without a burst (model) |
+| No pulse while a queue is visible | Queue 9 ms, but many senders 23 ms instead of 13 (model) |
+| The longest interval after two drains that agree | No gain (model) |
+| At most 12% more for each pulse above a recent capacity | 62 and 69 ms, and 87 and 59 after the pause. It missed bounds under jitter in the model |
+
+Measuring the burst, and adding it to a pulse's height, remains untried.
+
 ## Still open
 
-- When 55,000 streams opened in a second, 5 to 8 of 6,500 relays had write waits of over 1 s, up to 7.9 s. They were fast
-  relays that stayed at 2-4.6 Mbit/s. The longest wait was 1.0 s at `ebb2dc1`, so the decay of an unused estimate and the
-  denser single-segment probes are the suspects. A minimum rate for each waiting flow (`5729218`) was reverted (`23bd376`).
 - On a host whose timers are 3 ms or more late, `saturated-path` misses its latency and goodput targets, as it did before.
-- `greedy-flow-first` usually misses 35%, and `relay-downlink` is worse than before and close to its bound.
-- One of five `route-change` runs had a bulk gap of 1.18 s without a write wait. We did not trace it.
-- With other seeds than the committed one, the model misses 7 bounds in ten runs: cold starts under heavy ordered jitter,
-  and a second sender's early share.
-- Untested: fq_codel, shapers with a large burst, and real paths.
+- `greedy-flow-first` gave 9.5 to 21.1 Mbit/s in eleven runs, of which three met 35%. Chat waits up to 1.2 s during its
+  first drains.
+- Over ten seeds the model misses 14 of 2,440 bounds: a second sender's early share (6, at least 0.399 against 0.41), cold
+  starts under foreign delay (4), the 200 ms path under 30 ms of ordered jitter (3), and ten senders (1).
+- Many senders on one link can take their common queue for a longer route. Their mean p99 rose from 10 to 16 ms (model).
+- Untested: fq_codel, which this kernel lacks, and real paths.
