@@ -40,8 +40,8 @@ includes the bytes that the host holds back in all probed sockets.
 | The held bytes instead | 184, with five periods missed |
 | Both | 37 |
 
-A later run, on cores shared with another measurement, had 84 and 85 ms for 14 kB bursts after two pauses, and 103 ms in
-a period that was invalid for lateness.
+A later run, on cores shared with another measurement, had 84 and 85 ms for the first 14 kB burst after two pauses
+(finding 14), and 103 ms in a period that was invalid for lateness.
 
 ## Destinations (finding 21)
 
@@ -51,7 +51,7 @@ hid the links' queue. A short RTT alone does not identify them, because behind a
 So a destination under 1 ms is exempt from the pacer, unless its RTT is raised in most writes made while the links see a
 queue. Our first rule paced all of them for a minute after one such write. It failed in the scenario with a stopped reader,
 whose delayed ACKs probably triggered it (61 ms). With the majority, added p99 fell from 56 and 28 ms to 15 and 21 ms. An
-exit whose local server does share the bottleneck has 8 ms, against 9 before.
+exit whose local server does share the bottleneck has 8 ms, against 9 before. The run on shared cores gave 63 (invalid) and 44 ms.
 
 No destination carries probes any more, since a socket that connects during a queue has that queue in its `min_rtt`. An exit
 with only uploads times its credit frames instead. One upload still filled 95% of a 50 Mbit/s link.

@@ -101,7 +101,7 @@ it were not removed one by one in real runs.
 ## Later changes
 
 [The cold start](cold-start.md) and [what a probe measures](probes.md) have their own entries. These came with them
-(`d057be3`), and the estimator grew again.
+(`d057be3`), and the estimator grew from 1,045 to about 1,290 lines.
 
 | Symptom | Cause | Change | Gain |
 |---|---|---|---|
@@ -135,7 +135,7 @@ Measuring the burst, and adding it to a pulse's height, remains untried.
 ## Still open
 
 - On a host whose timers are 3 ms or more late, `saturated-path` misses its latency and goodput targets, as it did before.
-- `greedy-flow-first` gave 9.5 to 21.1 Mbit/s in eleven runs, of which three met 35%. Chat waits up to 1.2 s during its
+- `greedy-flow-first` gave 9.5 to 21.1 Mbit/s in ten runs, of which three met 35%. Chat waits up to 1.2 s during its
   first drains.
 - Over ten seeds the model misses 14 of 2,440 bounds: a second sender's early share (6, at least 0.399 against 0.41), cold
   starts under foreign delay (4), the 200 ms path under 30 ms of ordered jitter (3), and ten senders (1).
