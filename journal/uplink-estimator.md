@@ -130,7 +130,20 @@ overshoot to twice the link rate then; we did not find why the new one does so l
 | The longest interval after two drains that agree | No gain (model) |
 | At most 12% more for each pulse above a recent capacity | 62 and 69 ms, and 87 and 59 after the pause. It missed bounds under jitter in the model |
 
-Measuring the burst, and adding it to a pulse's height, remains untried.
+We also tried to learn the burst, in the model only. When two drains returned to the same rate after an overestimate, an
+allowance doubled and was added to each pulse's height; a pulse that queued too much lowered it. Each cell is the FIFO's p99
+in ms, without and with that rule:
+
+| Link, Mbit/s | Burst of 3 kB | 16 kB | 32 kB | 64 kB | 128 kB |
+|---|---|---|---|---|---|
+| 10 | 4 / 4 | 16 / 5 | 20 / 13 | 20 / 14 | 20 / 14 |
+| 20 | 2 / 2 | 6 / 6 | 12 / 10 | 26 / 11 | 26 / 14 |
+| 50 | 3 / 3 | 3 / 3 | 3 / 3 | 10 / 4 | 23 / 17 |
+| 100 | 3 / 3 | 3 / 3 | 2 / 2 | 3 / 3 | 9 / 5 |
+
+So a burst of up to 5 ms is harmless. Above that the rule helps, but it does not settle: the bucket is only partly refilled
+between pulses, so a correct allowance looks too large and is lowered again. It also broke the test of a second sender's
+share, and was not kept. The next attempt should track the bucket's level as well as its size.
 
 ## Still open
 
