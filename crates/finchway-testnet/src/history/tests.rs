@@ -430,8 +430,13 @@ fn teardown_without_a_fault_is_reported() {
 
 #[test]
 fn reset_from_a_killed_peer_may_precede_the_kill_only_by_the_clock_offset() {
-    for (kill_time_ms, is_false_teardown) in [(4050, false), (4150, true)] {
+    for (machine_count, kill_time_ms, is_false_teardown) in
+        [(2, 4050, false), (2, 4150, true), (1, 4050, true)]
+    {
         let mut records = load_records();
+        records
+            .machines
+            .resize_with(machine_count, Default::default);
         for (node, history) in &mut records.histories {
             for channel in &mut history.channels {
                 channel.teardown = channel.teardown.filter(|_| node != "middle0");

@@ -262,7 +262,9 @@ fn is_false_teardown<'a>(topology: &Topology<'a>, end: ChannelEnd<'a>) -> bool {
         .get_opposite_end(end)
         .and_then(|opposite| opposite.record.teardown);
     let latest_fault_time = match (teardown.reason, opposite_teardown) {
-        (TeardownReason::LinkClosed, None) => teardown.time + MAX_CLOCK_OFFSET,
+        (TeardownReason::LinkClosed, None) if topology.has_several_clocks => {
+            teardown.time + MAX_CLOCK_OFFSET
+        }
         _ => teardown.time,
     };
     let mut faults = [end.record.name]

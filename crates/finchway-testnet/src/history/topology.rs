@@ -20,6 +20,7 @@ pub struct Topology<'a> {
     faults_by_node: HashMap<&'a str, Vec<&'a FaultRecord>>,
     faults: &'a [FaultRecord],
     outages: &'a [MachineOutage],
+    pub has_several_clocks: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -66,6 +67,7 @@ impl<'a> Topology<'a> {
             faults_by_node,
             faults: &records.faults,
             outages: &records.outages,
+            has_several_clocks: records.machines.len() > 1,
         }
     }
 
