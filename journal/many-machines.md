@@ -38,7 +38,18 @@ the shortest delay is what it was. The offset moves only in steps of 0.5 ms, bec
 each frame of a burst would reverse the burst. The last row also has a cheaper delay line, which we
 did not measure apart.
 
-We did not build batching: at full size a machine sends each other one about 50 packets a second.
+Several frames in one datagram would gain nothing: at full size a machine sends each other one about 50
+packets a second. Batching the wake-ups does, a little (360 relays on 10 machines, one run each):
+
+| Sender | Wake-ups a second, seven busiest thread kinds | CPU in the opening burst | Tunnel lateness p99 |
+|---|---|---|---|
+| Four threads, woken by each frame | 34,400 | 60% | 1.2 ms |
+| **One thread, every 1 ms** (`4f77bab`) | 22,900 | 53% | 1.5 ms |
+| One thread every 2 ms, and the receiver every 1 ms | 19,100 | 49% | 2.6 ms |
+| Two threads, every 2 ms | 20,900 | 57% | 3.8 ms |
+
+Running the daemons under `nice -n 10` (`3cf3ec4`) lowered the packets that were over 50 ms late before
+the load from 294 to 29 on the median machine, at full size, although that run's period was longer.
 
 No buffer helps a machine whose host withholds its CPUs. One of 180 had 44 to 58% steal time and
 packets that were 1 s late, while the p99 over all machines stayed within its bound. The report

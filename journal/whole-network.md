@@ -22,8 +22,11 @@ latency over each flow's own idle median, for flows that cross a saturated relay
 | 10 × 8 | 360, 3,330 | `fdaf099` | 8 s | 29% | 1.6 ms | 7 / 43 ms | under 0.5 s |
 | 180 × 8 | 6,500, 60,000 | `fdaf099` | 46 s | 42% | 7.3 ms | 7 / 65 ms | 3.8 s |
 | 188 × 8, kist | 6,500, 60,000 | `fdaf099` | 44 s | 42% | 7.2 ms | 523 / 6,422 ms | 21.7 s |
+| 200 × 8 | 6,500, 60,000 | `bee00e8` | 43 s | 33% | 4.0 ms | 6 / 39 ms | 1.44 s |
+| 200 × 8, kist | 6,500, 60,000 | `bee00e8` | 46 s | 34% | 4.2 ms | 498 / 3,904 ms | 19.6 s |
 
 The 500 relays of one machine took 4 GiB and delivered every byte, but its delay line was 284 ms late.
+At `a1b9a4b` the same size took 98% of a machine and streams failed; we did not find out why it was worse.
 The 203 ms came from one guard that served [the directory](directory-format.md) to all bulk clients.
 
 With 5% of the machines killed, 5% paused and 5% cut off, at full size:
@@ -33,6 +36,15 @@ With 5% of the machines killed, 5% paused and 5% cut off, at full size:
 | `f68bf9f` | injected | 28,236, and at least one refused for good | 4.46 s | 133 ms | 58 s |
 | `ebb2dc1`, one machine with 58% steal time | real | 25,796 | 4.54 s | 78 ms | 4.6 s |
 | `fdaf099` | real | 26,632 | 4.47 s | 60 ms | 2.0 s |
+| `d057be3`, invalid | real | | 4.42 s | 4,191 ms | 37 s |
+| `bee00e8` | real | 27,319 | 4.98 s | 34 ms | 0.75 s |
+
+In the invalid run one intact machine went from 45 to over 90% CPU for 20 s, with no more steal time
+than before. Its packets were 3.4 s late, the tunnel lost 0.06%, and 4,387 links were torn down. We
+suspect its host. Flows that avoided it had a loaded p99 of 53 ms.
+
+The 4.98 s is measured from the first silence of a cut, which does not reach all machines at once. We did
+not trace how much of the 0.6 s over a kill that explains.
 
 ## Where the added delay was (P3)
 
@@ -51,7 +63,7 @@ exchange crosses each relay's uplink twice. The old estimator also started at 10
 5 Mbit/s FIFOs when the bulk flows began; at exits the p99 of that phase fell from 144–253 to 46 ms.
 [uplink-estimator.md](uplink-estimator.md) has the redesign.
 
-At full size the tail now belongs to the worst machines. All eight relays with the most slow exchanges
+At `fdaf099` the tail without failures belonged to the worst machines. All eight relays with the most slow exchanges
 ran on the two machines with the latest packets, and flows across no saturated relay have the same p99
 as the others. Leaving out the machines with the most steal time in one run did not help the next,
 because it moves: another machine then had 52%.
@@ -62,31 +74,76 @@ because it moves: another machine then had 52%.
 |---|---|
 | Gaps of seconds, several seconds after the cut of an exit had healed | The server's TCP backs off for as long as the cut lasted. The checker allowed 4 s, which is right only for links, since they die by then |
 | A gap of 4.6 s on a flow without a path | Two flows of one client process had the same source port, toward different proxies, so one lost its faults (`caa2154`) |
-| A teardown after 32 s | The circuit was built after a real cut had healed there, but 1.1 s before the last machine noticed. The table above has the figure under the corrected rule |
+| A teardown after 32 s | The circuit was built after a real cut had healed there, but 1.1 s before the last machine noticed. The first correction (`31a2005`) excused any circuit built 5 s into an outage, even across a killed machine. `af27cf4` requires that a datagram had passed again |
+| Gaps of 1.2 and 2.0 s that began with a partition which did not touch them | We guessed a lost window update. In fact both servers were on machines paused 21 s earlier, and the gaps were the ends of longer ones, cut off where that excuse expired. A pause delays packets, and a round trip of 10 s sets the retransmission timeout to 9/8 of it (`817a373`; inferred, not captured). Worst samples now name their server |
+| Six teardowns "without a fault", each at the time of a kill | All were on one machine whose clock had started late (`e1bd950`) |
 
 The first two probably explain the earlier gaps of 10 to 58 s, whose records we did not examine again.
 
+## The opening burst (P4, P5)
+
+55,000 streams open within a second. At `fdaf099`, up to eight relays of 18 to 96 Mbit/s then kept circuits
+waiting for up to 7.9 s. Jitter on one local relay did not reproduce that. Overloaded machines did: 720
+relays on 20 machines, restricted to 2 cores each, with every delay sample logged.
+
+The estimate had not merely stayed cold. On a 52 Mbit/s relay it fell from 4 to 0.26 Mbit/s in 2 s: other
+machines' late packets started several drains a second, and each took the light traffic for the link rate.
+Even on healthy machines, a tenth of the unsaturated relays below 40 Mbit/s ended at 2 Mbit/s or less.
+[cold-start.md](cold-start.md) has the fix.
+
+| | Before | `d057be3` or its draft | `bee00e8` |
+|---|---|---|---|
+| Overloaded machines: longest wait, relays over 1 s | 3.3 s, at least 12 | 1.5 s, 1 | |
+| Full size: longest wait in the burst | 3.8 and 7.9 s | 0.55 s | 0.76 and 0.89 s |
+
+We also blamed the collapse for the reproduction's 889 false teardowns. They remained after the fix (1,684), and
+five of the 20 receiving machines had over 90% of them. Of the 510 in the run with a process for each client,
+352 involved one starved machine and 83 another. The records now include the tunnel's drops before the load.
+
+## Mass resumes (P3)
+
+With failures, the excess p90 was 19 ms between them and 44 to 48 ms while streams resumed, and the p99 hardly
+depended on the machines. A trace of every cell and write at 360 relays showed no wait in the daemons (p99 0.4 ms) and
+no more pacer debt than usual (p90 3.7 against 3.3 ms). The delay after the write followed the TLS handshakes of
+new links, 7 kB/s on average and in bursts, which the pacer did not see. Its margin at 5 Mbit/s is 15 kB/s.
+
+| 360 relays on 20 × 4 cores, injected failures | Loaded p99 | Across three saturated relays |
+|---|---|---|
+| Before, two runs | 48, 61 ms | 61, 69 ms |
+| Trial: handshakes and all ACKs charged to the pacer | 40 ms | 38 ms |
+| The same, and no overdraft for the floor (dropped) | 40 ms | 38 ms |
+| `bad5c25` and a draft of `d057be3` | 35 ms | 33 ms |
+
+## A link closed under a request
+
+The one false teardown at `fdaf099` was a request from a link's acceptor that crossed the initiator's close of
+that unused link. The relay repeated it on a new link. An acceptor now opens that link at once if the old one has been
+unused for 115 s (`d888a05`). The race remains if the link's last use was a refusal by the initiator.
+
 ## What still misses
 
-**Fast relays in the opening burst (P4, P5).** 55,000 streams open within a second. Five to eight relays
-of 18 to 96 Mbit/s, most with 600 to 1,700 links, then kept circuits waiting for 1.1 to 7.9 s. None had
-ever been saturated, and their estimates were still below 4.6 Mbit/s at the end of the run. The
-machines are at 80% CPU in that second, so late packets probably pass for a queue and stop the growth.
+**The start of the bulk flows (P4, P5).** 4,800 flows start at once on 585 cold 5 Mbit/s relays, and their clients
+build as many spare circuits. One relay in each run had waits of 1.16 and 1.44 s, on dozens of links and on a healthy
+machine, and several more had 0.6 to 0.9 s. At `fdaf099` no wait in that phase reached 1 s, so this is a regression. We have not
+traced it. These counts, and those of refusals below, cover the links between nodes that never had a fault.
+In earlier runs the exits' FIFOs reached 20 to 100 ms in those seconds.
 
-`5729218` let waiting flows overdraw such an estimate, and was reverted (see below). On 4 shared cores,
-with 1,500 clients on one fast guard, five runs had waits of 1.1 to 4.3 s before it and of 1.2 to 3.9 s
-after it. The CPUs were saturated during the burst, so this neither confirms nor refutes the fix.
+**Refusal p99 of 46 and 68 ms (P5),** up from 22 to 26 ms. With [the uplink test](uplink-test.md), full exits know their capacity
+before the load. A run without failures has 11,766 refusals instead of 951, most of them at the worst moment.
 
-**Refusal p99 of 22 to 26 ms (P5).** The median is 1.4 to 2.3 ms. A refusal is timed at the neighbour,
-behind up to two saturated FIFOs with a p99 of 16 ms each. In the run with failures the slowest come in
-the seconds of the mass resumes.
+| Refusals between two saturated relays | Count | p50 / p90 / p99, ms |
+|---|---|---|
+| Around the start of the bulk flows | 7,163 | 2.7 / 28 / 78 |
+| The next 20 s | 328 | 1.0 / 4.7 / 15 |
+| With failures, each 20 s of the load | 846 to 2,087 | 1.3 / 7 / 14 to 21 |
 
-**Two bulk gaps of 1.2 and 2.0 s** began within a second of the partition, on flows that it did not
-touch. The intact machines lost up to 36 packets each in that run, so a lost window update between exit
-and server is the likely cause. A gap of 2.9 s on 50 machines remains unexplained.
+The refusing daemon answers in the loop iteration in which it reads the request. The rest is two FIFOs, in which a pulse
+of the estimator alone queues 7.5 ms at this rate.
 
-**One link closed without a fault** under a circuit request. It had never carried a circuit, so the peer
-had probably just closed it as unused.
+**Goodput.** It fell from 609 to 543 Mbit/s, while that of `kist` rose from 619 to 687. The median relay of the
+saturated subset stayed full, but 145 were under half used, against 93 before and 47 under `kist`. Those had fewer circuits
+than the others, and the typical one refused none. Our untested guess is that clients choose guards and spares from a list
+that still lacks some relays, so that the skew differs with each cold start.
 
 ## Other observations
 
