@@ -301,3 +301,98 @@ guard's pause (finding 14), and 59 ms when stopped readers continued (finding 21
 | 23bd376 | Removes only the test of the reverted commit |
 | b4c8f18, 00f2344 | As strict: the same assertions through the new functions. Neither fix adds a test |
 | Others | Add tests. No existing simulation bound changes |
+
+## Fourth check
+
+A fourth model that had written none of the code kept the 31 scenarios and their limits, and added 13:
+faults and overload with shaped relay downlinks, random faults at 1% loss, faults that end 625 circuits at once,
+1,000 opens on relays that have never been loaded, and 500 TLS connections a second at a 10 Mbit/s guard.
+
+The whole harness ran on a666136, before the last scenario existed, and with another seed on bee00e8. During
+that run, a build and other measurements used half of its twelve cores. So the 33 scenarios with time bounds
+were repeated once, on fourteen cores. A build overlapped about two minutes of the repeat too.
+
+| | a666136 | bee00e8 | Repeat on bee00e8 |
+|---|---|---|---|
+| Checks passed / failed / invalid | 774 / 15 / 13 | 770 / 23 / 23 | 649 / 24 / 6 |
+| Failed in the 31 earlier scenarios | 2 | 11 | 7 |
+| Faults, connections, bytes | 626, 22,167, 10 GB | 608, 23,526, 17 GB | 172, 9,166, 4 GB |
+| P1; no acknowledged byte lost; no repeated request, false end of file, hang or crash | Held | Held | Held |
+| P2: teardown within 5 s | 82 of 82 | 82 of 82 | 82 of 82 |
+| P2: slowest resume after a kill or SIGTERM / a pause or cut | 0.88 / **5.24** s | **2.19 / 5.53** s | 0.74 / 4.68 s |
+| P3 over the whole path: periods over 50 ms, invalid ones included | **21 of 55** | **35 of 56** | **27 of 56** |
+| P4: longest gap | **3.67 s** | **3.62 s** | **3.63 s** |
+| P5: admitted of 1,000 opens at loaded relays / at cold 10 Mbit/s relays | 61-126 / **1,000** | 61-121 / 303 | 61-132 / 332 |
+| Resets across faults, RSS, descriptor overload | Held | Held | Held |
+| The resume window, replies, isolation, guards, authorities, logs | Held | Held | Not run |
+
+These are all failed checks. P3 figures are the worst class's added p99 in ms. Parentheses mark misses that
+are invalid because the generator was late, and an empty cell is a pass.
+
+| Case | a666136 | bee00e8 | Repeat |
+|---|---|---|---|
+| P3, symmetric 10 Mbit/s, nine periods | Four: 89-541 (five: 76-2,073) | 83, 128 (seven: 59-1,025) | Five: 50.2-158 (2,189) |
+| P3, symmetric 4 Mbit/s, 1,000 opens | 63 | (58) | 144 |
+| P4 when those circuits wake | 3.67 s | 3.62 s | 3.63 s |
+| P3, 30 Mbit/s up and 15 down, nine periods | 9,822 (eight: 101-348) | One (eight): several seconds | Eight: 71-654 (2,945) |
+| P4 there, 6 s after the downloads started | 1.77 s | 1.88 s | 2.03 s |
+| Payload there, at least 65% of the bottleneck | The harness's error: it divided by the uplink. Really 70% | 55% | |
+| P3, 30 Mbit/s uplinks, four workers | | Seven: 82-167 (179, 345) | Five: 65-133 (three: 108-227) |
+| P3, 10 Mbit/s uplinks | 67, 77 | 52 (55, 143) | (116) |
+| P3, bottleneck on the relay's host | | (115) | 76, 79 |
+| P3, 1,000 opens at a full exit | | 62 | |
+| Resume among 625 circuits, kill / pause or cut | Passed / 5.24 s | 1.46, 2.19 / 5.37, 5.53 s | |
+| Resume at a full exit after a cut | | 5.19 s | |
+| P4, chat on a circuit with stopped readers | | 1.08 s | |
+| P4, 1,000 circuits wake on cold 50 Mbit/s relays | 1.57 s | 1.09 s | |
+| P5 and P4 on cold 10 Mbit/s relays | 1,000 admitted, 1.61 s | | |
+| TLS handshakes a second; `docs/limits.md` says 250 | Not run | About 290 | About 300 |
+
+Two more P3 misses on bee00e8 were invalid: 55 ms during opens on cold relays, and 77 ms during the TLS connections.
+
+### New findings
+
+| | Finding | State at bee00e8 |
+|---|---|---|
+| 23 | About 120 circuits that a symmetric 4 Mbit/s exit had admitted each got 12 kB at once. The servers' first windows overflowed its downlink FIFO (about 2,000 drops), and first bytes took up to 3.6-4.3 s, probably in the servers' retransmission backoff | Open: P4 is missed in five of five runs. One of them was on 80cac59, so it is no regression |
+| 24 | With downlinks at half the uplink rate, 100 downloads fill the exit's downlink FIFO. Its uplink estimate falls to about 2 Mbit/s, then rises to 39-52 on the 30 Mbit/s link and stays there while the FIFO is full. The estimator probably takes the queue for another sender's. Six seconds after the start, typing still waits 1.3-4.1 s | Open: P3 is missed in every period, and P4 in every run. On 80cac59: 5.2 s, and a gap of 1.63 s. In later periods typing added 49-404 ms in four runs, against 68-154 ms in one on 80cac59 |
+| 25 | In two of those four runs, a stream of 112 kbit/s fell behind at the start and did not catch up: 4-9 s late for 40 s, and 7-27 s late for 110 s. Its twin recovered. Its backlog probably ranks it as bulk, whose share there is close to its own rate | Open |
+| 26 | On three symmetric 10 Mbit/s relays, the downlink FIFOs of guard and exit reach 15-40 kB, and the path misses P3 in most periods. In three of four runs, chat that shared a circuit with a download still added 0.7-2.2 s six seconds after the download started | Open. On 80cac59: 57-201 ms, and 1.0 s for that chat |
+| 27 | Chat resumed behind 600 idle streams | d1e617e resumes active streams first: 0.51 and 4.68 s in the repeat, but missed on the contended cores |
+| 28 | Handshakes without ML-KEM were charged more than they send, which raised a 10 Mbit/s estimate to 14.3 | 11.5 Mbit/s with b5b8553. P3 held in the repeat, at 37 ms |
+
+### Earlier open findings
+
+| Finding | State at bee00e8 |
+|---|---|
+| 8 | Open: 76 and 79 ms in the repeat. The steady periods passed |
+| 9, 17 | Open, and now separated from the commit. The four-worker scenario alone on six cores: 9-23 ms and 83% payload, against 7-28 ms and 84% on 80cac59. Both at once on three cores, 87% busy: 102-179 ms and 52%, against 112-576 ms and 51%. So CPU contention causes these misses, and the generator's lateness does not always show it |
+| 10 | Not seen with shaped uplinks only: 26-43 ms. Open on symmetric links |
+| 13 | Open: chat's round-trip p99 was 160-211 ms, and once 1,110 ms, while a middle's estimate stayed near 5 of 50 Mbit/s for 6 s on contended cores |
+| 14 | Open: bursts added 52 and 76 ms after a pause |
+| 18 | Not seen; the longest gap after a stall was 0.74 s |
+| 20 | P4 is fixed: 0.77-0.91 s in five runs since 659598b. P3 is open: 152-368 ms in the first 10 s. At 10 Mbit/s it was 305-368 ms, above the 121-295 ms on 00f2344. A cold 4 Mbit/s path still admits about 200 circuits instead of about 120, and then adds 55-64 ms |
+| 21 | Fixed: the exit's estimate peaked at 31 Mbit/s in six runs, and added p99 at 38 ms |
+| 22 | Not seen. `docs/failure.md` now states the limit |
+
+Not checked: time bounds under packet loss, IPv6, cubic as the host's default, overload of circuit handshakes, the
+refusal delay, `monthly_quota`, the rate limit on resumes, the keepalive of a half-closed stream, the rotation of
+configured guards, teardowns on over 100 links at once, and most per-peer limits.
+
+### Test changes from 80cac59 to bee00e8
+
+| Commit | Verdict |
+|---|---|
+| af27cf4 | Stricter. It repairs what was noted for 31a2005, and has a test |
+| 97146b8 | The completion rule is as strict: no stream uses a circuit before its acceptance arrives. The second rule excuses more, for a physical reason: a cut of the exit makes its destination connections back off, whether or not their streams are attached. Both have tests on either side of the boundary |
+| 817a373 | Weaker by an eighth of a pause, only for flows whose load generator was on the paused machine. That follows from RFC 6298. The rule was written after a run had failed, and that run's retransmission timeouts were not part of the evidence |
+| e1bd950 | Weaker by 100 ms, only for a closed link whose peer recorded no teardown. Clock offsets justify that between machines, but it also applies on one machine |
+| 95070ed, ce7d52a | The same load and the same timestamps. They remove the benchmark's own delay, so earlier refusal and typing figures are not comparable |
+| 4f77bab, 3cf3ec4 | No bound changes, and lateness is still measured. They lighten the emulation and raise its priority, so earlier distributed runs are not comparable |
+| 93d3ee6 | Weaker: a credit property granted idle credit after any paced step. That was narrowed to a paced last drain, which is the new rule. No test covers the 100 ms limit on a grant's wait |
+| d075a60, 7df5f1b | Slightly weaker: a receive buffer may reach three initial windows instead of exactly two, because it is no longer locked between reads |
+| e50bf0d, cfde050 | The first replaced the measured random seeds, four of which had missed. The second restores them |
+| 9ea7b25 | Adds the mass close that 31efd4d had removed |
+| a89dc5f | New scenarios. `cold-wake` allows 150 ms, since its requests are a surge of low-rate traffic |
+| d057be3, 9d8dcb1 | The probe and memory tests follow new rules, and are as exact. No existing simulation bound changes |
+| Others | Add tests or follow the wire format |
