@@ -379,14 +379,14 @@ Not checked: time bounds under packet loss, IPv6, cubic as the host's default, o
 refusal delay, `monthly_quota`, the rate limit on resumes, the keepalive of a half-closed stream, the rotation of
 configured guards, teardowns on over 100 links at once, and most per-peer limits.
 
-### Test changes from 80cac59 to bee00e8
+### Test changes from 80cac59 to c1298cb
 
 | Commit | Verdict |
 |---|---|
 | af27cf4 | Stricter. It repairs what was noted for 31a2005, and has a test |
 | 97146b8 | The completion rule is as strict: no stream uses a circuit before its acceptance arrives. The second rule excuses more, for a physical reason: a cut of the exit makes its destination connections back off, whether or not their streams are attached. Both have tests on either side of the boundary |
 | 817a373 | Weaker by an eighth of a pause, only for flows whose load generator was on the paused machine. That follows from RFC 6298. The rule was written after a run had failed, and that run's retransmission timeouts were not part of the evidence |
-| e1bd950 | Weaker by 100 ms, only for a closed link whose peer recorded no teardown. Clock offsets justify that between machines, but it also applies on one machine |
+| e1bd950 | Weaker by 100 ms, only for a closed link whose peer recorded no teardown. Clock offsets justify that between machines, and c1298cb restricts it to such runs |
 | 95070ed, ce7d52a | The same load and the same timestamps. They remove the benchmark's own delay, so earlier refusal and typing figures are not comparable |
 | 4f77bab, 3cf3ec4 | No bound changes, and lateness is still measured. They lighten the emulation and raise its priority, so earlier distributed runs are not comparable |
 | 93d3ee6 | Weaker: a credit property granted idle credit after any paced step. That was narrowed to a paced last drain, which is the new rule. No test covers the 100 ms limit on a grant's wait |
