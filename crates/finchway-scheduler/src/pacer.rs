@@ -105,14 +105,9 @@ impl Pacer {
     /// Charges a completed write of `wire_bytes`, including packet headers.
     pub fn charge_write(&self, wire_bytes: usize, now: Instant) {
         let cost_nanos = self.compute_transmission_nanos(wire_bytes);
-        let repay = |deferred_nanos: u64| {
-            (deferred_nanos > 0).then(|| deferred_nanos.saturating_sub(cost_nanos))
-        };
-        let deferred_nanos = self
-            .deferred_nanos
-            .fetch_update(Relaxed, Relaxed, repay)
-            .unwrap_or(0);
-        self.charge(wire_bytes, cost_nanos + deferred_nanos.min(cost_nanos), now);
+        self.charge(wire_bytes, cost_nanos, now);
+        self.idle_at_nanos
+            .fetch_add(self.take_deferred_nanos(cost_nanos), Relaxed);
     }
 
     /// Charges ACKs and retransmissions. The kernel sends them unasked, so their debt is bounded:
@@ -136,8 +131,18 @@ impl Pacer {
         let earliest_nanos = self
             .convert_to_nanos(now)
             .saturating_sub(self.depth_nanos.load(Relaxed));
-        self.idle_at_nanos.fetch_max(earliest_nanos, Relaxed);
+        let idle_since_nanos = self.idle_at_nanos.fetch_max(earliest_nanos, Relaxed);
         self.idle_at_nanos.fetch_add(cost_nanos, Relaxed);
+        // The uplink has used its idle time for the unpaced traffic.
+        self.take_deferred_nanos(earliest_nanos.saturating_sub(idle_since_nanos));
+    }
+
+    /// Removes up to `max_nanos` of the deferred cost, and returns the removed part.
+    fn take_deferred_nanos(&self, max_nanos: u64) -> u64 {
+        let subtract = |nanos: u64| (nanos > 0).then(|| nanos.saturating_sub(max_nanos));
+        self.deferred_nanos
+            .fetch_update(Relaxed, Relaxed, subtract)
+            .map_or(0, |nanos| nanos.min(max_nanos))
     }
 
     /// Unpaced traffic, the floor and interactive writes may overdraw by increasing amounts, so
@@ -227,6 +232,19 @@ mod tests {
             pacer.charge_unpaced_traffic(500, now);
         }
         assert!(pacer.get_charged_bytes().abs_diff(RATE) < RATE / 100);
+    }
+
+    #[test]
+    fn idle_time_pays_for_unpaced_traffic() {
+        let start = Instant::now();
+        let now = start + Duration::from_secs(1);
+        let overdrafts = [0, 1 << 20].map(|unpaced_bytes| {
+            let pacer = Pacer::new(RATE, start);
+            pacer.charge_unpaced_traffic(unpaced_bytes, start);
+            pacer.charge_write(10_000, now);
+            pacer.compute_overdraft_bytes(now)
+        });
+        assert_eq!(overdrafts[0], overdrafts[1]);
     }
 
     #[test]
