@@ -179,13 +179,15 @@ impl UplinkEstimator {
         if self.loss.detect_excess_loss(counters, rtt, now) {
             self.handle_excess_loss(now);
         }
-        if self.is_searching(now) {
+        let is_searching = self.is_searching(now);
+        if is_searching {
             rtt += SEARCH_PULSE_EXTENSION;
         }
         match &mut self.phase {
             Phase::Cruise => self.start_due_pulse(counters, now),
             Phase::Pulse(pulse) if pulse.is_complete(rtt, now) => self.finish_pulse(now),
             Phase::Pulse(pulse) => {
+                pulse.is_urgent = is_searching;
                 pulse.record_progress(counters, self.filter.compute_base_delay(), now);
                 if pulse.is_idle(now) {
                     self.reset_unused_rate();

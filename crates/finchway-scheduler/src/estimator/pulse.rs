@@ -23,6 +23,8 @@ const MAX_INCREASE_PER_EXCESS: f64 = 4.0;
 const BASE_DELAY_CORRECTION: f64 = 1.05;
 /// A measurement of this multiple of the link rate ends the pulse early.
 const CONCLUSIVE_RATIO: f64 = 1.7;
+/// A smaller increase may come from a shaper's burst.
+const MIN_PROVEN_GAIN: f64 = 1.1;
 /// The deficit of a large pulse removes a queue within this multiple of its delay.
 const REPAYMENT_MULTIPLE: f64 = 3.0;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -45,6 +47,8 @@ pub(super) struct Pulse {
     counters: UplinkCounters,
     peaked_at: Option<Instant>,
     is_drained: bool,
+    /// No traffic is bulk, so a deficit delays interactive cells.
+    pub is_urgent: bool,
     measurements: Vec<RateMeasurement>,
 }
 
@@ -80,17 +84,32 @@ impl Pulse {
             counters,
             peaked_at: None,
             is_drained: false,
+            is_urgent: false,
             measurements: Vec::new(),
         }
     }
 
     /// Returns the pacing rate as a share of the link rate.
     pub fn get_gain(&self) -> f64 {
-        match self.peaked_at {
-            None => 1.0 + self.excess,
-            Some(_) if self.is_drained => CRUISE_GAIN,
-            Some(_) => CRUISE_GAIN / (1.0 + self.excess.min(1.0)),
+        if self.peaked_at.is_none() {
+            1.0 + self.excess
+        } else if self.is_urgent
+            && let Some(gain) = self.find_proven_gain()
+        {
+            CRUISE_GAIN * gain
+        } else if self.is_drained {
+            CRUISE_GAIN
+        } else {
+            CRUISE_GAIN / (1.0 + self.excess.min(1.0))
         }
+    }
+
+    /// Returns the share of the link rate that the link has delivered, if that is clearly above 1
+    /// and left no queue. A deficit would then only delay the traffic.
+    fn find_proven_gain(&self) -> Option<f64> {
+        let measurement = self.select_measurement()?;
+        let gain = measurement.min_rate / self.link_rate;
+        (gain > MIN_PROVEN_GAIN && measurement.queue_delay < self.height / 16).then_some(gain)
     }
 
     /// Follows the predicted queue. Under light load it stays empty, and the pulse never peaks.
@@ -199,5 +218,35 @@ impl Pulse {
 
     fn compute_transmission_time(&self, byte_count: u64) -> Duration {
         Duration::from_secs_f64(byte_count as f64 / self.link_rate)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the gain after a pulse that sent 1.2 times the link rate, and met `queue_delay`.
+    fn get_final_gain(queue_delay: Duration) -> f64 {
+        let (start, min_rtt) = (Instant::now(), Duration::from_millis(20));
+        let mut counters = UplinkCounters::default();
+        let mut pulse = Pulse::new(1e6, 1.0, Duration::ZERO, Duration::ZERO, counters, start);
+        pulse.is_urgent = true;
+        let sent_at = start + Duration::from_millis(200);
+        counters.charged_bytes = 240_000;
+        pulse.record_progress(counters, Duration::ZERO, sent_at);
+        let sample = DelaySample {
+            sent_at,
+            counters,
+            queue_delay,
+            min_rtt,
+        };
+        pulse.add_sample(&sample, sent_at + min_rtt + queue_delay);
+        pulse.get_gain()
+    }
+
+    #[test]
+    fn urgent_pulse_has_a_deficit_only_after_a_queue() {
+        assert!(get_final_gain(Duration::ZERO) > 1.1);
+        assert!(get_final_gain(Duration::from_millis(40)) < 0.5);
     }
 }
