@@ -10,9 +10,11 @@ request's index. Figures are from `cargo bench --bench overload` on four vCPUs, 
 Latency peaked at requests 8,192, 16,384 and 32,768 of each link, at up to 35 ms: the requester's vectors doubled
 there. It also shared a thread with the verification of 2 Gbit/s of downloads. With preallocated vectors and a thread of
 its own (95070ed), the *unchanged* daemon had a p99 of 6.0 ms in `handshake-backlog`. So the apparent regression from
-5.9 ms was probably never in the daemon.
+5.9 ms was probably never in the daemon, and figures from before and after that commit are not comparable.
 
 In `cpu-bound` four busy threads share the other three vCPUs, and the requester still waited up to 6.5 ms for one.
+That is not the whole remainder: on bee00e8 the p99 was 6-32 ms, and 17-27 with two more vCPUs. The machine was busier
+then, and the old daemon and benchmark took 13 and 50 ms in alternating runs. We did not trace those runs.
 
 ## The handshake thread
 
@@ -73,6 +75,10 @@ The p99 was 12 to 60 ms in twelve runs, most of them shortened, and 100 ms in an
 A full relay could tell its neighbours to refuse in its name. We did not build that: it adds state to every link, and the
 first refusals of a burst would be as slow as before.
 
+`interactive-load` became slower between 97146b8 and 501be54: during the flood, typing's median went from 2 to 13-23 ms,
+and the refusal p99 from 0.4-4.2 to 3.6-16.5 ms. By calculation, typing, refusals and ACKs need 103% of that uplink. The
+probable cause is that the pacer used to forgive the ACKs. We did not separate it from the common share for answers.
+
 ## TLS handshakes
 
 We believed that uncharged TLS handshakes caused another client's 57-62 ms during a flood of 1,000 opens at 4 Mbit/s. But
@@ -89,8 +95,8 @@ connections a second, for 3 s, at a saturated 10 Mbit/s guard:
 | **And refused beyond a second of backlog** (bad5c25) | 48, 49 | 0 | A third served within 1.1 s, the rest refused at once |
 
 We chose refusal, because the initiator can use another relay. Without a known capacity, handshakes are charged but not
-paced: at the starting estimate a restarted gigabit relay would need 30 s for 3,000 links. In two of six runs the guard
-paced nothing, so it cannot have confirmed its capacity yet, and the added p99 was 2.4 and 2.6 s. That case is open.
+paced: at the starting estimate a restarted gigabit relay would need 30 s for 3,000 links. In three of eight runs the guard
+paced nothing, so it cannot have confirmed its capacity yet, and the added p99 was 2.0-2.6 s. That case is open.
 
 A fixed charge of 2,000 bytes was wrong for peers without ML-KEM, and raised the estimate of a 10 Mbit/s link to 14.3. The
 charge now follows the ClientHello's size (b5b8553). That gave 11.5, because the test's ClientHello is padded.

@@ -59,6 +59,9 @@ helped here only because the required rate had grown meanwhile.
 
 ## Still open
 
+- On bee00e8, on a busy machine, 4 Mbit/s admitted 216 and 232 circuits, with gaps of 0.88 and 0.90 s. 10 Mbit/s admitted
+  351 and 455, with gaps of 1.12 s (late load generator) and 1.13 s, so it still misses P4. The added p99 in the first 10 s was
+  195-387 ms.
 - A burst that is over before the test ends is admitted whole. Refusing by the provisional estimate would bound that, but
   would also refuse a mass resume at a fast relay whose links are still opening.
 - On a network of several hundred relays the test gained nothing, in one run each. On overloaded machines the longest write
