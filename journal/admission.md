@@ -145,11 +145,8 @@ list, keep delisted relays for an hour, and download early after a miss.
 
 ## Still open
 
-- A relay that has never saturated its uplink has no bandwidth limit. It admitted 1,000 circuits on 10 Mbit/s, and
-  when all woke the slowest waited 1.9 s. We considered a self-test with padding once the circuits outgrow the proven
-  rate, and did not build it: one slow peer could make an idle gigabit relay refuse circuits, with no traffic to correct it.
-- The refusal p99 of `handshake-backlog` was 5.9 to 35 ms in seven runs on a busy machine, and over 10 ms in the last four.
-  We did not separate the machine from the code.
+- Later work has its own entries: [a relay that has never saturated its uplink](uplink-test.md), and
+  [where a refusal waits](refusal-latency.md), which also revisits yielding.
 - On a 2 Mbit/s middle, a burst that builds all its circuits at once adds 230-290 ms to another
   client's p99. Their first cells are low-rate traffic too, and only the number of circuits is
   limited, not the rate at which they start.
