@@ -56,6 +56,10 @@ excuses. That explains the two P4 failures that we traced: in 4.1 s the exit rec
 long stall at the exit. We found no way for a receiver to make a server retransmit. `TCP_RTO_MAX_MS` would bound the exit's own side, but Linux
 derives the connection's lifetime from it: with 1 s, an outage of about 15 s aborts it. We did not build that.
 
+**Three faults on one circuit.** In seed 228 the client is paused, 1.6 s later its middle is cut, and the exit is paused 3.66 s after that, just before
+its heartbeat timeout. The endpoint hears when the exit wakes, 5.9 s after the cut. It cannot hear sooner, because a pause of 2.2 s must close no link.
+The checker restarts its clock only for faults within 5 s of the first. We left it that strict, so this seed fails.
+
 **Gaps on lossy paths are TCP's.** In a gap of 0.99 s in `false-teardown`, the guard wrote a cell every 0.1 s to a socket in loss recovery, and the
 client received them all at once. In one of 0.97 s, three hops were in recovery.
 
