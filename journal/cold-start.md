@@ -60,6 +60,17 @@ All but the last ran only in the model, and were not committed.
 | Let one low upper bound take back the previous increase | Worst start 94 instead of 121 ms, mean 28 instead of 30. Not worth a rule |
 | Let the search end any drain that has starved bulk | Drains and searches alternated for 12 s on `greedy-flow-first`. It now does so once |
 
+## A slower idle network flatters the result
+
+The typing scenarios reported a negative added p99 on `bee00e8`. Their idle p99 had risen from 73-75 to 84-97 ms: ten sessions
+offer about 4.7 Mbit/s, and all slow exchanges came 0.2 s after they started.
+
+We first blamed the deferred cost of ACKs, which never expired. That was a bug (`f36bdf9`), but fixing it changed nothing here.
+The first pulse ended with a deficit at half the rate, although no traffic was bulk. Ending the deficit once a probe shows no
+queue (`aea12ac`) removed the spike from 140 to 71-75 ms on new links. After 5 s of silence, as in the full scenarios, most of it
+remains: the idle p99 is 74-96 ms in 18 runs. The deficit still runs for one round trip, which is our next suspect. Applying
+the rule to all pulses broke the model's test of a second sender's share.
+
 ## Slow relays
 
 Finding 20 had four parts.

@@ -133,6 +133,23 @@ server 1 ms away filled it at once: 35 ms in the downlink's FIFO. Predicting the
 enough, because the kernel's round trip includes that FIFO and ours is the minimum. A buffer with ten segments of room is now
 locked at any read rate. `symmetric-slow-exit` went from 82-84 to 56-66 ms, and 7,365 overflows in four runs caused no drop.
 
+## A rare stall remains
+
+On `bee00e8`, one download stalled for 2.9 s in random scenario 909, and one for 3.3 s in `fault-random`. We suspected the
+new lock rule, which no longer waits six round trips after a resize. We restored that wait and ran both builds side by side:
+
+| | Runs | Runs with a dropped segment | Gaps over 1 s |
+|---|--:|--:|--:|
+| Without the wait | 136 | 4 | 0 |
+| With it | 136 | 6 | 0 |
+
+So that guess was wrong, and the wait stays out. The remaining lock is the instant in which the timer resizes a buffer.
+
+`fault-full-exit` is the best reproduction, since its downloads slow down twentyfold at once. One of them stalled for 4.8 to
+6.4 s in 3 of 28 runs of `bee00e8` and `aea12ac`, and in none of 12 of `80cac59`, which is too few to call it a regression. In
+the run that we kept, the download then took 16 times the share of the others, as a new transfer would. So the exit had
+no data for it, which fits a server in retransmission backoff. Untried: resizing only a buffer with nothing in flight.
+
 ## The same drop at the application
 
 The promise check saw a reader get nothing for 25.8 s after a 35 s stop, in one of five runs. The bytes waited in the client's

@@ -166,5 +166,8 @@ The promise check tried three symmetric 10 Mbit/s relays in a line, with 30 down
 there: the path adds 42-81 ms, against 65-73 before and 10-12 with unshaped downlinks. No single FIFO exceeds 33 ms at p99.
 At 50 Mbit/s the same line went from 31-46 to 20-38 ms.
 
+`home-relay` has no downlink queue, so it lost its small grants. Its added p99 fell from 12-18 to 6-16 ms, and its goodput
+from 6.4 to 6.05 Mbit/s. The probable cause is that a slow circuit waits longer for a large grant, and then sends small cells.
+
 Not built: a rate limit that the receiver announces to each sender. Limits whose sum fits the downlink would move the standing
 queues to the senders, and with them the receiver's priority order.
