@@ -12,14 +12,13 @@ pub const UPLINK_DEVICE: &str = "wan";
 pub const DOWNLINK_DEVICE: &str = "lan";
 
 const ETHERNET_FRAME_BYTES: u64 = 1514;
-/// The token bucket's depth. A shallower bucket loses throughput to late kernel timers.
-const BURST_DURATION: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Shaping {
     pub uplink: Option<Bottleneck>,
     pub downlink: Option<Bottleneck>,
     pub impairment: Impairment,
+    burst: Duration,
 }
 
 /// A rate limit behind a drop-tail FIFO.
@@ -42,10 +41,11 @@ pub struct Impairment {
 
 impl Shaping {
     pub fn new(group: &NodeGroup) -> Self {
+        let burst = group.burst.as_duration();
         let create_bottleneck = |rate| Bottleneck {
             rate,
             fifo_bytes: compute_buffer_bytes(rate, group.fifo.as_duration()),
-            burst_bytes: compute_buffer_bytes(rate, BURST_DURATION),
+            burst_bytes: compute_buffer_bytes(rate, burst),
         };
         Self {
             uplink: group.uplink.map(create_bottleneck),
@@ -55,6 +55,7 @@ impl Shaping {
                 jitter: group.jitter.as_duration(),
                 loss_percent: group.loss_percent,
             },
+            burst,
         }
     }
 
@@ -66,7 +67,7 @@ impl Shaping {
             if let (Some(bottleneck), Some(rate)) = pair {
                 bottleneck.rate = rate;
                 bottleneck.burst_bytes =
-                    compute_buffer_bytes(rate, BURST_DURATION).max(bottleneck.burst_bytes);
+                    compute_buffer_bytes(rate, self.burst).max(bottleneck.burst_bytes);
             }
         }
         let impairment = &mut self.impairment;

@@ -21,6 +21,8 @@ pub struct NodeGroup {
     pub downlink: Option<Rate>,
     /// The depth of each shaped direction's drop-tail FIFO, at its initial rate.
     pub fifo: TimeSpan,
+    /// The depth of each shaper's token bucket. Below 1 ms, late kernel timers cost throughput.
+    pub burst: TimeSpan,
     /// Added to every packet that the host sends.
     pub delay: TimeSpan,
     /// The upper bound of a uniformly distributed additional delay. Packets stay in order.
@@ -66,6 +68,7 @@ impl Default for NodeGroup {
             uplink: None,
             downlink: None,
             fifo: TimeSpan(Duration::from_millis(100)),
+            burst: TimeSpan(Duration::from_millis(1)),
             delay: TimeSpan::default(),
             jitter: TimeSpan::default(),
             loss_percent: 0.0,
