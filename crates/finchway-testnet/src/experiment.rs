@@ -143,7 +143,7 @@ impl Experiment {
 
     /// Every machine can derive the key of every node, so they exchange none.
     pub fn derive_identity_key(&self, node_name: &str) -> IdentityKey {
-        IdentityKey::from_seed(&compute_hash(&(self.seed, node_name)))
+        derive_identity_key(self.seed, node_name)
     }
 
     /// Describes what distinguishes this run from others of the same scenario.
@@ -185,6 +185,10 @@ impl Experiment {
         tunnel.cold_start_drop_count = cold_start.0.drop_count + cold_start.1.frames.drop_count;
         Ok((delay_line, tunnel))
     }
+}
+
+pub fn derive_identity_key(seed: u64, node_name: &str) -> IdentityKey {
+    IdentityKey::from_seed(&compute_hash(&(seed, node_name)))
 }
 
 fn compute_hash(value: &impl Serialize) -> [u8; 32] {

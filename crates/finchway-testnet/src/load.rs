@@ -22,6 +22,7 @@ use futures_util::future::join_all;
 use tokio::task::JoinHandle;
 
 use crate::distributed::Barrier;
+use crate::experiment::derive_identity_key;
 use crate::network::{Network, Port};
 use crate::records::WorkloadRecords;
 use crate::scenario::{Scenario, WorkloadKind};
@@ -131,6 +132,11 @@ fn start_flows(
         let mut flow = Flow::new(Arc::clone(recorder), index, source, address, seed);
         flow.client_index = index / sources.len() % flow.source.node.group.clients_per_process;
         flow.endpoint_hostname = destination.node.get_endpoint_hostname();
+        if workload.kind == WorkloadKind::Link {
+            flow.destination = destination.get_socket_address(Port::Relay);
+            flow.relay_identity =
+                Some(derive_identity_key(seed, &destination.node.name).get_identity());
+        }
         flow.peers = flow.source.node.group.peers.and(peers).cloned();
         if has_bare_path && index < MAX_BARE_FLOWS_PER_WORKLOAD {
             let mut bare_flow = flow.clone();
@@ -160,6 +166,9 @@ async fn run_flow(flow: Flow, recorder: &Recorder) -> Result<()> {
     let period = if workload.kind.is_bulk() {
         clock.sleep_until(timeline.warm_up.start).await;
         timeline.get_active_period(workload)
+    } else if workload.kind == WorkloadKind::Link {
+        let period = timeline.get_active_period(workload);
+        period.start..period.end.min(timeline.loaded.end)
     } else if flow.peers.is_some() {
         timeline.idle.start.saturating_sub(PEER_RAMP_DURATION)..timeline.loaded.end
     } else {
@@ -170,17 +179,22 @@ async fn run_flow(flow: Flow, recorder: &Recorder) -> Result<()> {
         match workload.kind {
             WorkloadKind::Interactive => latency::run_interactive_flow(flow, period).await?,
             WorkloadKind::Idle => {
+                let spread = workload.start_spread.unwrap_or_default().as_duration();
+                let open_time = spread * flow.index as u32 / workload.count as u32;
+                clock.sleep_until(open_time).await;
                 latency::run_interactive_flow(flow, period.end..period.end).await?
             }
             WorkloadKind::Fetch => latency::run_fetch_flow(flow, period).await,
+            WorkloadKind::Link => latency::run_link_flow(flow, period).await,
             WorkloadKind::Download => bulk::run_download(flow, period.start).await?,
             WorkloadKind::Upload => bulk::run_upload(flow, period.start).await?,
             WorkloadKind::Churn => bulk::run_churn(flow, period.start).await?,
         }
         Ok(())
     };
+    let is_cancelled_at_stop = workload.stop.is_some() && workload.kind != WorkloadKind::Link;
     tokio::select! {
         result = traffic => result,
-        () = clock.sleep_until(stop_time), if workload.stop.is_some() => Ok(()),
+        () = clock.sleep_until(stop_time), if is_cancelled_at_stop => Ok(()),
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use finchway_protocol::identity::Identity;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use tokio_socks::TargetAddr;
@@ -28,6 +29,8 @@ pub struct Flow {
     pub destination: SocketAddr,
     /// Replaces `destination` in SOCKS requests.
     pub endpoint_hostname: Option<String>,
+    /// The identity of `destination`, for a link flow.
+    pub relay_identity: Option<Identity>,
     pub is_direct: bool,
     /// Present if `source` has emulated peers instead of a client.
     pub peers: Option<Arc<Peers>>,
@@ -60,6 +63,7 @@ impl Flow {
             destination,
             client_index: 0,
             endpoint_hostname: None,
+            relay_identity: None,
             is_direct: recorder.workload.direct,
             peers: None,
             recorder,

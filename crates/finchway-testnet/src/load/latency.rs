@@ -4,9 +4,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
+use finchway_transport::connection_refusal::ConnectionRefusal;
+use finchway_transport::tls::{Connector, Service};
 use futures_util::future::{join_all, try_join_all};
 use tokio::sync::mpsc;
 
+use super::connection::connect_directly;
 use super::flow::{Flow, ScheduledExchange};
 use super::request::Request;
 use super::stream::{Reader, Stream};
@@ -94,6 +97,29 @@ async fn run_fetch(flow: &Flow, exchange: ScheduledExchange, requests: &[Request
     flow.recorder
         .complete_exchange(exchange.index, start_time, first_byte_time);
     Ok(())
+}
+
+/// Starts TLS connections throughout `period`. A refusal completes an exchange, as a handshake does.
+pub async fn run_link_flow(mut flow: Flow, period: Range<Duration>) {
+    let schedule = flow.schedule_exchanges(period);
+    let (flow, clock) = (&flow, flow.recorder.clock);
+    let identity = flow.relay_identity.expect("a link flow has an identity");
+    let open_link = async |exchange: ScheduledExchange| {
+        clock.sleep_until(exchange.time).await;
+        let start_time = clock.now();
+        let socket = connect_directly(&flow.source, flow.destination).await?;
+        let connector = Connector::new(None);
+        let handshake = Box::pin(connector.connect_over(socket, identity, Service::Link));
+        if let Err(error) = handshake.await {
+            error.downcast::<ConnectionRefusal>()?;
+        }
+        flow.recorder
+            .complete_exchange(exchange.index, start_time, clock.now());
+        Ok(())
+    };
+    for result in join_all(schedule.into_iter().map(open_link)).await {
+        flow.recorder.record_result(result);
+    }
 }
 
 /// Receives the whole response, and returns the time at which its first byte arrived.

@@ -157,7 +157,7 @@ fn list_targets(report: &Report) -> BTreeMap<String, Target> {
         .iter()
         .filter(|workload| !workload.direct);
     let promises = relayed_workloads.filter_map(|workload| match workload.kind {
-        WorkloadKind::Fetch | WorkloadKind::Idle => None,
+        WorkloadKind::Fetch | WorkloadKind::Idle | WorkloadKind::Link => None,
         WorkloadKind::Interactive => Some((
             format!("latency.{}.added_p99_ms", workload.name),
             MAX_ADDED_LATENCY_MS,

@@ -267,11 +267,18 @@ fn validate_workload(
         ),
     )?;
     require(
+        workload.kind != WorkloadKind::Link
+            || (workload.direct && destination.group.kind == NodeKind::Relay),
+        "kind",
+        "link requires `direct = true` and a relay in `to`",
+    )?;
+    require(
         workload.kind.is_bulk()
+            || workload.kind == WorkloadKind::Link
             || (workload.start.is_none()
                 && (workload.stop.is_none() || workload.kind == WorkloadKind::Idle)),
         "kind",
-        "only download, upload and churn take `start` and `stop`, and idle takes `stop`",
+        "only download, upload, churn and link take `start` and `stop`, and idle takes `stop`",
     )?;
     require(
         workload

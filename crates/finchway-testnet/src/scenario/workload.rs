@@ -23,6 +23,7 @@ pub struct Workload {
     pub share_circuits_with: Option<String>,
     /// Offsets from the start of the loaded phase, for bulk kinds. By default a bulk flow runs
     /// from the start of the warm-up to the end of the run. An idle flow also closes at `stop`.
+    /// A link flow takes both, like a bulk flow.
     pub start: Option<TimeSpan>,
     pub stop: Option<TimeSpan>,
     /// The time after a bulk workload starts in which it is not measured.
@@ -32,6 +33,7 @@ pub struct Workload {
     /// The time between the starts of consecutive exchanges or fetches of one flow.
     pub interval: Bounds<TimeSpan>,
     /// The time within which all flows start their first exchange or fetch. Default: one interval.
+    /// Idle flows open their streams evenly over this time, and by default all at once.
     pub start_spread: Option<TimeSpan>,
     /// The requests of one fetch, and the parallel connections that carry them.
     pub request_count: usize,
@@ -79,6 +81,8 @@ pub enum WorkloadKind {
     Churn,
     /// One open stream without traffic.
     Idle,
+    /// Scheduled TLS connections to a relay, each closed after its handshake or refusal.
+    Link,
 }
 
 impl WorkloadKind {
