@@ -44,6 +44,13 @@ pub struct AdmissionStatus {
     pub max_descriptors: usize,
 }
 
+/// What is known of the uplink's rate, in bytes per second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UplinkBound {
+    AtLeast(u64),
+    Capacity(u64),
+}
+
 pub struct CircuitLeases {
     pub circuit: Lease,
     /// Outlives a circuit that closes while its handshake is still queued.
@@ -55,6 +62,8 @@ pub struct CircuitLeases {
 pub struct Admission {
     data_path: DataPath,
     max_circuits: Mutex<Option<usize>>,
+    /// The result of the latest uplink test. It applies while the estimator has no capacity.
+    tested_bound: Mutex<UplinkBound>,
     max_descriptors: usize,
     testing_network: bool,
     circuits: Pool,
@@ -74,6 +83,7 @@ impl Admission {
         Ok(Self {
             data_path,
             max_circuits: Mutex::new(max_circuits),
+            tested_bound: Mutex::new(UplinkBound::AtLeast(0)),
             max_descriptors,
             testing_network,
             circuits: Pool::default(),
@@ -86,6 +96,18 @@ impl Admission {
     /// Circuits above a lowered limit stay open.
     pub fn set_max_circuits(&self, max_circuits: Option<usize>) {
         *self.max_circuits.lock() = max_circuits;
+    }
+
+    pub fn set_tested_bound(&self, bound: UplinkBound) {
+        *self.tested_bound.lock() = bound;
+    }
+
+    pub fn get_uplink_bound(&self) -> UplinkBound {
+        let uplink = self.data_path.get_uplink();
+        match (uplink.get_capacity(), *self.tested_bound.lock()) {
+            (Some(rate), _) | (None, UplinkBound::Capacity(rate)) => UplinkBound::Capacity(rate),
+            (None, UplinkBound::AtLeast(rate)) => UplinkBound::AtLeast(rate.max(uplink.get_rate())),
+        }
     }
 
     pub fn admit_circuit(&self, holder: Option<Holder>) -> Result<CircuitLeases, RefusalReason> {
@@ -130,7 +152,6 @@ impl Admission {
         self.descriptors
             .acquire_lease(holder, capacity, MAX_CONNECTIONS_PER_ADDRESS)
             .map_err(|shortage| shortage.to_reason(reason))
-            .inspect_err(|&reason| self.data_path.count_refusal(reason))
     }
 
     /// Takes a descriptor for a connection to a listed relay.
@@ -176,8 +197,12 @@ impl Admission {
     }
 
     fn get_resources(&self) -> Resources {
+        let mut load = self.data_path.get_load();
+        if let UplinkBound::Capacity(rate) = *self.tested_bound.lock() {
+            load.uplink_capacity.get_or_insert(rate);
+        }
         Resources {
-            load: self.data_path.get_load(),
+            load,
             circuit_count: self.get_circuit_count(),
             descriptor_count: self.descriptors.get_used_count(),
             max_descriptors: self.max_descriptors,

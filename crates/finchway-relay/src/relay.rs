@@ -82,7 +82,6 @@ impl Relay {
             links: LinkTable::default(),
             exit: RwLock::new(Exit::from_settings(&settings)?),
             settings: RwLock::new(settings),
-            circuit_opened: Default::default(),
             server,
             publisher,
             quota,

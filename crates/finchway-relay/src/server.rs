@@ -24,9 +24,12 @@ use finchway_protocol::{
 use finchway_transport::{Circuit, DataPath, DataPathSettings, tls::Accepted};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use tokio::time::{interval, timeout};
+use tokio::{
+    sync::Notify,
+    time::{interval, timeout},
+};
 
-use self::{circuit::PendingHandshake, tasks::Tasks};
+use self::{circuit::PendingHandshake, tasks::Tasks, tls_pacer::TlsPacer};
 pub use self::{
     circuit::{Peer, add_link},
     connection::{bind_listeners, remove_covered_addresses, start_accepting},
@@ -35,7 +38,7 @@ pub use self::{
 };
 use crate::{
     AdmissionStatus, DaemonError,
-    admission::{Admission, Holder, Lease},
+    admission::{Admission, Holder, Lease, UplinkBound},
 };
 
 /// How long a daemon waits for its circuits to move and its streams to finish.
@@ -76,6 +79,9 @@ pub struct Server {
     pub data_path: DataPath,
     pub admission: Admission,
     pub tasks: Tasks,
+    /// Notified when [`Self::compute_required_rate`] may have risen.
+    pub demand_increased: Notify,
+    tls_pacer: TlsPacer,
     pending_handshakes: Mutex<VecDeque<PendingHandshake>>,
     is_shutting_down: AtomicBool,
 }
@@ -92,6 +98,8 @@ impl Server {
         Ok(Self {
             admission: Admission::new(data_path.clone(), max_circuits, testing_network)?,
             tasks: Tasks::start(settings.worker_threads).map_err(DaemonError::Workers)?,
+            demand_increased: Notify::new(),
+            tls_pacer: TlsPacer::new(),
             pending_handshakes: Mutex::default(),
             is_shutting_down: AtomicBool::new(false),
             data_path,
@@ -101,6 +109,25 @@ impl Server {
     pub fn reload_limits(&self, settings: &DataPathSettings, max_circuits: Option<usize>) {
         self.data_path.reload_settings(settings);
         self.admission.set_max_circuits(max_circuits);
+    }
+
+    /// Returns the uplink rate, in bytes per second, that the circuits or the TLS handshakes need.
+    pub fn compute_required_rate(&self) -> u64 {
+        let handshake_rate = self.tls_pacer.compute_required_rate();
+        self.admission.compute_required_rate().max(handshake_rate)
+    }
+
+    /// Waits until the TLS handshake of a connection from `address` may start.
+    async fn wait_for_tls_turn(&self, address: Holder) -> Result<(), RefusalReason> {
+        let get_bound = || self.admission.get_uplink_bound();
+        // Without circuits there is nobody to delay, and maybe no link for testing the uplink.
+        if self.admission.get_circuit_count() == 0 && matches!(get_bound(), UplinkBound::AtLeast(_))
+        {
+            return Ok(());
+        }
+        self.demand_increased.notify_one();
+        let holder = self.admission.get_holder(address);
+        self.tls_pacer.wait_for_turn(holder, get_bound).await
     }
 
     pub fn is_shutting_down(&self) -> bool {

@@ -3,14 +3,21 @@
 //! The refusal is a plaintext TLS alert in place of the ServerHello. Like a TCP reset it is not
 //! authenticated, and only makes the initiator try another node.
 
-use std::io::{self, Write};
+use std::{
+    io::{self, Read},
+    net::Shutdown,
+};
 
 use finchway_protocol::reason::RefusalReason;
+use socket2::SockRef;
 use strum::VariantArray;
 use tokio::net::TcpStream;
 
 /// Alert descriptions from here up are unassigned. The reason's index is added.
 const FIRST_DESCRIPTION: u8 = 224;
+
+/// Covers the 1,501 bytes that a node sends.
+const MAX_CLIENT_HELLO_BYTES: usize = 4096;
 
 #[derive(Debug, thiserror::Error)]
 #[error("the node refused the connection: {0}")]
@@ -21,9 +28,13 @@ pub fn refuse_connection(socket: TcpStream, reason: RefusalReason) {
     // The record type "alert", the legacy version, the length, and the level "fatal".
     let record = [21, 3, 3, 0, 2, 2, FIRST_DESCRIPTION + reason as u8];
     // An error means that the peer has already left.
-    let _ = socket
-        .into_std()
-        .and_then(|mut socket| socket.write_all(&record));
+    let _ = socket.into_std().and_then(|mut socket| {
+        // An unread ClientHello would turn the close into a reset, which costs two more packets.
+        let _ = socket.read(&mut [0; MAX_CLIENT_HELLO_BYTES]);
+        // The FIN shares the alert's packet.
+        SockRef::from(&socket).send_with_flags(&record, libc::MSG_MORE | libc::MSG_NOSIGNAL)?;
+        socket.shutdown(Shutdown::Write)
+    });
 }
 
 /// Replaces the error of a refused TLS handshake with one that contains a [`ConnectionRefusal`].

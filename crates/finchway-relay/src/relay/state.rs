@@ -14,7 +14,6 @@ use finchway_transport::{
     tls::{Accepted, Connector, Service},
 };
 use parking_lot::RwLock;
-use tokio::sync::Notify;
 
 use super::{
     RelaySettings,
@@ -41,7 +40,6 @@ pub struct RelayState {
     pub known_relays: KnownRelays,
     pub links: LinkTable,
     pub quota: Quota,
-    pub circuit_opened: Notify,
     pub uplink: Arc<SharedUplink>,
 }
 
@@ -156,7 +154,7 @@ impl Hop for RelayState {
     }
 
     async fn serve_circuit(self: Arc<Self>, circuit: Circuit, position: u8, _: [u8; 32]) {
-        self.circuit_opened.notify_one();
+        self.server.demand_increased.notify_one();
         self.answer_requests(circuit, position).await;
     }
 }

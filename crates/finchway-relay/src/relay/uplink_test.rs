@@ -1,4 +1,4 @@
-//! Measures the uplink with padding when idle circuits outgrow the rate that it has delivered.
+//! Measures the uplink with padding when idle circuits or TLS handshakes outgrow the rate that it has delivered.
 //!
 //! A fast uplink proves itself within a few round trips. A slow one saturates, and the capacity
 //! that the estimator then reports limits admission.
@@ -8,6 +8,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::state::RelayState;
+use crate::admission::UplinkBound;
 
 /// A test ends once the uplink has delivered this multiple of the required rate. The first test
 /// thus saturates a 10 Mbit/s uplink, well before its circuits reach the limit.
@@ -15,6 +16,10 @@ const HEADROOM_FACTOR: u64 = 3;
 
 /// Ends a test that the peers, the CPU or another sender limit.
 const TEST_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// An estimate that has not grown by half for this long is near the uplink's rate. It limits
+/// admission for the rest of the test, since the estimator takes 2 s to confirm a capacity.
+const PLATEAU_DURATION: Duration = Duration::from_millis(500);
 
 /// As long as a measured capacity lasts.
 const RESULT_LIFETIME: Duration = Duration::from_secs(3600);
@@ -28,12 +33,16 @@ impl RelayState {
     pub async fn test_uplink_on_demand(self: Arc<Self>) {
         let (mut tested_rate, mut tested_at) = (0, Instant::now());
         loop {
-            self.circuit_opened.notified().await;
-            let required_rate = self.server.admission.compute_required_rate();
+            self.server.demand_increased.notified().await;
+            let required_rate = self.server.compute_required_rate();
             let is_tested = required_rate <= tested_rate && tested_at.elapsed() < RESULT_LIFETIME;
             if !is_tested && self.is_rate_uncertain(required_rate) {
                 (tested_rate, tested_at) = (HEADROOM_FACTOR * required_rate, Instant::now());
                 let _ = timeout(TEST_TIMEOUT, self.send_padding(tested_rate)).await;
+                let rate = self.server.data_path.get_uplink().get_rate();
+                self.server
+                    .admission
+                    .set_tested_bound(UplinkBound::AtLeast(rate));
             }
         }
     }
@@ -45,8 +54,20 @@ impl RelayState {
 
     /// Lists the links repeatedly, because in a burst of new circuits most are still opening.
     async fn send_padding(&self, rate: u64) {
+        let (mut plateau_rate, mut grown_at) = (0, Instant::now());
         while self.is_rate_uncertain(rate) {
-            for link in self.links.list_relay_links(MAX_LINK_COUNT) {
+            let links = self.links.list_relay_links(MAX_LINK_COUNT);
+            let estimate = self.server.data_path.get_uplink().get_rate();
+            if links.is_empty() || estimate > plateau_rate + plateau_rate / 2 {
+                (plateau_rate, grown_at) = (estimate, Instant::now());
+            }
+            let bound = if grown_at.elapsed() < PLATEAU_DURATION {
+                UplinkBound::AtLeast(estimate)
+            } else {
+                UplinkBound::Capacity(estimate)
+            };
+            self.server.admission.set_tested_bound(bound);
+            for link in links {
                 link.send_padding(2 * POLL_INTERVAL);
             }
             sleep(POLL_INTERVAL).await;

@@ -1,13 +1,16 @@
 //! Listens, and takes incoming connections through their TLS handshake.
 
 use std::{
+    future::poll_fn,
     io::{self, ErrorKind},
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    os::fd::AsFd,
     sync::Arc,
+    task::Poll,
     time::Duration,
 };
 
-use finchway_protocol::identity::IdentityKey;
+use finchway_protocol::{identity::IdentityKey, reason::RefusalReason};
 use finchway_transport::{
     connection_refusal::refuse_connection,
     listener::{accept_connection, bind_listener},
@@ -16,7 +19,7 @@ use finchway_transport::{
 use itertools::Itertools;
 use rustix::{
     io::ioctl_fionread,
-    net::{RecvFlags, recv},
+    net::{RecvFlags, recv, sockopt::set_tcp_quickack},
 };
 use tokio::{
     io::Interest,
@@ -28,7 +31,7 @@ use tokio::{
 use super::{
     Hop, Server,
     tls_backlog::TlsBacklog,
-    tls_pacer::{TlsPacer, charge_incoming_handshake, charge_refused_connection},
+    tls_pacer::{charge_incoming_connection, charge_incoming_handshake},
 };
 use crate::{DaemonError, admission::Holder};
 
@@ -52,6 +55,8 @@ pub fn bind_listeners(addresses: &[SocketAddr]) -> Result<Vec<TcpListener>, Daem
     let bind_address = |address| {
         let listener =
             bind_listener(address).map_err(|cause| DaemonError::Listen { address, cause })?;
+        // Accepted sockets inherit this, and acknowledge a ClientHello once instead of per segment.
+        let _ = set_tcp_quickack(&listener, false);
         tracing::info!("listening on {address}");
         Ok(listener)
     };
@@ -68,7 +73,6 @@ pub fn start_accepting(
 ) {
     let handshaker = Arc::new(Handshaker {
         acceptor: Acceptor::new(identity_key),
-        pacer: TlsPacer::new(),
         backlog: Mutex::new(TlsBacklog::new()),
     });
     for listener in listeners {
@@ -86,12 +90,12 @@ async fn accept_connections(
     let server = hop.get_server();
     loop {
         let (socket, address) = accept_connection(&listener).await;
+        charge_incoming_connection(server.data_path.get_uplink());
         let address = Holder::from_address(address.ip());
         let descriptor = match server.admission.admit_connection(address) {
             Ok(descriptor) => descriptor,
             Err(reason) => {
-                charge_refused_connection(server.data_path.get_uplink());
-                refuse_connection(socket, reason);
+                reject_connection(server, socket, reason);
                 continue;
             }
         };
@@ -108,9 +112,16 @@ async fn accept_connections(
     }
 }
 
+fn reject_connection(server: &Server, socket: TcpStream, reason: RefusalReason) {
+    server
+        .tls_pacer
+        .charge_refusal(server.data_path.get_uplink());
+    refuse_connection(socket, reason);
+    server.data_path.count_refusal(reason);
+}
+
 struct Handshaker {
     acceptor: Acceptor,
-    pacer: TlsPacer,
     /// Connections wait for this lock in their order of arrival.
     backlog: Mutex<TlsBacklog>,
 }
@@ -122,30 +133,30 @@ impl Handshaker {
         socket: TcpStream,
         address: Holder,
     ) -> io::Result<Accepted> {
-        let client_hello_bytes = wait_for_client_hello(&socket).await?;
-        let uplink = server.data_path.get_uplink();
-        let holder = server.admission.get_holder(address);
-        if let Some(capacity) = uplink.get_capacity()
-            && let Err(reason) = self.pacer.wait_for_turn(holder, capacity).await
-        {
-            server.data_path.count_refusal(reason);
-            charge_refused_connection(uplink);
-            refuse_connection(socket, reason);
+        wait_for_client_hello(&socket).await?;
+        if let Err(reason) = server.wait_for_tls_turn(address).await {
+            reject_connection(server, socket, reason);
             return Err(ErrorKind::ConnectionRefused.into());
         }
         let slot = self.backlog.lock().await.reserve_slot().await;
-        charge_incoming_handshake(uplink, client_hello_bytes);
+        let socket_copy = socket.as_fd().try_clone_to_owned()?.into();
         // Boxed, so that a connection has no memory for TLS until it has a slot.
-        let result = slot
-            .run_handshake(Box::pin(self.acceptor.accept(socket)))
-            .await;
-        result.ok_or(ErrorKind::TimedOut)?
+        let mut handshake = Box::pin(self.acceptor.accept(socket));
+        // The whole ClientHello has arrived, so the first poll writes the reply.
+        let progress = poll_fn(|context| Poll::Ready(handshake.as_mut().poll(context))).await;
+        charge_incoming_handshake(server.data_path.get_uplink(), socket_copy)?;
+        match progress {
+            Poll::Ready(result) => result,
+            Poll::Pending => slot
+                .run_handshake(handshake)
+                .await
+                .ok_or(ErrorKind::TimedOut)?,
+        }
     }
 }
 
 /// Waits until the kernel holds the first TLS record, so that a silent peer takes no backlog slot.
-/// Returns the length of that record.
-async fn wait_for_client_hello(socket: &TcpStream) -> io::Result<usize> {
+async fn wait_for_client_hello(socket: &TcpStream) -> io::Result<()> {
     const HANDSHAKE_RECORD_TYPE: u8 = 22;
 
     let check_record = || {
@@ -158,7 +169,7 @@ async fn wait_for_client_hello(socket: &TcpStream) -> io::Result<usize> {
         if ioctl_fionread(socket)? < record_bytes as u64 {
             return Err(ErrorKind::WouldBlock.into());
         }
-        Ok(record_bytes)
+        Ok(())
     };
     while !socket.ready(Interest::READABLE).await?.is_read_closed() {
         match socket.try_io(Interest::READABLE, check_record) {

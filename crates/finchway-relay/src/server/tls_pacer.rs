@@ -1,36 +1,62 @@
 //! Keeps TLS handshakes, which bypass the scheduler, from filling the uplink's FIFO.
 
-use std::time::Duration;
+use std::{
+    io,
+    net::TcpStream,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 
 use finchway_protocol::reason::RefusalReason;
-use finchway_transport::Uplink;
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use finchway_transport::{Uplink, tcp_info::read_tcp_info};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep_until, timeout},
+};
 
-use crate::admission::{Holder, Pool};
+use crate::admission::{Holder, Pool, UplinkBound};
 
 /// What either side sends for one connection, with packet headers. Most is the ML-KEM key share.
 const HANDSHAKE_WIRE_BYTES: usize = 2000;
 
-/// By how much the packets of the accepting side exceed the ClientHello, whose key share they match.
-const REPLY_EXCESS_BYTES: usize = 600;
+/// Ethernet, IPv4 and TCP headers with timestamps.
+const PACKET_HEADER_BYTES: usize = 66;
 
-/// The SYN-ACK, the ACK of the ClientHello, the alert and the RST.
-const REFUSAL_WIRE_BYTES: usize = 280;
+/// The kernel answers every connection with a SYN-ACK, and with an ACK of its ClientHello.
+const ARRIVAL_WIRE_BYTES: usize = 140;
+
+/// The alert, and the ACK of the peer's FIN.
+const REFUSAL_WIRE_BYTES: usize = 140;
+
+/// The ACK of the peer's second flight, and the RST that ends a link.
+const EMPTY_PACKET_COUNT: usize = 2;
 
 /// The share of the uplink that incoming handshakes may take.
 const MAX_UPLINK_PERCENT: u64 = 40;
 
-/// Handshakes per second. It keeps a node with a very low `bandwidth_rate` reachable.
-const MIN_HANDSHAKE_RATE: u32 = 16;
+/// Keeps a node reachable at a very low `bandwidth_rate`, and during any flood.
+const MAX_INTERVAL: Duration = Duration::from_micros(62_500);
 
 /// Exceeds the timer resolution, so that a fast uplink's handshakes wait for no timer.
 const MAX_PACING_ADVANCE: Duration = Duration::from_millis(4);
 
+/// The longest backlog at a known capacity. An initiator that is refused tries another node.
+const MAX_BACKLOG: Duration = Duration::from_secs(1);
+
+/// Ends a wait during which the uplink has proved slower than its backlog requires.
+const WAIT_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// The required rate serves the waiting handshakes this many times per second.
+const TURNOVER_RATE: u64 = 4;
+
 pub struct TlsPacer {
     waiting_handshakes: Pool,
-    /// When the admitted handshakes will have used up their share of the uplink.
+    /// When the started handshakes will have used up their share of the uplink. Handshakes wait
+    /// for this lock in their order of arrival.
     idle_at: Mutex<Instant>,
+    /// Refusals since the latest handshake started, and between the two latest ones.
+    refusal_count: AtomicUsize,
+    previous_refusal_count: AtomicUsize,
 }
 
 impl TlsPacer {
@@ -38,36 +64,62 @@ impl TlsPacer {
         Self {
             waiting_handshakes: Pool::default(),
             idle_at: Mutex::new(Instant::now()),
+            refusal_count: AtomicUsize::new(0),
+            previous_refusal_count: AtomicUsize::new(0),
         }
     }
 
-    /// Waits until an uplink of `capacity` bytes per second has room for one more handshake. Fails
-    /// at once if that would take over a second, or if `holder` has its share of that second.
+    pub fn charge_refusal(&self, uplink: &Uplink) {
+        self.refusal_count.fetch_add(1, Relaxed);
+        uplink.charge_external_bytes(REFUSAL_WIRE_BYTES, Instant::now().into_std());
+    }
+
+    /// Returns the uplink rate, in bytes per second, at which the present backlog is short.
+    pub fn compute_required_rate(&self) -> u64 {
+        let backlog_bytes = self.waiting_handshakes.get_used_count() * HANDSHAKE_WIRE_BYTES;
+        backlog_bytes as u64 * TURNOVER_RATE * 100 / MAX_UPLINK_PERCENT
+    }
+
+    /// Waits until the uplink has room for one more handshake, for at most [`WAIT_TIMEOUT`]. Fails
+    /// at once beyond [`MAX_BACKLOG`], or if `holder` has its share of the backlog.
     pub async fn wait_for_turn(
         &self,
         holder: Option<Holder>,
-        capacity: u64,
+        get_bound: impl Fn() -> UplinkBound,
     ) -> Result<(), RefusalReason> {
-        let rate = capacity / 100 * MAX_UPLINK_PERCENT / HANDSHAKE_WIRE_BYTES as u64;
-        let rate = rate.try_into().unwrap_or(u32::MAX).max(MIN_HANDSHAKE_RATE);
+        let max_backlog = match get_bound() {
+            UplinkBound::Capacity(rate) => {
+                let interval = compute_interval(rate, self.previous_refusal_count.load(Relaxed));
+                MAX_BACKLOG.div_duration_f64(interval) as usize
+            }
+            UplinkBound::AtLeast(_) => usize::MAX,
+        };
         let _lease = self
             .waiting_handshakes
-            .acquire_lease(holder, rate as usize, usize::MAX)
+            .acquire_lease(holder, max_backlog, usize::MAX)
             .map_err(|shortage| shortage.to_reason(RefusalReason::Bandwidth))?;
-        let delay = self.reserve_interval(Duration::from_secs(1) / rate);
-        if delay > MAX_PACING_ADVANCE {
-            sleep(delay - MAX_PACING_ADVANCE).await;
-        }
-        Ok(())
+        let reserve_interval = async {
+            let mut idle_at = self.idle_at.lock().await;
+            if *idle_at > Instant::now() + MAX_PACING_ADVANCE {
+                sleep_until(*idle_at - MAX_PACING_ADVANCE).await;
+            }
+            let (UplinkBound::Capacity(rate) | UplinkBound::AtLeast(rate)) = get_bound();
+            let refusal_count = self.refusal_count.swap(0, Relaxed);
+            self.previous_refusal_count.store(refusal_count, Relaxed);
+            *idle_at = (*idle_at).max(Instant::now()) + compute_interval(rate, refusal_count);
+        };
+        let result = timeout(WAIT_TIMEOUT, reserve_interval).await;
+        result.map_err(|_| RefusalReason::Bandwidth)
     }
+}
 
-    /// Returns the time until the reserved interval starts.
-    fn reserve_interval(&self, duration: Duration) -> Duration {
-        let (mut idle_at, now) = (self.idle_at.lock(), Instant::now());
-        let delay = idle_at.saturating_duration_since(now);
-        *idle_at = now + delay + duration;
-        delay
-    }
+/// Returns the time between two handshakes on `uplink_rate` bytes per second. Half the cost of the
+/// refusals between them counts too, since ten times the capacity would otherwise fill the uplink.
+fn compute_interval(uplink_rate: u64, refusal_count: usize) -> Duration {
+    let refusal_bytes = refusal_count * (ARRIVAL_WIRE_BYTES + REFUSAL_WIRE_BYTES);
+    let byte_count = (HANDSHAKE_WIRE_BYTES + refusal_bytes / 2) as f64;
+    let rate = (uplink_rate / 100 * MAX_UPLINK_PERCENT).max(1);
+    Duration::from_secs_f64(byte_count / rate as f64).min(MAX_INTERVAL)
 }
 
 /// Makes the data path leave room for a handshake that this node starts now.
@@ -75,14 +127,18 @@ pub fn charge_outgoing_handshake(uplink: &Uplink) {
     uplink.charge_external_bytes(HANDSHAKE_WIRE_BYTES, Instant::now().into_std());
 }
 
-/// A charge above the real size would raise the uplink estimate, so it follows the ClientHello.
-pub fn charge_incoming_handshake(uplink: &Uplink, client_hello_bytes: usize) {
-    let byte_count = (client_hello_bytes + REPLY_EXCESS_BYTES).min(HANDSHAKE_WIRE_BYTES);
+/// Charges what `socket` has sent in reply to a ClientHello. That depends on the key exchange, and a
+/// charge above the real size would raise the uplink estimate.
+pub fn charge_incoming_handshake(uplink: &Uplink, socket: TcpStream) -> io::Result<()> {
+    let sample = read_tcp_info(&socket)?;
+    let packet_count = sample.sent_segments as usize + EMPTY_PACKET_COUNT;
+    let byte_count = sample.sent_bytes as usize + packet_count * PACKET_HEADER_BYTES;
     uplink.charge_external_bytes(byte_count, Instant::now().into_std());
+    Ok(())
 }
 
-pub fn charge_refused_connection(uplink: &Uplink) {
-    uplink.charge_external_bytes(REFUSAL_WIRE_BYTES, Instant::now().into_std());
+pub fn charge_incoming_connection(uplink: &Uplink) {
+    uplink.charge_external_bytes(ARRIVAL_WIRE_BYTES, Instant::now().into_std());
 }
 
 #[cfg(test)]
@@ -93,26 +149,48 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn a_burst_is_spread_over_a_second_and_the_excess_is_refused_at_once() {
+    /// Starts 2,500 handshakes at once. Returns the delays, in ms, of the served and the refused ones.
+    async fn run_burst(get_bound: fn(Duration) -> UplinkBound) -> (Vec<u128>, Vec<u128>) {
         let (pacer, started_at) = (Arc::new(TlsPacer::new()), Instant::now());
         let mut tasks = JoinSet::new();
         for _ in 0..2500 {
             let pacer = pacer.clone();
             tasks.spawn(async move {
-                let result = pacer.wait_for_turn(None, 1_250_000).await;
-                (result, started_at.elapsed().as_millis())
+                let turn = pacer.wait_for_turn(None, || get_bound(started_at.elapsed()));
+                (turn.await, started_at.elapsed().as_millis())
             });
         }
-        let mut delays = Vec::new();
+        let (mut served_delays, mut refused_delays) = (Vec::new(), Vec::new());
         for (result, delay) in tasks.join_all().await {
             match result {
-                Ok(()) => delays.push(delay),
-                Err(reason) => assert_eq!((reason, delay), (RefusalReason::Bandwidth, 0)),
+                Ok(()) => served_delays.push(delay),
+                Err(RefusalReason::Bandwidth) => refused_delays.push(delay),
+                Err(reason) => panic!("unexpected reason {reason}"),
             }
         }
+        (served_delays, refused_delays)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_is_spread_over_a_second_and_the_excess_is_refused_at_once() {
+        let (served_delays, refused_delays) = run_burst(|_| UplinkBound::Capacity(1_250_000)).await;
         // Two start within `MAX_PACING_ADVANCE`, and 250 wait.
         let expected_delays = [0, 0].into_iter().chain((4..=1000).step_by(4));
-        assert_eq!(delays, Vec::from_iter(expected_delays));
+        assert_eq!(served_delays, Vec::from_iter(expected_delays));
+        assert_eq!(refused_delays, [0; 2248]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_waits_for_a_lower_bound_to_rise() {
+        let (served_delays, refused_delays) = run_burst(|_| UplinkBound::AtLeast(500_000)).await;
+        assert_eq!(served_delays.len(), 151);
+        assert_eq!(refused_delays, [1500; 2349]);
+
+        let (served_delays, _) = run_burst(|elapsed| match elapsed.as_millis() {
+            ..300 => UplinkBound::AtLeast(500_000),
+            _ => UplinkBound::AtLeast(125_000_000),
+        })
+        .await;
+        assert_eq!(served_delays.len(), 2500);
     }
 }

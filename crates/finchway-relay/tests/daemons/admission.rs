@@ -12,7 +12,7 @@ use finchway_transport::{
     Circuit,
     tls::{Connector, Service},
 };
-use tokio::time::timeout;
+use tokio::{task::JoinSet, time::timeout};
 
 use crate::support::{
     Network, extend_circuit, get_failure, open_raw_link, run_with_timeout, wait_until,
@@ -189,4 +189,21 @@ async fn idle_circuits_beyond_the_delivered_rate_cause_a_finite_uplink_test() {
         {}
     })
     .await;
+}
+
+#[tokio::test]
+async fn tls_handshakes_beyond_the_delivered_rate_cause_an_uplink_test() {
+    let network = Network::start().await;
+    let (mut link, _) = open_raw_link(&network, 1).await;
+    let identity = network.relays[1].get_record().identity;
+    let address = network.relays[1].settings.listen[0];
+    let mut connections = JoinSet::new();
+    for _ in 0..200 {
+        connections.spawn(async move {
+            let connector = Connector::new(None);
+            connector.connect(address, identity, Service::Link).await
+        });
+    }
+    let find_padding = link.find_frame(|frame| frame.get_circuit_id().filter(|id| id.0 == 0));
+    run_with_timeout(find_padding).await.unwrap();
 }
