@@ -75,7 +75,7 @@ pub struct CircuitManager {
     tasks: TaskGroup,
     state: Mutex<State>,
     build_permits: BuildPermits,
-    /// Wakes the builds that wait for a usable path.
+    /// Wakes the builds that wait for a usable path or a spare.
     health_change: Notify,
     /// Wakes the probes of guards that are down.
     guard_demand: Notify,

@@ -164,6 +164,7 @@ impl CircuitManager {
             .lock()
             .pool
             .insert_circuit(None, Instant::now(), start_monitor);
+        self.health_change.notify_waiters();
     }
 
     fn start_monitor(

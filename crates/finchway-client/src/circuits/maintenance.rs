@@ -20,6 +20,10 @@ impl CircuitManager {
         expiry_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let missing_count = self.state.lock().pool.count_missing_spares(Instant::now());
+            // Builds outlast their demand at a full relay, and would take its next free slots.
+            if builds.len() > 2 * missing_count.max(1) {
+                builds.clear();
+            }
             builds.extend((builds.len()..missing_count).map(|_| self.build_circuit(&requirement)));
             tokio::select! {
                 Some(Ok(circuit)) = builds.next() => self.add_spare(circuit),

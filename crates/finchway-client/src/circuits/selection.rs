@@ -204,16 +204,19 @@ impl Query<'_> {
     }
 
     fn is_relay_usable(&self, health: &Health, relay: Identity, avoidance: Avoidance) -> bool {
-        let endpoint = self.requirement.get_endpoint();
         health.is_usable(Component::Node(relay), avoidance.node, self.now)
             && !self.stalled_steps.contains(&Step {
                 from: None,
                 to: relay,
             })
             && !self.requirement.rejected_exits.contains(&relay)
-            && endpoint.is_none_or(|endpoint| {
-                self.is_link_usable(health, relay, endpoint.identity, avoidance.link)
-            })
+            && self.may_precede_endpoint(health, relay, avoidance)
+    }
+
+    fn may_precede_endpoint(&self, health: &Health, relay: Identity, avoidance: Avoidance) -> bool {
+        self.requirement.get_endpoint().is_none_or(|endpoint| {
+            self.is_link_usable(health, relay, endpoint.identity, avoidance.link)
+        })
     }
 }
 
@@ -267,6 +270,7 @@ impl State {
             let route = Route::new(path, requirement.get_endpoint());
             route
                 .iter_steps()
+                .skip(spare.as_ref().map_or(0, |spare| spare.route.hops.len()))
                 .for_each(|step| self.health.record_probe(step, query.now));
             Plan { route, spare }
         }))
@@ -283,6 +287,8 @@ impl State {
         is_repeatable.then(|| route.relays.clone())
     }
 
+    /// A spare is already admitted, so it does not wait for the next probe of a full relay.
+    ///
     /// A resume takes no spare: a spare's middle is drawn from the whole network, so a relay could
     /// force resumes until the stream crosses a middle of its own.
     fn take_spare(&mut self, query: &Query<'_>) -> Option<PooledCircuit> {
@@ -292,7 +298,7 @@ impl State {
             requirement.purpose == Purpose::Open
                 && requirement.accepts_circuit(spare, &self.health)
                 && requirement.matches_address_family(exit)
-                && query.is_relay_usable(&self.health, exit.identity, AVOIDANCE_LEVELS[2])
+                && query.may_precede_endpoint(&self.health, exit.identity, AVOIDANCE_LEVELS[2])
         })
     }
 
