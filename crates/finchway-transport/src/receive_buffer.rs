@@ -16,7 +16,10 @@ use socket2::SockRef;
 
 use crate::{
     Pacing,
-    tcp_info::{read_tcp_info, set_receive_buffer_lock, set_receive_low_water, set_window_clamp},
+    tcp_info::{
+        read_advertised_window, read_tcp_info, set_receive_buffer_lock, set_receive_low_water,
+        set_window_clamp,
+    },
     tcp_socket::create_socket,
 };
 
@@ -159,15 +162,19 @@ impl ReceiveBuffer {
         result
     }
 
-    /// Shrinks a backlogged buffer to the window. That locks it briefly, so call this from a timer:
-    /// reads coincide with arrivals.
+    /// Shrinks a backlogged buffer to the window, if the peer may send nothing. Otherwise the kernel
+    /// could drop segments that it has invited, and their sender would back off for seconds.
     pub fn trim_size(&self, socket: &TcpStream) {
         let is_too_large = || {
             SockRef::from(socket)
                 .recv_buffer_size()
                 .is_ok_and(|size| size > 2 * self.window_bytes)
         };
-        if self.unread_bytes > 0 && self.window_bytes <= UNPACED_WINDOW_BYTES && is_too_large() {
+        if self.unread_bytes > 0
+            && self.window_bytes <= UNPACED_WINDOW_BYTES
+            && is_too_large()
+            && matches!(read_advertised_window(socket), Ok(0))
+        {
             resize_buffer(socket, self.window_bytes);
         }
     }
@@ -295,7 +302,7 @@ mod tests {
 
     #[tokio::test]
     async fn the_window_grows_within_the_budget_and_shrinks_under_a_backlog() {
-        let (socket, _server) = connect_pair().await;
+        let (socket, mut server) = connect_pair().await;
         let now = Instant::now();
         let mut buffer = ReceiveBuffer::new(&socket, Pacing::Paced, now);
         buffer.record_read(100_000, now);
@@ -311,6 +318,15 @@ mod tests {
 
         buffer.record_read(6_000, now + Duration::from_secs(60));
         buffer.count_arrivals(100_000);
+        if read_advertised_window(&socket).unwrap() > 0 {
+            buffer.trim_size(&socket);
+            assert!(read_buffer_size(&socket) >= 400_000);
+        }
+
+        std::thread::spawn(move || server.write_all(&vec![0; 8 << 20]));
+        while read_advertised_window(&socket).unwrap() > 0 {
+            std::thread::sleep(Duration::from_millis(1));
+        }
         buffer.trim_size(&socket);
         assert_eq!(read_buffer_size(&socket), 2 * 6_000);
     }

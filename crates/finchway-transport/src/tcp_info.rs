@@ -14,8 +14,7 @@ const TCP_RTO_MIN_US: libc::c_int = 45;
 /// From `linux/socket.h`.
 const SOCK_RCVBUF_LOCK: usize = 2;
 
-/// Reads `TCP_INFO`. The newest field used, `tcpi_snd_wnd`, requires Linux 5.4.
-pub fn read_tcp_info(socket: &TcpStream) -> io::Result<TcpSample> {
+fn read_raw_tcp_info(socket: &TcpStream) -> io::Result<libc::tcp_info> {
     // SAFETY: `tcp_info` contains only integers, for which zero is a valid value.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut length = size_of_val(&info) as libc::socklen_t;
@@ -29,6 +28,17 @@ pub fn read_tcp_info(socket: &TcpStream) -> io::Result<TcpSample> {
             &raw mut length,
         )
     })?;
+    Ok(info)
+}
+
+/// Returns the window in the latest segment that `socket` sent, or 0 before Linux 6.2.
+pub(crate) fn read_advertised_window(socket: &TcpStream) -> io::Result<usize> {
+    Ok(read_raw_tcp_info(socket)?.tcpi_rcv_wnd as usize)
+}
+
+/// Reads `TCP_INFO`. The newest field used, `tcpi_snd_wnd`, requires Linux 5.4.
+pub fn read_tcp_info(socket: &TcpStream) -> io::Result<TcpSample> {
+    let info = read_raw_tcp_info(socket)?;
     let min_rtt_micros = if info.tcpi_min_rtt == u32::MAX {
         0
     } else {
