@@ -208,6 +208,30 @@ fn a_resumed_backlog_overtakes_resumed_downloads() {
 }
 
 #[test]
+fn a_low_rate_flow_clears_its_backlog_among_new_downloads() {
+    let mut uplink = Uplink::new(SchedulerKind::Paced, 1_250_000, 3);
+    uplink.run_for(Duration::from_secs(10), 300..301);
+    (0..300).for_each(|index| uplink.enqueue_cells(index, ENDLESS_CELL_COUNT));
+    // The cells of a 2 s stall. The flow's rate is six times its fair share.
+    uplink.enqueue_cells(300, 100);
+    uplink.run_for(Duration::from_secs(1), 300..301);
+    assert_eq!(uplink.flows[&300].queued_cell_count, 0);
+    assert!(uplink.find_longest_wait(0..300) < Duration::from_secs(1));
+}
+
+#[test]
+fn a_low_rate_flow_that_becomes_a_download_leads_by_128_kib() {
+    let mut uplink = Uplink::new(SchedulerKind::Paced, 1_250_000, 1);
+    uplink.run_for(Duration::from_secs(60), 0..1);
+    let earlier_cell_count = uplink.flows[&0].sent_cell_count;
+    (0..10).for_each(|index| uplink.enqueue_cells(index, ENDLESS_CELL_COUNT));
+    uplink.run_for(Duration::from_secs(1), 0..0);
+    let [first_count, second_count] = [0, 1].map(|index| uplink.flows[&index].sent_cell_count);
+    let lead_bytes = (first_count - earlier_cell_count - second_count) * CELL_SIZE;
+    assert!(lead_bytes.abs_diff(128 * 1024) < 16 * 1024, "{lead_bytes}");
+}
+
+#[test]
 fn a_download_that_is_held_to_the_low_rate_is_backlogged() {
     let mut now = Instant::now();
     let mut scheduler = Scheduler::new(SchedulerKind::Paced, now);

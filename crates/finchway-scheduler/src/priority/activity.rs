@@ -32,6 +32,11 @@ const MAX_BULK_DURATION: Micros = 5_000_000;
 /// This much of a transfer has that weight even if short transfers exceed their share.
 const FIRST_TRANSFER_BYTES: usize = 64 * 1024;
 
+/// Bytes served at the low rate earn as many bulk bytes at no cost, so a backlog from a stall or a
+/// surge clears even if the fair share is below the flow's rate. The start of a download earns none.
+const MIN_EARNED_BYTES: usize = 32 * 1024;
+const MAX_EARNED_BYTES: usize = MIN_EARNED_BYTES + 128 * 1024;
+
 /// Time outside the bulk class cancels time inside it at this ratio.
 const RECOVERY_FACTOR: u64 = 2;
 
@@ -67,6 +72,8 @@ pub(super) struct Activity {
     bulk_duration: Micros,
     /// Bytes served as bulk since `bulk_duration` was last zero.
     bulk_bytes: usize,
+    /// Bytes served outside the bulk class, less those served in it at no cost.
+    earned_bytes: usize,
     updated_at: Micros,
     /// log2 of the sent bytes, each scaled by `2^(time / half-life)`, so that it needs no decay.
     log_decayed_count: f64,
@@ -107,6 +114,9 @@ impl Activity {
 
     pub fn record_service(&mut self, byte_count: usize, is_empty: bool, now: Micros) {
         self.update_bulk_duration(now);
+        if !self.is_bulk(now) {
+            self.earned_bytes = (self.earned_bytes + byte_count).min(MAX_EARNED_BYTES);
+        }
         self.service_drain_time = (self.service_drain_time.max(now)
             + compute_low_rate_duration(byte_count))
         .min(now + BURST_DURATION + BULK_HOLD);
@@ -159,6 +169,10 @@ impl Activity {
         short_transfers: &mut ShareLimit,
         now: Micros,
     ) -> u64 {
+        if self.earned_bytes >= MIN_EARNED_BYTES + byte_count {
+            self.earned_bytes -= byte_count;
+            return 0;
+        }
         let excess = self.bulk_duration.saturating_sub(SHORT_TRANSFER_DURATION);
         let shift = MAX_COST_SHIFT.saturating_sub(excess / COST_DOUBLING_DURATION);
         self.bulk_bytes = self.bulk_bytes.saturating_add(byte_count);
