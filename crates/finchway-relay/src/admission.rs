@@ -105,7 +105,10 @@ impl Admission {
     pub fn get_uplink_bound(&self) -> UplinkBound {
         let uplink = self.data_path.get_uplink();
         match (uplink.get_capacity(), *self.tested_bound.lock()) {
-            (Some(rate), _) | (None, UplinkBound::Capacity(rate)) => UplinkBound::Capacity(rate),
+            (Some(rate), _) => UplinkBound::Capacity(rate),
+            (None, UplinkBound::Capacity(rate)) => {
+                UplinkBound::Capacity(rate.max(uplink.get_rate()))
+            }
             (None, UplinkBound::AtLeast(rate)) => UplinkBound::AtLeast(rate.max(uplink.get_rate())),
         }
     }
@@ -198,8 +201,10 @@ impl Admission {
 
     fn get_resources(&self) -> Resources {
         let mut load = self.data_path.get_load();
-        if let UplinkBound::Capacity(rate) = *self.tested_bound.lock() {
-            load.uplink_capacity.get_or_insert(rate);
+        if load.uplink_capacity.is_none()
+            && let UplinkBound::Capacity(rate) = self.get_uplink_bound()
+        {
+            load.uplink_capacity = Some(rate);
         }
         Resources {
             load,

@@ -17,9 +17,9 @@ const HEADROOM_FACTOR: u64 = 3;
 /// Ends a test that the peers, the CPU or another sender limit.
 const TEST_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// An estimate that has not grown by half for this long is near the uplink's rate. It limits
-/// admission for the rest of the test, since the estimator takes 2 s to confirm a capacity.
-const PLATEAU_DURATION: Duration = Duration::from_millis(500);
+/// An estimate that has filled the link, and has not grown by half for this long, limits admission.
+/// The estimator takes 2 s to confirm a capacity, and may not do so before the timeout.
+const PLATEAU_DURATION: Duration = Duration::from_millis(300);
 
 /// As long as a measured capacity lasts.
 const RESULT_LIFETIME: Duration = Duration::from_secs(3600);
@@ -39,10 +39,6 @@ impl RelayState {
             if !is_tested && self.is_rate_uncertain(required_rate) {
                 (tested_rate, tested_at) = (HEADROOM_FACTOR * required_rate, Instant::now());
                 let _ = timeout(TEST_TIMEOUT, self.send_padding(tested_rate)).await;
-                let rate = self.server.data_path.get_uplink().get_rate();
-                self.server
-                    .admission
-                    .set_tested_bound(UplinkBound::AtLeast(rate));
             }
         }
     }
@@ -54,23 +50,26 @@ impl RelayState {
 
     /// Lists the links repeatedly, because in a burst of new circuits most are still opening.
     async fn send_padding(&self, rate: u64) {
-        let (mut plateau_rate, mut grown_at) = (0, Instant::now());
+        let uplink = self.server.data_path.get_uplink();
+        let (mut plateau_rate, mut grown_at, mut is_full) = (0, Instant::now(), false);
         while self.is_rate_uncertain(rate) {
-            let links = self.links.list_relay_links(MAX_LINK_COUNT);
-            let estimate = self.server.data_path.get_uplink().get_rate();
-            if links.is_empty() || estimate > plateau_rate + plateau_rate / 2 {
-                (plateau_rate, grown_at) = (estimate, Instant::now());
+            let estimate = uplink.get_rate();
+            if estimate > plateau_rate + plateau_rate / 2 {
+                (plateau_rate, grown_at, is_full) = (estimate, Instant::now(), false);
             }
-            let bound = if grown_at.elapsed() < PLATEAU_DURATION {
-                UplinkBound::AtLeast(estimate)
-            } else {
+            is_full |= grown_at.elapsed() >= PLATEAU_DURATION && uplink.has_filled_link();
+            let bound = if is_full {
                 UplinkBound::Capacity(estimate)
+            } else {
+                UplinkBound::AtLeast(estimate)
             };
             self.server.admission.set_tested_bound(bound);
-            for link in links {
+            for link in self.links.list_relay_links(MAX_LINK_COUNT) {
                 link.send_padding(2 * POLL_INTERVAL);
             }
             sleep(POLL_INTERVAL).await;
         }
+        let bound = UplinkBound::AtLeast(uplink.get_rate());
+        self.server.admission.set_tested_bound(bound);
     }
 }

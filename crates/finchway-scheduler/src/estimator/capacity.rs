@@ -23,6 +23,10 @@ impl Capacity {
         self.measurement.map(|(rate, _)| rate)
     }
 
+    pub fn has_confirmation(&self) -> bool {
+        self.confirmation_count > 0
+    }
+
     pub fn get_recent_rate(&self, now: Instant) -> Option<f64> {
         let (rate, measured_at) = self.measurement?;
         (now - measured_at < CAPACITY_LIFETIME).then_some(rate)

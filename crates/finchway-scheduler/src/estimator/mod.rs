@@ -137,6 +137,14 @@ impl UplinkEstimator {
         Some(self.capacity.get_rate()?.max(self.link_rate) as u64)
     }
 
+    /// Returns whether a pulse has filled the link, which is the first step toward a capacity, and its
+    /// queue has drained. A delay that remains may be a longer route.
+    pub fn has_filled_link(&self) -> bool {
+        self.capacity.has_confirmation()
+            && !self.is_queued
+            && self.filter.route_delay < MAX_TRUSTED_ROUTE_DELAY / 2
+    }
+
     /// Returns the delay above `min_rtt` that is the pacer's concern and no single socket's, or `None`
     /// while another sender keeps the uplink's FIFO filled.
     pub fn get_shared_delay(&self, now: Instant) -> Option<Duration> {

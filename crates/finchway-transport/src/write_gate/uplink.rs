@@ -92,6 +92,11 @@ impl Uplink {
             .min()
     }
 
+    /// See [`UplinkEstimator::has_filled_link`].
+    pub fn has_filled_link(&self) -> bool {
+        self.control.lock().estimator.has_filled_link()
+    }
+
     /// Returns the number of `TCP_INFO` reads by all write gates.
     pub fn get_tcp_info_read_count(&self) -> u64 {
         self.tcp_info_read_count.load(Relaxed)
