@@ -21,8 +21,8 @@ pub enum StreamEvent {
     /// resume window. If `is_pinned`, it has opened or sent data, and only a circuit to the same
     /// far end will do. If `is_idle`, it has carried no data for a while.
     Detached { is_pinned: bool, is_idle: bool },
-    /// The stream has kept its circuit in the bulk class for half a second. Sent at most once
-    /// per attachment.
+    /// The stream has kept its circuit in the bulk class for half a second, or is active on a
+    /// circuit that carries a long transfer. Sent at most once per attachment.
     SustainedBulk,
     /// The last event. After an error, dropping the handle resets the application's connection.
     Closed(Result<(), ResetReason>),

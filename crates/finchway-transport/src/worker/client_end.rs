@@ -62,6 +62,24 @@ struct BulkDetector {
     is_reported: bool,
 }
 
+impl BulkDetector {
+    /// Adds the new bytes to the current run, and returns whether they make it sustained bulk.
+    fn update_run(&mut self, now: Instant) -> bool {
+        let new_bytes = mem::take(&mut self.new_bytes);
+        if new_bytes == 0 {
+            return false;
+        }
+        let (started_at, earlier_bytes) = match self.run {
+            Some((started_at, seen_at)) if now - seen_at <= BULK_GAP => {
+                (started_at, self.total_bytes)
+            }
+            _ => (now, 0),
+        };
+        (self.run, self.total_bytes) = (Some((started_at, now)), earlier_bytes + new_bytes);
+        self.total_bytes >= SUSTAINED_BULK_BYTES && now - started_at >= SUSTAINED_BULK_DURATION
+    }
+}
+
 impl ClientEnd {
     pub fn new(
         target: Target,
@@ -143,21 +161,21 @@ impl ClientEnd {
         self.bulk.new_bytes += usize::from(is_bulk) * byte_count;
     }
 
-    pub(super) fn detect_sustained_bulk(&mut self, now: Instant) {
+    /// Streams that share a slow circuit move too few bytes to stand out. So once a circuit carries a
+    /// long transfer, as it did at `circuit_sustained_at`, all its active streams are reported.
+    pub(super) fn detect_sustained_bulk(
+        &mut self,
+        circuit_sustained_at: Option<Instant>,
+        now: Instant,
+    ) {
         let bulk = &mut self.bulk;
-        let new_bytes = mem::take(&mut bulk.new_bytes);
-        if new_bytes == 0 || bulk.is_reported {
-            return;
-        }
-        let (started_at, earlier_bytes) = match bulk.run {
-            Some((started_at, seen_at)) if now - seen_at <= BULK_GAP => {
-                (started_at, bulk.total_bytes)
-            }
-            _ => (now, 0),
-        };
-        (bulk.run, bulk.total_bytes) = (Some((started_at, now)), earlier_bytes + new_bytes);
-        if bulk.total_bytes >= SUSTAINED_BULK_BYTES && now - started_at >= SUSTAINED_BULK_DURATION {
-            bulk.is_reported = true;
+        let shares_long_transfer = circuit_sustained_at.is_some_and(|time| now - time <= BULK_GAP)
+            && bulk
+                .run
+                .is_some_and(|(_, seen_at)| now - seen_at < IDLE_DURATION);
+        if (bulk.update_run(now) || shares_long_transfer)
+            && !mem::replace(&mut bulk.is_reported, true)
+        {
             self.send_event(StreamEvent::SustainedBulk);
         }
     }
@@ -271,5 +289,29 @@ impl Worker {
         let id = StreamId(multiplexer.next_stream_id);
         multiplexer.next_stream_id += 1;
         self.attach_stream(key, channel, id, StreamMessage::Open(request));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_stream_is_bulk_once_its_circuit_is_sustained_and_an_idle_one_is_not() {
+        for (byte_count, expected_event_count) in [(2000, 1), (0, 0)] {
+            let (sender, events) = mpsc::unbounded_channel();
+            let target = Target {
+                host: "example.org".into(),
+                port: 80,
+            };
+            let (mut client, now) = (ClientEnd::new(target, Vec::new(), sender), Instant::now());
+            client.record_sent(byte_count, true, now);
+            client.detect_sustained_bulk(None, now);
+            assert!(events.is_empty());
+            for now in [3, 4].map(|seconds| now + Duration::from_secs(seconds)) {
+                client.detect_sustained_bulk(Some(now), now);
+            }
+            assert_eq!(events.len(), expected_event_count);
+        }
     }
 }

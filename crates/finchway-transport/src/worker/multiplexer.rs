@@ -55,6 +55,8 @@ pub(super) struct Multiplexer {
     pub last_used_at: Instant,
     /// How long the circuit was blocked before its latest grant.
     pub last_credit_wait: Duration,
+    /// When a cell in either direction last belonged to a long transfer.
+    pub last_sustained_at: Option<Instant>,
 }
 
 impl Multiplexer {
@@ -70,6 +72,7 @@ impl Multiplexer {
             handshake_at: now,
             last_used_at: now,
             last_credit_wait: Duration::ZERO,
+            last_sustained_at: None,
         }
     }
 
@@ -81,6 +84,12 @@ impl Multiplexer {
         self.streams.is_empty()
             && now - self.last_used_at >= LINGER_DURATION
             && self.notifier.is_handle_dropped()
+    }
+
+    fn record_demand(&mut self, demand: Demand, now: Instant) {
+        if demand == Demand::Sustained {
+            self.last_sustained_at = Some(now);
+        }
     }
 
     /// Moves `stream` back to the front if it filled the last cell alone and its turn is not over.
@@ -122,10 +131,11 @@ impl Worker {
         mut payload: &[u8],
         demand: Demand,
     ) -> Result<(), ProtocolError> {
-        let is_inbound = self.channels[key].is_inbound;
+        let (is_inbound, now) = (self.channels[key].is_inbound, self.now);
         while let Some(message) = Message::decode(&mut payload)?
             && let Some(multiplexer) = self.get_multiplexer(key)
         {
+            multiplexer.record_demand(demand, now);
             match message {
                 Message::Padding => {}
                 Message::Control(message) => multiplexer
@@ -168,6 +178,12 @@ impl Worker {
         let demand = self.scheduler.get_demand(channel.flow, self.now);
         let multiplexer = channel.get_multiplexer()?;
         multiplexer.last_used_at = self.now;
+        multiplexer.record_demand(demand, self.now);
+        // A stream keeps this demand on its next circuit, and may not be the long transfer.
+        let demand = match demand {
+            Demand::Sustained if multiplexer.streams.len() > 1 => Demand::Backlogged,
+            demand => demand,
+        };
         while let Some(&(id, reason)) = multiplexer.resets.front()
             && writer.append_message(&Message::Stream(id, StreamMessage::Reset(reason)))
         {

@@ -349,7 +349,14 @@ impl Worker {
         stream.sender.release_idle_resources(now);
         stream.receiver.release_idle_resources();
         match &mut stream.side {
-            Side::Client(client) => client.detect_sustained_bulk(now),
+            Side::Client(client) => {
+                let multiplexer = stream
+                    .attachment
+                    .as_ref()
+                    .and_then(|attachment| self.channels[attachment.channel].get_multiplexer());
+                client
+                    .detect_sustained_bulk(multiplexer.and_then(|end| end.last_sustained_at), now);
+            }
             Side::Far(far_end) => far_end.expire_reservation(stream.detached_since, now),
         }
         self.update_stream(key);
