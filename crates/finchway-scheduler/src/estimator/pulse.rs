@@ -23,8 +23,6 @@ const MAX_INCREASE_PER_EXCESS: f64 = 4.0;
 const BASE_DELAY_CORRECTION: f64 = 1.05;
 /// A measurement of this multiple of the link rate ends the pulse early.
 const CONCLUSIVE_RATIO: f64 = 1.7;
-/// A smaller increase may come from a shaper's burst.
-const MIN_PROVEN_GAIN: f64 = 1.1;
 /// The deficit of a large pulse removes a queue within this multiple of its delay.
 const REPAYMENT_MULTIPLE: f64 = 3.0;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -104,12 +102,12 @@ impl Pulse {
         }
     }
 
-    /// Returns the share of the link rate that the link has delivered, if that is clearly above 1
-    /// and left no queue. A deficit would then only delay the traffic.
+    /// Returns the share of the link rate that the link has delivered, if that left no queue. A
+    /// deficit would then only delay the traffic.
     fn find_proven_gain(&self) -> Option<f64> {
         let measurement = self.select_measurement()?;
         let gain = measurement.min_rate / self.link_rate;
-        (gain > MIN_PROVEN_GAIN && measurement.queue_delay < self.height / 16).then_some(gain)
+        (measurement.queue_delay < self.height / 8).then_some(gain.max(1.0))
     }
 
     /// Follows the predicted queue. Under light load it stays empty, and the pulse never peaks.
@@ -225,14 +223,14 @@ impl Pulse {
 mod tests {
     use super::*;
 
-    /// Returns the gain after a pulse that sent 1.2 times the link rate, and met `queue_delay`.
-    fn get_final_gain(queue_delay: Duration) -> f64 {
+    /// Returns the gain after a pulse that sent 40 ms more than the link rate in `span_ms`.
+    fn get_final_gain(span_ms: u64, queue_delay: Duration) -> f64 {
         let (start, min_rtt) = (Instant::now(), Duration::from_millis(20));
         let mut counters = UplinkCounters::default();
         let mut pulse = Pulse::new(1e6, 1.0, Duration::ZERO, Duration::ZERO, counters, start);
         pulse.is_urgent = true;
-        let sent_at = start + Duration::from_millis(200);
-        counters.charged_bytes = 240_000;
+        let sent_at = start + Duration::from_millis(span_ms);
+        counters.charged_bytes = 1000 * (span_ms + 40);
         pulse.record_progress(counters, Duration::ZERO, sent_at);
         let sample = DelaySample {
             sent_at,
@@ -246,7 +244,8 @@ mod tests {
 
     #[test]
     fn urgent_pulse_has_a_deficit_only_after_a_queue() {
-        assert!(get_final_gain(Duration::ZERO) > 1.1);
-        assert!(get_final_gain(Duration::from_millis(40)) < 0.5);
+        assert!(get_final_gain(200, Duration::ZERO) > 1.1);
+        assert!(get_final_gain(1000, Duration::ZERO) > 1.0);
+        assert!(get_final_gain(200, Duration::from_millis(40)) < 0.5);
     }
 }
