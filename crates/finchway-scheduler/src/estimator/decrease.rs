@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{DelaySample, MAX_TRUSTED_ROUTE_DELAY, Phase, UplinkEstimator};
+use super::{DelaySample, MAX_TRUSTED_ROUTE_DELAY, Phase, ShaperDetector, UplinkEstimator};
 
 /// The least share of the link rate that remains after one interval with excessive loss.
 const MIN_LOSS_DECAY: f64 = 0.7;
@@ -22,7 +22,7 @@ impl UplinkEstimator {
         let min_rate = MIN_LOSS_DECAY * self.link_rate;
         self.set_link_rate(self.loss.delivered_rate.clamp(min_rate, self.link_rate));
         match &mut self.phase {
-            Phase::Cruise | Phase::Pulse(_) => {
+            Phase::Cruise | Phase::Pulse(_) | Phase::Ramp(_) => {
                 self.phase = Phase::Cruise;
                 self.schedule.postpone_pulse(0.0, now);
             }
@@ -56,6 +56,9 @@ impl UplinkEstimator {
                 self.schedule.record_overshoot(now);
             }
             self.finish_drain(now);
+        } else if drain.follows_ramp && (is_constant || has_timed_out) {
+            // A drain of so short a delay is too slight to tell a queue from a route.
+            (self.shaper, self.phase) = (ShaperDetector::default(), Phase::Cruise);
         } else if (is_constant || is_jitter || is_foreign)
             && is_route_trusted
             && now >= self.contested_until
@@ -65,6 +68,7 @@ impl UplinkEstimator {
             self.restart_search(now);
         } else if has_timed_out || (has_yielded && !is_route_trusted) {
             self.filter.route_delay = Duration::ZERO;
+            self.shaper = ShaperDetector::default();
             self.set_link_rate(previous_link_rate);
             self.phase = Phase::Compete {
                 until: now + COMPETE_DURATION,
@@ -79,8 +83,20 @@ impl UplinkEstimator {
             return;
         };
         self.set_link_rate(self.link_rate.max(drain.compute_min_final_rate()));
-        self.schedule
-            .record_decrease(drain.previous_link_rate / self.link_rate - 1.0, now);
+        if drain.was_loaded || self.is_loaded() {
+            self.shaper
+                .record_drain(drain.previous_link_rate, self.link_rate);
+        }
+        if let Some(rate) = self.find_near_shaper_rate() {
+            self.set_link_rate(rate);
+            self.schedule.postpone_ramp(now);
+            if drain.follows_ramp {
+                self.capacity.record_full_pulse(self.link_rate, now);
+            }
+        } else {
+            self.schedule
+                .record_decrease(drain.previous_link_rate / self.link_rate - 1.0, now);
+        }
     }
 
     pub(super) fn continue_competing(&mut self, now: Instant) {

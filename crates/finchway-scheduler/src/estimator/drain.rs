@@ -23,7 +23,9 @@ pub(super) struct Drain {
     /// The link rate if the delay proves not to be a queue.
     pub previous_link_rate: f64,
     /// Whether the traffic used that rate.
-    was_loaded: bool,
+    pub was_loaded: bool,
+    /// Whether a ramp has caused the delay on purpose.
+    pub follows_ramp: bool,
     /// The highest rate that the link has delivered during the drain.
     peak_rate: f64,
     /// The sample that revealed the delay.
@@ -43,6 +45,7 @@ impl Drain {
         Self {
             previous_link_rate,
             was_loaded,
+            follows_ramp: false,
             peak_rate: 0.0,
             first_sample,
             constant_delay: first_sample.queue_delay,

@@ -6,6 +6,7 @@ use super::{
     BASE_RESOLUTION, INITIAL_LINK_RATE, MAX_TRUSTED_ROUTE_DELAY, MIN_LOAD_RATIO, Phase,
     PulseSchedule, UplinkCounters, UplinkEstimator,
     pulse::{Pulse, RateMeasurement},
+    shaper::Ramp,
 };
 
 /// After a larger relative increase, the next pulse follows at once despite a short queue.
@@ -17,15 +18,30 @@ const MIN_DECAY: f64 = 0.95;
 const MAX_DECAY: f64 = 0.992;
 /// Share of the link rate that remains after a pulse that the traffic did not fill.
 const IDLE_DECAY: f64 = 0.85;
+/// From this share of a shaper's rate, the estimate returns to that rate in one step.
+const MIN_RAMP_RATIO: f64 = 0.85;
 
 impl UplinkEstimator {
     pub(super) fn start_due_pulse(&mut self, counters: UplinkCounters, now: Instant) {
-        if let Some(excess) = self.schedule.get_due_excess(now) {
+        let Some(excess) = self.schedule.get_due_excess(now) else {
+            return;
+        };
+        if let Some(rate) = self.find_near_shaper_rate() {
+            self.set_link_rate(rate);
+            self.phase = Phase::Ramp(Ramp::new(self.link_rate, counters, now));
+        } else {
             let (height, base_delay) =
                 (self.compute_resolution(), self.filter.compute_base_delay());
             let pulse = Pulse::new(self.link_rate, excess, height, base_delay, counters, now);
             self.phase = Phase::Pulse(pulse);
         }
+    }
+
+    /// Returns a shaper's rate, unless the estimate is so far below it that pulses must raise it first.
+    pub(super) fn find_near_shaper_rate(&self) -> Option<f64> {
+        self.shaper
+            .get_rate()
+            .filter(|rate| self.link_rate > MIN_RAMP_RATIO * rate)
     }
 
     pub(super) fn finish_pulse(&mut self, now: Instant) {
@@ -80,7 +96,10 @@ impl UplinkEstimator {
         false
     }
 
-    fn apply_measurement(&mut self, measurement: RateMeasurement, now: Instant) {
+    fn apply_measurement(&mut self, mut measurement: RateMeasurement, now: Instant) {
+        if let Some(rate) = self.shaper.get_rate() {
+            measurement.min_rate = measurement.min_rate.min(rate);
+        }
         let increase = measurement.min_rate / self.link_rate - 1.0;
         if measurement.queue_delay.max(BASE_RESOLUTION) < self.filter.uncertainty {
             self.set_link_rate(measurement.min_rate.max(self.link_rate));

@@ -14,6 +14,7 @@ mod pulse;
 mod pulse_schedule;
 mod queue_filter;
 mod search;
+mod shaper;
 
 use std::time::{Duration, Instant};
 
@@ -27,6 +28,7 @@ use pulse_schedule::PulseSchedule;
 pub use queue_filter::DelaySample;
 use queue_filter::QueueFilter;
 use search::UrgentSearch;
+use shaper::{Ramp, ShaperDetector};
 
 /// 4 Mbit/s. With many sockets, TCP slow start does not protect a slower uplink's FIFO.
 const INITIAL_LINK_RATE: f64 = 500_000.0;
@@ -63,6 +65,7 @@ enum Phase {
     /// The rate is constant and the FIFO is empty.
     Cruise,
     Pulse(Pulse),
+    Ramp(Ramp),
     Drain(Drain),
     /// Another sender's queue: yielding would not shorten it, so delay is ignored.
     Compete {
@@ -83,6 +86,7 @@ pub struct UplinkEstimator {
 
     schedule: PulseSchedule,
     search: UrgentSearch,
+    shaper: ShaperDetector,
     previous_max_rate: f64,
     /// Whether a queue is visible, and since when that has been unchanged.
     is_queued: bool,
@@ -106,6 +110,7 @@ impl UplinkEstimator {
             phase: Phase::Cruise,
             schedule: PulseSchedule::new(now),
             search: UrgentSearch::new(now),
+            shaper: ShaperDetector::default(),
             previous_max_rate: MAX_RATE,
             is_queued: false,
             unchanged_since: now,
@@ -122,6 +127,7 @@ impl UplinkEstimator {
         let gain = match &self.phase {
             Phase::Cruise | Phase::Compete { .. } => CRUISE_GAIN,
             Phase::Pulse(pulse) => pulse.get_gain(),
+            Phase::Ramp(ramp) => ramp.get_gain(),
             Phase::Drain(_) => Drain::compute_gain(&self.filter),
         };
         self.bound_rate(gain * self.link_rate) as u64
@@ -201,6 +207,12 @@ impl UplinkEstimator {
                     self.reset_unused_rate();
                 }
             }
+            Phase::Ramp(ramp) if ramp.has_exceeded_burst() => {
+                self.shaper = ShaperDetector::default();
+                self.schedule.record_overshoot(now);
+                self.restart_search(now);
+            }
+            Phase::Ramp(ramp) => ramp.record_progress(counters, now),
             Phase::Drain(_) if self.filter.is_stale(now) => self.finish_drain(now),
             // The drain that follows tests whether the queue has become this sender's own.
             Phase::Compete { until }
@@ -237,6 +249,12 @@ impl UplinkEstimator {
                 (self.phase, self.schedule) = (Phase::Cruise, PulseSchedule::new(now));
             }
             Phase::Drain(_) => self.continue_drain(&sample, now),
+            Phase::Ramp(ref ramp) if self.is_queued => {
+                let ramp_rate = ramp.get_gain() * self.link_rate;
+                let mut drain = Drain::new(ramp_rate, self.is_loaded(), sample, now);
+                drain.follows_ramp = true;
+                self.phase = Phase::Drain(drain);
+            }
             _ if self.is_searching(now) => {}
             Phase::Cruise | Phase::Pulse(_)
                 if self.filter.queue_delay > threshold || (self.is_queued && is_persistent) =>

@@ -23,6 +23,8 @@ const SIGNIFICANT_CHANGE: f64 = 0.015;
 /// The time between pulses triples, within these bounds, while the link rate stays the same.
 const MIN_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_INTERVAL: Duration = Duration::from_millis(1800);
+/// Shorter, because a ramp itself takes longer to find a faster link.
+const RAMP_INTERVAL: Duration = Duration::from_millis(1200);
 
 /// Each overshoot divides the limit of the excess by this, and the limit doubles in this time.
 const OVERSHOOT_DIVISOR: f64 = 8.0;
@@ -75,6 +77,10 @@ impl PulseSchedule {
         self.excess = (EXCESS_PER_INCREASE * increase).clamp(MIN_EXCESS, MAX_SHARED_EXCESS);
         self.start_at = now + self.interval;
         self.interval = (3 * self.interval).min(MAX_INTERVAL);
+    }
+
+    pub fn postpone_ramp(&mut self, now: Instant) {
+        self.start_at = now + RAMP_INTERVAL;
     }
 
     /// Follows a significant decrease with a pulse that goes halfway back.

@@ -170,6 +170,27 @@ fn shaper_with_a_large_burst_keeps_a_short_queue() {
 }
 
 #[test]
+fn token_bucket_is_learned_and_the_rate_still_follows_the_link() {
+    for burst_seconds in [0.025, 0.1] {
+        for link_mbit in [5.0, 10.0, 50.0] {
+            let mut simulation = Simulation::new(link_mbit, 20);
+            simulation.burst_bytes = burst_seconds * simulation.link_rate;
+            simulation.run_for(12);
+            assert_outcome(simulation.run_for(30), 0.97, 12.0);
+            simulation.senders[0].offered_rate = 0.1 * MBIT;
+            simulation.run_for(3);
+            simulation.senders[0].offered_rate = f64::INFINITY;
+            assert_outcome(simulation.run_for(4), 0.97, 20.0);
+            for ratio in [1.1, 2.0, 0.9, 0.5] {
+                simulation.link_rate *= ratio;
+                simulation.run_for(4);
+                assert_outcome(simulation.run_for(10), 0.95, 50.0);
+            }
+        }
+    }
+}
+
+#[test]
 fn varying_foreign_delay_leaves_most_of_the_rate() {
     for mut simulation in create_settled_simulations() {
         simulation.max_varying_delay = Duration::from_millis(20);
