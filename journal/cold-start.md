@@ -68,8 +68,12 @@ offer about 4.7 Mbit/s, and all slow exchanges came 0.2 s after they started.
 We first blamed the deferred cost of ACKs, which never expired. That was a bug (`f36bdf9`), but fixing it changed nothing here.
 The first pulse ended with a deficit at half the rate, although no traffic was bulk. Ending the deficit once a probe shows no
 queue (`aea12ac`) removed the spike from 140 to 71-75 ms on new links. After 5 s of silence, as in the full scenarios, most of it
-remains: the idle p99 is 74-96 ms in 18 runs. The deficit still runs for one round trip, which is our next suspect. Applying
-the rule to all pulses broke the model's test of a second sender's share.
+remained: the idle p99 was 74-96 ms in 18 runs. Applying the rule to all pulses broke the model's test of a second sender's share.
+
+Our next suspect was the first round trip of the deficit, before any sample arrives. That was wrong too, and skipping it left a
+1 Mbit/s link with 144 to 500 ms of queue (model). A trace showed the cause. The estimate rises only to a delivered rate, so under steady
+interactive load it equals that load. Each pulse then proves a few percent more, and the rule required 10%. Without that
+condition, deficits last at most 25 ms instead of up to 80, and the idle p99 was 72 and 74 ms in two runs.
 
 ## Slow relays
 

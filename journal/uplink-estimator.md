@@ -116,34 +116,7 @@ it were not removed one by one in real runs.
 should grow the window by 5% a round trip, but without a capacity nothing would stop it from starving the owner's flow. We
 did not build that.
 
-### Shapers with a large burst
-
-A pulse that fits the shaper's tokens proves a rate that the link does not have, so the estimate overshoots every 2 s.
-With 32 kB at 10 Mbit/s, each FIFO's p99 is 13 to 29 ms, before these changes and after. Over three hops, added p99 was 40
-to 52 ms before and 43 to 70 ms after. From 1 s after a pause it is worse now: 61 to 205 ms against 34 to 43. Both builds
-overshoot to twice the link rate then; we did not find why the new one does so later. None of these helped:
-
-| Idea | Result |
-|---|---|
-| Allow for a burst of 4,000 bytes instead of 1,000 | Queue 6 ms instead of 10, but 91% use on links without a burst (model) |
-| No pulse while a queue is visible | Queue 9 ms, but many senders 23 ms instead of 13 (model) |
-| The longest interval after two drains that agree | No gain (model) |
-| At most 12% more for each pulse above a recent capacity | 62 and 69 ms, and 87 and 59 after the pause. It missed bounds under jitter in the model |
-
-We also tried to learn the burst, in the model only. When two drains returned to the same rate after an overestimate, an
-allowance doubled and was added to each pulse's height; a pulse that queued too much lowered it. Each cell is the FIFO's p99
-in ms, without and with that rule:
-
-| Link, Mbit/s | Burst of 3 kB | 16 kB | 32 kB | 64 kB | 128 kB |
-|---|---|---|---|---|---|
-| 10 | 4 / 4 | 16 / 5 | 20 / 13 | 20 / 14 | 20 / 14 |
-| 20 | 2 / 2 | 6 / 6 | 12 / 10 | 26 / 11 | 26 / 14 |
-| 50 | 3 / 3 | 3 / 3 | 3 / 3 | 10 / 4 | 23 / 17 |
-| 100 | 3 / 3 | 3 / 3 | 2 / 2 | 3 / 3 | 9 / 5 |
-
-So a burst of up to 5 ms is harmless. Above that the rule helps, but it does not settle: the bucket is only partly refilled
-between pulses, so a correct allowance looks too large and is lowered again. It also broke the test of a second sender's
-share, and was not kept. The next attempt should track the bucket's level as well as its size.
+[Shapers with a large burst](token-buckets.md) have their own entry.
 
 ## Still open
 
