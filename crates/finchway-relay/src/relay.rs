@@ -16,7 +16,7 @@ use std::sync::Arc;
 use finchway_directory::{Publisher, PublisherStatus, Roles};
 use finchway_protocol::reason::RefusalReason;
 use finchway_storage::DataDirectory;
-use finchway_transport::{DataPathStatus, tls::Connector};
+use finchway_transport::{DataPathSettings, DataPathStatus, tls::Connector};
 use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
@@ -60,7 +60,10 @@ impl Relay {
         let listeners = bind_listeners(&settings.listen)?;
         let testing_network = settings.directory.testing_network;
         let server = Server::start(
-            &settings.data_path,
+            &DataPathSettings {
+                is_relay: true,
+                ..settings.data_path.clone()
+            },
             settings.max_circuits,
             testing_network,
             registry,

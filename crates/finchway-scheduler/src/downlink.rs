@@ -1,96 +1,131 @@
-//! One budget over everything that a relay invites its peers to send.
+//! One budget over everything that a relay receives.
 //!
-//! A relay forwards what it receives, so on average it needs no more input than its uplink's rate.
-//! But each window that it opens comes back as one burst, and on a symmetric link unrelated bursts
-//! queue in the downlink's FIFO. There the budget spaces them. See `journal/downlinks.md`.
+//! Each window that a relay opens comes back as one burst, and unrelated bursts queue in the
+//! downlink's FIFO. So does any input beyond that link's rate. Once the downlink has held a queue,
+//! the budget spaces and limits what the relay invites. See `journal/downlinks.md`.
 
+mod estimator;
 mod queue_detector;
 
 use std::{
-    sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
-pub use queue_detector::{DownlinkQueueDetector, OneWayDelay};
+use estimator::DownlinkEstimator;
+use parking_lot::Mutex;
+pub use queue_detector::{DownlinkQueueDetector, OneWayDelay, QueueSample};
 
-use crate::Pacer;
+use crate::{Pacer, Urgency};
 
-/// The share of the link rate that is left for TCP payload beside packet headers, ACKs and the
-/// estimator's margin.
+/// The share of a link's rate that is left for TCP payload beside packet headers and ACKs.
 const PAYLOAD_SHARE: f64 = 0.9;
 
 /// The transmission time of one invitation's bytes.
 const STEP_DURATION: Duration = Duration::from_millis(2);
 
-/// Some invitations cannot be withheld, so the debt needs a bound.
-const MAX_DEBT: Duration = Duration::from_millis(24);
+/// The debt that invitations can cause, and the debt that other input can. The second stops neither
+/// the progress floor nor interactive writes, since that would not reduce such input.
+const MAX_INVITATION_DEBT: Duration = Duration::from_millis(60);
+const MAX_ARRIVAL_DEBT: Duration = Duration::from_millis(15);
 
-/// The budget makes transfers accelerate more slowly, so it applies only for this long after the
-/// downlink has held a queue.
-const ENFORCEMENT_DURATION: Duration = Duration::from_secs(60);
-
-/// The estimator can raise its rate only if input exceeds it. So the budget has doubled this long
-/// after the latest queue. It rises with the cube of the time, which is slow at first.
-const DOUBLING_DURATION: Duration = Duration::from_secs(8);
-
-/// How soon the invited bytes are needed.
+/// An action that makes a peer send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Invitation {
-    /// Their queue is about to run empty.
-    Urgent,
-    Refill,
+    /// A read before its stream needs the data.
+    Prefetch,
+    /// A write makes room in a queue, and so invites as many bytes as it removes.
+    Write(Urgency),
+    /// A grant, a window or a request for a queue that is about to run empty.
+    Underrun,
 }
 
 impl Invitation {
-    /// Returns how far invitations may run ahead of the rate.
+    /// Returns the debt up to which the action is permitted. A larger one takes precedence.
     fn get_overdraft(self) -> Duration {
-        match self {
-            Self::Urgent => Duration::from_millis(7),
-            Self::Refill => STEP_DURATION,
-        }
+        Duration::from_millis(match self {
+            Self::Prefetch => 2,
+            Self::Write(Urgency::Bulk) => 10,
+            Self::Underrun => 12,
+            Self::Write(Urgency::Floor) => 17,
+            Self::Write(Urgency::Interactive) => 40,
+        })
+    }
+}
+
+/// Bytes that the budget has been charged for, and need no charge when they arrive.
+#[derive(Debug, Default)]
+pub struct InvitedBytes(usize);
+
+impl InvitedBytes {
+    pub fn add_bytes(&mut self, byte_count: usize) {
+        self.0 += byte_count;
+    }
+
+    /// Returns the part of an open window of `byte_count` bytes that is still to be charged.
+    pub fn record_window(&mut self, byte_count: usize) -> usize {
+        let new_bytes = byte_count.saturating_sub(self.0);
+        self.0 += new_bytes;
+        new_bytes
+    }
+
+    /// Returns the part of `byte_count` arrived bytes that is still to be charged.
+    pub fn record_arrival(&mut self, byte_count: usize) -> usize {
+        let invited_bytes = byte_count.min(self.0);
+        self.0 -= invited_bytes;
+        byte_count - invited_bytes
     }
 }
 
 #[derive(Debug)]
 pub struct DownlinkBudget {
     bucket: Pacer,
+    is_enforced: AtomicBool,
     step_bytes: AtomicUsize,
-    epoch: Instant,
-    enforced_until_millis: AtomicU64,
+    arrived_bytes: AtomicU64,
+    /// Each worker locks this on its timer, and at most every 30 ms for a queue.
+    estimator: Mutex<DownlinkEstimator>,
 }
 
 impl DownlinkBudget {
     pub fn new(now: Instant) -> Self {
         Self {
             bucket: Pacer::new(0, now),
+            is_enforced: AtomicBool::new(false),
             step_bytes: AtomicUsize::new(0),
-            epoch: now,
-            enforced_until_millis: AtomicU64::new(0),
+            arrived_bytes: AtomicU64::new(0),
+            estimator: Mutex::new(DownlinkEstimator::new(now)),
         }
     }
 
-    /// Sets the estimated rate of the link, in bytes per second.
-    pub fn set_link_rate(&self, link_rate: u64, now: Instant) {
-        let since_queue =
-            ENFORCEMENT_DURATION.saturating_sub(self.compute_remaining_enforcement(now));
-        let gain = 1.0 + since_queue.div_duration_f64(DOUBLING_DURATION).powi(3);
-        let payload_rate = gain * link_rate as f64 * PAYLOAD_SHARE;
-        self.step_bytes.store(
-            (link_rate as f64 * PAYLOAD_SHARE * STEP_DURATION.as_secs_f64()) as usize,
-            Relaxed,
-        );
-        self.bucket.set_rate(payload_rate as u64, now);
+    /// Counts received bytes, and returns the total of all workers.
+    pub fn record_arrivals(&self, byte_count: u64) -> u64 {
+        self.arrived_bytes.fetch_add(byte_count, Relaxed) + byte_count
     }
 
-    /// Records that the downlink holds a queue.
-    pub fn record_queue(&self, now: Instant) {
-        let until = now - self.epoch + ENFORCEMENT_DURATION;
-        self.enforced_until_millis
-            .store(until.as_millis() as u64, Relaxed);
+    /// Sets the budget's rate, given the uplink's in bytes per second and any new `queue`.
+    pub fn update_rate(&self, uplink_rate: u64, queue: Option<QueueSample>, now: Instant) {
+        let uplink_rate = PAYLOAD_SHARE * uplink_rate as f64;
+        let mut estimator = self.estimator.lock();
+        estimator.record_arrivals(self.arrived_bytes.load(Relaxed), now);
+        if let Some(queue) = queue {
+            estimator.record_queue(queue, uplink_rate, now);
+        }
+        let rate = estimator.compute_budget_rate(now);
+        self.is_enforced.store(rate.is_some(), Relaxed);
+        let rate = rate.unwrap_or(uplink_rate);
+        self.bucket.set_rate(rate as u64, now);
+        let step_bytes = rate.min(uplink_rate) * STEP_DURATION.as_secs_f64();
+        self.step_bytes.store(step_bytes as usize, Relaxed);
     }
 
-    pub fn is_enforced(&self, now: Instant) -> bool {
-        !self.compute_remaining_enforcement(now).is_zero()
+    pub fn is_enforced(&self) -> bool {
+        self.is_enforced.load(Relaxed)
+    }
+
+    /// Returns the link rate that the budget corresponds to, with packet headers.
+    pub fn get_link_rate(&self) -> u64 {
+        (self.bucket.get_rate() as f64 / PAYLOAD_SHARE) as u64
     }
 
     /// Returns the size of an invitation whose burst causes no noticeable queue.
@@ -100,16 +135,24 @@ impl DownlinkBudget {
 
     /// Returns how many bytes may be invited now, which is unlimited unless the budget is enforced.
     pub fn get_available_bytes(&self, invitation: Invitation, now: Instant) -> usize {
-        if !self.is_enforced(now) {
+        if !self.is_enforced() {
             return usize::MAX;
         }
         self.compute_room(invitation.get_overdraft(), now)
     }
 
-    /// Charges invited bytes.
-    pub fn charge_bytes(&self, byte_count: usize, now: Instant) {
-        if self.is_enforced(now) {
-            let byte_count = byte_count.min(self.compute_room(MAX_DEBT, now));
+    pub fn charge_invitation(&self, byte_count: usize, now: Instant) {
+        self.charge_bytes(byte_count, MAX_INVITATION_DEBT, now);
+    }
+
+    /// Charges received bytes that no invitation has paid for.
+    pub fn charge_arrival(&self, byte_count: usize, now: Instant) {
+        self.charge_bytes(byte_count, MAX_ARRIVAL_DEBT, now);
+    }
+
+    fn charge_bytes(&self, byte_count: usize, max_debt: Duration, now: Instant) {
+        if self.is_enforced() {
+            let byte_count = byte_count.min(self.compute_room(max_debt, now));
             self.bucket.charge_write(byte_count, now);
         }
     }
@@ -120,66 +163,85 @@ impl DownlinkBudget {
         let max_bytes = max_debt.as_secs_f64() * self.bucket.get_rate() as f64;
         (max_bytes as usize).saturating_sub(debt_bytes)
     }
-
-    fn compute_remaining_enforcement(&self, now: Instant) -> Duration {
-        Duration::from_millis(self.enforced_until_millis.load(Relaxed))
-            .saturating_sub(now - self.epoch)
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    const LINK_RATE: u64 = (1e6 / PAYLOAD_SHARE) as u64;
+    const UPLINK_RATE: u64 = 10_000_000;
 
     /// Returns an enforced budget of 1,000 payload bytes per millisecond, and its start time.
     fn create_budget() -> (DownlinkBudget, Instant) {
         let now = Instant::now();
         let budget = DownlinkBudget::new(now);
-        budget.record_queue(now);
-        budget.set_link_rate(LINK_RATE, now);
+        let queue = QueueSample {
+            duration: Duration::from_millis(92),
+            arrived_bytes: 100_000,
+            delay: Duration::ZERO,
+        };
+        budget.update_rate(UPLINK_RATE, Some(queue), now);
         (budget, now)
     }
 
-    fn get_available_kilobytes(budget: &DownlinkBudget, now: Instant) -> [usize; 2] {
-        [Invitation::Urgent, Invitation::Refill]
-            .map(|invitation| (budget.get_available_bytes(invitation, now) + 500) / 1000)
+    fn get_available_kilobytes(budget: &DownlinkBudget, now: Instant) -> [usize; 4] {
+        [
+            Invitation::Prefetch,
+            Invitation::Write(Urgency::Bulk),
+            Invitation::Underrun,
+            Invitation::Write(Urgency::Interactive),
+        ]
+        .map(|invitation| (budget.get_available_bytes(invitation, now) + 500) / 1000)
     }
 
     #[test]
-    fn refills_leave_room_for_urgent_invitations() {
+    fn bulk_writes_leave_room_for_underruns_and_interactive_writes() {
         let (budget, now) = create_budget();
-        assert_eq!(get_available_kilobytes(&budget, now), [7, 2]);
-        budget.charge_bytes(3_000, now);
-        assert_eq!(get_available_kilobytes(&budget, now), [4, 0]);
+        assert_eq!(get_available_kilobytes(&budget, now), [2, 10, 12, 40]);
+        budget.charge_invitation(10_000, now);
+        assert_eq!(get_available_kilobytes(&budget, now), [0, 0, 2, 30]);
+    }
+
+    #[test]
+    fn uninvited_input_stops_only_bulk() {
+        let (budget, now) = create_budget();
+        budget.charge_arrival(1 << 30, now);
+        assert_eq!(get_available_kilobytes(&budget, now), [0, 0, 0, 25]);
+        assert!(budget.get_available_bytes(Invitation::Write(Urgency::Floor), now) > 0);
     }
 
     #[test]
     fn debt_is_bounded() {
         let (budget, now) = create_budget();
-        budget.charge_bytes(1 << 30, now);
-        assert_eq!(get_available_kilobytes(&budget, now + MAX_DEBT), [7, 2]);
-    }
-
-    #[test]
-    fn budget_outgrows_the_link_rate_while_no_queue_forms() {
-        let (budget, start) = create_budget();
-        let available = [Duration::from_secs(1), DOUBLING_DURATION].map(|elapsed| {
-            budget.set_link_rate(LINK_RATE, start + elapsed);
-            get_available_kilobytes(&budget, start + elapsed)
-        });
-        assert_eq!(available, [[7, 2], [14, 4]]);
+        budget.charge_invitation(1 << 30, now);
+        assert_eq!(get_available_kilobytes(&budget, now), [0; 4]);
+        assert_eq!(
+            get_available_kilobytes(&budget, now + MAX_INVITATION_DEBT),
+            [2, 10, 12, 40]
+        );
     }
 
     #[test]
     fn budget_is_unlimited_without_a_recent_queue() {
         let (budget, now) = create_budget();
-        let now = now + ENFORCEMENT_DURATION;
-        budget.charge_bytes(1 << 30, now);
+        let now = now + Duration::from_secs(60);
+        budget.update_rate(UPLINK_RATE, None, now);
+        budget.charge_invitation(1 << 30, now);
         assert_eq!(
-            budget.get_available_bytes(Invitation::Refill, now),
+            budget.get_available_bytes(Invitation::Prefetch, now),
             usize::MAX
         );
+    }
+
+    #[test]
+    fn each_byte_is_charged_once() {
+        let mut invited = InvitedBytes::default();
+        let charges = [
+            invited.record_window(5_000),
+            invited.record_arrival(3_000),
+            invited.record_window(5_000),
+            invited.record_arrival(6_000),
+        ];
+        assert_eq!(charges, [5_000, 0, 3_000, 1_000]);
     }
 }

@@ -14,7 +14,9 @@ mod timeout_recovery;
 mod write_limit;
 
 pub use congestion_control::{CongestionControl, CongestionControlSelector};
-pub use downlink::{DownlinkBudget, DownlinkQueueDetector, Invitation, OneWayDelay};
+pub use downlink::{
+    DownlinkBudget, DownlinkQueueDetector, Invitation, InvitedBytes, OneWayDelay, QueueSample,
+};
 pub use estimator::{DelaySample, UplinkCounters, UplinkEstimator};
 pub use in_flight_cap::InFlightCap;
 pub use kind::{SchedulerKind, Urgency};

@@ -12,6 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use finchway_scheduler::InvitedBytes;
 use socket2::SockRef;
 
 use crate::{
@@ -26,11 +27,21 @@ use crate::{
 /// A peer sends nothing into a window below its segment size, which on loopback reaches 64 KiB.
 const MAX_SEGMENT_BYTES: u32 = 1460;
 
-/// Two segments with slack: the smallest window, and the smallest step of its growth.
-const MIN_WINDOW_BYTES: usize = 4 * 1024;
+/// One read of a slow stream.
+const MIN_WINDOW_BYTES: usize = 6 * 1024;
+
+/// Two segments with slack.
+const MIN_GROWTH_BYTES: usize = 4 * 1024;
 
 /// Admits a server's initial congestion window, and a low-rate burst.
-const INITIAL_WINDOW_BYTES: usize = 16 * 1024;
+pub(crate) const INITIAL_WINDOW_BYTES: usize = 16 * 1024;
+
+/// The buffer of this window holds what the handshake has offered. Full segments have little
+/// overhead, so any buffer admits almost twice its window.
+const NARROW_WINDOW_BYTES: usize = INITIAL_WINDOW_BYTES / 2;
+
+/// Under the downlink budget, only a stream that has been idle this long regains the initial window.
+const IDLE_DURATION: Duration = Duration::from_millis(500);
 
 /// The smallest window of a socket whose traffic does not cross the downlink.
 const UNPACED_WINDOW_BYTES: usize = KERNEL_BUFFER_BYTES / 2;
@@ -99,8 +110,8 @@ pub(crate) struct ReceiveBuffer {
     last_read_at: Instant,
     /// Bytes in the buffer that are already counted as arrived.
     unread_bytes: usize,
-    /// The part of the handshake's window that the peer has not used yet.
-    initial_bytes: usize,
+    invited_bytes: InvitedBytes,
+    has_received_data: bool,
 }
 
 impl ReceiveBuffer {
@@ -126,15 +137,38 @@ impl ReceiveBuffer {
             recently_read_bytes: 0.0,
             last_read_at: now,
             unread_bytes: 0,
-            initial_bytes: INITIAL_WINDOW_BYTES,
+            invited_bytes: InvitedBytes::default(),
+            has_received_data: false,
         }
     }
 
-    /// Returns how many of `byte_count` new arrivals the handshake invited, and not a read.
-    pub fn take_initial_bytes(&mut self, byte_count: usize) -> usize {
-        let byte_count = byte_count.min(self.initial_bytes);
-        self.initial_bytes -= byte_count;
-        byte_count
+    /// Limits the answer to the first request to the handshake's window, and returns its charge.
+    pub fn reserve_first_answer(&mut self, socket: &TcpStream, now: Instant) -> usize {
+        if !self.has_received_data && self.min_window_bytes < NARROW_WINDOW_BYTES {
+            (self.window_bytes, self.last_read_at) = (NARROW_WINDOW_BYTES, now);
+            resize_buffer(socket, NARROW_WINDOW_BYTES);
+        }
+        self.invited_bytes.record_window(INITIAL_WINDOW_BYTES)
+    }
+
+    /// Returns the part of `byte_count` new arrivals that the downlink budget has not been charged for.
+    pub fn record_arrival(&mut self, byte_count: usize) -> usize {
+        self.has_received_data |= byte_count > 0;
+        self.invited_bytes.record_arrival(byte_count)
+    }
+
+    /// Returns the bytes by which reads have opened the window. The kernel frees merged segments
+    /// together, so that is often none or several reads. Asking it costs two system calls, which
+    /// only an enforced budget needs.
+    pub fn measure_invitation(&mut self, socket: &TcpStream, is_enforced: bool) -> usize {
+        let open_bytes = if is_enforced {
+            // If the read has autotuned the buffer, it now fills gradually and not in one burst.
+            let _ = set_window_clamp(socket, self.window_bytes);
+            read_advertised_window(socket).unwrap_or(0)
+        } else {
+            self.window_bytes.saturating_sub(self.unread_bytes)
+        };
+        self.invited_bytes.record_window(open_bytes)
     }
 
     /// Reads `socket`, with the buffer's size locked if the kernel would otherwise autotune it.
@@ -179,22 +213,29 @@ impl ReceiveBuffer {
         }
     }
 
-    /// Call when the stream runs out of data. Returns the window's growth, which is at most
+    /// Call when the stream runs out of data. Returns the window's growth, which is at most any
     /// `budget_bytes` rounded up to the smallest step.
     pub fn handle_underrun(
         &mut self,
         socket: &TcpStream,
-        budget_bytes: usize,
+        budget_bytes: Option<usize>,
+        now: Instant,
     ) -> io::Result<usize> {
         self.is_backlogged = false;
+        let may_burst = budget_bytes.is_none() || now - self.last_read_at >= IDLE_DURATION;
         let growth = self
             .needed_bytes
-            .clamp(INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES)
+            .clamp(
+                usize::from(may_burst) * INITIAL_WINDOW_BYTES,
+                MAX_WINDOW_BYTES,
+            )
             .saturating_sub(self.window_bytes);
-        if growth < MIN_WINDOW_BYTES || budget_bytes == 0 {
+        if growth < MIN_GROWTH_BYTES || budget_bytes == Some(0) {
             return Ok(0);
         }
-        let growth = growth.min(budget_bytes.max(MIN_WINDOW_BYTES));
+        let growth = budget_bytes.map_or(growth, |budget_bytes| {
+            budget_bytes.clamp(MIN_GROWTH_BYTES, growth)
+        });
         self.window_bytes += growth;
         // This enlarges the buffer within the host's limit for TCP (`tcp_rmem`). `SO_RCVBUF` has a
         // separate limit, by default too small for a distant peer.
@@ -228,9 +269,18 @@ impl ReceiveBuffer {
         self.count_arrivals(read_buffered_byte_count(socket))
     }
 
-    /// Returns whether the buffer has shrunk below its contents, so that a read opens no window.
-    pub fn is_overfull(&self) -> bool {
-        self.unread_bytes > 2 * self.window_bytes
+    /// Returns whether the peer has filled a narrow window, given the `unsent_bytes` that have been
+    /// read. Its bursts are then too small to show that it offers more than a low rate.
+    pub fn is_limiting_peer(&self, unsent_bytes: usize) -> bool {
+        self.window_bytes <= NARROW_WINDOW_BYTES.min(self.unread_bytes + unsent_bytes)
+    }
+
+    pub fn has_received_data(&self) -> bool {
+        self.has_received_data
+    }
+
+    pub fn get_round_trip(&self) -> Duration {
+        self.round_trip
     }
 
     pub fn get_unread_bytes(&self) -> usize {
@@ -307,16 +357,19 @@ mod tests {
         let mut buffer = ReceiveBuffer::new(&socket, Pacing::Paced, now);
         buffer.record_read(100_000, now);
         buffer.record_read(100_000, now);
-        assert_eq!(buffer.handle_underrun(&socket, 50_000).unwrap(), 50_000);
-        buffer.handle_underrun(&socket, usize::MAX).unwrap();
+        assert_eq!(
+            buffer.handle_underrun(&socket, Some(50_000), now).unwrap(),
+            50_000
+        );
+        buffer.handle_underrun(&socket, None, now).unwrap();
         assert!(read_buffer_size(&socket) >= 400_000);
 
         // Idle time costs the stream nothing.
         let now = now + Duration::from_secs(60);
-        buffer.record_read(6_000, now);
+        buffer.record_read(7_000, now);
         assert_eq!(buffer.window_bytes, 400_000);
 
-        buffer.record_read(6_000, now + Duration::from_secs(60));
+        buffer.record_read(7_000, now + Duration::from_secs(60));
         buffer.count_arrivals(100_000);
         if read_advertised_window(&socket).unwrap() > 0 {
             buffer.trim_size(&socket);
@@ -328,6 +381,6 @@ mod tests {
             std::thread::sleep(Duration::from_millis(1));
         }
         buffer.trim_size(&socket);
-        assert_eq!(read_buffer_size(&socket), 2 * 6_000);
+        assert_eq!(read_buffer_size(&socket), 2 * 7_000);
     }
 }

@@ -19,12 +19,14 @@
 mod cell_queue;
 mod channel;
 mod client_end;
+mod downlink;
 mod far_end;
 mod grant_queue;
 mod grants;
 mod link;
 mod maintenance;
 mod multiplexer;
+mod request_queue;
 mod setup;
 mod sockets;
 mod stream;
@@ -43,7 +45,7 @@ use std::{
 };
 
 use finchway_protocol::frame::Demand;
-use finchway_scheduler::{DownlinkQueueDetector, priority::Scheduler, shards::Shard};
+use finchway_scheduler::{DownlinkQueueDetector, InvitedBytes, priority::Scheduler, shards::Shard};
 use mio::{Events, Poll, event::Event};
 
 pub(crate) use self::client_end::ClientEnd;
@@ -53,6 +55,7 @@ use self::{
     grant_queue::GrantQueue,
     link::LinkState,
     maintenance::MaintenanceTimer,
+    request_queue::RequestQueue,
     sockets::{SocketOwner, Sockets},
     stream_state::StreamState,
     teardown::Teardown,
@@ -109,7 +112,13 @@ pub(crate) struct Worker {
     shard: Shard,
     /// The part of the pacer's rate that is due to this worker's flows, in bytes per second.
     shard_rate: u64,
+    is_relay: bool,
     queue_detector: DownlinkQueueDetector,
+    /// The part of `statistics.received_bytes` that the downlink budget knows of.
+    reported_bytes: u64,
+    /// Bulk cells are charged to that budget when they are granted, and other input when it is read.
+    bulk_cell_bytes: InvitedBytes,
+    request_queue: RequestQueue,
     grant_queue: GrantQueue,
     links: Table<LinkState>,
     channels: Table<Channel>,
@@ -154,6 +163,10 @@ impl Worker {
             shard,
             shard_rate: shared.uplink.get_rate(),
             queue_detector: DownlinkQueueDetector::default(),
+            is_relay: settings.is_relay,
+            reported_bytes: 0,
+            bulk_cell_bytes: InvitedBytes::default(),
+            request_queue: RequestQueue::new(now),
             grant_queue: GrantQueue::default(),
             links: Table::new(),
             channels: Table::new(),
@@ -193,6 +206,7 @@ impl Worker {
             events.iter().for_each(|event| self.handle_event(event));
             self.run_deferred_teardowns();
             self.read_links();
+            self.serve_request_queue();
             self.serve_grant_queue();
             self.run_maintenance();
             self.flush_outboxes();

@@ -43,6 +43,7 @@ pub struct WriteGate {
     local_queue_score: i32,
     /// The result of the latest [`Uplink::update_estimate`].
     shared_delay: Option<Duration>,
+    queue_delay: Duration,
     is_queued: bool,
     kist_rounds: KistRounds,
 }
@@ -56,6 +57,7 @@ impl WriteGate {
             probing: Probing::new(now),
             local_queue_score: 0,
             shared_delay: Some(Duration::ZERO),
+            queue_delay: Duration::ZERO,
             is_queued: false,
             kist_rounds: KistRounds::new(now),
         }
@@ -148,9 +150,9 @@ impl WriteGate {
             .min_rtt
     }
 
-    /// Returns the round-trip delay that all sockets share, or zero while another sender causes it.
-    pub fn get_shared_delay(&self) -> Duration {
-        self.shared_delay.unwrap_or_default()
+    /// Returns the queueing delay in the round trips of all sockets, whatever its cause.
+    pub fn get_queue_delay(&self) -> Duration {
+        self.queue_delay
     }
 
     /// Returns the uplink's rate in bytes per second.

@@ -3,7 +3,10 @@
 //! A round trip does not show which direction holds a queue. One link's one-way delay does, but
 //! includes the peer's uplink. Only this node's downlink delays the input of all links at once.
 
-use std::time::{Duration, Instant};
+use std::{
+    mem,
+    time::{Duration, Instant},
+};
 
 /// A path's delay, or the offset between two clocks, may grow by this fraction of the elapsed time.
 const DRIFT_DIVISOR: u32 = 500;
@@ -64,32 +67,51 @@ pub struct DownlinkQueueDetector {
 /// Consecutive late heartbeats.
 #[derive(Debug)]
 struct LateRun {
-    started_at: Instant,
+    /// The end of the previous sample or the first heartbeat, and the total of arrivals then.
+    sampled_at: Instant,
+    arrived_bytes: u64,
     first_socket: usize,
     has_several_sockets: bool,
 }
 
+/// An interval in which the downlink held a queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct QueueSample {
+    pub duration: Duration,
+    pub arrived_bytes: u64,
+    /// The queueing delay at its end.
+    pub delay: Duration,
+}
+
 impl DownlinkQueueDetector {
-    /// Returns whether the downlink holds a queue, given the `delay` of a heartbeat on `socket`.
+    /// Returns a sample if the downlink holds a queue, given the `delay` of a heartbeat on `socket`
+    /// and the total of `arrived_bytes`.
     /// With a `link_count` of one, the peer's uplink cannot be ruled out, and counts too.
     pub fn detect_queue(
         &mut self,
         socket: usize,
         delay: Duration,
         link_count: usize,
+        arrived_bytes: u64,
         now: Instant,
-    ) -> bool {
+    ) -> Option<QueueSample> {
         if delay < MIN_QUEUE_DELAY {
             self.late_run = None;
-            return false;
+            return None;
         }
         let run = self.late_run.get_or_insert(LateRun {
-            started_at: now,
+            sampled_at: now,
+            arrived_bytes,
             first_socket: socket,
             has_several_sockets: false,
         });
         run.has_several_sockets |= socket != run.first_socket;
-        (run.has_several_sockets || link_count == 1) && now - run.started_at >= MIN_QUEUE_DURATION
+        let is_shared = run.has_several_sockets || link_count == 1;
+        (is_shared && now - run.sampled_at >= MIN_QUEUE_DURATION).then(|| QueueSample {
+            duration: now - mem::replace(&mut run.sampled_at, now),
+            arrived_bytes: arrived_bytes - mem::replace(&mut run.arrived_bytes, arrived_bytes),
+            delay,
+        })
     }
 }
 
@@ -102,7 +124,9 @@ mod tests {
         let (mut detector, start) = (DownlinkQueueDetector::default(), Instant::now());
         heartbeats.iter().any(|&(socket, time_ms, delay_ms)| {
             let now = start + Duration::from_millis(time_ms);
-            detector.detect_queue(socket, Duration::from_millis(delay_ms), link_count, now)
+            detector
+                .detect_queue(socket, Duration::from_millis(delay_ms), link_count, 0, now)
+                .is_some()
         })
     }
 

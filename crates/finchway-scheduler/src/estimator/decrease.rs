@@ -16,8 +16,28 @@ const MIN_SHARE: f64 = 0.45;
 /// Without a capacity, this multiple of the delivered rate leaves the share to TCP.
 const COMPETING_HEADROOM: f64 = 1.5;
 const COMPETE_DURATION: Duration = Duration::from_secs(8);
+/// A drain helps to remove a shorter queue in the downlink, and lowers the rate only slightly.
+const MIN_DOWNLINK_DELAY: Duration = Duration::from_millis(25);
+/// The time between two reports of one queue in the downlink.
+const DOWNLINK_REPORT_INTERVAL: Duration = Duration::from_millis(50);
 
 impl UplinkEstimator {
+    /// Records that ACKs wait for `delay` in this node's downlink, whose budget drains that queue.
+    /// If that explains most of the delay, a drain would measure a slow uplink that does not exist.
+    pub fn record_downlink_queue(&mut self, delay: Duration, now: Instant) {
+        if delay < MIN_DOWNLINK_DELAY.max(self.filter.queue_delay / 2) {
+            return;
+        }
+        self.downlink_queue_until =
+            now + self.filter.compute_loop_delay() + delay + DOWNLINK_REPORT_INTERVAL;
+        if let Phase::Drain(drain) = &self.phase
+            && !drain.follows_ramp
+        {
+            self.set_link_rate(drain.previous_link_rate);
+            self.phase = Phase::Cruise;
+        }
+    }
+
     pub(super) fn handle_excess_loss(&mut self, now: Instant) {
         let min_rate = MIN_LOSS_DECAY * self.link_rate;
         self.set_link_rate(self.loss.delivered_rate.clamp(min_rate, self.link_rate));

@@ -95,6 +95,8 @@ pub struct UplinkEstimator {
     contested_until: Instant,
     /// Until this time a drain only tests whether the other sender has left, and is kept short.
     retest_until: Instant,
+    /// Until this time the delay is a queue in the downlink, and starts no drain.
+    downlink_queue_until: Instant,
 
     filter: QueueFilter,
     loss: LossMonitor,
@@ -116,6 +118,7 @@ impl UplinkEstimator {
             unchanged_since: now,
             contested_until: now,
             retest_until: now,
+            downlink_queue_until: now,
             filter: QueueFilter::default(),
             loss: LossMonitor::new(now),
             lateness: TimerLateness::default(),
@@ -158,6 +161,11 @@ impl UplinkEstimator {
         let is_foreign = matches!(self.phase, Phase::Compete { .. })
             || (self.is_queued && now < self.contested_until.max(self.retest_until));
         (!is_foreign).then_some(self.filter.route_delay + queue_delay)
+    }
+
+    /// Returns the measurable queue that all sockets see, whichever sender and direction cause it.
+    pub fn get_queue_delay(&self) -> Duration {
+        self.filter.queue_delay * u32::from(self.filter.queue_delay > self.compute_resolution())
     }
 
     /// Returns whether all sockets see a delay, however short.
@@ -255,7 +263,7 @@ impl UplinkEstimator {
                 drain.follows_ramp = true;
                 self.phase = Phase::Drain(drain);
             }
-            _ if self.is_searching(now) => {}
+            _ if self.is_searching(now) || now < self.downlink_queue_until => {}
             Phase::Cruise | Phase::Pulse(_)
                 if self.filter.queue_delay > threshold || (self.is_queued && is_persistent) =>
             {

@@ -29,6 +29,8 @@ pub struct DataPathSettings {
     pub bandwidth_rate: Option<u64>,
     pub max_queue_memory: u64,
     pub worker_threads: usize,
+    /// The node passes its input on over its uplink, so its writes determine what it receives.
+    pub is_relay: bool,
     /// Where to append [`history`](crate::history) records. Only for testing networks.
     pub history_file: Option<PathBuf>,
 }
@@ -40,6 +42,7 @@ impl Default for DataPathSettings {
             bandwidth_rate: None,
             max_queue_memory: 512 << 20,
             worker_threads: 1,
+            is_relay: false,
             history_file: None,
         }
     }

@@ -7,14 +7,11 @@ use std::{
 
 use finchway_scheduler::Invitation;
 
-use super::Worker;
+use super::{Worker, write_path::TIMER_RESOLUTION};
 use crate::table::Key;
 
 /// A grant ignores the budget after this long, so the budget cannot stall a circuit.
 const MAX_WAIT: Duration = Duration::from_millis(100);
-
-/// The event loop's timer resolution.
-const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Bulk channels whose queues are about to run empty: a FIFO without duplicates.
 #[derive(Default)]
@@ -36,7 +33,7 @@ impl GrantQueue {
 
     /// Returns when [`Worker::serve_grant_queue`] must next be called.
     pub fn get_retry_time(&self, now: Instant) -> Option<Instant> {
-        (!self.is_empty()).then(|| now + RETRY_INTERVAL)
+        (!self.is_empty()).then(|| now + TIMER_RESOLUTION)
     }
 
     fn pop_channel(&mut self, has_budget: bool, now: Instant) -> Option<Key> {
@@ -51,17 +48,10 @@ impl Worker {
     pub(super) fn serve_grant_queue(&mut self) {
         while let Some(channel) = self
             .grant_queue
-            .pop_channel(self.has_downlink_budget(Invitation::Urgent), self.now)
+            .pop_channel(self.has_downlink_budget(Invitation::Underrun), self.now)
         {
             self.grant_paced_credit(channel);
         }
-    }
-
-    pub(super) fn has_downlink_budget(&self, invitation: Invitation) -> bool {
-        self.shared
-            .downlink
-            .get_available_bytes(invitation, self.now)
-            > 0
     }
 }
 

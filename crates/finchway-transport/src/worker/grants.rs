@@ -45,7 +45,7 @@ impl Worker {
         };
         let round_trip = self.compute_credit_round_trip(channel);
         // A client forwards nothing, so its uplink's rate says nothing about its input.
-        let is_relay = channel.is_inbound || matches!(channel.role, Role::Forwarding(_));
+        let is_paceable = channel.is_inbound || matches!(channel.role, Role::Forwarding(_));
         // A link that loses packets needs unused credit to bridge each recovery.
         let link = channel.link;
         let is_lossy = || self.links[link].input_delay.has_recent_stall(self.now);
@@ -56,14 +56,11 @@ impl Worker {
         let may_burst = |next_wait| {
             !is_slow(next_wait, round_trip) || downlink.get_step_bytes() < CIRCUIT_WINDOW as usize
         };
-        if is_relay
-            && downlink.is_enforced(self.now)
-            && next_wait.is_some_and(may_burst)
-            && !is_lossy()
+        if is_paceable && downlink.is_enforced() && next_wait.is_some_and(may_burst) && !is_lossy()
         {
             self.request_paced_credit(key);
         } else {
-            self.grant_batched_credit(key, byte_count, next_wait.unwrap_or(LOW_RATE_WAIT));
+            self.grant_batched_credit(key, byte_count, next_wait);
         }
         self.channels[key].update_charge(&mut self.memory, self.now);
     }
@@ -76,7 +73,13 @@ impl Worker {
     }
 
     /// Makes few and large grants, which may wait for another write to their link.
-    fn grant_batched_credit(&mut self, key: Key, drained_bytes: usize, next_wait: Duration) {
+    fn grant_batched_credit(
+        &mut self,
+        key: Key,
+        drained_bytes: usize,
+        bulk_wait: Option<Duration>,
+    ) {
+        let next_wait = bulk_wait.unwrap_or(LOW_RATE_WAIT);
         let round_trip = self.compute_credit_round_trip(&self.channels[key]);
         let spare_memory = self
             .memory
@@ -91,20 +94,21 @@ impl Worker {
             window.take_grant(spare_memory)
         };
         if let Some(byte_count) = grant {
+            if bulk_wait.is_some() {
+                self.shared
+                    .downlink
+                    .charge_invitation(byte_count as usize, self.now);
+            }
             let delay = (next_wait * 2 / 3).saturating_sub(round_trip);
             self.send_grant(key, byte_count, delay.min(MAX_GRANT_DELAY));
         }
     }
 
-    /// A standing queue can wait for its next drain. A slow one is refilled as it drains, so that
-    /// its input inherits the pacer's spacing.
+    /// A standing queue is refilled as it drains, so that its input inherits the spacing of the writes.
     fn request_paced_credit(&mut self, key: Key) {
-        let window = &self.channels[key].window;
-        if window.has_standing_queue() {
-            if window.has_slow_queue() || self.has_downlink_budget(Invitation::Refill) {
-                self.grant_paced_credit(key);
-            }
-        } else if self.grant_queue.is_empty() && self.has_downlink_budget(Invitation::Urgent) {
+        if self.channels[key].window.has_standing_queue()
+            || (self.grant_queue.is_empty() && self.has_downlink_budget(Invitation::Underrun))
+        {
             self.grant_paced_credit(key);
         } else {
             self.grant_queue.push_channel(key, self.now);
@@ -130,13 +134,13 @@ impl Worker {
             self.grant_queue.push_channel(key, self.now);
         }
         channel.update_charge(&mut self.memory, self.now);
+        self.shared
+            .downlink
+            .charge_invitation(byte_count as usize, self.now);
         self.send_grant(key, byte_count, Duration::ZERO);
     }
 
     fn send_grant(&mut self, key: Key, byte_count: u32, max_delay: Duration) {
-        self.shared
-            .downlink
-            .charge_bytes(byte_count as usize, self.now);
         let channel = &self.channels[key];
         let frame = Frame::Credit {
             circuit_id: channel.get_circuit_id(),

@@ -340,6 +340,10 @@ impl Worker {
                 None => 0,
             };
         self.statistics.received_bytes += byte_count as u64;
+        let uninvited_bytes = self.bulk_cell_bytes.record_arrival(byte_count);
+        self.shared
+            .downlink
+            .charge_arrival(uninvited_bytes, self.now);
         self.gate
             .record_read(link.socket_index, byte_count, self.now);
         link.session
@@ -352,22 +356,8 @@ impl Worker {
     }
 
     fn handle_heartbeat(&mut self, key: Key, elapsed_ms: u32) {
-        let (link_count, now) = (self.links.len(), self.now);
-        let link = &mut self.links[key];
-        link.peer.record_heartbeat(elapsed_ms, now);
-        let elapsed = Duration::from_millis(elapsed_ms.into());
-        let delay =
-            link.input_delay
-                .measure_shared_delay(elapsed, self.gate.get_shared_delay(), now);
-        if self
-            .queue_detector
-            .detect_queue(link.socket_index, delay, link_count, now)
-        {
-            if !self.shared.downlink.is_enforced(now) {
-                tracing::info!("the downlink holds a queue; pacing credit grants");
-            }
-            self.shared.downlink.record_queue(now);
-        }
+        self.links[key].peer.record_heartbeat(elapsed_ms, self.now);
+        self.measure_downlink_delay(key, Duration::from_millis(elapsed_ms.into()));
     }
 
     fn handle_frames(&mut self, key: Key, mut input: &[u8]) -> Result<(), ProtocolError> {

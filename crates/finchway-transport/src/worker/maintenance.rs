@@ -92,9 +92,7 @@ impl Worker {
         let relayed_bytes = self.statistics.relayed_bytes;
         self.timer.was_active =
             mem::replace(&mut self.timer.relayed_bytes, relayed_bytes) != relayed_bytes;
-        self.shared
-            .downlink
-            .set_link_rate(self.gate.get_rate(), self.now);
+        self.update_downlink_rate();
         self.flush_deferred_links();
         self.enforce_memory_limit();
         self.publish_statistics(TICK + lateness, lateness - slack);

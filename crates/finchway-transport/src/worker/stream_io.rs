@@ -10,7 +10,7 @@ use std::{
 };
 
 use finchway_protocol::reason::ResetReason;
-use finchway_scheduler::priority::FlowId;
+use finchway_scheduler::{DownlinkBudget, priority::FlowId};
 use mio::event::Event;
 use socket2::{SockRef, TcpKeepalive};
 
@@ -45,8 +45,17 @@ pub(super) struct Connection {
     is_writable: bool,
     is_read_finished: bool,
     has_keepalive: bool,
+    first_request: FirstRequest,
     failure: Option<(Failure, Instant)>,
     pub receive_buffer: ReceiveBuffer,
+}
+
+/// The first bytes for a destination pass through the [request queue](super::request_queue).
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FirstRequest {
+    Absent,
+    Queued,
+    Released,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -70,12 +79,26 @@ impl Connection {
             is_writable: true,
             is_read_finished: false,
             has_keepalive: false,
+            first_request: match pacing {
+                Pacing::Paced => FirstRequest::Absent,
+                Pacing::Unpaced => FirstRequest::Released,
+            },
             failure: None,
         }
     }
 
     pub fn has_failed(&self) -> bool {
         self.failure.is_some()
+    }
+
+    pub fn release_request(&mut self, downlink: &DownlinkBudget, now: Instant) {
+        self.first_request = FirstRequest::Released;
+        if downlink.is_enforced() {
+            downlink.charge_invitation(
+                self.receive_buffer.reserve_first_answer(&self.socket, now),
+                now,
+            );
+        }
     }
 
     pub fn get_flow(&self) -> Option<FlowId> {
@@ -182,10 +205,9 @@ impl StreamState {
 
     pub fn can_deliver_data(&self) -> bool {
         self.receiver.get_undelivered_bytes() > 0
-            && self
-                .connection
-                .as_ref()
-                .is_some_and(|connection| connection.is_writable)
+            && self.connection.as_ref().is_some_and(|connection| {
+                connection.is_writable && connection.first_request == FirstRequest::Released
+            })
     }
 }
 
@@ -220,10 +242,11 @@ impl Worker {
     }
 
     pub(super) fn deregister_connection(&mut self, key: Key) {
-        let connection = self.streams[key].connection.as_mut();
-        if let Some((index, flow)) =
-            connection.and_then(|connection| connection.registration.take())
+        if let Some(connection) = &mut self.streams[key].connection
+            && let Some((index, flow)) = connection.registration.take()
         {
+            // The request queue does not follow a stream to another worker.
+            connection.first_request = FirstRequest::Released;
             if let Some(flow) = flow {
                 self.scheduler.remove_flow(flow);
             }
@@ -250,9 +273,16 @@ impl Worker {
 
     /// Writes received data to an unpaced socket, or schedules it for a paced one.
     pub(super) fn deliver_stream_data(&mut self, key: Key) {
-        let Some(stream) = self.streams.get(key) else {
+        let Some(stream) = self.streams.get_mut(key) else {
             return;
         };
+        if let Some(connection) = &mut stream.connection
+            && connection.first_request == FirstRequest::Absent
+            && stream.receiver.get_undelivered_bytes() > 0
+        {
+            connection.first_request = FirstRequest::Queued;
+            self.request_queue.push_stream(key, self.now);
+        }
         match stream.connection.as_ref().and_then(Connection::get_flow) {
             Some(flow) if stream.can_deliver_data() => self.scheduler.mark_ready(flow, self.now),
             _ => _ = self.write_stream_data(key, usize::MAX),

@@ -12,7 +12,7 @@ use finchway_protocol::{
     frame::{Frame, MAX_FRAME_SIZE},
     reason::TeardownReason,
 };
-use finchway_scheduler::{Urgency, priority::Backlog};
+use finchway_scheduler::{Invitation, Urgency, priority::Backlog};
 
 use super::{IO_BUFFER_SIZE, SocketOwner, Worker, stream_io::Connection};
 use crate::table::Key;
@@ -30,8 +30,8 @@ const WRITE_COST_BYTES: usize = 16 * 1024;
 /// A write to a destination is rounded up to a full segment, as a write to a link is to a cell.
 const MIN_DESTINATION_WRITE: usize = 1448;
 
-/// The event loop's timer resolution.
-const YIELD_DURATION: Duration = Duration::from_millis(1);
+/// The shortest wait of the event loop.
+pub(super) const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 
 /// While a pacer of 400 Mbit/s or more is the limit, waking for each packet would take a tenth of
 /// the CPU time.
@@ -56,7 +56,7 @@ impl Worker {
             self.unblock_socket(socket);
         }
         let flow_count = self.scheduler.get_ready_flow_count();
-        self.shard_rate = self.shard.share_rate(self.gate.get_rate(), flow_count);
+        self.shard_rate = self.shard.share_rate(self.compute_write_rate(), flow_count);
         self.scheduler
             .promote_overdue_flows(self.shard_rate, self.now);
 
@@ -71,6 +71,7 @@ impl Worker {
                 .map(|(retry_at, _)| retry_at),
             self.scheduler.get_next_timeout(),
             self.grant_queue.get_retry_time(self.now),
+            self.request_queue.get_retry_time(self.now),
         ];
         timeouts.into_iter().flatten().min()
     }
@@ -117,6 +118,13 @@ impl Worker {
     /// Returns the size of the next write, or the time at which to ask again.
     fn check_pacer(&mut self, urgency: Urgency) -> Result<usize, Instant> {
         let result = self.gate.check_pacer(urgency, self.now);
+        if self.is_limited_by_downlink() {
+            // The downlink can overflow while every flow is below the low rate.
+            self.gate.request_probe();
+            if !self.has_downlink_budget(Invitation::Write(urgency)) {
+                return result.and(Err(self.now + TIMER_RESOLUTION));
+            }
+        }
         if urgency != Urgency::Bulk {
             return result;
         }
@@ -130,7 +138,7 @@ impl Worker {
         {
             result
         } else {
-            result.and(Err(self.now + YIELD_DURATION))
+            result.and(Err(self.now + TIMER_RESOLUTION))
         }
     }
 

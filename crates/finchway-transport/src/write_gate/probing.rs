@@ -51,6 +51,11 @@ impl Probing {
 }
 
 impl WriteGate {
+    /// Has the next write timed even if it is interactive.
+    pub fn request_probe(&mut self) {
+        self.probing.has_unprobed_load = true;
+    }
+
     /// Returns whether a link's next write, of `byte_count` bytes, must ask for an immediate ACK.
     /// TCP may delay the ACK of a single segment by up to 200 ms, which would hide any shorter queue.
     pub fn request_ack(
@@ -181,5 +186,6 @@ impl WriteGate {
         self.probing.estimated_at = now;
         let state = self.uplink.update_estimate(&mut self.probing.report, now);
         (self.shared_delay, self.is_queued) = (state.shared_delay, state.is_queued);
+        self.queue_delay = state.queue_delay;
     }
 }

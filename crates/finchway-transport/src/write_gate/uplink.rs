@@ -42,6 +42,7 @@ pub(super) struct ProbeReport {
 pub(super) struct QueueState {
     /// The delay that all sockets share, or `None` while another sender fills the uplink's FIFO.
     pub shared_delay: Option<Duration>,
+    pub queue_delay: Duration,
     pub is_queued: bool,
 }
 
@@ -107,6 +108,12 @@ impl Uplink {
         self.pacer.charge_unpaced_traffic(byte_count, now);
     }
 
+    /// See [`UplinkEstimator::record_downlink_queue`].
+    pub(crate) fn record_downlink_queue(&self, delay: Duration, now: Instant) {
+        let estimator = &mut self.control.lock().estimator;
+        estimator.record_downlink_queue(delay, now);
+    }
+
     pub(super) fn has_ceiling(&self) -> bool {
         self.has_ceiling.load(Relaxed)
     }
@@ -150,6 +157,7 @@ impl Uplink {
         self.pacer.set_rate(estimator.get_rate(), now);
         QueueState {
             shared_delay: estimator.get_shared_delay(now),
+            queue_delay: estimator.get_queue_delay(),
             is_queued: estimator.is_queued(),
         }
     }

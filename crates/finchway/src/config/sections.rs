@@ -127,6 +127,7 @@ impl DataPathConfig {
             max_queue_memory: self.max_queue_memory.as_bytes(),
             worker_threads: self.worker_threads,
             history_file: self.history_file.clone(),
+            ..Default::default()
         }
     }
 }

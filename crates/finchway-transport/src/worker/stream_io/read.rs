@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use finchway_protocol::{
     cell::CellSize,
+    frame::Demand,
     stream::{ACKNOWLEDGEMENT_THRESHOLD, StreamSender},
 };
 use finchway_scheduler::{DownlinkBudget, Invitation, priority::Source};
@@ -19,8 +20,8 @@ use crate::{
 /// The socket is read when fewer bytes than this are unsent, so a slow circuit slows the peer.
 const READ_THRESHOLD: usize = CellSize::Large.to_bytes();
 
-/// Fair queueing drains equal streams in step, and all their peers would send at once. So a paced
-/// socket is read from this threshold on, at a moment when the downlink has room.
+/// Fair queueing drains equal streams in step, and all their peers would send at once. So under the
+/// downlink budget a socket is read from this threshold on, at a moment when the budget has room.
 const EARLY_READ_THRESHOLD: usize = 16 * 1024;
 
 /// Reads follow the stream's rate, from this size up. The circuit's credit is no measure of it.
@@ -41,8 +42,8 @@ const MIN_ARRIVAL_BYTES: usize = CellSize::Small.to_bytes();
 struct ReadTotals {
     /// Bytes that had not been counted as arrived.
     new_bytes: usize,
-    /// The further bytes that the peer may send.
-    invited_bytes: usize,
+    /// The peer may be permitted to send more.
+    has_freed_space: bool,
 }
 
 impl Connection {
@@ -65,9 +66,7 @@ impl Connection {
             Ok(Some(byte_count)) => {
                 sender.push_data(&buffer[..byte_count]);
                 totals.new_bytes += self.receive_buffer.record_read(byte_count, now);
-                if !self.receive_buffer.is_overfull() {
-                    totals.invited_bytes += byte_count;
-                }
+                totals.has_freed_space = true;
             }
             Err(error) => {
                 self.is_read_finished = true;
@@ -93,16 +92,17 @@ impl Worker {
         }
         let now = self.now;
         let downlink = (connection.pacing == Pacing::Paced).then_some(&self.shared.downlink);
+        let budget = downlink.filter(|downlink| downlink.is_enforced());
         let get_budget =
-            |invitation| downlink.map(|downlink| downlink.get_available_bytes(invitation, now));
+            |invitation| budget.map(|budget| budget.get_available_bytes(invitation, now));
         let recent_bytes = connection.receive_buffer.compute_recently_read_bytes(now) as usize;
         // The peer answers a read with a burst of the same size.
         let max_burst_bytes = downlink.map_or(usize::MAX, DownlinkBudget::get_step_bytes);
         let max_size = recent_bytes.max(PREFERRED_READ_SIZE).min(max_burst_bytes);
 
         let mut totals = ReadTotals::default();
-        let mut is_due =
-            sender.get_unsent_bytes() < READ_THRESHOLD || get_budget(Invitation::Refill) > Some(0);
+        let mut is_due = sender.get_unsent_bytes() < READ_THRESHOLD
+            || get_budget(Invitation::Prefetch) > Some(0);
         while is_due
             && connection.is_readable
             && let Some(size) = compute_read_size(sender, max_size, self.memory.get_spare_bytes())
@@ -111,19 +111,31 @@ impl Worker {
             is_due = !connection.is_read_finished && sender.get_unsent_bytes() < READ_THRESHOLD;
         }
         if !connection.is_readable && sender.get_unsent_bytes() < READ_THRESHOLD {
-            let max_growth = get_budget(Invitation::Urgent).unwrap_or(usize::MAX);
+            let max_growth = get_budget(Invitation::Underrun);
             match connection
                 .receive_buffer
-                .handle_underrun(&connection.socket, max_growth)
+                .handle_underrun(&connection.socket, max_growth, now)
             {
-                Ok(growth) => totals.invited_bytes += growth,
+                Ok(growth) => totals.has_freed_space |= growth > 0,
                 Err(error) => connection.record_error(&error, now),
             }
         }
-        if let Some(downlink) = downlink {
-            downlink.charge_bytes(totals.invited_bytes, now);
-        }
         self.record_stream_arrival(key, totals.new_bytes);
+        if totals.has_freed_space {
+            self.charge_open_window(key);
+        }
+    }
+
+    fn charge_open_window(&mut self, key: Key) {
+        if let Some(connection) = &mut self.streams[key].connection
+            && connection.pacing == Pacing::Paced
+        {
+            let downlink = &self.shared.downlink;
+            let byte_count = connection
+                .receive_buffer
+                .measure_invitation(&connection.socket, downlink.is_enforced());
+            downlink.charge_invitation(byte_count, self.now);
+        }
     }
 
     /// Counts bytes when they reach the kernel, not when they are read: that is when their ACKs
@@ -148,6 +160,7 @@ impl Worker {
             return;
         }
         let stream = &mut *self.streams[key];
+        let mut source = Source::Local;
         if let Some(Connection {
             ref mut receive_buffer,
             registration: Some((index, Some(_))),
@@ -155,8 +168,13 @@ impl Worker {
         }) = stream.connection
         {
             self.statistics.received_bytes += byte_count as u64;
-            let initial_bytes = receive_buffer.take_initial_bytes(byte_count);
-            self.shared.downlink.charge_bytes(initial_bytes, self.now);
+            let downlink = &self.shared.downlink;
+            downlink.charge_arrival(receive_buffer.record_arrival(byte_count), self.now);
+            if downlink.is_enforced()
+                && receive_buffer.is_limiting_peer(stream.sender.get_unsent_bytes())
+            {
+                source = Source::Declared(Demand::Backlogged);
+            }
             self.gate.record_read(index, byte_count, self.now);
         }
         if let Some(channel) = stream
@@ -173,7 +191,7 @@ impl Worker {
             self.scheduler.record_arrival(
                 self.channels[channel].flow,
                 byte_count,
-                Source::Local,
+                source,
                 self.now,
             );
             self.schedule_channel(channel);
