@@ -96,6 +96,7 @@ struct Flow<T> {
     owner: T,
     socket: usize,
     is_control: bool,
+    is_padding: bool,
     activity: Activity,
     /// The socket's virtual time at which the flow's last bulk service ended.
     virtual_finish: u64,
@@ -130,6 +131,7 @@ impl<T: Copy> Scheduler<T> {
             owner,
             socket,
             is_control: false,
+            is_padding: false,
             activity: Activity::default(),
             virtual_finish: 0,
             last_service_bytes: 0,
@@ -151,6 +153,13 @@ impl<T: Copy> Scheduler<T> {
     pub fn add_control_flow(&mut self, socket: usize, owner: T) -> FlowId {
         let id = self.add_flow(socket, owner);
         self.flows[id.0].is_control = true;
+        id
+    }
+
+    /// Adds a flow that only loads the uplink. It needs no progress, so the floor ignores it.
+    pub fn add_padding_flow(&mut self, socket: usize, owner: T) -> FlowId {
+        let id = self.add_flow(socket, owner);
+        self.flows[id.0].is_padding = true;
         id
     }
 
@@ -188,11 +197,7 @@ impl<T: Copy> Scheduler<T> {
             return;
         }
         let now = self.to_micros(now);
-        let rank = self.compute_rank(id, now);
-        let waiting_since = previous.map_or(now, |(_, since)| since);
-        self.floor
-            .insert_flow(id, waiting_since.max(self.flows[id.0].floor_start));
-        self.set_rank(id, rank, waiting_since);
+        self.insert_into_queues(id, previous.map_or(now, |(_, since)| since), now);
     }
 
     /// Raises flows that have waited too long above all bulk. `rate` is in bytes per second.
@@ -311,10 +316,7 @@ impl<T: Copy> Scheduler<T> {
             flow.activity.add_to_decayed_count(byte_count, now);
         }
         if backlog == Backlog::Ready {
-            let rank = self.compute_rank(id, now);
-            self.floor
-                .insert_flow(id, now.max(self.flows[id.0].floor_start));
-            self.set_rank(id, rank, now);
+            self.insert_into_queues(id, now, now);
         }
         if let Some((rank @ Rank::Deadline(_), _)) = waiting
             && rank != ESCALATED_RANK
@@ -390,6 +392,15 @@ impl<T: Copy> Scheduler<T> {
         let previous = flow.waiting.replace((rank, waiting_since));
         self.sockets
             .move_flow(flow.socket, id, previous.map(|(rank, _)| rank), Some(rank));
+    }
+
+    fn insert_into_queues(&mut self, id: FlowId, waiting_since: Micros, now: Micros) {
+        let flow = &self.flows[id.0];
+        if !flow.is_padding {
+            self.floor
+                .insert_flow(id, waiting_since.max(flow.floor_start));
+        }
+        self.set_rank(id, self.compute_rank(id, now), waiting_since);
     }
 
     fn remove_from_queues(&mut self, id: FlowId) -> Option<(Rank, Micros)> {

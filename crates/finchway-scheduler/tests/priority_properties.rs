@@ -190,6 +190,22 @@ fn a_new_circuit_ranks_between_interactive_and_bulk_for_three_cells() {
 }
 
 #[test]
+fn the_floor_promotes_a_download_and_no_padding() {
+    let mut now = Instant::now();
+    let mut scheduler = Scheduler::new(SchedulerKind::Paced, now);
+    let ids = [scheduler.add_padding_flow(0, ()), scheduler.add_flow(1, ())];
+    for id in ids {
+        scheduler.record_arrival(id, 0, Source::Declared(Demand::Sustained), now);
+        scheduler.mark_ready(id, now);
+    }
+    now += Duration::from_secs(1);
+    scheduler.promote_overdue_flows(625_000, now);
+    assert_eq!(scheduler.select_socket(), Some((1, Urgency::Floor)));
+    scheduler.record_service(ids[1], CELL_SIZE, Backlog::Empty, now);
+    assert_eq!(scheduler.select_socket(), Some((0, Urgency::Bulk)));
+}
+
+#[test]
 fn a_resumed_backlog_overtakes_resumed_downloads() {
     let mut uplink = Uplink::new(SchedulerKind::Paced, 1_250_000, 3);
     for index in 1..=12 {

@@ -32,7 +32,7 @@ impl Worker {
             Some(padding) => padding.flow,
             None => self
                 .scheduler
-                .add_flow(link.socket_index, FlowOwner::Padding),
+                .add_padding_flow(link.socket_index, FlowOwner::Padding),
         };
         link.padding = Some(Padding {
             flow,
