@@ -86,6 +86,22 @@ large network almost never has. And a spare's middle is drawn from the whole net
 force resumes until the stream crosses a middle of its own. Two-hop spares drawn from the resume set
 would save about 50 ms of a recovery that already meets its bound. They were not built.
 
+## Spares at a full relay
+
+A history of `fault-full-exit` showed a stream that waited 10 s beside a finished spare. A stream took a spare only if it could
+also have built through that exit, which after a refusal means at the next probe. Up to 32 pending spare builds competed for those
+probes, although the refusal had reset the demand for them.
+
+A spare is already admitted, so it now needs no probe. A new one wakes the waiting streams, and surplus spare builds are cancelled
+(`0365f3b`). We opened 60 streams with different credentials, one after another, through an exit with `max_circuits = 60` on loopback:
+
+| Three runs | All 60 opens, s | Slowest open, s |
+|---|---|---|
+| Before | 12.3, 12.9, 19.0 | 2.5, 4.2, 6.1 |
+| After | At most 0.1 | At most 0.03 |
+
+The three parts were measured only together.
+
 ## When is an exit gone?
 
 A killed exit should reset the application promptly, and a paused one must not. "Connection refused"
@@ -113,6 +129,29 @@ as well. The evidence for the gain is weak:
 | `page-load.toml`: p50 | 1,332 ms | 1,306 ms |
 
 It stays because it costs nothing measurable, and bounds the worst case by a build instead of a queue.
+
+### When the circuit is slow
+
+The client called a stream bulk after 48 KiB in bulk cells, with no gap over 0.5 s. Among 160 downloads at 50 Mbit/s, seven streams on one
+circuit get under 5 kB/s each. They were separated late or never, and the chat among them was 19 to 28 s late for as long as the load lasted. We
+found this in the control run of another experiment.
+
+| Option | Verdict |
+|---|---|
+| A smaller threshold, or a longer gap | Not built: enough streams on a slow enough circuit defeat any threshold per stream |
+| Separate all active streams after 1 s of bulk | Not built: a page of many small streams would build a circuit for each |
+| **Separate them when the circuit's demand is sustained**, after 3 s (`5cf8c0d`) | A page load has ended by then |
+
+A stream keeps its demand on its next circuit, so the chat was then still ranked as a long download, with a backlog. It now keeps it only
+from a circuit that it had alone. The chat's added p99 in ms:
+
+| | Before | Separation | And no inherited demand |
+|---|---|---|---|
+| `shared-slow-circuit`, from 8 s | 6,536, 6,554, 6,409 | 8, 7, 6 | 9, 13, 8 |
+| The same, from the downloads' start | Not run | 1,864, 1,945, 1,660 | 1,805, 1,816, 1,484 |
+| One shared download and 48 other transfers on symmetric 10 Mbit/s relays, from 6 s | 6,968 | 3,266, 4,007 | 71, 64 |
+
+So a chat that shares a circuit with downloads is still about 2 s late once. Separate proxy credentials avoid that.
 
 ## The heartbeat timeout
 

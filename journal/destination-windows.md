@@ -145,10 +145,39 @@ new lock rule, which no longer waits six round trips after a resize. We restored
 
 So that guess was wrong, and the wait stays out. The remaining lock is the instant in which the timer resizes a buffer.
 
-`fault-full-exit` is the best reproduction, since its downloads slow down twentyfold at once. One of them stalled for 4.8 to
-6.4 s in 3 of 28 runs of `bee00e8` and `aea12ac`, and in none of 12 of `80cac59`, which is too few to call it a regression. In
-the run that we kept, the download then took 16 times the share of the others, as a new transfer would. So the exit had
-no data for it, which fits a server in retransmission backoff. Untried: resizing only a buffer with nothing in flight.
+### The best reproduction was no stall
+
+In `fault-full-exit`, one download had a gap of 4.8 to 6.4 s in 3 of 28 runs, and then took 16 times the share of the others, as a new
+transfer would. We read that as a server in retransmission backoff. It was a new transfer. In 84 further runs, most of them short of
+CPU, three had a gap of 6 s or more, and the exit's kernel dropped nothing. We traced two: the streams had not been admitted. The 300 late
+downloads open their streams at the same instant as the measured ones, and a download's gap includes its wait for a circuit. A gap of
+6 s ends at the first kill, which frees slots. One of the two waits was [a bug in the client](circuit-building.md#spares-at-a-full-relay).
+In the other, the exit was simply full, and that can still fail the scenario.
+
+### Shrinking only a closed window
+
+Real drops were too rare to compare variants: none in 20 more runs of seed 909. So we made the race wide, with a sleep inside each lock.
+100 flows fetch 0.2 to 2 MB repeatedly through a 40 Mbit/s exit, from servers 10 and 48 ms away. Runs last 40 s.
+
+| Sleep | Shrink when the advertised window is | Drops | Overflows (`PruneCalled`) |
+|---|---|---|---|
+| 0.5 ms in each locked read | Anything | 0 | 1,714 |
+| 5 ms in each resize | Anything | 3, 9, 3 | 2,197, 1,945, 488 |
+| | Below one segment | 1, 0, 0 | 222, 1,697, 1,447 |
+| | **Zero** (`71eebc9`) | 0, 0, 0 | 45, 25, 37 |
+
+With a window of zero, nothing may arrive while the resize holds the lock, and only our own read reopens the window. No advertised byte
+loses its memory either, so overflows are no longer routine. Less than a segment is not enough: rounding to the window scale often
+leaves 128 bytes open, and the server sends them on its persist timer. Before Linux 6.2, `TCP_INFO` lacks the window and the race remains.
+
+A buffer now shrinks later. In three 20 s runs each, `exit-downlink` added 45, 49 and 45 ms against 53, 42 and 36, and
+`symmetric-slow-exit` 62, 63 and 82 ms against 86, 63 and 51. We never reproduced the two stalls above, so their cause is still an inference.
+
+| Not built | Why |
+|---|---|
+| A large buffer, and only `TCP_WINDOW_CLAMP` | The clamp bounds the bytes in flight, not those unread, so the server still fills the buffer. It then refills a whole merged segment whenever one is freed, outside the downlink budget. The kernel also resets the clamp when its estimate of the overhead changes |
+| Shrink in steps, each just above the contents plus the open window | The window that a freed segment opens is about as large as that segment, so the buffer would not shrink without a much smaller clamp |
+| Share the window logic with the protocol's `ReceiveWindow` | They have only a decayed byte count in common. One grants exact credit; the other steers a kernel that rounds, merges and autotunes |
 
 ## The same drop at the application
 

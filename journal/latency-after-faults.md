@@ -66,6 +66,14 @@ client received them all at once. In one of 0.97 s, three hops were in recovery.
 **A lost reset.** The independent check's finding 22 was a reset 46 ms before an exit's output was cut for 2 s, with a one-way delay of about 35 ms. A
 reset is the only segment that TCP does not retransmit, and a FIN in its place would be a false end of file.
 
+**A backlog is not low-rate.** In [finding 14](promise-check.md), a stream of 14 kB/s collects 28 kB in a 2 s pause, which exceeds the low-rate
+burst. On `1e0d7e4`, 2 of 16 periods that began 1 s after a pause added over 50 ms (61 and 100). In both, the slow exchanges that we listed were
+uploads of such streams within 1.3 s of the pause's end, while typing and chat added at most 17 ms.
+
+**Stopped readers delay nobody.** We could not reproduce finding 13. Beside 80 and 160 stopped transfers on 50 Mbit/s relays, added p99 was 33 to
+42 ms in the 3 s in which they filled their buffers. In twelve later periods it was 2 to 4 ms in nine, and at most 38 ms. The finding's chat probably
+[shared its circuit](circuit-building.md#who-leaves-a-shared-circuit) with those transfers while they started.
+
 ## Two errors of the checker (`97146b8`)
 
 It reported a teardown after 14 s for a circuit that an exit had accepted while its output was cut. The client learned of that circuit only after the

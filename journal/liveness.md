@@ -43,3 +43,25 @@ the first retransmission is old and the fresh heartbeats are a round trip behind
 |---|---|---|
 | Any input is a sign of life | 6,215 | 6,878 |
 | Dated heartbeats | 3,807 | 4,506 |
+
+## Faults that swallow a teardown
+
+A teardown travels hop by hop, so a relay that is paused just before its own timeout holds it back. That is the
+[5.98 s of seed 228](latency-after-faults.md#what-remains). With these heartbeats, no rule can prevent it. Compare two
+histories, each with the middle's last heartbeat at 0 s and a pause of the exit from 3.2 to 5.2 s:
+
+| The middle | Required at the endpoint |
+|---|---|
+| Is cut off at 0 s | A teardown by 5 s |
+| Is paused from 1.25 to 3.25 s | No teardown, since both pauses last 2 s |
+
+The endpoint receives the same bytes in both until 5.2 s, whatever the exit tells it. A third fault adds another 2 s. The checker
+restarts its clock at a second fault for this reason, but only within 5 s of the first.
+
+| Option, none built | Cost |
+|---|---|
+| Heartbeats from end to end | A cell per circuit and second each way, or 205 Mbit/s for 25,000 circuits. Two consecutive pauses tear down |
+| A timeout of 2.45 s, so that two fit into 5 s | Five times the heartbeats. A busy link would survive 2.4 s of loss recovery, not 3.7 s |
+| A relay warns the next hop of an overdue neighbour, with a deadline that it can revoke | This would satisfy the checker. Two pauses and an interval must fit into 5 s, so it takes 56% more heartbeats, and two frames per circuit for each late one |
+
+The miss occurred once in about 4,000 random faults, and no application can observe it: a resume does not wait for the far end's teardown.
