@@ -1,5 +1,6 @@
 //! Priority, progress floor, write limit, pacer and uplink estimator, without I/O.
 
+mod ack_predictor;
 mod congestion_control;
 mod downlink;
 mod estimator;
@@ -13,6 +14,7 @@ mod tcp_sample;
 mod timeout_recovery;
 mod write_limit;
 
+pub use ack_predictor::AckPredictor;
 pub use congestion_control::{CongestionControl, CongestionControlSelector};
 pub use downlink::{
     DownlinkBudget, DownlinkQueueDetector, Invitation, InvitedBytes, OneWayDelay, QueueSample,

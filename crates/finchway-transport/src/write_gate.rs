@@ -121,12 +121,13 @@ impl WriteGate {
         self.uplink.pacer.charge_write(wire_bytes, now);
     }
 
-    /// Charges the ACKs for `byte_count` received bytes: one for every two segments.
+    /// Charges the ACKs for `byte_count` received bytes.
     pub fn record_read(&mut self, index: usize, byte_count: usize, now: Instant) {
-        let mss = get_socket(&mut self.sockets, index).sample.mss;
+        let socket = get_socket(&mut self.sockets, index);
+        let ack_count = socket.acks.record_read(byte_count, socket.sample.mss, now);
         self.uplink
             .pacer
-            .charge_unpaced_traffic(byte_count.div_ceil(mss) * PACKET_HEADER_BYTES / 2, now);
+            .charge_unpaced_traffic(ack_count * PACKET_HEADER_BYTES, now);
     }
 
     /// Polls the probes that are due. Call it once per event loop iteration.
@@ -208,7 +209,7 @@ impl WriteGate {
         (limit_bytes > socket.bytes_since_sample).then(|| limit_bytes - socket.bytes_since_sample)
     }
 
-    /// Returns `byte_count` with its packet headers.
+    /// Returns `byte_count` with its packet headers, less that of an ACK which has been charged.
     fn record_socket_write(
         &mut self,
         index: usize,
@@ -219,7 +220,9 @@ impl WriteGate {
         self.report_write(urgency, now);
         let socket = get_socket(&mut self.sockets, index);
         socket.record_write(byte_count, urgency);
-        byte_count + byte_count.div_ceil(socket.sample.mss) * PACKET_HEADER_BYTES
+        let packet_count = byte_count.div_ceil(socket.sample.mss);
+        let header_count = packet_count.saturating_sub(socket.acks.record_write(now));
+        byte_count + header_count * PACKET_HEADER_BYTES
     }
 }
 

@@ -8,8 +8,8 @@ use std::{
 };
 
 use finchway_scheduler::{
-    CongestionControl, CongestionControlSelector, InFlightCap, SchedulerKind, TcpSample,
-    TimeoutRecovery, UNSENT_LOW_WATER_BYTES, Urgency, WriteLimit,
+    AckPredictor, CongestionControl, CongestionControlSelector, InFlightCap, SchedulerKind,
+    TcpSample, TimeoutRecovery, UNSENT_LOW_WATER_BYTES, Urgency, WriteLimit,
 };
 use socket2::SockRef;
 
@@ -27,6 +27,7 @@ pub(super) struct GatedSocket {
     pub sample: TcpSample,
     pub bytes_since_sample: usize,
     pub limit: WriteLimit,
+    pub acks: AckPredictor,
     cap: InFlightCap,
     timeout_recovery: TimeoutRecovery,
     pub selector: CongestionControlSelector,
@@ -40,6 +41,7 @@ impl GatedSocket {
             stream,
             bytes_since_sample: 0,
             limit: WriteLimit::new(now),
+            acks: AckPredictor::default(),
             cap: InFlightCap::new(now),
             timeout_recovery: TimeoutRecovery::default(),
             selector: CongestionControlSelector::default(),
