@@ -1,4 +1,4 @@
-//! Transparent huge pages, while the process is busy and near its peak size.
+//! Transparent huge pages, while the process is busy, near its peak size and not growing rapidly.
 //!
 //! They save a busy relay a fifth of its user time, and would add 10 MiB to an idle one.
 
@@ -9,6 +9,7 @@ use rustix::{
     thread::disable_transparent_huge_pages,
     time::{ClockId, clock_gettime},
 };
+use tokio::time::{sleep, timeout};
 
 const MIN_RELEASE_KIB: std::ffi::c_long = 64;
 
@@ -19,6 +20,11 @@ const BUSY_CPU_TIME: Duration = Duration::from_millis(250);
 
 /// Further below its peak, the heap has the gaps of a past burst, which `khugepaged` would fill again.
 const MAX_RELEASED_BYTES: usize = 24 << 20;
+
+/// On a virtual machine, the first touch of a huge page can stop a worker for 8 ms. Queues that
+/// grow by more than this within the interval therefore get small pages for a second.
+const MAX_GROWTH_BYTES: usize = 5 << 20;
+const GROWTH_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Disables huge pages, and lets the allocator return parts of one to the kernel.
 pub fn initialize_allocator() {
@@ -43,8 +49,28 @@ pub async fn follow_load() {
         let cpu_time = read_cpu_time();
         let is_busy = cpu_time - mem::replace(&mut previous_cpu_time, cpu_time) >= BUSY_CPU_TIME;
         peak_bytes = resident_bytes.max(peak_bytes);
-        set_enabled(is_busy && peak_bytes - resident_bytes <= MAX_RELEASED_BYTES);
-        tokio::time::sleep(SAMPLE_INTERVAL).await;
+        let is_enabled = is_busy && peak_bytes - resident_bytes <= MAX_RELEASED_BYTES;
+        set_enabled(is_enabled);
+        if !is_enabled
+            || timeout(SAMPLE_INTERVAL, wait_for_rapid_growth())
+                .await
+                .is_ok()
+        {
+            set_enabled(false);
+            sleep(SAMPLE_INTERVAL).await;
+        }
+    }
+}
+
+async fn wait_for_rapid_growth() {
+    let mut previous_bytes = usize::MAX;
+    loop {
+        let resident_bytes = read_resident_bytes().unwrap_or(0);
+        if resident_bytes.saturating_sub(previous_bytes) > MAX_GROWTH_BYTES {
+            return;
+        }
+        previous_bytes = resident_bytes;
+        sleep(GROWTH_INTERVAL).await;
     }
 }
 
