@@ -5,7 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{DelaySample, MAX_TRUSTED_ROUTE_DELAY, Phase, ShaperDetector, UplinkEstimator};
+use super::{
+    DelaySample, MAX_TRUSTED_ROUTE_DELAY, Phase, PulseSchedule, ShaperDetector, UplinkEstimator,
+};
 
 /// The least share of the link rate that remains after one interval with excessive loss.
 const MIN_LOSS_DECAY: f64 = 0.7;
@@ -86,6 +88,10 @@ impl UplinkEstimator {
             (self.filter.route_delay, self.unchanged_since) = (sample.queue_delay, now);
             self.set_link_rate(previous_link_rate);
             self.restart_search(now);
+            // The delay has interrupted the first search, which continues with large pulses.
+            if self.capacity.get_rate().is_none() {
+                self.schedule = PulseSchedule::new(now);
+            }
         } else if has_timed_out || (has_yielded && !is_route_trusted) {
             self.filter.route_delay = Duration::ZERO;
             self.shaper = ShaperDetector::default();
