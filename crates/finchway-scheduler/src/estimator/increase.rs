@@ -1,6 +1,9 @@
 //! How the estimator starts pulses and applies their results.
 
-use std::{mem, time::Instant};
+use std::{
+    mem,
+    time::{Duration, Instant},
+};
 
 use super::{
     BASE_RESOLUTION, INITIAL_LINK_RATE, MAX_TRUSTED_ROUTE_DELAY, MIN_LOAD_RATIO, Phase,
@@ -9,6 +12,12 @@ use super::{
     shaper::Ramp,
 };
 
+/// The height that an excess of 1 adds to a pulse, at most and on short paths without jitter.
+const MAX_EXTRA_HEIGHT: Duration = Duration::from_millis(30);
+const NOISELESS_EXTRA_HEIGHT: Duration = Duration::from_millis(14);
+/// The height that jitter adds, and that a long RTT adds because a repeated pulse would cost more time.
+const JITTER_MULTIPLE: u32 = 5;
+const RTT_DIVISOR: u32 = 16;
 /// After a larger relative increase, the next pulse follows at once despite a short queue.
 const LARGE_INCREASE: f64 = 0.3;
 /// A pulse that bounds the link below this share of the link rate ends an urgent search.
@@ -30,11 +39,23 @@ impl UplinkEstimator {
             self.set_link_rate(rate);
             self.phase = Phase::Ramp(Ramp::new(self.link_rate, counters, now));
         } else {
-            let (height, base_delay) =
-                (self.compute_resolution(), self.filter.compute_base_delay());
+            let height = self.compute_resolution() + self.compute_extra_height(excess, now);
+            let base_delay = self.filter.compute_base_delay();
             let pulse = Pulse::new(self.link_rate, excess, height, base_delay, counters, now);
             self.phase = Phase::Pulse(pulse);
         }
+    }
+
+    /// A steep pulse is short and measures the rate coarsely, so it must be higher. All of that height
+    /// is a queue if the link is no faster, so it is no more than the noise of the samples requires.
+    fn compute_extra_height(&self, excess: f64, now: Instant) -> Duration {
+        let height = MAX_EXTRA_HEIGHT.mul_f64(excess.min(1.0));
+        if self.filter.is_stale(now) {
+            return height;
+        }
+        let noise =
+            JITTER_MULTIPLE * self.filter.jitter + self.filter.compute_max_rtt() / RTT_DIVISOR;
+        height.min(NOISELESS_EXTRA_HEIGHT + noise)
     }
 
     /// Returns a shaper's rate, unless the estimate is so far below it that pulses must raise it first.

@@ -7,8 +7,6 @@ use std::time::{Duration, Instant};
 
 use super::{CRUISE_GAIN, DelaySample, UplinkCounters, queue_filter::OCTILE_DIVISOR};
 
-/// Height that an excess of 1 or more adds, since a short pulse measures the rate coarsely.
-const MAX_EXTRA_HEIGHT: Duration = Duration::from_millis(30);
 /// The excess doubles in this time, up to 1, so that bursts with pauses reach the height too.
 const DOUBLING_INTERVAL: Duration = Duration::from_millis(200);
 /// A sample counts if the predicted queue had this share of the height.
@@ -64,14 +62,14 @@ impl Pulse {
     pub fn new(
         link_rate: f64,
         excess: f64,
-        min_height: Duration,
+        height: Duration,
         base_delay: Duration,
         counters: UplinkCounters,
         now: Instant,
     ) -> Self {
         Self {
             link_rate,
-            height: min_height + MAX_EXTRA_HEIGHT.mul_f64(excess.min(1.0)),
+            height,
             max_provable_rate: link_rate * (1.0 + MAX_INCREASE_PER_EXCESS * excess),
             excess,
             started_at: now,
@@ -227,7 +225,14 @@ mod tests {
     fn get_final_gain(span_ms: u64, queue_delay: Duration) -> f64 {
         let (start, min_rtt) = (Instant::now(), Duration::from_millis(20));
         let mut counters = UplinkCounters::default();
-        let mut pulse = Pulse::new(1e6, 1.0, Duration::ZERO, Duration::ZERO, counters, start);
+        let mut pulse = Pulse::new(
+            1e6,
+            1.0,
+            Duration::from_millis(30),
+            Duration::ZERO,
+            counters,
+            start,
+        );
         pulse.is_urgent = true;
         let sent_at = start + Duration::from_millis(span_ms);
         counters.charged_bytes = 1000 * (span_ms + 40);
