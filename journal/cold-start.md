@@ -75,6 +75,21 @@ Our next suspect was the first round trip of the deficit, before any sample arri
 interactive load it equals that load. Each pulse then proves a few percent more, and the rule required 10%. Without that
 condition, deficits last at most 25 ms instead of up to 80, and the idle p99 was 72 and 74 ms in two runs.
 
+## The last pulses of a cold start
+
+A steep pulse was 30 ms high, and the last one of a series queues nearly all of that. Three relays reach their rate together, so
+the first 6 s of a surge added 19 to 100 ms at p99. Fixed lower heights had failed under jitter (see above), so the height now follows the
+noise: 14 ms, plus five times the jitter and a sixteenth of the RTT, up to 30 ms.
+
+| Extra height | Missed bounds (model) | Surge, added p99 in eight runs of four networks |
+|---|---|---|
+| 30 ms times the excess | 14 in eight seeds, 18 in twelve | 19, 38, 43, 53, 55, 59, 67, 100 ms |
+| 12 ms times the excess | 200 in eight: small pulses need the slope too | |
+| 30 ms times the excess, capped by the noise | 31 in twelve, ten of them cold starts under scatter | 17, 21, 26, 26, 28, 28, 29, 63 ms |
+| The same, with the full height while there are no samples | 26 in twelve | Not repeated |
+
+The cost is in the model's marginal cases, mostly a second sender's share of 0.40 against a bound of 0.41. Steady use did not change.
+
 ## Slow relays
 
 Finding 20 had four parts.

@@ -116,6 +116,26 @@ it were not removed one by one in real runs.
 should grow the window by 5% a round trip, but without a capacity nothing would stop it from starving the owner's flow. We
 did not build that.
 
+### A client with both directions full
+
+At 3 Mbit/s up and 12 down, a client overflowed its own 300 ms FIFO in 3 of 11 runs, and later in 4 of 5. We first blamed the new
+[token bucket detector](token-buckets.md), but the trace showed an older defect. ACKs wait 30 to 50 ms in the downlink, no drain
+removes that, and so the client competed. Without a capacity, competing raises the rate by half every 270 ms until TCP loses packets.
+
+| Rule | Six runs: added p99, ms |
+|---|---|
+| Stop competing when the delay has doubled | 71 to 432. It competes again from the longer delay |
+| **Do not compete for 8 s after heartbeats have shown that the downlink explains half of the delay** | 56 to 140, and no overflow |
+
+That still misses 50 ms. Each side discounts the other direction's queue as a longer route, and part of its own with it. The remedy would
+be to subtract the one-way downlink delay from every sample, which needs heartbeats as frequent as probes.
+
+### An early end of drains under light load
+
+On `greedy-flow-first`, chat waits over a second when the downloads start. A drain lowers the rate to 1 Mbit/s for 0.8 s, and noise then holds it near
+4 Mbit/s for 2 s. Applying the test for a foreign queue to every drain under light load changed nothing (527 to 1,295 ms in four runs, against 810 to 1,246),
+because the test compares with the drain's own reduced rate. It was not kept.
+
 [Shapers with a large burst](token-buckets.md) have their own entry.
 
 ## Still open

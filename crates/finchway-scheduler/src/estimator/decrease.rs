@@ -24,10 +24,14 @@ const MIN_DOWNLINK_DELAY: Duration = Duration::from_millis(25);
 const DOWNLINK_REPORT_INTERVAL: Duration = Duration::from_millis(50);
 
 impl UplinkEstimator {
-    /// Records that ACKs wait for `delay` in this node's downlink, whose budget drains that queue.
-    /// If that explains most of the delay, a drain would measure a slow uplink that does not exist.
-    pub fn record_downlink_queue(&mut self, delay: Duration, now: Instant) {
-        if delay < MIN_DOWNLINK_DELAY.max(self.filter.queue_delay / 2) {
+    /// Records that ACKs wait for `delay` in this node's downlink. If that explains most of the delay
+    /// and a budget limits the node's writes, a drain would measure a slow uplink that does not exist.
+    pub fn record_downlink_queue(&mut self, delay: Duration, has_budget: bool, now: Instant) {
+        if delay < self.filter.queue_delay / 2 {
+            return;
+        }
+        self.downlink_busy_until = now + COMPETE_DURATION;
+        if delay < MIN_DOWNLINK_DELAY || !has_budget {
             return;
         }
         self.downlink_queue_until =
@@ -81,9 +85,10 @@ impl UplinkEstimator {
         } else if drain.follows_ramp && (is_constant || has_timed_out) {
             // A drain of so short a delay is too slight to tell a queue from a route.
             (self.shaper, self.phase) = (ShaperDetector::default(), Phase::Cruise);
-        } else if (is_constant || is_jitter || is_foreign)
+        } else if ((is_constant || is_jitter || is_foreign)
             && is_route_trusted
-            && now >= self.contested_until
+            && now >= self.contested_until)
+            || (has_timed_out && now < self.downlink_busy_until)
         {
             (self.filter.route_delay, self.unchanged_since) = (sample.queue_delay, now);
             self.set_link_rate(previous_link_rate);
@@ -92,7 +97,9 @@ impl UplinkEstimator {
             if self.capacity.get_rate().is_none() {
                 self.schedule = PulseSchedule::new(now);
             }
-        } else if has_timed_out || (has_yielded && !is_route_trusted) {
+        } else if has_timed_out
+            || (has_yielded && !is_route_trusted && now >= self.downlink_busy_until)
+        {
             self.filter.route_delay = Duration::ZERO;
             self.shaper = ShaperDetector::default();
             self.set_link_rate(previous_link_rate);

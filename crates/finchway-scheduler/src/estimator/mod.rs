@@ -97,6 +97,8 @@ pub struct UplinkEstimator {
     retest_until: Instant,
     /// Until this time the delay is a queue in the downlink, and starts no drain.
     downlink_queue_until: Instant,
+    /// Until this time a delay that outlasts a drain is in the downlink, so competing gains nothing.
+    downlink_busy_until: Instant,
 
     filter: QueueFilter,
     loss: LossMonitor,
@@ -119,6 +121,7 @@ impl UplinkEstimator {
             contested_until: now,
             retest_until: now,
             downlink_queue_until: now,
+            downlink_busy_until: now,
             filter: QueueFilter::default(),
             loss: LossMonitor::new(now),
             lateness: TimerLateness::default(),

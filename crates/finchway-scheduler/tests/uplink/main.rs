@@ -255,6 +255,20 @@ fn greedy_flow_that_started_first_does_not_starve_the_sender() {
 }
 
 #[test]
+fn queue_in_the_downlink_does_not_make_the_sender_overflow_its_uplink() {
+    let mut simulation = Simulation::new(3.0, 20);
+    simulation.fifo_seconds = 0.3;
+    simulation.senders[0].is_downlink_delayed = true;
+    let max_delay_ms = (0..60)
+        .map(|index| {
+            simulation.extra_delay_seconds = [0.03, 0.06, 0.09][index % 3];
+            simulation.run_for(1).p99_delay_ms
+        })
+        .fold(0.0, f64::max);
+    assert!(max_delay_ms < 80.0, "max_delay_ms is {max_delay_ms}");
+}
+
+#[test]
 fn two_senders_share_a_link_with_a_short_queue() {
     let min_shares = [0.4, 0.4, 0.4, 0.35, 0.35, 0.35];
     for (mut simulation, min_share) in create_settled_simulations().zip(min_shares) {

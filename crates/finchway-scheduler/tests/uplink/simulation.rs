@@ -19,6 +19,8 @@ pub struct Sender {
     pub offered_rate: f64,
     /// Whether the traffic includes bulk writes.
     pub has_bulk: bool,
+    /// Whether heartbeats show that the extra delay is a queue in the downlink.
+    pub is_downlink_delayed: bool,
     counters: UplinkCounters,
     next_probe_bytes: u64,
     /// Samples with the times at which their ACKs arrive.
@@ -100,6 +102,7 @@ impl Simulation {
             estimator: UplinkEstimator::new(self.now),
             offered_rate: f64::INFINITY,
             has_bulk: true,
+            is_downlink_delayed: false,
             counters: UplinkCounters::default(),
             next_probe_bytes: 0,
             pending_samples: VecDeque::new(),
@@ -154,6 +157,12 @@ impl Simulation {
         for sender in &mut self.senders {
             if sender.counters.charged_bytes < sender.next_probe_bytes {
                 continue;
+            }
+            if sender.is_downlink_delayed {
+                let delay = Duration::from_secs_f64(self.extra_delay_seconds);
+                sender
+                    .estimator
+                    .record_downlink_queue(delay, false, self.now);
             }
             sender.next_probe_bytes = sender.counters.charged_bytes + self.write_bytes;
             let min_rtt = self.rtt + self.rtt_spread.mul_f64(self.rng.random());

@@ -31,9 +31,9 @@ impl Worker {
         if downlink.is_enforced() && !was_enforced {
             tracing::info!("the downlink holds a queue; pacing credit grants");
         }
-        if self.is_limited_by_downlink() {
-            self.shared.uplink.record_downlink_queue(delay, now);
-        }
+        self.shared
+            .uplink
+            .record_downlink_queue(delay, self.is_limited_by_downlink(), now);
     }
 
     pub(super) fn update_downlink_rate(&mut self) {

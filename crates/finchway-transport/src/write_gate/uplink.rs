@@ -109,9 +109,9 @@ impl Uplink {
     }
 
     /// See [`UplinkEstimator::record_downlink_queue`].
-    pub(crate) fn record_downlink_queue(&self, delay: Duration, now: Instant) {
+    pub(crate) fn record_downlink_queue(&self, delay: Duration, has_budget: bool, now: Instant) {
         let estimator = &mut self.control.lock().estimator;
-        estimator.record_downlink_queue(delay, now);
+        estimator.record_downlink_queue(delay, has_budget, now);
     }
 
     pub(super) fn has_ceiling(&self) -> bool {
