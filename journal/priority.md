@@ -106,6 +106,28 @@ download had lost its mark, it was served at exactly the low rate, and TCP match
 service counts cells, which are 3% larger, so the arrival bucket never overflowed again. An origin now also marks a flow whose queue
 outlasts its service allowance (`b587cbd`). One 15 s run each afterwards: `typing-1000` added 10 ms, `typing-churn` 9, `shared-circuit` 8.
 
+## A low-rate flow that never caught up
+
+The origin keeps a flow marked until its queue empties. When 300 downloads woke on 10 Mbit/s relays, the surge detector also marked one
+14 kB response of a stream that sends one every second. Its fair share was 3 kB/s, so the queue never emptied ([finding 25](promise-check.md)).
+
+| Option | Verdict |
+|---|---|
+| Remove the mark when the source stops sending into an open window | Not built. It sees only the 32 kB that the exit reads ahead, so not the backlog of a 2 s pause, and it promotes the tail of every short transfer |
+| Keep the weight of a young transfer for longer | Not built. In a surge all downloads are young too |
+| **Low-rate bytes earn as many bulk bytes at no cost** (`ce06cd0`) | Chosen. Every hop has seen the same history, so the protocol needs no change |
+
+The first 32 KiB earn nothing, since a download's first flight is low-rate too, and the limit of 128 KiB is 4 s at the low rate.
+
+| Independent harness, seven runs each | Runs with a stream 27 s late | Worst added p99 in the next 20 s |
+|---|--:|--:|
+| Before | 3 | 26 s |
+| After | 0; the worst was 0.64 s | 45 ms |
+
+Three earlier runs of the new code had 0.09 to 0.43 s, and up to 127 ms afterwards. One pair of runs each of `shared-circuit`, `page-load` and
+`typing-churn` showed the same latency and goodput; the churn's longest gap was 642 ms against 474. A stream without that history, as on
+a new circuit, can still fall behind.
+
 ## Delays that were not the scheduler's
 
 We logged every write of every circuit at each hop, with its wait and its socket's TCP state.

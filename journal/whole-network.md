@@ -124,8 +124,8 @@ unused for 115 s (`d888a05`). The race remains if the link's last use was a refu
 
 **The start of the bulk flows (P4, P5).** 4,800 flows start at once on 585 cold 5 Mbit/s relays, and their clients
 build as many spare circuits. One relay in each run had waits of 1.16 and 1.44 s, on dozens of links and on a healthy
-machine, and several more had 0.6 to 0.9 s. At `fdaf099` no wait in that phase reached 1 s, so this is a regression. We have not
-traced it. These counts, and those of refusals below, cover the links between nodes that never had a fault.
+machine, and several more had 0.6 to 0.9 s. At `fdaf099` no wait in that phase reached 1 s, so this is a regression;
+[mass-start.md](mass-start.md) has its causes. These counts, and those of refusals below, cover the links between nodes that never had a fault.
 In earlier runs the exits' FIFOs reached 20 to 100 ms in those seconds.
 
 **Refusal p99 of 46 and 68 ms (P5),** up from 22 to 26 ms. With [the uplink test](uplink-test.md), full exits know their capacity
