@@ -111,7 +111,7 @@ pub(crate) struct ReceiveBuffer {
     /// Bytes in the buffer that are already counted as arrived.
     unread_bytes: usize,
     invited_bytes: InvitedBytes,
-    has_received_data: bool,
+    is_answered: bool,
 }
 
 impl ReceiveBuffer {
@@ -138,22 +138,24 @@ impl ReceiveBuffer {
             last_read_at: now,
             unread_bytes: 0,
             invited_bytes: InvitedBytes::default(),
-            has_received_data: false,
+            is_answered: false,
         }
     }
 
-    /// Limits the answer to the first request to the handshake's window, and returns its charge.
-    pub fn reserve_first_answer(&mut self, socket: &TcpStream, now: Instant) -> usize {
-        if !self.has_received_data && self.min_window_bytes < NARROW_WINDOW_BYTES {
+    /// Call before a request that may begin a download. If the downlink budget `is_enforced`, the
+    /// answer is limited to the window that has been offered, and is charged as it arrives.
+    pub fn expect_answer(&mut self, socket: &TcpStream, is_enforced: bool, now: Instant) {
+        self.is_answered = false;
+        if is_enforced && self.unread_bytes == 0 && self.window_bytes <= INITIAL_WINDOW_BYTES {
             (self.window_bytes, self.last_read_at) = (NARROW_WINDOW_BYTES, now);
             resize_buffer(socket, NARROW_WINDOW_BYTES);
+            self.invited_bytes = InvitedBytes::default();
         }
-        self.invited_bytes.record_window(INITIAL_WINDOW_BYTES)
     }
 
     /// Returns the part of `byte_count` new arrivals that the downlink budget has not been charged for.
     pub fn record_arrival(&mut self, byte_count: usize) -> usize {
-        self.has_received_data |= byte_count > 0;
+        self.is_answered |= byte_count > 0;
         self.invited_bytes.record_arrival(byte_count)
     }
 
@@ -275,8 +277,8 @@ impl ReceiveBuffer {
         self.window_bytes <= NARROW_WINDOW_BYTES.min(self.unread_bytes + unsent_bytes)
     }
 
-    pub fn has_received_data(&self) -> bool {
-        self.has_received_data
+    pub fn is_answered(&self) -> bool {
+        self.is_answered
     }
 
     pub fn get_round_trip(&self) -> Duration {

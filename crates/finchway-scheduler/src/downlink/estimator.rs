@@ -29,6 +29,7 @@ const MAX_DOUBLING_DURATION: Duration = Duration::from_secs(8);
 
 /// While the latest sample is recent, the gain is lowered so that its queue drains in this time.
 const DRAIN_DURATION: Duration = Duration::from_millis(400);
+/// Extended by twice the delay, since a FIFO that overflows interrupts the heartbeats.
 const MAX_SAMPLE_AGE: Duration = Duration::from_millis(100);
 const MIN_GAIN: f64 = 0.5;
 
@@ -130,7 +131,7 @@ impl DownlinkEstimator {
     pub fn compute_budget_rate(&self, now: Instant) -> Option<f64> {
         let estimate = self.estimate.as_ref()?;
         let age = now - estimate.sampled_at;
-        let gain = if age < MAX_SAMPLE_AGE {
+        let gain = if age < MAX_SAMPLE_AGE + 2 * estimate.delay {
             MIN_GAIN.max(BASE_GAIN - estimate.delay.div_duration_f64(DRAIN_DURATION))
         } else {
             let doubling_duration = (DOUBLING_MULTIPLE * estimate.queue_duration)

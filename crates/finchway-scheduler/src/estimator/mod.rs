@@ -168,7 +168,11 @@ impl UplinkEstimator {
 
     /// Returns the measurable queue that all sockets see, whichever sender and direction cause it.
     pub fn get_queue_delay(&self) -> Duration {
-        self.filter.queue_delay * u32::from(self.filter.queue_delay > self.compute_resolution())
+        // The constant delay of a FIFO that overflows may have passed for a route.
+        let is_route_trusted = self.filter.route_delay < MAX_TRUSTED_ROUTE_DELAY;
+        let delay =
+            self.filter.queue_delay + self.filter.route_delay * u32::from(!is_route_trusted);
+        delay * u32::from(delay > self.compute_resolution())
     }
 
     /// Returns whether all sockets see a delay, however short.

@@ -1,8 +1,8 @@
-//! Streams whose first bytes for a destination wait for the downlink. See `journal/downlinks.md`.
+//! Streams whose request to a destination waits for the downlink. See `journal/downlinks.md`.
 //!
-//! A server answers with a whole initial window, which nothing can withhold later. So only a few
-//! first requests are unanswered at a time. Each answer crosses the downlink behind the earlier
-//! ones, which spaces the requests at that link's rate even before it is known.
+//! A server may answer with a whole window, which nothing can withhold later. So only a few of the
+//! requests that begin streams are unanswered at a time. Each answer crosses the downlink behind the
+//! earlier ones, which spaces the requests at that link's rate even before it is known.
 
 use std::{
     collections::VecDeque,
@@ -11,25 +11,46 @@ use std::{
 
 use finchway_scheduler::Invitation;
 
-use super::{Worker, write_path::TIMER_RESOLUTION};
+use super::{Worker, stream_io::Connection, write_path::TIMER_RESOLUTION};
 use crate::{receive_buffer::INITIAL_WINDOW_BYTES, table::Key};
 
 /// The unanswered requests beyond those whose answers the path to the server holds.
-const BURST_COUNT: f64 = 4.0;
+const BURST_COUNT: usize = 2;
 
-/// Slow servers must not limit the rate of new streams, so the burst doubles with each such wait.
-const DOUBLING_WAIT: Duration = Duration::from_millis(250);
+/// An answer within this time after a round trip has met no queue.
+const MAX_PROMPT_DELAY: Duration = Duration::from_millis(5);
 
-/// A request that is unanswered this long after a round trip waits for its server. A request also
-/// ignores the downlink budget this long after the previous one, so the budget cannot stall the queue.
-const TIMEOUT: Duration = Duration::from_millis(100);
+/// A request that is acknowledged and unanswered this long after a round trip waits for its server.
+const SERVER_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// An unacknowledged one waits in the downlink's FIFO, or else is lost.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// A request ignores the downlink budget this long after the previous one, so that it cannot starve.
+const MAX_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct RequestQueue {
-    /// Streams, with the time at which they were queued.
-    waiting: VecDeque<(Instant, Key)>,
-    /// Streams, with the time until which they count.
-    unanswered: Vec<(Instant, Key)>,
+    waiting: VecDeque<Key>,
+    unanswered: Vec<SentRequest>,
+    /// Further unanswered requests, since the queue was last empty. Each prompt answer and each
+    /// timeout permits one more, so that only a delay in the downlink limits the rate of new streams.
+    extra_count: usize,
     released_at: Instant,
+}
+
+struct SentRequest {
+    stream: Key,
+    /// One round trip after its release.
+    due_at: Instant,
+    /// The request was unacknowledged at [`SERVER_TIMEOUT`].
+    is_delayed: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    Sent,
+    Acknowledged,
+    Answered,
 }
 
 impl RequestQueue {
@@ -37,17 +58,51 @@ impl RequestQueue {
         Self {
             waiting: VecDeque::new(),
             unanswered: Vec::new(),
+            extra_count: 0,
             released_at: now,
         }
     }
 
-    pub fn push_stream(&mut self, stream: Key, now: Instant) {
-        self.waiting.push_back((now, stream));
+    pub fn push_stream(&mut self, stream: Key) {
+        if self.waiting.is_empty() {
+            self.extra_count = 0;
+        }
+        self.waiting.push_back(stream);
     }
 
     /// Returns when [`Worker::serve_request_queue`] must next be called.
     pub fn get_retry_time(&self, now: Instant) -> Option<Instant> {
         (!self.waiting.is_empty()).then(|| now + TIMER_RESOLUTION)
+    }
+
+    /// Forgets the requests that no longer show a delay. `get_progress` takes a stream, and whether
+    /// an acknowledgement matters.
+    fn remove_finished_requests(
+        &mut self,
+        get_progress: impl Fn(Key, bool) -> Progress,
+        now: Instant,
+    ) {
+        self.unanswered.retain_mut(|request| {
+            let delay = now - request.due_at;
+            let has_timed_out =
+                delay >= SERVER_TIMEOUT + ACKNOWLEDGEMENT_TIMEOUT * request.is_delayed.into();
+            match get_progress(request.stream, has_timed_out) {
+                Progress::Answered => {
+                    self.extra_count += usize::from(delay <= MAX_PROMPT_DELAY);
+                    return false;
+                }
+                _ if !has_timed_out => {}
+                Progress::Sent if !request.is_delayed => {
+                    self.extra_count /= 2;
+                    request.is_delayed = true;
+                }
+                _ => {
+                    self.extra_count += 1;
+                    return false;
+                }
+            }
+            true
+        });
     }
 
     /// Removes the first stream if it may send its request to a server `round_trip` away. `rate` is
@@ -59,14 +114,16 @@ impl RequestQueue {
         has_budget: bool,
         now: Instant,
     ) -> Option<Key> {
-        let path_count = rate as f64 * round_trip.as_secs_f64() / INITIAL_WINDOW_BYTES as f64;
-        let (_, stream) = self.waiting.pop_front_if(|(queued_at, _)| {
-            let burst_count =
-                BURST_COUNT * (now - *queued_at).div_duration_f64(DOUBLING_WAIT).exp2();
-            self.unanswered.len() < (burst_count + path_count) as usize
-                && (has_budget || now - self.released_at >= TIMEOUT)
-        })?;
-        self.unanswered.push((now + round_trip + TIMEOUT, stream));
+        let path_bytes = (rate as f64 * round_trip.as_secs_f64()) as usize;
+        let max_count = BURST_COUNT + path_bytes / INITIAL_WINDOW_BYTES + self.extra_count;
+        let is_permitted = self.unanswered.len() < max_count
+            && (has_budget || now - self.released_at >= MAX_INTERVAL);
+        let stream = self.waiting.pop_front_if(|_| is_permitted)?;
+        self.unanswered.push(SentRequest {
+            stream,
+            due_at: now + round_trip,
+            is_delayed: false,
+        });
         self.released_at = now;
         Some(stream)
     }
@@ -78,16 +135,18 @@ impl Worker {
             return;
         }
         let now = self.now;
-        self.request_queue.unanswered.retain(|&(timeout_at, key)| {
+        let get_progress = |key, needs_acknowledgement| {
             let connection = self
                 .streams
                 .get(key)
                 .and_then(|stream| stream.connection.as_ref());
-            now < timeout_at
-                && connection
-                    .is_some_and(|connection| !connection.receive_buffer.has_received_data())
-        });
-        while let Some(&(_, key)) = self.request_queue.waiting.front() {
+            connection.map_or(Progress::Answered, |connection| {
+                read_progress(connection, needs_acknowledgement)
+            })
+        };
+        self.request_queue
+            .remove_finished_requests(get_progress, now);
+        while let Some(&key) = self.request_queue.waiting.front() {
             let has_budget = self.has_downlink_budget(Invitation::Underrun);
             let Some(connection) = self
                 .streams
@@ -104,9 +163,20 @@ impl Worker {
             else {
                 return;
             };
-            connection.release_request(&self.shared.downlink, now);
+            connection.release_request(self.shared.downlink.is_enforced(), now);
             self.deliver_stream_data(key);
         }
+    }
+}
+
+/// Makes a system call only if it `needs_acknowledgement`.
+fn read_progress(connection: &Connection, needs_acknowledgement: bool) -> Progress {
+    if connection.receive_buffer.is_answered() {
+        Progress::Answered
+    } else if needs_acknowledgement && connection.read_unconfirmed_bytes() == 0 {
+        Progress::Acknowledged
+    } else {
+        Progress::Sent
     }
 }
 
@@ -117,26 +187,60 @@ mod tests {
     use super::*;
     use crate::table::Table;
 
-    /// Returns how many of 100 requests that have waited for `wait` are released at once.
-    fn count_released(round_trip: Duration, has_budget: bool, wait: Duration) -> usize {
-        let (mut table, start) = (Table::new(), Instant::now());
-        let mut queue = RequestQueue::new(start);
-        (0..100).for_each(|_| queue.push_stream(table.insert(()), start));
+    fn create_queue() -> (RequestQueue, Instant) {
+        let (mut table, now) = (Table::new(), Instant::now());
+        let mut queue = RequestQueue::new(now);
+        (0..100).for_each(|_| queue.push_stream(table.insert(())));
+        (queue, now)
+    }
+
+    fn release_requests(
+        queue: &mut RequestQueue,
+        round_trip: Duration,
+        has_budget: bool,
+        now: Instant,
+    ) -> usize {
         let rate = 100 * INITIAL_WINDOW_BYTES as u64;
-        iter::from_fn(|| queue.pop_stream(round_trip, rate, has_budget, start + wait)).count()
+        iter::from_fn(|| queue.pop_stream(round_trip, rate, has_budget, now)).count()
     }
 
     #[test]
-    fn unanswered_requests_are_bounded_by_the_path_and_the_wait() {
-        let distant = Duration::from_millis(250);
-        assert_eq!(count_released(Duration::ZERO, true, Duration::ZERO), 4);
-        assert_eq!(count_released(distant, true, Duration::ZERO), 29);
-        assert_eq!(count_released(Duration::ZERO, true, 2 * DOUBLING_WAIT), 16);
+    fn a_distant_server_gets_more_requests_at_once() {
+        let counts = [0, 250].map(|round_trip_ms| {
+            let (mut queue, now) = create_queue();
+            release_requests(&mut queue, Duration::from_millis(round_trip_ms), true, now)
+        });
+        assert_eq!(counts, [2, 27]);
+    }
+
+    #[test]
+    fn requests_wait_for_the_downlink_and_not_for_slow_servers() {
+        let counts = [Progress::Sent, Progress::Answered, Progress::Acknowledged].map(|progress| {
+            let (mut queue, start) = create_queue();
+            release_requests(&mut queue, Duration::ZERO, true, start);
+            [SERVER_TIMEOUT, SERVER_TIMEOUT + ACKNOWLEDGEMENT_TIMEOUT].map(|elapsed| {
+                queue.remove_finished_requests(|_, _| progress, start + elapsed);
+                release_requests(&mut queue, Duration::ZERO, true, start + elapsed)
+            })
+        });
+        assert_eq!(counts, [[0, 4], [2, 2], [4, 8]]);
+    }
+
+    #[test]
+    fn prompt_answers_double_the_unanswered_requests() {
+        let (mut queue, now) = create_queue();
+        let counts = [(); 3].map(|()| {
+            queue.remove_finished_requests(|_, _| Progress::Answered, now);
+            release_requests(&mut queue, Duration::ZERO, true, now)
+        });
+        assert_eq!(counts, [2, 4, 8]);
     }
 
     #[test]
     fn an_empty_budget_slows_requests_without_stalling_them() {
-        assert_eq!(count_released(Duration::ZERO, false, Duration::ZERO), 0);
-        assert_eq!(count_released(Duration::ZERO, false, TIMEOUT), 1);
+        let (mut queue, start) = create_queue();
+        let counts = [start, start + MAX_INTERVAL]
+            .map(|now| release_requests(&mut queue, Duration::ZERO, false, now));
+        assert_eq!(counts, [0, 1]);
     }
 }

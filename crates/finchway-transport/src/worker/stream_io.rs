@@ -10,7 +10,7 @@ use std::{
 };
 
 use finchway_protocol::reason::ResetReason;
-use finchway_scheduler::{DownlinkBudget, priority::FlowId};
+use finchway_scheduler::priority::FlowId;
 use mio::event::Event;
 use socket2::{SockRef, TcpKeepalive};
 
@@ -36,6 +36,11 @@ const BLOCKED_WRITER_BYTES: usize = 24 * 1024;
 /// the stream then stays silent, only a keepalive probe shows that the peer is gone.
 const HALF_CLOSED_KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(30));
 
+/// A download begins with one of a stream's first requests: a TLS handshake precedes it with one or two.
+/// A stream that sends more bytes than those requests have is an upload.
+const SPACED_REQUEST_COUNT: u8 = 3;
+const MAX_SPACED_BYTES: u64 = 4 * 1024;
+
 pub(super) struct Connection {
     socket: Arc<TcpStream>,
     pacing: Pacing,
@@ -45,14 +50,16 @@ pub(super) struct Connection {
     is_writable: bool,
     is_read_finished: bool,
     has_keepalive: bool,
-    first_request: FirstRequest,
+    request: Request,
+    /// How many more requests pass through the request queue.
+    spaced_request_count: u8,
     failure: Option<(Failure, Instant)>,
     pub receive_buffer: ReceiveBuffer,
 }
 
-/// The first bytes for a destination pass through the [request queue](super::request_queue).
+/// Where the undelivered bytes are, relative to the [request queue](super::request_queue).
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum FirstRequest {
+enum Request {
     Absent,
     Queued,
     Released,
@@ -79,10 +86,11 @@ impl Connection {
             is_writable: true,
             is_read_finished: false,
             has_keepalive: false,
-            first_request: match pacing {
-                Pacing::Paced => FirstRequest::Absent,
-                Pacing::Unpaced => FirstRequest::Released,
+            request: match pacing {
+                Pacing::Paced => Request::Absent,
+                Pacing::Unpaced => Request::Released,
             },
+            spaced_request_count: u8::from(pacing == Pacing::Paced) * SPACED_REQUEST_COUNT,
             failure: None,
         }
     }
@@ -91,14 +99,11 @@ impl Connection {
         self.failure.is_some()
     }
 
-    pub fn release_request(&mut self, downlink: &DownlinkBudget, now: Instant) {
-        self.first_request = FirstRequest::Released;
-        if downlink.is_enforced() {
-            downlink.charge_invitation(
-                self.receive_buffer.reserve_first_answer(&self.socket, now),
-                now,
-            );
-        }
+    pub fn release_request(&mut self, is_enforced: bool, now: Instant) {
+        self.request = Request::Released;
+        self.spaced_request_count = self.spaced_request_count.saturating_sub(1);
+        self.receive_buffer
+            .expect_answer(&self.socket, is_enforced, now);
     }
 
     pub fn get_flow(&self) -> Option<FlowId> {
@@ -206,7 +211,7 @@ impl StreamState {
     pub fn can_deliver_data(&self) -> bool {
         self.receiver.get_undelivered_bytes() > 0
             && self.connection.as_ref().is_some_and(|connection| {
-                connection.is_writable && connection.first_request == FirstRequest::Released
+                connection.is_writable && connection.request == Request::Released
             })
     }
 }
@@ -246,7 +251,7 @@ impl Worker {
             && let Some((index, flow)) = connection.registration.take()
         {
             // The request queue does not follow a stream to another worker.
-            connection.first_request = FirstRequest::Released;
+            (connection.request, connection.spaced_request_count) = (Request::Released, 0);
             if let Some(flow) = flow {
                 self.scheduler.remove_flow(flow);
             }
@@ -277,11 +282,11 @@ impl Worker {
             return;
         };
         if let Some(connection) = &mut stream.connection
-            && connection.first_request == FirstRequest::Absent
+            && connection.request == Request::Absent
             && stream.receiver.get_undelivered_bytes() > 0
         {
-            connection.first_request = FirstRequest::Queued;
-            self.request_queue.push_stream(key, self.now);
+            connection.request = Request::Queued;
+            self.request_queue.push_stream(key);
         }
         match stream.connection.as_ref().and_then(Connection::get_flow) {
             Some(flow) if stream.can_deliver_data() => self.scheduler.mark_ready(flow, self.now),
@@ -317,6 +322,12 @@ impl Worker {
                 .receiver
                 .record_delivered(byte_count, self.memory.get_spare_bytes(), self.now);
             stream.last_progress_at = self.now;
+            if connection.spaced_request_count > 0
+                && stream.receiver.get_undelivered_bytes() == 0
+                && stream.receiver.get_delivered_offset() < MAX_SPACED_BYTES
+            {
+                connection.request = Request::Absent;
+            }
         }
         if stream.receiver.take_end()
             && let Err(error) = connection.socket.shutdown(Shutdown::Write)
