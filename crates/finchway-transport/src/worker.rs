@@ -116,8 +116,7 @@ pub(crate) struct Worker {
     queue_detector: DownlinkQueueDetector,
     /// The part of `statistics.received_bytes` that the downlink budget knows of.
     reported_bytes: u64,
-    /// Bulk cells are charged to that budget when they are granted, and other input when it is read.
-    bulk_cell_bytes: InvitedBytes,
+    granted_bytes: InvitedBytes,
     request_queue: RequestQueue,
     grant_queue: GrantQueue,
     links: Table<LinkState>,
@@ -165,7 +164,7 @@ impl Worker {
             queue_detector: DownlinkQueueDetector::default(),
             is_relay: settings.is_relay,
             reported_bytes: 0,
-            bulk_cell_bytes: InvitedBytes::default(),
+            granted_bytes: InvitedBytes::default(),
             request_queue: RequestQueue::new(now),
             grant_queue: GrantQueue::default(),
             links: Table::new(),

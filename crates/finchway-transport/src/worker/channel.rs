@@ -302,9 +302,6 @@ impl Worker {
         let channel = &mut self.channels[key];
         let byte_count = cells.iter().map(|cell| cell.len()).sum();
         channel.window.record_received(byte_count)?;
-        if demand != Demand::Low {
-            self.bulk_cell_bytes.add_bytes(byte_count);
-        }
         for cell in cells {
             self.history.record_cell(
                 channel.name,

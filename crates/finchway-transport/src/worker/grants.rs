@@ -95,9 +95,7 @@ impl Worker {
         };
         if let Some(byte_count) = grant {
             if bulk_wait.is_some() {
-                self.shared
-                    .downlink
-                    .charge_invitation(byte_count as usize, self.now);
+                self.charge_bulk_grant(byte_count);
             }
             let delay = (next_wait * 2 / 3).saturating_sub(round_trip);
             self.send_grant(key, byte_count, delay.min(MAX_GRANT_DELAY));
@@ -134,10 +132,16 @@ impl Worker {
             self.grant_queue.push_channel(key, self.now);
         }
         channel.update_charge(&mut self.memory, self.now);
+        self.charge_bulk_grant(byte_count);
+        self.send_grant(key, byte_count, Duration::ZERO);
+    }
+
+    /// A bulk sender uses a grant at once. Other input of links is charged when it arrives.
+    fn charge_bulk_grant(&mut self, byte_count: u32) {
+        self.granted_bytes.add_bytes(byte_count as usize);
         self.shared
             .downlink
             .charge_invitation(byte_count as usize, self.now);
-        self.send_grant(key, byte_count, Duration::ZERO);
     }
 
     fn send_grant(&mut self, key: Key, byte_count: u32, max_delay: Duration) {

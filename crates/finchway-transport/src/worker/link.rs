@@ -340,7 +340,7 @@ impl Worker {
                 None => 0,
             };
         self.statistics.received_bytes += byte_count as u64;
-        let uninvited_bytes = self.bulk_cell_bytes.record_arrival(byte_count);
+        let uninvited_bytes = self.granted_bytes.record_arrival(byte_count);
         self.shared
             .downlink
             .charge_arrival(uninvited_bytes, self.now);
