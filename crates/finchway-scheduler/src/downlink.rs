@@ -24,9 +24,10 @@ const PAYLOAD_SHARE: f64 = 0.9;
 /// The transmission time of one invitation's bytes.
 const STEP_DURATION: Duration = Duration::from_millis(2);
 
-/// The debt that invitations can cause, and the debt that other input can. The second stops neither
-/// the progress floor nor interactive writes, since that would not reduce such input.
-const MAX_INVITATION_DEBT: Duration = Duration::from_millis(60);
+/// The debt that each kind of charge can cause. Only destinations' windows can stop interactive
+/// writes, whose reads open them. Stopping those writes or the floor would reduce no other input.
+const MAX_WINDOW_DEBT: Duration = Duration::from_millis(60);
+const MAX_GRANT_DEBT: Duration = Duration::from_millis(30);
 const MAX_ARRIVAL_DEBT: Duration = Duration::from_millis(15);
 
 /// An action that makes a peer send.
@@ -141,8 +142,18 @@ impl DownlinkBudget {
         self.compute_room(invitation.get_overdraft(), now)
     }
 
-    pub fn charge_invitation(&self, byte_count: usize, now: Instant) {
-        self.charge_bytes(byte_count, MAX_INVITATION_DEBT, now);
+    /// Charges the bytes by which a destination's window has opened.
+    pub fn charge_window(&self, byte_count: usize, now: Instant) {
+        self.charge_bytes(byte_count, MAX_WINDOW_DEBT, now);
+    }
+
+    /// Charges bulk credit. A grant that was too urgent to wait for the budget counts like an arrival.
+    pub fn charge_grant(&self, byte_count: usize, now: Instant) {
+        let max_debt = match self.get_available_bytes(Invitation::Underrun, now) {
+            0 => MAX_ARRIVAL_DEBT,
+            _ => MAX_GRANT_DEBT,
+        };
+        self.charge_bytes(byte_count, max_debt, now);
     }
 
     /// Charges received bytes that no invitation has paid for.
@@ -198,7 +209,7 @@ mod tests {
     fn bulk_writes_leave_room_for_underruns_and_interactive_writes() {
         let (budget, now) = create_budget();
         assert_eq!(get_available_kilobytes(&budget, now), [2, 10, 12, 40]);
-        budget.charge_invitation(10_000, now);
+        budget.charge_window(10_000, now);
         assert_eq!(get_available_kilobytes(&budget, now), [0, 0, 2, 30]);
     }
 
@@ -211,12 +222,19 @@ mod tests {
     }
 
     #[test]
+    fn overdue_grants_stop_only_bulk() {
+        let (budget, now) = create_budget();
+        (0..100).for_each(|_| budget.charge_grant(4_000, now));
+        assert!(budget.get_available_bytes(Invitation::Write(Urgency::Floor), now) > 0);
+    }
+
+    #[test]
     fn debt_is_bounded() {
         let (budget, now) = create_budget();
-        budget.charge_invitation(1 << 30, now);
+        budget.charge_window(1 << 30, now);
         assert_eq!(get_available_kilobytes(&budget, now), [0; 4]);
         assert_eq!(
-            get_available_kilobytes(&budget, now + MAX_INVITATION_DEBT),
+            get_available_kilobytes(&budget, now + MAX_WINDOW_DEBT),
             [2, 10, 12, 40]
         );
     }
@@ -226,7 +244,7 @@ mod tests {
         let (budget, now) = create_budget();
         let now = now + Duration::from_secs(60);
         budget.update_rate(UPLINK_RATE, None, now);
-        budget.charge_invitation(1 << 30, now);
+        budget.charge_window(1 << 30, now);
         assert_eq!(
             budget.get_available_bytes(Invitation::Prefetch, now),
             usize::MAX

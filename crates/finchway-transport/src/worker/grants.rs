@@ -141,7 +141,7 @@ impl Worker {
         self.granted_bytes.add_bytes(byte_count as usize);
         self.shared
             .downlink
-            .charge_invitation(byte_count as usize, self.now);
+            .charge_grant(byte_count as usize, self.now);
     }
 
     fn send_grant(&mut self, key: Key, byte_count: u32, max_delay: Duration) {

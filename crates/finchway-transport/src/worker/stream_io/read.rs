@@ -134,7 +134,7 @@ impl Worker {
             let byte_count = connection
                 .receive_buffer
                 .measure_invitation(&connection.socket, downlink.is_enforced());
-            downlink.charge_invitation(byte_count, self.now);
+            downlink.charge_window(byte_count, self.now);
         }
     }
 
