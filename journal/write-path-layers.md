@@ -24,6 +24,12 @@ to 4.1 ms late at p99. Delays are added p50 / p99 in ms.
   prototype measured 315 ms at 300 sockets.
 - Together they cost 3.5% of the goodput.
 
+## Bytes behind a zero window
+
+When ten stopped servers read again, an exit's FIFO jumped to 55-61 ms at 30 Mbit/s, and added p99 was 49 to 134 ms in six runs. A
+blocked flow stops counting as bulk, so each had received the interactive 16 KiB, which the kernel then sent unpaced. A zero window now
+grants no such bytes: the FIFO reached 13-19 ms, and added p99 was 18 to 33 ms in four runs.
+
 ## The in-flight cap
 
 The prototype used 1.25 x delivery rate x RTT. That grows a quarter per round trip, 6 s to fill 100 Mbit/s at 200 ms, and

@@ -96,8 +96,10 @@ impl WriteLimit {
         self.bulk_bytes = queue_bytes
             .min(free_cap_bytes)
             .saturating_sub(sample.unsent_bytes);
+        // Bytes behind a zero window gain nothing, and leave unpaced when the reader continues.
+        let burst_bytes = INTERACTIVE_UNSENT_BYTES * usize::from(sample.peer_window_bytes > 0);
         self.interactive_bytes = (queue_bytes.max(sample.compute_free_window_bytes())
-            + INTERACTIVE_UNSENT_BYTES)
+            + burst_bytes)
             .saturating_sub(sample.unsent_bytes);
         self.sampled_at = now;
     }
@@ -182,10 +184,7 @@ mod tests {
             limit.record_write(byte_count, urgency);
             sample.unsent_bytes += byte_count;
         }
-        assert_eq!(
-            sample.unsent_bytes,
-            MIN_UNSENT_BYTES + INTERACTIVE_UNSENT_BYTES
-        );
+        assert_eq!(sample.unsent_bytes, MIN_UNSENT_BYTES);
         assert!(limit.schedule_retry(&sample, now).wait_for_writable);
     }
 
