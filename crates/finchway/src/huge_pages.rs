@@ -24,7 +24,7 @@ const MAX_RELEASED_BYTES: usize = 24 << 20;
 /// On a virtual machine, the first touch of a huge page can stop a worker for 8 ms. Queues that
 /// grow by more than this within the interval therefore get small pages for a second.
 const MAX_GROWTH_BYTES: usize = 5 << 20;
-const GROWTH_INTERVAL: Duration = Duration::from_millis(50);
+const GROWTH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Disables huge pages, and lets the allocator return parts of one to the kernel.
 pub fn initialize_allocator() {
@@ -63,14 +63,15 @@ pub async fn follow_load() {
 }
 
 async fn wait_for_rapid_growth() {
-    let mut previous_bytes = usize::MAX;
+    let mut previous_bytes = [usize::MAX; 4];
     loop {
         let resident_bytes = read_resident_bytes().unwrap_or(0);
-        if resident_bytes.saturating_sub(previous_bytes) > MAX_GROWTH_BYTES {
+        if resident_bytes.saturating_sub(previous_bytes[0]) > MAX_GROWTH_BYTES {
             return;
         }
-        previous_bytes = resident_bytes;
-        sleep(GROWTH_INTERVAL).await;
+        previous_bytes[0] = resident_bytes;
+        previous_bytes.rotate_left(1);
+        sleep(GROWTH_INTERVAL / previous_bytes.len() as u32).await;
     }
 }
 
