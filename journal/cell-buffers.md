@@ -42,6 +42,9 @@ the whole buffer, outside the memory account.
 
 No function of ours exceeds 2% of `busy-middle`. The kernel has 47%, of which `sendmsg` is 28; ciphers have 13% and copies 7%.
 
+**250,000 circuits** had seemed to cost 9-21% against 2,500. In another pair of runs they carried 3.6 against 3.4 Gbit/s, and no function's
+share of the profile rose by more than 0.9 points. The sweep's list of keys takes 0.7%. We found nothing to fix.
+
 ## Two suspected regressions
 
 **One stream** was said to have slowed from 1.3 to 1.6 s per GiB. We could not reproduce a difference. In three alternating

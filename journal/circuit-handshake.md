@@ -45,3 +45,8 @@ flood the spare tasks would have accumulated without limit. Now a task is spawne
 - An endpoint has no descriptor. Its onion key is its Ed25519 identity converted to X25519, so a user
   copies one value. The price is that this key cannot rotate; the ephemeral keys still give forward
   secrecy.
+
+## What is left
+
+In a run at 8,064 a second, X25519's assembly code took 64% of the core, and the data path 18% with its 45 Mbit/s. No other
+function of the handshake exceeded 2.5%. Another run of the same code gave 9,638, so the runs below 8,000 follow the host's speed.

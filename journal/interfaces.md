@@ -55,6 +55,10 @@ At 256 KiB it is level with SOCKS in the same runs. More gains nothing measurabl
 ahead of a keystroke in an SSH connection that also copies a file. `splice` was not tried: it holds the
 pipe's lock while it waits for the socket.
 
+**A short stream through `connect`** takes 6.8 ms, against 2.0 through SOCKS with a circuit of its own. Starting and ending the
+process without any stream takes 3.3 ms, and `/bin/true` 1.2. The profile is flat: the loader, 290 page faults and their teardown.
+We changed nothing.
+
 ## `connect` and the end of a stream
 
 - A socket reports a reset once. If the uploading thread takes that error, the downloading thread reads

@@ -14,7 +14,7 @@ its own (95070ed), the *unchanged* daemon had a p99 of 6.0 ms in `handshake-back
 
 In `cpu-bound` four busy threads share the other three vCPUs, and the requester still waited up to 6.5 ms for one.
 That is not the whole remainder: on bee00e8 the p99 was 6-32 ms, and 17-27 with two more vCPUs. The machine was busier
-then, and the old daemon and benchmark took 13 and 50 ms in alternating runs. We did not trace those runs.
+then, and the old daemon and benchmark took 13 and 50 ms in alternating runs. [Huge pages](#huge-pages) were the likely cause.
 
 ## The handshake thread
 
@@ -77,7 +77,7 @@ first refusals of a burst would be as slow as before.
 
 `interactive-load` became slower between 97146b8 and 501be54: during the flood, typing's median went from 2 to 13-23 ms,
 and the refusal p99 from 0.4-4.2 to 3.6-16.5 ms. By calculation, typing, refusals and ACKs need 103% of that uplink. The
-probable cause is that the pacer used to forgive the ACKs. We did not separate it from the common share for answers.
+cause was [ACKs that were never sent](#acks-that-were-never-sent).
 
 ## TLS handshakes
 
@@ -96,7 +96,81 @@ connections a second, for 3 s, at a saturated 10 Mbit/s guard:
 
 We chose refusal, because the initiator can use another relay. Without a known capacity, handshakes are charged but not
 paced: at the starting estimate a restarted gigabit relay would need 30 s for 3,000 links. In three of eight runs the guard
-paced nothing, so it cannot have confirmed its capacity yet, and the added p99 was 2.0-2.6 s. That case is open.
+paced nothing, so it cannot have confirmed its capacity yet, and the added p99 was 2.0-2.6 s. That case has [its own entry](connection-floods.md).
 
 A fixed charge of 2,000 bytes was wrong for peers without ML-KEM, and raised the estimate of a 10 Mbit/s link to 14.3. The
 charge now follows the ClientHello's size (b5b8553). That gave 11.5, because the test's ClientHello is padded.
+
+## ACKs that were never sent
+
+Every read was charged half an ACK per segment. In `interactive-load` that came to 64 kB/s, while the sockets' counters showed
+20 kB/s of pure ACKs: the next write carries the rest. The difference made a link with 1% to spare 3% overfull. An ACK now counts
+from its first byte, and a write within 40 ms takes it back (9945e66). Three alternating runs:
+
+| Refusal p99 / typing p99, ms | Before | After |
+|---|---|---|
+| `interactive-load` | 6.4-12.7 / 41-54 (15 / 54 in earlier runs) | 2.6 / 7-10 |
+| `many-links` | 51-52 / 3-4 | 19-20 / 3 |
+
+`saturated-path`, `typing-1000` and `home-relay` did not change. Two further ideas gained too little, in one run each: ranking
+control frames 100 ms earlier (2.9 against 2.5 ms), and another share for answers in `many-links` (a half: 34 ms, a quarter: 23, a
+hundredth: 18).
+
+What remains of `many-links` is arithmetic. Each link asks every 10 ms, so answers within 10 ms need a packet each: 940 kB/s, beside
+about 290 of typing and the downloads' floor, on 1,220. At 10, 70 and 100 times the capacity the p99 is 0.8, 0.5 and 0.6 ms.
+
+**The change broke `opening-burst`.** Its longest gap rose from 0.84 to 1.0-2.1 s in about half of the runs. The false charges had
+kept padding out of the first drain, and without bulk writes the estimator abandons a drain. With them it waited for the
+route's delay to prove constant, and restarted from pulses of 6%. Six runs of each remedy, five of the first:
+
+| Remedy | Runs with a gap over 0.9 s |
+|---|--:|
+| No padding during a drain | 2 |
+| Padding is not a bulk write | 0 |
+| **Without a capacity, large pulses follow a route change** (f4c82f4) | 0 |
+
+We took the last, because the second also suspends drains on a link that really is full. `jitter` did not change.
+
+## Huge pages
+
+`cpu-bound` had two kinds of run, with a p99 of 5-7 ms or of 16-21. We expected the kernel's scheduler. But in a fast run
+`perf sched` showed the guard's data path off its CPU for at most 4 ms, and the requester for up to 12. Slow runs became *more*
+frequent with two more vCPUs, which makes the guard the bottleneck. Timing each loop iteration found series of 30-70 that took 9 ms
+of CPU time each, while the queues grew by 90 MiB. Each contained one page fault: the first touch of a huge page takes 7.6-8.6 ms on this virtual
+machine, also in a five-line program.
+
+| Six vCPUs | Refusal p99, ms | Typing p99, ms | `busy-middle`, cores |
+|---|---|---|---|
+| Huge pages while busy | 16.5, 17.0, 17.4, 17.9 | 72-139 | 0.55, 0.57, 0.58 |
+| Never | 5.3, 5.5, 5.7, 5.7 | 16-26 | 0.53, 0.61, 0.62 |
+| Not for 1 s after 5 MiB of growth in a 50 ms sample (ffaab11) | 7.1, 9.3, 9.3, 15.1 | 27-120 | 0.55, 0.60, 0.62 |
+| **The same in a sliding 100 ms** | 3.6, 5.4, 5.4, 5.7, 6.8, 10.5 | 16-36 | 0.57 |
+
+The CPU figures are within their noise, and three of those runs had a late delay line. We kept huge pages for memory that grows
+slowly, because an [earlier comparison](busy-relay-cpu.md) of user time showed their gain, and `khugepaged` can convert the rest later. A
+busy middle starts with 60-80 MiB of them instead of 110-210. The `cpu-bound` scenario's middle relayed 4.2-4.6 Gbit per CPU-second
+with the third row, and 4.2-4.4 with the first.
+
+## A shared or stopped CPU
+
+In `cpu-contention` the data path ran for 307 ms of 3 s, as did each of the nine busy threads, and waited up to 31 ms in the run
+queue. It needs about a tenth of the core, so whether a run passes depends on the host's speed. Only a larger weight helps:
+
+| Nice value | Refusal p99, ms | Typing p99, ms |
+|--:|---|---|
+| 0 | 5.6, 6.4, 14.4 (12-28 in four earlier runs) | 12-24 |
+| **-5** | 4.7, 6.0, 6.1 | 11-13 |
+| -10 | 5.6, 5.8, 6.6 | 10-13 |
+
+The systemd unit sets it (b1e34f6). An unprivileged daemon cannot, and the benchmark does not. In `event-loop-lag` the
+process is stopped for 45 ms at a time, and the p99 is 47.
+
+## The congestion window
+
+In three runs of `fault-full-exit`, all but two refusals over 10 ms were requested within one 0.4 s, as 300 circuits open. The slowest spent 12-20
+ms more than the path's delay on the way *to* the exit, and 11-37 on the way back. We had blamed the FIFO alone. But `ss` showed the
+middle's socket with 53 of 53 segments in flight and requests unsent, and the exit's with 26 of 26. Each small write takes a whole
+segment of the window, and the excess waits a round trip. The p99 stays at 25-34 ms, against 28-44 before.
+
+Not built: combining small writes when the window is nearly used. It would delay every interactive cell on such a link a little, to
+spare some of them a round trip.

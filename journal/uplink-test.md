@@ -57,13 +57,36 @@ Circuits that arrive during a test are admitted. The table's version (811cf41) s
 The late start was meant to keep the test's pulses away from the refusals of a burst, and did not change their delay. It
 helped here only because the required rate had grown meanwhile.
 
+## A limit before the capacity is confirmed
+
+A trace showed the estimate within 25% of the link's rate after 0.2 s of padding, and the third confirmation after 2.1-2.3 s.
+Everything that arrived in between was admitted. The test now hands admission its estimate earlier. The difficulty is a fast
+link whose estimate merely stalls: behind a longer route in `opening-burst`, and for lack of CPU in `busy-circuits-250000`.
+
+| The estimate counts once | 4 Mbit/s, 300 opens in 8 s (limit 137) | 10 Mbit/s, 1,000 in 8 s (limit 342) | `opening-burst` runs with refusals |
+|---|--:|--:|--:|
+| It is confirmed (before) | 191, 222 | 463 | 0 of 8 |
+| It has not grown by half for 500 ms (c4ee035) | 159 | 327 | 0 of 6, but 5 of 6 with exact ACK charges |
+| The same for 300 ms | 145, 152 | 327 | 2 of 2, and 5,350 refusals among 250,000 circuits |
+| One pulse has filled the link | 157, 158 | 325 | 2 of 2 |
+| That, and 300 ms without growth | | | 6 of 6 |
+| And the queue has drained, at any time | 159, 165 | 381 | 3 of 12 |
+| **And it has drained after those 300 ms** (fc8709c) | 153-176 in ten runs | 325-327 | 0 of over 50 |
+
+A longer route looks like a full pulse, but its delay never goes away. The sixth row failed because the queue filter reports
+no queue until it has eight samples. The limit outlasts the test's timeout, since about one slow relay in fifteen on a large
+network never confirmed its capacity and then had no limit at all.
+
+Of 1,000 opens at the same instant on three 10 Mbit/s relays, the independent check's harness counted 865 admitted before,
+370-420 or under the limit with the second and sixth rows, and 319 with the last.
+
+Not built: starting the test at a third of the estimate. It refuses nothing wrongly, but far more relays would send padding,
+and it does not bound a burst.
+
 ## Still open
 
-- On bee00e8, on a busy machine, 4 Mbit/s admitted 216 and 232 circuits, with gaps of 0.88 and 0.90 s. 10 Mbit/s admitted
-  351 and 455, with gaps of 1.12 s (late load generator) and 1.13 s, so it still misses P4. The added p99 in the first 10 s was
-  195-387 ms.
-- A burst that is over before the test ends is admitted whole. Refusing by the provisional estimate would bound that, but
-  would also refuse a mass resume at a fast relay whose links are still opening.
+- Whatever arrives in the first 0.4 s of a test is admitted, so 4 Mbit/s still takes about 20 circuits too many.
+- The test's first pulses add 50-230 ms to chat's p99 on three cold 4 Mbit/s hops.
 - On a network of several hundred relays the test gained nothing, in one run each. On overloaded machines the longest write
   wait was 2.3 s against 1.5. At normal load, exits that now knew their capacity refused circuits as bulk traffic started,
   which raised the refusal p99 from 12 to 37 ms. We kept it, because without it P4 fails in every run above the limit.
