@@ -169,5 +169,7 @@ At 50 Mbit/s the same line went from 31-46 to 20-38 ms.
 `home-relay` has no downlink queue, so it lost its small grants. Its added p99 fell from 12-18 to 6-16 ms, and its goodput
 from 6.4 to 6.05 Mbit/s. The probable cause is that a slow circuit waits longer for a large grant, and then sends small cells.
 
+[The downlink's own rate](downlink-rate.md) replaced the budget's rate and its accounting.
+
 Not built: a rate limit that the receiver announces to each sender. Limits whose sum fits the downlink would move the standing
 queues to the senders, and with them the receiver's priority order.
