@@ -46,6 +46,9 @@ are refused. In all these runs the worst machine's packets were 18 to 100 ms lat
 We nearly dropped the padding change, because the small network showed no gain from it (mean longest wait 299 against 307 ms). There, most
 relays had finished their test before the wake.
 
+At full size, in one run at `ef0c6d4`, the longest wait in this phase was 0.58 s and the slowest admission 0.71 s. That run still
+[missed P4 earlier](whole-network.md#what-still-misses), on one fast exit.
+
 ## Tried and dropped
 
 Each was added to the third row, in three runs.

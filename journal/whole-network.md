@@ -24,6 +24,7 @@ latency over each flow's own idle median, for flows that cross a saturated relay
 | 188 × 8, kist | 6,500, 60,000 | `fdaf099` | 44 s | 42% | 7.2 ms | 523 / 6,422 ms | 21.7 s |
 | 200 × 8 | 6,500, 60,000 | `bee00e8` | 43 s | 33% | 4.0 ms | 6 / 39 ms | 1.44 s |
 | 200 × 8, kist | 6,500, 60,000 | `bee00e8` | 46 s | 34% | 4.2 ms | 498 / 3,904 ms | 19.6 s |
+| 188 × 8 | 6,500, 60,000 | `ef0c6d4` | 46 s | 35% | 6.3 ms | 8 / 55 ms | 1.29 s |
 
 The 500 relays of one machine took 4 GiB and delivered every byte, but its delay line was 284 ms late.
 At `a1b9a4b` the same size took 98% of a machine and streams failed; we did not find out why it was worse.
@@ -122,13 +123,13 @@ unused for 115 s (`d888a05`). The race remains if the link's last use was a refu
 
 ## What still misses
 
-**The start of the bulk flows (P4, P5).** 4,800 flows start at once on 585 cold 5 Mbit/s relays, and their clients
-build as many spare circuits. One relay in each run had waits of 1.16 and 1.44 s, on dozens of links and on a healthy
-machine, and several more had 0.6 to 0.9 s. At `fdaf099` no wait in that phase reached 1 s, so this is a regression;
-[mass-start.md](mass-start.md) has its causes. These counts, and those of refusals below, cover the links between nodes that never had a fault.
-In earlier runs the exits' FIFOs reached 20 to 100 ms in those seconds.
+**The opening burst (P4).** At `ef0c6d4` one 84 Mbit/s exit had 478 waits of 0.5 to 1.29 s, the longest from 0.4 s after the streams began to open.
+The only other relay with such waits then, of 77 Mbit/s, reached 0.57 s. That run had no trace; it resembles the cold pulse of `typing-1000` in
+[mass-start.md](mass-start.md). The same entry explains the waits of 1.16 and 1.44 s that the start of the bulk flows caused at `bee00e8`.
+That phase now had three relays with waits over 0.5 s, at most 0.58 s, and no admission above 0.71 s.
 
-**Refusal p99 of 46 and 68 ms (P5),** up from 22 to 26 ms. With [the uplink test](uplink-test.md), full exits know their capacity
+**Refusal p99 of 46 and 68 ms (P5),** up from 22 to 26 ms, and 60 ms at `ef0c6d4`. The counts below cover links between nodes that never had a fault.
+With [the uplink test](uplink-test.md), full exits know their capacity
 before the load. A run without failures has 11,766 refusals instead of 951, most of them at the worst moment.
 
 | Refusals between two saturated relays | Count | p50 / p90 / p99, ms |
@@ -142,11 +143,25 @@ of the estimator alone queues 7.5 ms at this rate.
 
 **Goodput.** It fell from 609 to 543 Mbit/s, while that of `kist` rose from 619 to 687. The median relay of the
 saturated subset stayed full, but 145 were under half used, against 93 before and 47 under `kist`. Those had fewer circuits
-than the others, and the typical one refused none. Our untested guess is that clients choose guards and spares from a list
-that still lacks some relays, so that the skew differs with each cold start.
+than the others, and the typical one refused none.
+
+The cause is the cold start. Clients build their spares from the first list that they get, and a bulk flow takes the oldest spare. At
+`ef0c6d4`, with 581 Mbit/s, we sorted the saturated relays by the time of their first circuit, and counted their circuits that sent at least 128 cells:
+
+| Eighth of the relays | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| First circuit of the exits, s after the start | 30 | 31 | 31 | 32 | 33 | 34 | 35 | 36 |
+| Median count at exits | 38 | 35 | 35 | 34 | 30 | 19 | 11 | 3 |
+| At middles | 48 | 44 | 45 | 43 | 38 | 20 | 12 | 2 |
+
+Small cells and padding, our other suspects, are not needed to explain it. With a cold start of 8 s, 180 saturated relays at `aee9a65` carried
+200 and 207 Mbit/s, which scales to 650 to 670, and 36 at `eecac8e` carried 41, which scales to 660. We changed nothing: only a network that
+starts all at once has such lists, and the early relays' double load is what exposed the long waits.
 
 ## Other observations
 
+- At `ef0c6d4`, 44 nodes reported a queue in their downlink, although no downlink was shaped. Late packets probably caused that. Neither
+  of the two exits with long waits in the opening burst was among them.
 - A full exit used to refuse resumes until a stream timed out. The checker missed it, since it excuses
   one reset for each lost stream without matching them. `history.unresumed_stream_count` now checks it,
   and was 0 in both full-size runs since the fixes (`f6a269d`, `35f9ac5`).
