@@ -36,9 +36,9 @@ and another RST for the alert's ACK. Three changes, which we measured only toget
 - The ClientHello is read before the close, and the FIN shares the alert's packet. Four packets and 279 bytes remain. The
   price is a socket in `TIME_WAIT`.
 - At ten times the capacity even those take half of the uplink. So half of their cost counts against the handshakes' share.
-  Counting all of it would let eight times the capacity lock everybody out.
+  Counting all of it would let seven times the capacity lock everybody out.
 
-From about 17 times the capacity the refusals alone fill the uplink, by calculation. The kernel sends half of those bytes unasked.
+From about 18 times the capacity the refusals alone fill the uplink, by calculation. The kernel sends half of those bytes unasked.
 
 ## 300 handshakes a second instead of 250
 

@@ -146,7 +146,7 @@ machine, also in a five-line program.
 | Not for 1 s after 5 MiB of growth in a 50 ms sample (ffaab11) | 7.1, 9.3, 9.3, 15.1 | 27-120 | 0.55, 0.60, 0.62 |
 | **The same in a sliding 100 ms** | 3.6, 5.4, 5.4, 5.7, 6.8, 10.5 | 16-36 | 0.57 |
 
-The CPU figures are within their noise, and three of those runs had a late delay line. We kept huge pages for memory that grows
+The CPU figures are within their noise, and five of those runs had a late delay line. We kept huge pages for memory that grows
 slowly, because an [earlier comparison](busy-relay-cpu.md) of user time showed their gain, and `khugepaged` can convert the rest later. A
 busy middle starts with 60-80 MiB of them instead of 110-210. The `cpu-bound` scenario's middle relayed 4.2-4.6 Gbit per CPU-second
 with the third row, and 4.2-4.4 with the first.
@@ -158,7 +158,7 @@ queue. It needs about a tenth of the core, so whether a run passes depends on th
 
 | Nice value | Refusal p99, ms | Typing p99, ms |
 |--:|---|---|
-| 0 | 5.6, 6.4, 14.4 (12-28 in four earlier runs) | 12-24 |
+| 0 | 5.6, 6.4, 14.4 (6-28 in five earlier runs) | 12-24 |
 | **-5** | 4.7, 6.0, 6.1 | 11-13 |
 | -10 | 5.6, 5.8, 6.6 | 10-13 |
 

@@ -65,7 +65,7 @@ link whose estimate merely stalls: behind a longer route in `opening-burst`, and
 
 | The estimate counts once | 4 Mbit/s, 300 opens in 8 s (limit 137) | 10 Mbit/s, 1,000 in 8 s (limit 342) | `opening-burst` runs with refusals |
 |---|--:|--:|--:|
-| It is confirmed (before) | 191, 222 | 463 | 0 of 8 |
+| It is confirmed (before) | 191, 222 | 463 | 0 of 12 |
 | It has not grown by half for 500 ms (c4ee035) | 159 | 327 | 0 of 6, but 5 of 6 with exact ACK charges |
 | The same for 300 ms | 145, 152 | 327 | 2 of 2, and 5,350 refusals among 250,000 circuits |
 | One pulse has filled the link | 157, 158 | 325 | 2 of 2 |
@@ -73,7 +73,7 @@ link whose estimate merely stalls: behind a longer route in `opening-burst`, and
 | And the queue has drained, at any time | 159, 165 | 381 | 3 of 12 |
 | **And it has drained after those 300 ms** (fc8709c) | 153-176 in ten runs | 325-327 | 0 of over 50 |
 
-A longer route looks like a full pulse, but its delay never goes away. The sixth row failed because the queue filter reports
+Rows three to six were measured with [exact ACK charges](refusal-latency.md#acks-that-were-never-sent). A longer route looks like a full pulse, but its delay never goes away. The sixth row failed because the queue filter reports
 no queue until it has eight samples. The limit outlasts the test's timeout, since about one slow relay in fifteen on a large
 network never confirmed its capacity and then had no limit at all.
 
