@@ -46,8 +46,9 @@ impl Invitation {
     fn get_overdraft(self) -> Duration {
         Duration::from_millis(match self {
             Self::Prefetch => 2,
-            Self::Write(Urgency::Bulk) => 10,
-            Self::Underrun => 12,
+            Self::Underrun => 10,
+            // Otherwise grants would fill empty queues while no write drains the full ones.
+            Self::Write(Urgency::Bulk) => 13,
             Self::Write(Urgency::Floor) => 17,
             Self::Write(Urgency::Interactive) => 40,
         })
@@ -206,11 +207,11 @@ mod tests {
     }
 
     #[test]
-    fn bulk_writes_leave_room_for_underruns_and_interactive_writes() {
+    fn underruns_leave_room_for_writes() {
         let (budget, now) = create_budget();
-        assert_eq!(get_available_kilobytes(&budget, now), [2, 10, 12, 40]);
+        assert_eq!(get_available_kilobytes(&budget, now), [2, 13, 10, 40]);
         budget.charge_window(10_000, now);
-        assert_eq!(get_available_kilobytes(&budget, now), [0, 0, 2, 30]);
+        assert_eq!(get_available_kilobytes(&budget, now), [0, 3, 0, 30]);
     }
 
     #[test]
@@ -235,7 +236,7 @@ mod tests {
         assert_eq!(get_available_kilobytes(&budget, now), [0; 4]);
         assert_eq!(
             get_available_kilobytes(&budget, now + MAX_WINDOW_DEBT),
-            [2, 10, 12, 40]
+            [2, 13, 10, 40]
         );
     }
 
