@@ -396,3 +396,119 @@ configured guards, teardowns on over 100 links at once, and most per-peer limits
 | a89dc5f | New scenarios. `cold-wake` allows 150 ms, since its requests are a surge of low-rate traffic |
 | d057be3, 9d8dcb1 | The probe and memory tests follow new rules, and are as exact. No existing simulation bound changes |
 | Others | Add tests or follow the wire format |
+
+## Fifth check
+
+A fifth model that had written none of the code wrote a new harness, since the earlier one was lost. Its figures are
+therefore not comparable with those above, and it ran the parent, aee9a65, as a reference.
+
+### Method
+
+There are 44 scenarios. Three use `testnet up`, and the others a network namespace per daemon, under bbr or cubic.
+One process joins their TUN devices and models each link's rate, 300 ms drop-tail FIFO, delay and loss, so it knows every
+packet's wait. One scenario shapes with `tc` on the relays' hosts instead. The path's round trip is 64 ms. Both ends of every
+connection check a seeded payload. A deliberately faulty proxy showed that the checker reports a flipped bit, a truncation, a
+repeated request, a hang and a reset.
+
+Four low-rate classes run beside the load: typing, chat, a steady 112 kbit/s, and 14 kB bursts each way about once a second.
+P3 is the worst class's added p99 round trip over the whole path, which is stricter than the promise for one relay. Periods are
+short, so the bursts' p99 is their maximum, and an outlier in the idle p99 can hide a delay. P4 includes the wait for a first
+byte. A *surge* is the 6 s after 12 to 108 transfers start at once on cold relays, and *steady* the 25 s or more after that.
+
+A miss would be invalid if the generator were over 6 ms late at p99, or over 1% of the packets 4 ms late. None was. ef0c6d4 ran
+ten scenarios at a time on 16 shared vCPUs, seven of which had other work during most of the first run. aee9a65 ran four on four.
+
+### Results
+
+| | aee9a65 | ef0c6d4 | ef0c6d4, another seed |
+|---|---|---|---|
+| Checks passed / failed | 612 / 53 | 621 / 44 | 620 / 45 |
+| Faults, connections, bytes | 551, 11,919, 4.5 GB | 551, 11,939, 4.7 GB | 530, 11,894, 4.4 GB |
+| P1; no repeated request, false end of file, hang or crash; no reset unless the exit was killed or the resume window passed | Held | Held | Held |
+| P2: teardown at both ends within 5 s | 27 of 27 | 27 of 27 | 27 of 27 |
+| P2: slowest resume after a kill or SIGTERM / a pause, cut or address change | Within bounds | 0.66 / 4.64 s | 0.63 / 4.65 s |
+| P3: periods missed | **36 of 68** | **30 of 68** | **34 of 68** |
+| P4: periods missed | **15 of 105** | **9 of 105** | **8 of 105** |
+| P5: admitted of 1,000 opens at cold 10 Mbit/s relays; 349 fit | **795** | 301 | **402** |
+| P5: refusal p99 beyond the round trip, from the client's `history_file` | 7.0 ms | **14.2 ms** | **10.2 ms** |
+
+Random faults hit relays, clients, endpoints and the authority, three at a time, also over IPv6 at 1% loss. These held in all
+three runs: OpenSSH sessions through those faults; no link closed by a 2 s pause; a 50 s outage survived and a 70 s one reset, with
+the same guards; no stream left in a daemon after 65 s; RSS (at most 77 MiB with a 32 MiB budget and 160 stopped readers); P4 at 1%
+loss; `monthly_quota` (4.5% over, counting Ethernet headers); reloads, SOCKS replies, HTTP statuses, isolation and logs.
+
+On ef0c6d4, relays whose only bottleneck is the uplink added 12 to 30 ms in every steady period, and had no gap over 0.93 s.
+
+The next table has all other failed checks. P3 is in ms and P4 in s. A pair is the two runs of ef0c6d4, a range covers
+both congestion controls, and figures in parentheses are from aee9a65. An empty cell passed or was not measured.
+
+| Bottleneck, Mbit/s | P3, surge | P3, steady | P3, from 1 s after a 2 s pause | P4, surge |
+|---|---|---|---|---|
+| Three uplinks of 10 to 50 | 56 in one of 16 (58-73 in three of 8) | | 57-151 in 6 of 22 (53-110 in 3 of 11) | |
+| Three uplinks of 10; 300 circuits wake | 58, 498 (26,942) | Passed (24,426) | | Passed (3.4) |
+| One uplink of 20 with a 25 ms burst | 231, 125 (67) | | | |
+| Symmetric guard, 10 | 307, 619 (1,298) | | | 0.76, 1.11 (1.02) |
+| Symmetric exit, 10 | 205-427 (2,108-2,160) | 67-108 (193-1,604) | | 0.89-1.83 (1.63-1.76) |
+| Middle, 30 up and 15 down | 170, 60 (296) | Passed (55) | | |
+| Three symmetric, 10 | 283-503 (1,552-2,938) | 76-98 (54-172) | 65-686 in 7 of 8 (58-510) | 1.02-1.36 (1.57-1.94) |
+| The same, with chat on a download's circuit | | 72, 69 (5,836) | | 1.48, 0.82 (1.76) |
+| The same; 300 circuits wake | 2,757, 825 (28,910) | 57, 50 (25,257) | | **15.3, 7.7** (18.1) |
+| Three symmetric, 50 | 130, 187 (509) | 53, 47 (36) | | |
+| Three of 30 up and 15 down | 268-355 (3,348-5,810) | 50-109 (429-4,517) | | 1.56-1.95 (2.00-2.45) |
+| Symmetric guard and exit, 20; two new transfers a second | 48, 174 (173) | 64, 93 (66) | | |
+| Three symmetric, 4; 1,000 opens, then the 108 admitted fetch 12 kB | 178, 112 during the opens (80) | | | **4.68, 4.42** (3.08) |
+| Clients of 3 up and 12 down | 58, 173 (27) | 120, 135 (69) | | |
+
+Five more checks failed because the payload was 59 to just under 65% of the bottleneck, all with three shaped downlinks. On aee9a65 one did, at
+53%, and it also missed P4 in three steady periods and after the 1,000 opens on cold relays.
+
+Six cases that seemed worse then ran on both commits side by side, three times each:
+
+| Case | aee9a65 | ef0c6d4 |
+|---|---|---|
+| Longest wait when the circuits of symmetric 4 Mbit/s relays wake | 3.01-3.14 s | **4.38-4.65 s** |
+| Payload on three symmetric 10 Mbit/s relays | 65-71% | 65-68% |
+| Surge behind a 25 ms burst; steady | 54-165; 50-52 ms | 62-235; 14-16 ms |
+| Refusal p99 | 5.9-21.9 ms | 8.4-18.6 ms |
+| Clients of 3 up and 12 down, steady | 179-618 ms | 78-109 ms |
+| Three 50 Mbit/s uplinks, steady | 18-28 ms | 14-18 ms |
+
+### Findings
+
+| | Finding | State at ef0c6d4 |
+|---|---|---|
+| 23 | The exit now spaces requests, so its FIFO drops nothing (about 1,200 packets before), and other circuits' added p99 falls from 4.7 to 0.3 s | Open, and **worse for P4**: the last first byte takes 4.4-4.7 s instead of 3.0-3.1 |
+| 24, 26 | Surges at a shaped downlink add up to 0.6 s instead of up to 5.8 s. Only the symmetric guard still dropped packets | Open: P3 is missed in nearly every surge and most steady periods. Downloads miss P4 there while they wait for their first byte |
+| 25 | It also occurred with shaped uplinks only: one 14 kB response met the wake of 300 downloads, and its stream stayed 26 s late | Fixed by ce06cd0, and by 5cf8c0d for a shared circuit. That one burst can still be 0.5 s late |
+| 29 | 300 open circuits wake on cold symmetric relays. On aee9a65 the exit's downlink overflowed for 27 s. 1e0d7e4 spaced only a stream's first request, which did not help streams that had already sent a header, as those with TLS have | No drops since 1168e7c. Open: about 270 downloads wait over 1 s for their first byte. In a third run the last waited 8.3 s, the exit's uplink estimate fell to 2 Mbit/s, later gaps reached 1.45 s and chat 4 s |
+| 30 | On 1168e7c and 4ce6bc1, a relay with a shaped downlink sometimes wrote a fraction of its input for 1 to 2 s under steady load: up to 1.4 s added, and gaps of 1.6 s | Not seen in steady periods after 72bb3e6, which keeps overdue grants from stopping interactive writes. The worst was 221 ms |
+| 31 | A client whose uplink and downlink are both full overflowed its own FIFOs: 0.4-0.7 s in 5 of 14 runs | Not seen after 15bd19f. Open: it still adds 78-135 ms |
+| 32 | When stopped servers read their uploads again, the exit's uplink FIFO held 55-61 ms | Not seen after 677b17b: 16 and 24 ms added |
+| 33 | Cold relays admitted 795-865 of 1,000 circuits | 301-402 since c4ee035, and their wake keeps P4. Still up to 15% over the limit |
+| 14 | A low-rate stream can still be late a second after a pause | Open |
+| 13 | Chat beside stopped readers | Not seen on either commit: at most 18 ms added |
+
+The harness had four errors of its own, all corrected before these figures. It charged a stall to the period before its fault, took a later
+gap for a slow resume, and failed a reset whose exit was killed after the client had finished. It also left the first-byte waits of the 300 waking circuits out of P4; those
+were recomputed from the records. Its servers use TCP keepalive, because a lost reset (finding 22) otherwise looks like a hang.
+
+The demo, the recipes for curl, ssh, scp, git and pipes, the documented configuration values and all links between documents
+were correct. Of 101 mechanical variations of four configuration files, none was misread, and each rejection named its cause.
+
+Not checked: Chromium and rsync, the package, floods of TLS or circuit handshakes, descriptor and CPU overload, a full exit, the
+teardown time of overlapping faults, restarts with old or empty disks, the rate limit on resumes, and most per-peer limits.
+
+### Test changes from aee9a65 to 6e2a8a6
+
+No existing scenario, benchmark, fault test or rule of the history checker changed.
+
+| Commit | Verdict |
+|---|---|
+| 97c099a, 46208d4 | As strict: the new `burst` key and the idle flows' `start_spread` default to the old behaviour. The `link` workload has no bound, and counts a refusal as an answer, so `connection-flood` would pass if every connection were refused |
+| c4ee035, 0f888d1, 71eebc9 | Stricter: the old assertions remain, with new ones |
+| d52bb7f | As strict: the test passes the 30 ms that the constructor used to add |
+| 677b17b | Stricter: fewer unsent bytes behind a zero window |
+| 1e0d7e4, 72bb3e6, 6e2a8a6 | The downlink budget's tests follow its new rules, and are as exact. The test of its growth moves to the new estimator. One test's reads grow from 6,000 to 7,000 bytes, following the larger minimum window |
+| 1168e7c | Replaces the request queue's tests with as exact ones for the new rule |
+| 0365f3b, fc8709c, f4c82f4, 4ce6bc1, ffaab11, 3a10e92 | Change the daemon and add no test |
+| Others | Add tests, or scenarios with the default bounds. `asymmetric-exit`, `symmetric-line`, `shared-slow-circuit` and `crowded-network` measure latency only from 4 to 8 s after their downloads start |
