@@ -478,10 +478,10 @@ Six cases that seemed worse then ran on both commits side by side, three times e
 | | Finding | State at ef0c6d4 |
 |---|---|---|
 | 23 | The exit now spaces requests, so its FIFO drops nothing (about 1,200 packets before), and other circuits' added p99 falls from 4.7 to 0.3 s | Open, and **worse for P4**: the last first byte takes 4.4-4.7 s instead of 3.0-3.1 |
-| 24, 26 | Surges at a shaped downlink add up to 0.6 s instead of up to 5.8 s. Only the symmetric guard still dropped packets | Open: P3 is missed in nearly every surge and most steady periods. Downloads miss P4 there while they wait for their first byte |
+| 24, 26 | Surges at a shaped downlink mostly add 0.2 to 0.7 s, and at most 1.4 s, instead of up to 5.8 s. A FIFO still overflows sometimes | Open: P3 is missed in nearly every surge and most steady periods. Downloads miss P4 there while they wait for their first byte |
 | 25 | It also occurred with shaped uplinks only: one 14 kB response met the wake of 300 downloads, and its stream stayed 26 s late | Fixed by ce06cd0, and by 5cf8c0d for a shared circuit. That one burst can still be 0.5 s late |
 | 29 | 300 open circuits wake on cold symmetric relays. On aee9a65 the exit's downlink overflowed for 27 s. 1e0d7e4 spaced only a stream's first request, which did not help streams that had already sent a header, as those with TLS have | No drops since 1168e7c. Open: about 270 downloads wait over 1 s for their first byte. In a third run the last waited 8.3 s, the exit's uplink estimate fell to 2 Mbit/s, later gaps reached 1.45 s and chat 4 s |
-| 30 | On 1168e7c and 4ce6bc1, a relay with a shaped downlink sometimes wrote a fraction of its input for 1 to 2 s under steady load: up to 1.4 s added, and gaps of 1.6 s | Not seen in steady periods after 72bb3e6, which keeps overdue grants from stopping interactive writes. The worst was 221 ms |
+| 30 | On 1168e7c and 4ce6bc1, a relay with a shaped downlink sometimes wrote a fraction of its input for 1 to 2 s under steady load: up to 1.4 s added, and gaps of 1.6 s | Rarer after 72bb3e6, which keeps overdue grants from stopping interactive writes, but open: see the last run |
 | 31 | A client whose uplink and downlink are both full overflowed its own FIFOs: 0.4-0.7 s in 5 of 14 runs | Not seen after 15bd19f. Open: it still adds 78-135 ms |
 | 32 | When stopped servers read their uploads again, the exit's uplink FIFO held 55-61 ms | Not seen after 677b17b: 16 and 24 ms added |
 | 33 | Cold relays admitted 795-865 of 1,000 circuits | 301-402 since c4ee035, and their wake keeps P4. Still up to 15% over the limit |
@@ -497,6 +497,37 @@ were correct. Of 101 mechanical variations of four configuration files, none was
 
 Not checked: Chromium and rsync, the package, floods of TLS or circuit handshakes, descriptor and CPU overload, a full exit, the
 teardown time of overlapping faults, restarts with old or empty disks, the rate limit on resumes, and most per-peer limits.
+
+### The last run
+
+6e2a8a6 then changed two thresholds of the downlink budget. The whole harness ran once on it, with a third seed, 18 scenarios at a time on
+27 vCPUs: 623 checks passed and 42 failed, over 546 faults, 11,473 connections and 4.7 GB. P1, P2 and P5 held in every check, as did the other rules
+above. The slowest resumes took 0.62 and 4.64 s, cold relays admitted 311 circuits, and the refusal p99 was 4.9 ms. Uplinks alone added 16 to 36 ms in steady periods.
+
+P3 was missed in 31 of 68 periods, P4 in 10 of 105, and the payload once (64%). These are all of them:
+
+| Bottleneck, Mbit/s | P3, surge | P3, steady | P4 |
+|---|---|---|---|
+| Three uplinks of 15, each with its own cross traffic | 227 | | |
+| Three uplinks of 10; 300 circuits wake | 492 | | |
+| One uplink of 20 with a 25 ms burst | 180 | | |
+| Symmetric guard, 10 | 211 | 81 | |
+| Symmetric exit, 10 | 310, 992 | 91, 356 | 1.42, 2.35 |
+| Three symmetric, 10 | 330, 447 | 106, 407; 60-93 after all four pauses | 1.17, 1.24 |
+| The same, with chat on a download's circuit | | 84 | 1.36 |
+| The same; 300 circuits wake | 1,807 | 99 | **7.9** |
+| Three symmetric, 50 | 179 | 52 | |
+| Three of 30 up and 15 down | 237, 483 | 99, **2,552** | 1.77, 1.98; **1.18** when steady |
+| Symmetric guard and exit, 20, with new transfers | 150 | 65 | |
+| Three symmetric, 4 | 119 | | **4.80** |
+| Clients of 3 up and 12 down | 82 | 134 | |
+
+The steady misses suggested a regression, so both commits ran side by side. That does not separate them: each has occasional long episodes.
+
+| Steady period | ef0c6d4 | 6e2a8a6 |
+|---|---|---|
+| 30 up and 15 down, twelve runs: added p99 (median), longest gap | 58-594 (88) ms, 1.14 s | 61-133 (83) ms, 0.68 s |
+| Symmetric exit, six runs | 51-240 (122) ms, 0.34 s | 53-810 (212) ms, 0.88 s |
 
 ### Test changes from aee9a65 to 6e2a8a6
 
