@@ -100,6 +100,24 @@ from 92-96% to 62-73% use. Five new seeds with a slow symmetric relay had valid 
 - **Paced grants at clients.** Chat gained 5 ms, but a 300 kB fetch took 1.5 s instead of 0.5. Grants in turns erase the
   guard's preference for short transfers.
 
+## Writes before grants (`6e2a8a6`)
+
+Scenario 949's loss reproduced as `symmetric-uploads`: 67% use, against 95% before. A trace of the budget's debt showed a priority
+inversion. Grants for empty queues were allowed up to 12 ms of debt and bulk writes up to 10, so the grants held the debt at 12 for half a
+second while no queue drained. Then all queues were full, nothing was granted, and the downlink idled for as long.
+
+Three 14 s runs each. Goodput of the uploads in Mbit/s, then the worst class's added p99 in ms:
+
+| Grants / bulk writes / cap of arrivals, ms | `symmetric-uploads` | `asymmetric-exit` | `symmetric-line` | `symmetric-slow-exit` |
+|---|---|---|---|---|
+| 12 / 10 / 15 | 5.3-5.8 | 40, 54, 56 | 56, 64, 98 | 56, 74, 109 |
+| 12 / 14 / 15 | 7.4-8.1 | 37, 38, 49 | 67, 118, 348 | 49, 53, 64 |
+| **10 / 13 / 15** | 7.2-7.7 | 35, 38, 47 | 58, 69, 81 | 35, 59, 80 |
+| 12 / 16 / 19 | 7.7-8.3 | 38, 39, 45 | 78, 88, 97 | 62, 88, 89 |
+| 12 / 16 / 15 | 7.3-8.1 | 164, 270 (two runs) | | |
+
+The last row shows the other bound: arrivals must be able to stop bulk writes. Only the gain in goodput is beyond the noise.
+
 ## What remains
 
 - A surge misses P3 and P4. Its first windows alone take 0.9 s for 100 streams at 15 Mbit/s, and an idle relay's uplink
@@ -107,7 +125,6 @@ from 92-96% to 62-73% use. Five new seeds with a slow symmetric relay had valid 
   budget to 1.5 times that estimate, cut `asymmetric-exit`'s delay to 0.2-0.3 s but raised the wait for first bytes to 2.8 s.
 - In one run of `symmetric-line`, the middle wrote a third of its rate for a second, and chat was 1 s late. The probable cause
   is a drain that takes the rate of waiting writes for the uplink's. Untried: no rate measurement while the budget holds writes.
-- We did not trace the lost throughput of scenario 949. Its uploads depend on paced grants alone.
 - Beside a greedy download that started first, the relay got 2.4-4.1 of 20 Mbit/s, against 3.2-4.1 before.
 - `home-relay` moves 6.5-6.7 instead of 6.0-6.2 Mbit/s if a circuit may wait 2.4 s for credit, not 1.2, and still send large
   cells. That confirms the cause of its lost goodput. We kept 1.2 s: the added p99 rose from 10-15 to 21 ms, and the longest gap
