@@ -133,7 +133,7 @@ server 1 ms away filled it at once: 35 ms in the downlink's FIFO. Predicting the
 enough, because the kernel's round trip includes that FIFO and ours is the minimum. A buffer with ten segments of room is now
 locked at any read rate. `symmetric-slow-exit` went from 82-84 to 56-66 ms, and 7,365 overflows in four runs caused no drop.
 
-## A rare stall remains
+## A rare stall
 
 On `bee00e8`, one download stalled for 2.9 s in random scenario 909, and one for 3.3 s in `fault-random`. We suspected the
 new lock rule, which no longer waits six round trips after a resize. We restored that wait and ran both builds side by side:
