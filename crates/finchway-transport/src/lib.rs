@@ -27,4 +27,4 @@ pub use handle::{
     Link, Load, MAX_STREAMS_PER_CIRCUIT, Pacing, PendingStream, Permit, Stream, StreamEvent,
 };
 pub use memory::{CIRCUIT_STATE_BYTES, LINK_STATE_BYTES, STREAM_STATE_BYTES};
-pub use write_gate::Uplink;
+pub use write_gate::{PACKET_HEADER_BYTES, Uplink};

@@ -20,13 +20,14 @@ use finchway_scheduler::{SchedulerKind, Urgency};
 use kist::KistRounds;
 use probing::Probing;
 use socket::GatedSocket;
+use uplink::QueueState;
 pub use uplink::Uplink;
 
 use crate::prefetch::prefetch_value;
 
 /// Ethernet, IPv4 and TCP headers with timestamps. The estimator measures the link in the same
 /// unit, so another encapsulation changes only the reported rate.
-const PACKET_HEADER_BYTES: usize = 66;
+pub const PACKET_HEADER_BYTES: usize = 66;
 
 /// One worker's view of the uplink and of its sockets.
 ///
@@ -42,9 +43,7 @@ pub struct WriteGate {
     /// too, minus those that were not. They are paced while this is positive.
     local_queue_score: i32,
     /// The result of the latest [`Uplink::update_estimate`].
-    shared_delay: Option<Duration>,
-    queue_delay: Duration,
-    is_queued: bool,
+    queue: QueueState,
     kist_rounds: KistRounds,
 }
 
@@ -56,9 +55,11 @@ impl WriteGate {
             sockets: Vec::new(),
             probing: Probing::new(now),
             local_queue_score: 0,
-            shared_delay: Some(Duration::ZERO),
-            queue_delay: Duration::ZERO,
-            is_queued: false,
+            queue: QueueState {
+                shared_delay: Some(Duration::ZERO),
+                queue_delay: Duration::ZERO,
+                is_queued: false,
+            },
             kist_rounds: KistRounds::new(now),
         }
     }
@@ -153,7 +154,7 @@ impl WriteGate {
 
     /// Returns the queueing delay in the round trips of all sockets, whatever its cause.
     pub fn get_queue_delay(&self) -> Duration {
-        self.queue_delay
+        self.queue.queue_delay
     }
 
     /// Returns the uplink's rate in bytes per second.
@@ -170,7 +171,7 @@ impl WriteGate {
             if socket.sample.unsent_bytes > 0
                 || socket.bytes_since_sample > socket.sample.compute_free_window_bytes()
             {
-                socket.refresh_sample(&self.uplink, self.shared_delay, now);
+                socket.refresh_sample(&self.uplink, self.queue.shared_delay, now);
                 unsent_bytes += socket.sample.unsent_bytes as u64;
             }
         }
@@ -191,7 +192,7 @@ impl WriteGate {
         if socket.limit.get_granted_bytes(urgency, now) < sufficient_bytes
             || socket.selector.is_sample_due(now)
         {
-            socket.refresh_sample(&self.uplink, self.shared_delay, now);
+            socket.refresh_sample(&self.uplink, self.queue.shared_delay, now);
         }
         match socket.limit.get_granted_bytes(urgency, now) {
             0 => Err(socket.limit.schedule_retry(&socket.sample, now)),

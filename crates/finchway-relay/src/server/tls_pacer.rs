@@ -8,7 +8,7 @@ use std::{
 };
 
 use finchway_protocol::reason::RefusalReason;
-use finchway_transport::{Uplink, tcp_info::read_tcp_info};
+use finchway_transport::{PACKET_HEADER_BYTES, Uplink, tcp_info::read_tcp_info};
 use tokio::{
     sync::Mutex,
     time::{Instant, sleep_until, timeout},
@@ -18,9 +18,6 @@ use crate::admission::{Holder, Pool, UplinkBound};
 
 /// What either side sends for one connection, with packet headers. Most is the ML-KEM key share.
 const HANDSHAKE_WIRE_BYTES: usize = 2000;
-
-/// Ethernet, IPv4 and TCP headers with timestamps.
-const PACKET_HEADER_BYTES: usize = 66;
 
 /// The kernel answers every connection with a SYN-ACK, and with an ACK of its ClientHello.
 const ARRIVAL_WIRE_BYTES: usize = 140;

@@ -62,6 +62,7 @@ impl UplinkEstimator {
     pub(super) fn continue_drain(&mut self, sample: &DelaySample, now: Instant) {
         let tolerance = self.compute_resolution() / 2 + self.filter.jitter;
         let loop_delay = self.filter.compute_loop_delay();
+        let is_route_trusted = self.is_route_trusted();
         let has_yielded = self
             .capacity
             .get_recent_rate(now)
@@ -70,13 +71,16 @@ impl UplinkEstimator {
             return;
         };
         let previous_link_rate = drain.previous_link_rate;
-        let is_route_trusted = self.filter.route_delay < MAX_TRUSTED_ROUTE_DELAY;
         let is_foreign = (!is_route_trusted || now < self.retest_until)
             && drain.has_withheld_queue(sample, self.filter.route_delay);
         let has_timed_out = is_foreign || drain.has_timed_out(&self.filter, now);
         let is_constant =
             drain.detect_constant_delay(sample.queue_delay, tolerance, loop_delay, now);
         let is_jitter = has_timed_out && sample.queue_delay < MAX_TRUSTED_ROUTE_DELAY;
+        let is_route = (is_constant || is_jitter || is_foreign)
+            && is_route_trusted
+            && now >= self.contested_until;
+        let is_in_downlink = now < self.downlink_busy_until;
         if !self.is_queued {
             if drain.was_standing_queue(sample, loop_delay) {
                 self.schedule.record_overshoot(now);
@@ -85,11 +89,7 @@ impl UplinkEstimator {
         } else if drain.follows_ramp && (is_constant || has_timed_out) {
             // A drain of so short a delay is too slight to tell a queue from a route.
             (self.shaper, self.phase) = (ShaperDetector::default(), Phase::Cruise);
-        } else if ((is_constant || is_jitter || is_foreign)
-            && is_route_trusted
-            && now >= self.contested_until)
-            || (has_timed_out && now < self.downlink_busy_until)
-        {
+        } else if is_route || (has_timed_out && is_in_downlink) {
             (self.filter.route_delay, self.unchanged_since) = (sample.queue_delay, now);
             self.set_link_rate(previous_link_rate);
             self.restart_search(now);
@@ -97,9 +97,7 @@ impl UplinkEstimator {
             if self.capacity.get_rate().is_none() {
                 self.schedule = PulseSchedule::new(now);
             }
-        } else if has_timed_out
-            || (has_yielded && !is_route_trusted && now >= self.downlink_busy_until)
-        {
+        } else if has_timed_out || (has_yielded && !is_route_trusted && !is_in_downlink) {
             self.filter.route_delay = Duration::ZERO;
             self.shaper = ShaperDetector::default();
             self.set_link_rate(previous_link_rate);

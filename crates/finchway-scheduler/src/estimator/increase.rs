@@ -6,8 +6,8 @@ use std::{
 };
 
 use super::{
-    BASE_RESOLUTION, INITIAL_LINK_RATE, MAX_TRUSTED_ROUTE_DELAY, MIN_LOAD_RATIO, Phase,
-    PulseSchedule, UplinkCounters, UplinkEstimator,
+    BASE_RESOLUTION, INITIAL_LINK_RATE, MIN_LOAD_RATIO, Phase, PulseSchedule, UplinkCounters,
+    UplinkEstimator,
     pulse::{Pulse, RateMeasurement},
     shaper::Ramp,
 };
@@ -137,7 +137,7 @@ impl UplinkEstimator {
         } else {
             measurement.queue_delay > 2 * self.compute_resolution() && !self.is_searching(now)
         };
-        if !self.is_loaded() || self.filter.route_delay >= MAX_TRUSTED_ROUTE_DELAY / 2 {
+        if !self.is_loaded() || !self.is_route_delay_short() {
             self.capacity.reset_confirmations();
         } else if is_full {
             self.capacity.record_full_pulse(self.link_rate, now);

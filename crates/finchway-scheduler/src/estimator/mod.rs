@@ -152,9 +152,7 @@ impl UplinkEstimator {
     /// Returns whether a pulse has filled the link, which is the first step toward a capacity, and its
     /// queue has drained. A delay that remains may be a longer route.
     pub fn has_filled_link(&self) -> bool {
-        self.capacity.has_confirmation()
-            && !self.is_queued
-            && self.filter.route_delay < MAX_TRUSTED_ROUTE_DELAY / 2
+        self.capacity.has_confirmation() && !self.is_queued && self.is_route_delay_short()
     }
 
     /// Returns the delay above `min_rtt` that is the pacer's concern and no single socket's, or `None`
@@ -169,9 +167,8 @@ impl UplinkEstimator {
     /// Returns the measurable queue that all sockets see, whichever sender and direction cause it.
     pub fn get_queue_delay(&self) -> Duration {
         // The constant delay of a FIFO that overflows may have passed for a route.
-        let is_route_trusted = self.filter.route_delay < MAX_TRUSTED_ROUTE_DELAY;
         let delay =
-            self.filter.queue_delay + self.filter.route_delay * u32::from(!is_route_trusted);
+            self.filter.queue_delay + self.filter.route_delay * u32::from(!self.is_route_trusted());
         delay * u32::from(delay > self.compute_resolution())
     }
 
@@ -294,6 +291,15 @@ impl UplinkEstimator {
 
     fn is_searching(&self, now: Instant) -> bool {
         self.capacity.get_rate().is_none() && self.search.is_active(self.filter.queue_delay, now)
+    }
+
+    fn is_route_trusted(&self) -> bool {
+        self.filter.route_delay < MAX_TRUSTED_ROUTE_DELAY
+    }
+
+    /// Returns whether the route delay is too short to hide another sender from a capacity measurement.
+    fn is_route_delay_short(&self) -> bool {
+        self.filter.route_delay < MAX_TRUSTED_ROUTE_DELAY / 2
     }
 
     fn is_loaded(&self) -> bool {

@@ -81,9 +81,7 @@ impl Worker {
     ) {
         let next_wait = bulk_wait.unwrap_or(LOW_RATE_WAIT);
         let round_trip = self.compute_credit_round_trip(&self.channels[key]);
-        let spare_memory = self
-            .memory
-            .get_spare_queue_bytes(self.shard_rate, self.scheduler.get_ready_flow_count());
+        let spare_memory = self.compute_spare_queue_bytes();
         let window = &mut self.channels[key].window;
         let grant = if is_slow(next_wait, round_trip) {
             // Credit for a few turns at once, when the queue no longer covers the next.
@@ -119,9 +117,7 @@ impl Worker {
             return;
         };
         let round_trip = self.compute_credit_round_trip(channel);
-        let spare_memory = self
-            .memory
-            .get_spare_queue_bytes(self.shard_rate, self.scheduler.get_ready_flow_count());
+        let spare_memory = self.compute_spare_queue_bytes();
         let step = self.shared.downlink.get_step_bytes().max(MIN_PACED_STEP);
         let channel = &mut self.channels[key];
         let window = &mut channel.window;
@@ -134,6 +130,11 @@ impl Worker {
         channel.update_charge(&mut self.memory, self.now);
         self.charge_bulk_grant(byte_count);
         self.send_grant(key, byte_count, Duration::ZERO);
+    }
+
+    fn compute_spare_queue_bytes(&self) -> usize {
+        self.memory
+            .get_spare_queue_bytes(self.shard_rate, self.scheduler.get_ready_flow_count())
     }
 
     /// A bulk sender uses a grant at once. Other input of links is charged when it arrives.

@@ -1,4 +1,4 @@
-//! Streams whose request to a destination waits for the downlink. See `journal/downlinks.md`.
+//! Streams whose request to a destination waits for the downlink. See `journal/downlink-rate.md`.
 //!
 //! A server may answer with a whole window, which nothing can withhold later. So only a few of the
 //! requests that begin streams are unanswered at a time. Each answer crosses the downlink behind the

@@ -36,7 +36,7 @@ impl WriteGate {
         let wire_bytes = self.record_socket_write(index, byte_count, urgency, now);
         let rtt = get_socket(&mut self.sockets, index).sample.smoothed_rtt;
         // The RTT of an interactive socket measures delayed ACKs.
-        if self.is_queued
+        if self.queue.is_queued
             && self.get_min_rtt(index) < MAX_LOCAL_RTT
             && urgency != Urgency::Interactive
         {

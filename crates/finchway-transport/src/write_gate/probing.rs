@@ -123,7 +123,7 @@ impl WriteGate {
         self.probing.held_bytes = 0;
         self.probing.held_sockets.retain(|&index| {
             let socket = get_socket(&mut self.sockets, index);
-            socket.refresh_sample(&self.uplink, self.shared_delay, now);
+            socket.refresh_sample(&self.uplink, self.queue.shared_delay, now);
             self.probing.held_bytes += socket.get_held_bytes() as u64;
             socket.get_held_bytes() > 0
         });
@@ -166,7 +166,7 @@ impl WriteGate {
             }
             let socket = get_socket(&mut self.sockets, *index);
             if !socket.limit.get_sample_age(now).is_zero() {
-                socket.refresh_sample(&self.uplink, self.shared_delay, now);
+                socket.refresh_sample(&self.uplink, self.queue.shared_delay, now);
             }
             let status = probe.handle_sample(&socket.sample, counters, now);
             if let ProbeStatus::Complete(sample) = status {
@@ -184,8 +184,6 @@ impl WriteGate {
 
     fn update_estimate(&mut self, now: Instant) {
         self.probing.estimated_at = now;
-        let state = self.uplink.update_estimate(&mut self.probing.report, now);
-        (self.shared_delay, self.is_queued) = (state.shared_delay, state.is_queued);
-        self.queue_delay = state.queue_delay;
+        self.queue = self.uplink.update_estimate(&mut self.probing.report, now);
     }
 }

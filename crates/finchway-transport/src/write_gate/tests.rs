@@ -155,7 +155,7 @@ fn local_destination_is_charged_only_while_it_shares_the_queue() {
     ] {
         let sample = &mut get_socket(&mut gate.sockets, 0).sample;
         (sample.min_rtt, sample.smoothed_rtt) = (Duration::ZERO, Duration::from_millis(rtt_ms));
-        gate.is_queued = is_queued;
+        gate.queue.is_queued = is_queued;
         let initial_bytes = gate.uplink.pacer.get_charged_bytes();
         for _ in 0..100 {
             gate.record_destination_write(0, 100_000, Urgency::Bulk, gate.probing.estimated_at);

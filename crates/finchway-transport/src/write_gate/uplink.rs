@@ -39,6 +39,7 @@ pub(super) struct ProbeReport {
     pub has_bulk_write: bool,
 }
 
+#[derive(Debug)]
 pub(super) struct QueueState {
     /// The delay that all sockets share, or `None` while another sender fills the uplink's FIFO.
     pub shared_delay: Option<Duration>,
