@@ -1,7 +1,7 @@
 //! Atomic file replacement, and the versioned JSON envelope of state files.
 
 use std::{
-    fs::{self, DirBuilder},
+    fs::{self, DirBuilder, File},
     io::{ErrorKind, Write},
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::Path,
@@ -28,6 +28,36 @@ struct Envelope<T> {
 pub fn create_directory(path: &Path) -> Result<(), StorageError> {
     let result = DirBuilder::new().recursive(true).mode(0o700).create(path);
     result.map_err(|cause| StorageError::from_io("create data directory", path, cause))
+}
+
+/// Excludes a concurrent `finchway keygen`, which does not take the daemon's lock.
+pub fn lock_directory(path: &Path) -> Result<File, StorageError> {
+    File::open(path)
+        .and_then(|directory| directory.lock().map(|()| directory))
+        .map_err(|cause| StorageError::from_io("lock", path, cause))
+}
+
+pub fn remove_temporary_files(directory: &Path) -> Result<(), StorageError> {
+    let _lock = lock_directory(directory)?;
+    let entries =
+        fs::read_dir(directory).map_err(|cause| StorageError::from_io("list", directory, cause))?;
+    for entry in entries.flatten() {
+        if entry.file_name().to_str().is_some_and(is_temporary_name)
+            && let Err(error) = fs::remove_file(entry.path())
+        {
+            tracing::warn!(path = ?entry.path(), "cannot remove a temporary file: {error}");
+        }
+    }
+    Ok(())
+}
+
+/// [`AtomicWriteFile`] names its temporary file `.NAME.` and six random letters and digits.
+fn is_temporary_name(file_name: &str) -> bool {
+    let parts: Vec<_> = file_name.split('.').collect();
+    matches!(parts[..], ["", _, "json" | "bin" | "key", suffix]
+        if suffix.len() == 6
+            && suffix.bytes().all(|byte| byte.is_ascii_alphanumeric())
+            && suffix != "backup")
 }
 
 pub fn read_file(path: &Path) -> Result<Option<Vec<u8>>, StorageError> {
@@ -68,10 +98,14 @@ pub fn load_state<T: DeserializeOwned>(
     Ok(Some(parse_envelope(path, &content)?.state))
 }
 
-pub fn save_state<T: Serialize>(path: &Path, version: u32, state: &T) -> Result<(), StorageError> {
-    let content = serde_json::to_vec(&Envelope { version, state })
-        .map_err(|cause| StorageError::from_io("encode", path, cause.into()))?;
-    write_file(path, &Zeroizing::new(content))
+pub fn encode_state<T: Serialize>(
+    path: &Path,
+    version: u32,
+    state: &T,
+) -> Result<Zeroizing<Vec<u8>>, StorageError> {
+    serde_json::to_vec(&Envelope { version, state })
+        .map(Zeroizing::new)
+        .map_err(|cause| StorageError::from_io("encode", path, cause.into()))
 }
 
 fn parse_envelope<T: DeserializeOwned>(

@@ -1,6 +1,6 @@
 //! The file that holds a node's long-term private key.
 
-use std::{fs::File, path::Path};
+use std::path::Path;
 
 use finchway_protocol::identity::{Identity, IdentityKey};
 use serde::{Deserialize, Serialize};
@@ -40,9 +40,7 @@ pub fn load_or_store_identity_key(
 ) -> Result<IdentityKey, StorageError> {
     file::create_directory(data_directory)?;
     // Without this lock, two processes that start together could each create a key.
-    let _creation_lock = File::open(data_directory)
-        .and_then(|directory| directory.lock().map(|()| directory))
-        .map_err(|cause| StorageError::from_io("lock", data_directory, cause))?;
+    let _creation_lock = file::lock_directory(data_directory)?;
 
     match load_identity_key(data_directory)? {
         Some(key) => Ok(key),
@@ -78,7 +76,10 @@ fn store_key(path: &Path, key: IdentityKey) -> Result<IdentityKey, StorageError>
         identity: key.get_identity(),
         seed: *key.as_seed(),
     };
-    file::save_state(path, FORMAT_VERSION, &stored_key)?;
+    file::write_file(
+        path,
+        &file::encode_state(path, FORMAT_VERSION, &stored_key)?,
+    )?;
     tracing::info!(?path, "created a new identity key");
     Ok(key)
 }

@@ -6,6 +6,7 @@
 mod error;
 mod file;
 mod identity_key;
+mod state_writer;
 
 use std::{
     fs::{File, TryLockError},
@@ -16,6 +17,7 @@ use std::{
 use finchway_protocol::identity::IdentityKey;
 use serde::{Serialize, de::DeserializeOwned};
 
+use crate::state_writer::StateWriter;
 pub use crate::{
     error::StorageError,
     identity_key::{load_identity_key, load_or_create_identity_key, load_or_store_identity_key},
@@ -25,12 +27,14 @@ pub use crate::{
 #[derive(Debug)]
 pub struct DataDirectory {
     path: PathBuf,
+    state_writer: StateWriter,
     /// The kernel releases the lock when the process ends, so a crash leaves no stale lock.
     _lock_file: File,
 }
 
 impl DataDirectory {
     /// Creates the directory with mode 0700 if it is absent, and locks it against other daemons.
+    /// Removes the temporary files of a daemon that was killed during a write.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, StorageError> {
         let path = path.as_ref().to_owned();
         file::create_directory(&path)?;
@@ -42,10 +46,14 @@ impl DataDirectory {
             .open(&lock_path)
             .map_err(|cause| StorageError::from_io("create", &lock_path, cause))?;
         match lock_file.try_lock() {
-            Ok(()) => Ok(Self {
-                path,
-                _lock_file: lock_file,
-            }),
+            Ok(()) => {
+                file::remove_temporary_files(&path)?;
+                Ok(Self {
+                    path,
+                    state_writer: StateWriter::default(),
+                    _lock_file: lock_file,
+                })
+            }
             Err(TryLockError::WouldBlock) => Err(StorageError::Locked { path }),
             Err(TryLockError::Error(cause)) => {
                 Err(StorageError::from_io("lock", &lock_path, cause))
@@ -72,13 +80,18 @@ impl DataDirectory {
     }
 
     /// Writes `state` as JSON, together with the `version` of its format.
+    ///
+    /// After an error, the write is repeated every second and when `self` is dropped, until it
+    /// succeeds or a later call supersedes it. The caller only has to log the error.
     pub fn save_state<T: Serialize>(
         &self,
         file_name: &str,
         version: u32,
         state: &T,
     ) -> Result<(), StorageError> {
-        file::save_state(&self.path.join(file_name), version, state)
+        let path = self.path.join(file_name);
+        let content = file::encode_state(&path, version, state)?;
+        self.state_writer.write_file(path, content)
     }
 
     /// Reads the file that [`Self::write_file`] wrote, or returns `None` if it is absent.

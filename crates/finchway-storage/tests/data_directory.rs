@@ -1,4 +1,10 @@
-use std::{fs, os::unix::fs::PermissionsExt, path::Path, thread};
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    path::Path,
+    thread,
+    time::{Duration, Instant},
+};
 
 use finchway_protocol::identity::Identity;
 use finchway_storage::{DataDirectory, StorageError, load_or_create_identity_key};
@@ -91,4 +97,60 @@ fn state_round_trips_and_reports_version_and_damage() {
         load_state(1),
         Err(StorageError::DamagedState { .. })
     ));
+}
+
+/// Makes the write of each of `values` fail, then removes the cause of the failures.
+fn fail_writes(directory: &DataDirectory, values: &[u8]) {
+    let path = directory.get_path().join("state.json");
+    _ = fs::remove_file(&path);
+    fs::create_dir(&path).unwrap();
+    for value in values {
+        directory.save_state("state.json", 1, value).unwrap_err();
+    }
+    fs::remove_dir(&path).unwrap();
+}
+
+#[test]
+fn failed_write_is_retried_with_the_latest_state() {
+    let root = tempdir().unwrap();
+    let load_state =
+        |directory: &DataDirectory| directory.load_state::<u8>("state.json", 1).unwrap();
+    let reopen_directory = |directory| {
+        drop(directory);
+        DataDirectory::open(root.path()).unwrap()
+    };
+    let directory = DataDirectory::open(root.path()).unwrap();
+    fail_writes(&directory, &[1, 2]);
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while load_state(&directory).is_none() && Instant::now() < deadline {
+        thread::sleep(Duration::from_millis(20));
+    }
+    assert_eq!(load_state(&directory), Some(2));
+
+    fail_writes(&directory, &[3]);
+    let directory = reopen_directory(directory);
+    assert_eq!(load_state(&directory), Some(3));
+
+    fail_writes(&directory, &[4]);
+    directory.save_state("state.json", 1, &5).unwrap();
+    assert_eq!(load_state(&reopen_directory(directory)), Some(5));
+}
+
+#[test]
+fn open_removes_temporary_files_only() {
+    let root = tempdir().unwrap();
+    let cases = [
+        (".relay-lists.bin.aB3xY9", false),
+        (".guards.json.0Qm2zz", false),
+        (".identity.key.backup", true),
+        ("identity.key.aB3xY9", true),
+        (".profile", true),
+    ];
+    for (name, _) in cases {
+        fs::write(root.path().join(name), "content").unwrap();
+    }
+    DataDirectory::open(root.path()).unwrap();
+    for (name, is_kept) in cases {
+        assert_eq!(root.path().join(name).exists(), is_kept, "{name}");
+    }
 }
