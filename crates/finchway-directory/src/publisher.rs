@@ -188,6 +188,12 @@ impl Publisher {
             .is_some_and(|record| record.has_addresses(&self.state.settings.borrow().addresses))
     }
 
+    /// Returns the addresses of the network's present authorities.
+    pub fn get_authority_addresses(&self) -> Vec<SocketAddr> {
+        let authorities = &self.state.store.settings.authorities;
+        authorities.iter().map(|server| server.address).collect()
+    }
+
     pub fn get_subscriber(&self) -> &Subscriber {
         &self.state.subscriber
     }

@@ -44,6 +44,7 @@ pub struct ListStore {
     /// An unverified size of the network, which only sets the request rate while the view is empty.
     reported_relay_count: AtomicUsize,
     clock_warning: Mutex<Option<String>>,
+    download_error: Mutex<Option<String>>,
     file: Option<ListFile>,
 }
 
@@ -64,6 +65,7 @@ impl ListStore {
             view_sources: Mutex::default(),
             reported_relay_count: AtomicUsize::new(0),
             clock_warning: Mutex::default(),
+            download_error: Mutex::default(),
             file: data_directory.map(ListFile::new),
         };
         if let Some(file) = &store.file {

@@ -41,6 +41,7 @@ struct SubscriberState {
     /// Set if this node is a relay, which downloads from the authorities and not from caches.
     relay_identity: Option<Identity>,
     preferred_caches: Mutex<Vec<Identity>>,
+    has_finished_first_download: watch::Sender<bool>,
     refresh_request: Notify,
 }
 
@@ -51,20 +52,36 @@ impl Subscriber {
         settings: DirectorySettings,
         data_directory: Option<Arc<DataDirectory>>,
     ) -> Result<Self, DirectoryError> {
-        Ok(Self::start_with_store(
-            ListStore::open(settings, None, data_directory)?,
-            None,
-        ))
+        Self::start_with_caches(settings, data_directory, Vec::new())
+    }
+
+    /// Like [`Self::start`], with [`Self::prefer_caches`] in effect from the first download.
+    pub fn start_with_caches(
+        settings: DirectorySettings,
+        data_directory: Option<Arc<DataDirectory>>,
+        guards: Vec<Identity>,
+    ) -> Result<Self, DirectoryError> {
+        let store = ListStore::open(settings, None, data_directory)?;
+        Ok(Self::spawn_task(store, None, guards))
     }
 
     pub(crate) fn start_with_store(
         store: Arc<ListStore>,
         relay_identity: Option<Identity>,
     ) -> Self {
+        Self::spawn_task(store, relay_identity, Vec::new())
+    }
+
+    fn spawn_task(
+        store: Arc<ListStore>,
+        relay_identity: Option<Identity>,
+        preferred_caches: Vec<Identity>,
+    ) -> Self {
         let state = Arc::new(SubscriberState {
             store,
             relay_identity,
-            preferred_caches: Mutex::default(),
+            preferred_caches: Mutex::new(preferred_caches),
+            has_finished_first_download: watch::Sender::new(false),
             refresh_request: Notify::new(),
         });
         let mut task = JoinSet::new();
@@ -85,6 +102,18 @@ impl Subscriber {
 
     pub fn watch_view(&self) -> watch::Receiver<Arc<NetworkView>> {
         self.state.store.watch_view()
+    }
+
+    /// Returns whether the first round of downloads has ended, even in failure. Until then the view
+    /// is that of the previous run.
+    pub fn has_finished_first_download(&self) -> bool {
+        *self.state.has_finished_first_download.borrow()
+    }
+
+    /// Returns once [`Self::has_finished_first_download`] is true.
+    pub async fn wait_for_first_download(&self) {
+        let mut receiver = self.state.has_finished_first_download.subscribe();
+        let _ = receiver.wait_for(|has_finished| *has_finished).await;
     }
 
     /// Brings the next download forward, for a caller that finds the view outdated.
@@ -130,6 +159,8 @@ async fn follow_lists(state: Arc<SubscriberState>) {
             _ => {}
         }
         was_failing = result.is_err();
+        state.store.record_download_result(result.as_ref().err());
+        state.has_finished_first_download.send_replace(true);
         state.store.run_maintenance().await;
 
         let interval = state.store.get_update_interval();

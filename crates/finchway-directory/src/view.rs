@@ -1,15 +1,19 @@
 //! The network as a majority of the authorities describes it.
 
+mod guards;
+
 use std::sync::Arc;
 
 use finchway_protocol::identity::Identity;
 
+use self::guards::GuardThresholds;
 use crate::{
     DirectorySettings, RelayRecord,
     list::{Entry, SignedList, WEIGHT_UNIT},
     path::PositionWeights,
     roles::Role,
     settings::ServerAddress,
+    time::{HOUR_SECONDS, get_unix_time},
 };
 
 /// An immutable snapshot of the usable relays.
@@ -18,6 +22,7 @@ pub struct NetworkView {
     /// Sorted by identity.
     entries: Vec<Entry>,
     position_weights: PositionWeights,
+    guard_thresholds: GuardThresholds,
     testing_network: bool,
 }
 
@@ -63,6 +68,10 @@ impl NetworkView {
         entries.sort_unstable_by_key(|entry| entry.record.identity);
         Self {
             position_weights: PositionWeights::new(&entries),
+            guard_thresholds: GuardThresholds::new(
+                &entries,
+                (get_unix_time() / HOUR_SECONDS) as u32,
+            ),
             entries,
             testing_network,
         }
@@ -83,6 +92,12 @@ impl NetworkView {
     /// Returns whether there are at least three relays, and a relay for each position.
     pub fn is_usable(&self) -> bool {
         self.entries.len() >= Role::ALL.len() && self.position_weights.has_every_position()
+    }
+
+    /// Returns whether a relay has the guard role, the uptime and the weight to become a new guard.
+    pub fn is_guard_eligible(&self, identity: &Identity) -> bool {
+        self.get_entry(identity)
+            .is_some_and(|entry| self.guard_thresholds.is_eligible(entry))
     }
 
     /// Returns the weight of a relay in bytes per second.

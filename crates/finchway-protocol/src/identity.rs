@@ -30,7 +30,7 @@ pub struct IdentityKey {
 
 impl IdentityKey {
     pub fn generate() -> Self {
-        Self::from_seed(&Zeroizing::new(rand::random()))
+        Self::from_seed(&crate::random::generate_secret())
     }
 
     pub fn from_seed(seed: &[u8; 32]) -> Self {

@@ -65,7 +65,7 @@ impl Service {
     fn as_protocol_name(self) -> &'static [u8] {
         match self {
             Self::Link => b"finchway-link/1",
-            Self::Directory => b"finchway-directory/1",
+            Self::Directory => b"finchway-directory/2",
         }
     }
 }

@@ -22,6 +22,8 @@ pub struct DirectoryStatus {
     /// The authorities of which this node holds a current list.
     pub fresh_list_count: usize,
     pub clock_warning: Option<String>,
+    /// Why the node has no relays, if it has none.
+    pub problem: Option<String>,
 }
 
 #[derive(Default)]
@@ -71,7 +73,19 @@ impl ListStore {
                 .count(),
             fresh_list_count: self.count_fresh_lists(now),
             clock_warning: self.clock_warning.lock().clone(),
+            problem: self.describe_problem(),
         }
+    }
+
+    pub fn record_download_result(&self, error: Option<&std::io::Error>) {
+        *self.download_error.lock() = error.map(ToString::to_string);
+    }
+
+    fn describe_problem(&self) -> Option<String> {
+        (self.get_view().get_relay_count() == 0).then(|| match &*self.download_error.lock() {
+            Some(error) => format!("cannot download relay lists: {error}"),
+            None => "no majority of the authorities lists a relay".to_owned(),
+        })
     }
 
     /// Warns if the local clock differs from that of every server in one round of downloads.

@@ -42,7 +42,7 @@ struct KeyPair {
 
 impl OnionKey {
     pub fn generate() -> Self {
-        Self::from_bytes(&Zeroizing::new(rand::random()))
+        Self::from_bytes(&crate::random::generate_secret())
     }
 
     pub fn from_bytes(bytes: &[u8; 32]) -> Self {

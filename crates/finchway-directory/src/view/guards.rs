@@ -1,0 +1,56 @@
+//! Which relays a client may draw as a new guard.
+//!
+//! A guard is kept for months, so it needs a record of uptime and enough weight. Both thresholds are
+//! relative to the network: where all relays are equally new or slow, all are eligible.
+
+use crate::list::Entry;
+
+/// Older relays are eligible whatever the others' ages. Tor requires the same time.
+pub const SUFFICIENT_AGE_HOURS: u32 = 8 * 24;
+/// Heavier relays are eligible whatever the others' weights: 16 Mbit/s, as in Tor.
+const SUFFICIENT_WEIGHT: u32 = 2000;
+/// No threshold reduces the choice below this number of relays.
+const MIN_ELIGIBLE_COUNT: usize = 3;
+
+#[derive(Debug)]
+pub struct GuardThresholds {
+    max_first_listed_hour: u32,
+    min_weight: u32,
+}
+
+impl GuardThresholds {
+    pub fn new(entries: &[Entry], current_hour: u32) -> Self {
+        let mut guards: Vec<_> = entries
+            .iter()
+            .filter(|entry| entry.record.roles.guard)
+            .collect();
+        guards.sort_unstable_by_key(|entry| entry.first_listed_hour);
+        // An eighth, so that a flood of new relays does not lower the threshold. The extra hour
+        // keeps relays that started minutes apart on the same side of it.
+        let max_first_listed_hour = select_entry(&guards, guards.len() / 8)
+            .map_or(0, |entry| entry.first_listed_hour.saturating_add(1))
+            .max(current_hour.saturating_sub(SUFFICIENT_AGE_HOURS));
+
+        guards.retain(|entry| entry.first_listed_hour <= max_first_listed_hour);
+        guards.sort_unstable_by_key(|entry| std::cmp::Reverse(entry.weight));
+        let get_weight = |index| select_entry(&guards, index).map_or(0, |entry| entry.weight);
+        Self {
+            max_first_listed_hour,
+            min_weight: (get_weight(guards.len() / 2) / 2)
+                .min(get_weight(0))
+                .min(SUFFICIENT_WEIGHT),
+        }
+    }
+
+    pub fn is_eligible(&self, entry: &Entry) -> bool {
+        entry.record.roles.guard
+            && entry.first_listed_hour <= self.max_first_listed_hour
+            && entry.weight >= self.min_weight
+    }
+}
+
+/// Returns the entry at `index`, or a later one that leaves `MIN_ELIGIBLE_COUNT` entries eligible.
+fn select_entry<'a>(sorted_guards: &[&'a Entry], index: usize) -> Option<&'a Entry> {
+    let entry = sorted_guards.get(index.max(MIN_ELIGIBLE_COUNT - 1));
+    entry.or(sorted_guards.last()).copied()
+}
