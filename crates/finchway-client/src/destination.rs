@@ -60,7 +60,7 @@ pub fn parse_target(host: &[u8], port: u16) -> Option<Target> {
     };
     let is_valid = (1..=MAX_HOST_LENGTH).contains(&host.len())
         && !host.contains(|character: char| character.is_control() || character.is_whitespace());
-    is_valid.then_some(Target { host, port })
+    is_valid.then_some(Target::new(host, port))
 }
 
 /// Returns `host` in lowercase and without a trailing dot, if it ends in [`ENDPOINT_SUFFIX`].

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ProtocolError,
+    frame::CircuitPurpose,
     handshake::{HandshakeReply, HandshakeRequest},
     identity::{Identity, Signature},
     reason::{ExtendFailure, ResetReason},
@@ -30,6 +31,45 @@ pub struct StreamToken(pub [u8; 16]);
 pub struct Target {
     pub host: String,
     pub port: u16,
+    pub kind: TargetKind,
+}
+
+/// What an exit does with a [`Target`]. It answers a lookup with stream data, one result per line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TargetKind {
+    Connect,
+    /// Looks up the addresses of the name `host`.
+    Resolve,
+    /// Looks up the name of the address `host`.
+    ResolvePointer,
+}
+
+impl Target {
+    /// Returns a target of [`TargetKind::Connect`].
+    pub fn new(host: impl Into<String>, port: u16) -> Self {
+        Self {
+            host: host.into(),
+            port,
+            kind: TargetKind::Connect,
+        }
+    }
+}
+
+/// Where the next hop of a circuit listens.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum HopAddress {
+    Socket(SocketAddr),
+    /// Valid only for an endpoint. The exit resolves `host`, of at most [`MAX_HOST_LENGTH`] bytes.
+    Name {
+        host: String,
+        port: u16,
+    },
+}
+
+impl From<SocketAddr> for HopAddress {
+    fn from(address: SocketAddr) -> Self {
+        Self::Socket(address)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,10 +84,9 @@ pub enum Message<'a> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ControlMessage {
     Extend {
-        address: SocketAddr,
+        address: HopAddress,
         identity: Identity,
-        /// See [`CreateRequest::is_resume`](crate::frame::CreateRequest::is_resume).
-        is_resume: bool,
+        purpose: CircuitPurpose,
         #[serde(with = "serde_bytes")]
         handshake: HandshakeRequest,
     },

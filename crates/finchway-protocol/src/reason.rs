@@ -39,6 +39,20 @@ pub enum RefusalReason {
     Role,
     /// The handshake is invalid, or uses a key that the relay does not have.
     Handshake,
+    /// New connections arrive faster than the relay answers them.
+    ConnectionRate,
+    /// The exit has as many streams as its line carries.
+    Streams,
+}
+
+impl RefusalReason {
+    /// Returns whether the same request may succeed within about a second.
+    pub fn is_momentary(self) -> bool {
+        matches!(
+            self,
+            Self::HandshakeBacklog | Self::EventLoopLag | Self::ConnectionRate
+        )
+    }
 }
 
 /// Why a hop could not extend a circuit.
@@ -48,10 +62,14 @@ pub enum ExtendFailure {
     Refused(RefusalReason),
     #[error("the next hop is not listed, or the exit policy rejects it")]
     NotPermitted,
-    #[error("no process with the next hop's identity listens at its address")]
+    #[error("no process listens at the next hop's address")]
     NotListening,
     #[error("the next hop is unreachable")]
     Unreachable,
+    #[error("the node at the next hop's address has another identity")]
+    WrongIdentity,
+    #[error("the next hop's host name has no address")]
+    HostNotFound,
 }
 
 /// Why a circuit was torn down.
@@ -81,6 +99,10 @@ pub enum TeardownReason {
     LinkTimeout,
     ProtocolViolation,
     MemoryLimit,
+    /// The hop has no room to count a standby as a full circuit.
+    ActivationRefused,
+    /// The other end of the circuit did not answer a probe. The failed hop is unknown.
+    ProbeTimeout,
 }
 
 /// Why a stream was reset.
@@ -104,6 +126,16 @@ pub enum ResetReason {
     MemoryLimit,
     /// The far end had finished both directions; only its last acknowledgement was lost.
     Completed,
+    /// Like `Overloaded`, but the same far end may have room within about a second.
+    Busy,
+    /// The name does not exist, or has no address.
+    HostNotFound,
+    /// None of the exit's name servers gave an answer.
+    ResolverFailed,
+    /// The exit's own host or network does not let the connection out.
+    EgressFailed,
+    /// No answer, and the exit cannot tell its own firewall from a dead destination.
+    EgressTimeout,
 }
 
 impl ResetReason {
@@ -116,6 +148,16 @@ impl ResetReason {
                 | Self::HostUnreachable
                 | Self::ConnectionRefused
                 | Self::ConnectTimeout
+                | Self::Busy
+                | Self::HostNotFound
+        ) || self.is_exit_failure()
+    }
+
+    /// Returns whether the exit, not the destination, failed, so that another exit may succeed.
+    pub fn is_exit_failure(self) -> bool {
+        matches!(
+            self,
+            Self::ResolverFailed | Self::EgressFailed | Self::EgressTimeout
         )
     }
 }

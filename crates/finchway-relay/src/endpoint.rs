@@ -6,7 +6,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use finchway_directory::DirectoryError;
 use finchway_protocol::{
-    frame::CreateRequest,
+    frame::{CircuitPurpose, CreateRequest},
     handshake::{
         AUTHENTICATION_CONTEXT, HandshakeError, HandshakeReply, HopKeys, OnionKey, answer_handshake,
     },
@@ -173,7 +173,8 @@ impl Hop for EndpointState {
     }
 
     fn authorize_circuit(&self, _: &Peer, request: &CreateRequest) -> Result<(), RefusalReason> {
-        let may_resume_streams = || request.is_resume && self.server.has_streams();
+        let may_resume_streams =
+            || request.purpose == CircuitPurpose::Resume && self.server.has_streams();
         if request.position != position::ENDPOINT {
             Err(RefusalReason::Role)
         } else if self.server.is_shutting_down() && !may_resume_streams() {

@@ -11,11 +11,11 @@ use arbitrary::Arbitrary;
 use finchway_fuzz::RUNTIME;
 use finchway_protocol::{
     cell::CellSize,
-    frame::{CircuitId, CreateRequest, Frame},
+    frame::{CircuitId, CircuitPurpose, CreateRequest, Frame},
     identity::Identity,
     message::{
-        ControlMessage, Message, OpenRequest, ResumePoint, StreamId, StreamMessage, StreamToken,
-        Target,
+        ControlMessage, HopAddress, Message, OpenRequest, ResumePoint, StreamId, StreamMessage,
+        StreamToken, Target,
     },
     onion::{Onion, SealedReport},
     reason::{RefusalReason, ResetReason},
@@ -82,9 +82,9 @@ impl PeerMessage {
                 let address = ([127, 0, 0, 1], link_index.into()).into();
                 let identity = Identity([0; 32]);
                 return Message::Control(ControlMessage::Extend {
-                    address,
+                    address: HopAddress::Socket(address),
                     identity,
-                    is_resume: false,
+                    purpose: CircuitPurpose::Normal,
                     handshake: [0; _],
                 });
             }
@@ -102,10 +102,7 @@ impl PeerMessage {
                     received_offset: offset.saturating_sub(200).into(),
                     credit,
                 },
-                target: port.map(|port| Target {
-                    host: String::new(),
-                    port: port.into(),
-                }),
+                target: port.map(|port| Target::new(String::new(), port.into())),
                 data_age_ms: u32::from(is_old) * 60_000,
             }),
             Self::Opened => StreamMessage::Opened(ResumePoint {
@@ -217,7 +214,7 @@ impl PeerLink {
         self.next_circuit_id += 2;
         let request = CreateRequest {
             position,
-            is_resume: false,
+            purpose: CircuitPurpose::Normal,
             handshake: [0; _],
         };
         self.frames.queue_frame(&Frame::Create {

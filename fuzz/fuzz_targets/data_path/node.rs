@@ -10,7 +10,7 @@ use finchway_protocol::{
     frame::CreateRequest,
     handshake::HopKeys,
     identity::IdentityKey,
-    message::ControlMessage,
+    message::{ControlMessage, HopAddress},
     reason::{RefusalReason, ResetReason},
 };
 use finchway_transport::{
@@ -84,14 +84,14 @@ async fn serve_circuit(circuit: Circuit, links: Arc<[Link]>) {
     while let Ok(event) = circuit.receive_event().await {
         match event {
             CircuitEvent::Message(ControlMessage::Extend {
-                address,
-                is_resume,
+                address: HopAddress::Socket(address),
+                purpose,
                 handshake,
                 ..
             }) => {
                 let request = CreateRequest {
                     position: 1,
-                    is_resume,
+                    purpose,
                     handshake,
                 };
                 if let Ok((next, reply)) = select_link(address).request_circuit(request).await {

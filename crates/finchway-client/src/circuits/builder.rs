@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use finchway_protocol::{
+    frame::CircuitPurpose,
     handshake::AUTHENTICATION_CONTEXT,
     message::ControlMessage,
     reason::{ExtendFailure, RefusalReason},
@@ -153,7 +154,10 @@ impl Attempt<'_> {
         let guard = self.route.get_guard().clone();
         let link = self.race.manager.obtain_guard_link(&guard).await?;
         let mut circuit = self
-            .run_handshake(0, link.build_circuit(guard.identity, &guard.onion_key))
+            .run_handshake(
+                0,
+                link.build_circuit(guard.identity, &guard.onion_key, CircuitPurpose::Normal),
+            )
             .await?;
         for position in 1..ENDPOINT_POSITION {
             self.extend_circuit(&mut circuit, position).await?;
@@ -175,12 +179,12 @@ impl Attempt<'_> {
                 onion_key,
             } = hop;
             match unfinished
-                .extend_to(address, identity, &onion_key, false)
+                .extend_to(address, identity, &onion_key, CircuitPurpose::Normal)
                 .await
             {
                 Err(BuildError::Failed(ExtendFailure::Refused(_))) if has_stream => {
                     unfinished
-                        .extend_to(address, identity, &onion_key, true)
+                        .extend_to(address, identity, &onion_key, CircuitPurpose::Resume)
                         .await
                 }
                 result => result,
@@ -294,7 +298,9 @@ fn classify_failure(failure: ExtendFailure) -> Cause {
     match failure {
         ExtendFailure::Refused(Handshake | Quota | Role | ShuttingDown) => Cause::Unavailable,
         ExtendFailure::Refused(_) => Cause::Overloaded,
-        ExtendFailure::NotListening => Cause::NotListening,
-        ExtendFailure::NotPermitted | ExtendFailure::Unreachable => Cause::Unreachable,
+        ExtendFailure::NotListening | ExtendFailure::WrongIdentity => Cause::NotListening,
+        ExtendFailure::NotPermitted | ExtendFailure::Unreachable | ExtendFailure::HostNotFound => {
+            Cause::Unreachable
+        }
     }
 }

@@ -2,11 +2,11 @@
 
 use finchway_protocol::{
     ProtocolError,
-    frame::{CircuitId, CreateRequest, Demand, Frame, MAX_FRAME_SIZE},
+    frame::{CircuitId, CircuitPurpose, CreateRequest, Demand, Frame, MAX_FRAME_SIZE},
     identity::Identity,
     message::{
-        ControlMessage, MAX_HOST_LENGTH, Message, OpenRequest, PayloadWriter, ResumePoint,
-        StreamId, StreamMessage, StreamToken, Target,
+        ControlMessage, HopAddress, MAX_HOST_LENGTH, Message, OpenRequest, PayloadWriter,
+        ResumePoint, StreamId, StreamMessage, StreamToken, Target,
     },
     onion::{MAX_HOP_COUNT, SealedReport, TAG_SIZE},
     reason::{ExtendFailure, RefusalReason, ResetReason},
@@ -56,17 +56,22 @@ fn generate_frame() -> impl Strategy<Value = Frame<'static>> {
                     circuit_id,
                     byte_count
                 }),
-                any::<(u8, bool, [u8; _])>().prop_map(move |(position, is_resume, handshake)| {
-                    let request = CreateRequest {
-                        position,
-                        is_resume,
-                        handshake,
-                    };
-                    Frame::Create {
-                        circuit_id,
-                        request,
-                    }
-                }),
+                (
+                    any::<u8>(),
+                    select(CircuitPurpose::VARIANTS),
+                    any::<[u8; _]>()
+                )
+                    .prop_map(move |(position, purpose, handshake)| {
+                        let request = CreateRequest {
+                            position,
+                            purpose,
+                            handshake,
+                        };
+                        Frame::Create {
+                            circuit_id,
+                            request,
+                        }
+                    }),
                 any::<[u8; _]>().prop_map(move |reply| Frame::Created { circuit_id, reply }),
                 select(RefusalReason::VARIANTS)
                     .prop_map(move |reason| Frame::Refused { circuit_id, reason }),
@@ -78,14 +83,18 @@ fn generate_frame() -> impl Strategy<Value = Frame<'static>> {
 
 fn generate_control_message() -> impl Strategy<Value = ControlMessage> {
     prop_oneof![
-        any::<(std::net::IpAddr, u16, [u8; 32], bool, [u8; _])>().prop_map(
-            |(ip, port, identity, is_resume, handshake)| ControlMessage::Extend {
-                address: (ip, port).into(),
-                identity: Identity(identity),
-                is_resume,
-                handshake,
-            }
-        ),
+        (
+            any::<(std::net::IpAddr, u16, [u8; 32], [u8; _])>(),
+            select(CircuitPurpose::VARIANTS)
+        )
+            .prop_map(|((ip, port, identity, handshake), purpose)| {
+                ControlMessage::Extend {
+                    address: HopAddress::Socket((ip, port).into()),
+                    identity: Identity(identity),
+                    purpose,
+                    handshake,
+                }
+            }),
         any::<[u8; _]>().prop_map(ControlMessage::Extended),
         select(RefusalReason::VARIANTS)
             .prop_map(|reason| ControlMessage::ExtendFailed(ExtendFailure::Refused(reason))),
@@ -111,7 +120,7 @@ prop_compose! {
         resume_point in generate_resume_point(),
         host_length in proptest::option::of(prop_oneof![0..MAX_HOST_LENGTH, Just(MAX_HOST_LENGTH)]),
     ) -> OpenRequest {
-        let target = host_length.map(|length| Target { host: "a".repeat(length), port });
+        let target = host_length.map(|length| Target::new("a".repeat(length), port));
         OpenRequest { token: StreamToken(token), epoch, resume_point, target, data_age_ms }
     }
 }

@@ -1,15 +1,15 @@
-//! Pins version 1 of the wire format. A change here needs a new protocol version.
+//! Pins version 2 of the wire format. A change here needs a new protocol version.
 //!
 //! The expected bytes follow from `docs/protocol.md`, and the ciphertexts were computed with
 //! OpenSSL's AES-GCM; none is output of this crate.
 
 use finchway_protocol::{
     cell::CellSize,
-    frame::{CircuitId, CreateRequest, Demand, Frame},
+    frame::{CircuitId, CircuitPurpose, CreateRequest, Demand, Frame},
     identity::Identity,
     message::{
-        ControlMessage, Message, OpenRequest, PayloadWriter, ResumePoint, StreamId, StreamMessage,
-        StreamToken, Target,
+        ControlMessage, HopAddress, Message, OpenRequest, PayloadWriter, ResumePoint, StreamId,
+        StreamMessage, StreamToken, Target,
     },
     onion::{ReportKind, SealedReport},
     reason::{ExtendFailure, RefusalReason, ResetReason, TeardownReason},
@@ -46,7 +46,7 @@ fn frames_match_their_vectors() {
     let (circuit_id, byte_count) = (CircuitId(300), 16_384);
     let request = CreateRequest {
         position: 2,
-        is_resume: true,
+        purpose: CircuitPurpose::Resume,
         handshake: [0xab; _],
     };
     for (frame, vector) in [
@@ -120,20 +120,20 @@ fn frames_match_their_vectors() {
 fn control_messages_match_their_vectors() {
     let identity = Identity([0xcd; 32]);
     let create_extend = |address: &str| ControlMessage::Extend {
-        address: address.parse().unwrap(),
+        address: HopAddress::Socket(address.parse().unwrap()),
         identity,
-        is_resume: true,
+        purpose: CircuitPurpose::Resume,
         handshake: [0xab; _],
     };
     let refusal = ExtendFailure::Refused(RefusalReason::Bandwidth);
     for (message, vector) in [
         (
             create_extend("192.0.2.1:9001"),
-            "01 00 00 c0000201 a946 cd*32 01 34 ab*52",
+            "01 00 00 00 c0000201 a946 cd*32 01 34 ab*52",
         ),
         (
             create_extend("[2001:db8::1]:443"),
-            "01 00 01 20010db8 00*11 01 bb03 cd*32 01 34 ab*52",
+            "01 00 00 01 20010db8 00*11 01 bb03 cd*32 01 34 ab*52",
         ),
         (ControlMessage::Extended([0xab; _]), "01 01 30 ab*48"),
         (ControlMessage::ExtendFailed(refusal), "01 02 00 01"),
@@ -164,10 +164,7 @@ fn stream_messages_match_their_vectors() {
         token: StreamToken([0xcd; 16]),
         epoch: 3,
         resume_point,
-        target: Some(Target {
-            host: "a.b".to_owned(),
-            port: 443,
-        }),
+        target: Some(Target::new("a.b", 443)),
         data_age_ms: 9,
     };
     for (message, vector) in [
@@ -180,7 +177,7 @@ fn stream_messages_match_their_vectors() {
         (StreamMessage::ReturnCredit(credit), "02 07 03 808004"),
         (
             StreamMessage::Open(request),
-            "02 07 04 cd*16 03 80*5 01 808004 01 03 612e62 bb03 09",
+            "02 07 04 cd*16 03 80*5 01 808004 01 03 612e62 bb03 00 09",
         ),
         (
             StreamMessage::Opened(resume_point),
@@ -204,11 +201,12 @@ fn reasons_keep_their_codes() {
     assert_eq!(
         join_names(RefusalReason::VARIANTS),
         "max_circuits bandwidth interactive_load memory descriptors handshake_backlog \
-         event_loop_lag peer_share quota shutting_down role handshake"
+         event_loop_lag peer_share quota shutting_down role handshake connection_rate streams"
     );
     assert_eq!(
         join_names(TeardownReason::VARIANTS),
-        "finished neighbor link_closed link_timeout protocol_violation memory_limit"
+        "finished neighbor link_closed link_timeout protocol_violation memory_limit \
+         activation_refused probe_timeout"
     );
 }
 

@@ -10,7 +10,7 @@ use finchway_protocol::{
     frame::CreateRequest,
     handshake::HandshakeReply,
     identity::Identity,
-    message::ControlMessage,
+    message::{ControlMessage, HopAddress},
     reason::{ExtendFailure, ResetReason, TeardownReason},
 };
 use finchway_transport::{BuildError, Circuit, CircuitEvent, Pacing, PendingStream};
@@ -42,15 +42,15 @@ impl RelayState {
             };
             match event {
                 Ok(CircuitEvent::Message(ControlMessage::Extend {
-                    address,
+                    address: HopAddress::Socket(address),
                     identity,
-                    is_resume,
+                    purpose,
                     handshake,
                 })) if attempt_count < MAX_EXTEND_ATTEMPTS => {
                     attempt_count += 1;
                     let request = CreateRequest {
                         position: position + 1,
-                        is_resume,
+                        purpose,
                         handshake,
                     };
                     // Boxed, so that the task of a circuit that ends here stays small.

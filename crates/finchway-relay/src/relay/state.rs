@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Instant};
 
 use finchway_directory::{Publisher, RelayRecord};
 use finchway_protocol::{
-    frame::CreateRequest,
+    frame::{CircuitPurpose, CreateRequest},
     handshake::{HandshakeError, HandshakeReply, HopKeys, answer_handshake},
     identity::Identity,
     reason::RefusalReason,
@@ -116,7 +116,7 @@ impl Hop for RelayState {
 
     fn authorize_circuit(&self, peer: &Peer, request: &CreateRequest) -> Result<(), RefusalReason> {
         let may_resume_streams = || {
-            request.is_resume
+            request.purpose == CircuitPurpose::Resume
                 && request.position == position::EXIT
                 && self.quota.get_level() != QuotaLevel::Exhausted
                 && self.server.has_streams()

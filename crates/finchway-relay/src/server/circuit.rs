@@ -8,7 +8,7 @@ use std::{
 };
 
 use finchway_protocol::{
-    frame::CreateRequest,
+    frame::{CircuitPurpose, CreateRequest},
     identity::Identity,
     message::ControlMessage,
     reason::{RefusalReason, ResetReason},
@@ -79,7 +79,10 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
         let holder = (request.position == position::GUARD).then_some(self.peer.holder);
         let server = hop.get_server();
         let leases = match server.admission.admit_circuit(holder) {
-            Err(reason) if request.is_resume && request.position >= position::EXIT => {
+            Err(reason)
+                if request.purpose == CircuitPurpose::Resume
+                    && request.position >= position::EXIT =>
+            {
                 server.admission.admit_resume_attempt().ok_or(reason)?
             }
             result => result?,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use finchway_protocol::{
-    frame::{CircuitId, CreateRequest, Frame},
+    frame::{CircuitId, CircuitPurpose, CreateRequest, Frame},
     handshake::Initiator,
     reason::{ExtendFailure, RefusalReason, ResetReason},
 };
@@ -25,7 +25,9 @@ async fn build_until_refused(network: &Network, hop_count: usize) -> (Vec<Circui
         network.relays[0].get_record(),
     );
     let build_circuit = async || {
-        let mut circuit = link.build_circuit(guard.identity, &guard.onion_key).await?;
+        let mut circuit = link
+            .build_circuit(guard.identity, &guard.onion_key, CircuitPurpose::Normal)
+            .await?;
         for relay in &network.relays[1..hop_count] {
             extend_circuit(&mut circuit, &relay.get_record()).await?;
         }
@@ -171,7 +173,7 @@ async fn idle_circuits_beyond_the_delivered_rate_cause_a_finite_uplink_test() {
             circuit_id: CircuitId(2 * index + 1),
             request: CreateRequest {
                 position: 1,
-                is_resume: false,
+                purpose: CircuitPurpose::Normal,
                 handshake,
             },
         });

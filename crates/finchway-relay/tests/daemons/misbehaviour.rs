@@ -2,7 +2,7 @@
 
 use finchway_protocol::{
     cell::CellSize,
-    frame::{CircuitId, CreateRequest, Frame, MAX_FRAME_SIZE},
+    frame::{CircuitId, CircuitPurpose, CreateRequest, Frame, MAX_FRAME_SIZE},
     message::{
         ControlMessage, Message, OpenRequest, ResumePoint, StreamId, StreamMessage, StreamToken,
         Target,
@@ -62,7 +62,7 @@ async fn check_only_circuit_closes(mut link: FrameStream) {
     let circuit_id = CircuitId(3);
     let request = CreateRequest {
         position: 200,
-        is_resume: false,
+        purpose: CircuitPurpose::Normal,
         handshake: [0; _],
     };
     link.queue_frame(&Frame::Create {
@@ -86,10 +86,7 @@ fn create_open(network: &Network, id: u32, host: &str) -> Message<'static> {
             received_offset: 0,
             credit: 0,
         },
-        target: Some(Target {
-            host: host.to_owned(),
-            port: network.echo_address.port(),
-        }),
+        target: Some(Target::new(host, network.echo_address.port())),
         data_age_ms: 0,
     };
     Message::Stream(StreamId(id), StreamMessage::Open(request))

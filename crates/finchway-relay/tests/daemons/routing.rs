@@ -2,7 +2,7 @@
 
 use finchway_directory::{ExitPolicy, RelayRecord, Roles};
 use finchway_protocol::{
-    frame::CreateRequest,
+    frame::{CircuitPurpose, CreateRequest},
     handshake::Initiator,
     identity::IdentityKey,
     reason::{ExtendFailure, RefusalReason, ResetReason},
@@ -33,7 +33,7 @@ async fn a_position_needs_the_role_and_a_listed_previous_hop() {
                 let result = link
                     .request_circuit(CreateRequest {
                         position,
-                        is_resume: false,
+                        purpose: CircuitPurpose::Normal,
                         handshake,
                     })
                     .await;
@@ -113,7 +113,7 @@ async fn two_relays_share_one_link_in_both_directions() {
             let (link, first, second) = (link.clone(), first.get_record(), second.get_record());
             async move {
                 let mut circuit = link
-                    .build_circuit(first.identity, &first.onion_key)
+                    .build_circuit(first.identity, &first.onion_key, CircuitPurpose::Normal)
                     .await
                     .unwrap();
                 extend_circuit(&mut circuit, &second).await.unwrap();

@@ -18,8 +18,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use finchway_directory::RelayRecord;
 use finchway_protocol::handshake::REQUEST_SIZE;
-use finchway_protocol::identity::IdentityKey;
 use finchway_protocol::message::{ControlMessage, Message};
+use finchway_protocol::{frame::CircuitPurpose, identity::IdentityKey};
 use finchway_transport::tls::{Connector, Service};
 use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -195,9 +195,9 @@ impl PeerGroup {
 /// The relay passes the handshake on unread, so it can tell the far end what to expect.
 fn create_extend(address: SocketAddr, key: &IdentityKey, will_fail: bool) -> Message<'static> {
     Message::Control(ControlMessage::Extend {
-        address,
+        address: address.into(),
         identity: key.get_identity(),
-        is_resume: false,
+        purpose: CircuitPurpose::Normal,
         handshake: [will_fail.into(); REQUEST_SIZE],
     })
 }

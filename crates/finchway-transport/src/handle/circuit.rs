@@ -1,10 +1,11 @@
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use finchway_protocol::{
     ProtocolError,
+    frame::CircuitPurpose,
     handshake::{HandshakeError, HandshakeReply, HopKeys, Initiator, OnionPublicKey},
     identity::Identity,
-    message::ControlMessage,
+    message::{ControlMessage, HopAddress},
     onion::{MAX_HOP_COUNT, Onion, Report},
     reason::{ExtendFailure, RefusalReason, TeardownReason},
 };
@@ -81,14 +82,13 @@ impl Circuit {
 
     /// Adds a hop to a client's circuit, and returns the transcript hash of its handshake.
     ///
-    /// The caller sets the timeout, and closes the circuit if it drops the future. With `is_resume`,
-    /// a full or draining far end admits the circuit, but opens no new stream on it.
+    /// The caller sets the timeout, and closes the circuit if it drops the future.
     pub async fn extend_to(
         &mut self,
-        address: SocketAddr,
+        address: impl Into<HopAddress>,
         identity: Identity,
         onion_key: &OnionPublicKey,
-        is_resume: bool,
+        purpose: CircuitPurpose,
     ) -> Result<[u8; 32], BuildError> {
         assert!(
             usize::from(self.position) < MAX_HOP_COUNT,
@@ -96,9 +96,9 @@ impl Circuit {
         );
         let (initiator, handshake) = Initiator::start(&identity, onion_key, self.position)?;
         self.send_message(ControlMessage::Extend {
-            address,
+            address: address.into(),
             identity,
-            is_resume,
+            purpose,
             handshake,
         });
         match self.receive_event().await.map_err(BuildError::Closed)? {

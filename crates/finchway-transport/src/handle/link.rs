@@ -1,7 +1,7 @@
 use std::{sync::Arc, time::Duration};
 
 use finchway_protocol::{
-    frame::CreateRequest,
+    frame::{CircuitPurpose, CreateRequest},
     handshake::{HandshakeReply, Initiator, OnionPublicKey},
     identity::Identity,
     onion::Report,
@@ -40,12 +40,13 @@ impl Link {
         &self,
         identity: Identity,
         onion_key: &OnionPublicKey,
+        purpose: CircuitPurpose,
     ) -> Result<Circuit, BuildError> {
         let (initiator, handshake) = Initiator::start(&identity, onion_key, 0)?;
         let (mut circuit, reply) = self
             .request_circuit(CreateRequest {
                 position: 0,
-                is_resume: false,
+                purpose,
                 handshake,
             })
             .await?;

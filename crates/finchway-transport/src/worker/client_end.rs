@@ -300,10 +300,7 @@ mod tests {
     fn a_slow_stream_is_bulk_once_its_circuit_is_sustained_and_an_idle_one_is_not() {
         for (byte_count, expected_event_count) in [(2000, 1), (0, 0)] {
             let (sender, events) = mpsc::unbounded_channel();
-            let target = Target {
-                host: "example.org".into(),
-                port: 80,
-            };
+            let target = Target::new("example.org", 80);
             let (mut client, now) = (ClientEnd::new(target, Vec::new(), sender), Instant::now());
             client.record_sent(byte_count, true, now);
             client.detect_sustained_bulk(None, now);

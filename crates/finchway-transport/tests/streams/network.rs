@@ -3,10 +3,10 @@
 use std::{net::SocketAddr, sync::Arc};
 
 use finchway_protocol::{
-    frame::CreateRequest,
+    frame::{CircuitPurpose, CreateRequest},
     handshake::{OnionKey, answer_handshake},
     identity::{Identity, IdentityKey},
-    message::{ControlMessage, Target},
+    message::{ControlMessage, HopAddress, Target},
     reason::{RefusalReason, ResetReason},
 };
 use finchway_transport::{
@@ -55,7 +55,11 @@ impl Network {
         let guard = &self.relays[0];
         let link = open_link(&self.client, guard.address, guard.identity).await;
         let mut circuit = link
-            .build_circuit(guard.identity, &guard.onion_key.get_public_key())
+            .build_circuit(
+                guard.identity,
+                &guard.onion_key.get_public_key(),
+                CircuitPurpose::Normal,
+            )
             .await
             .unwrap();
         for relay in &self.relays[1..] {
@@ -64,7 +68,7 @@ impl Network {
                     relay.address,
                     relay.identity,
                     &relay.onion_key.get_public_key(),
-                    false,
+                    CircuitPurpose::Normal,
                 )
                 .await
                 .unwrap();
@@ -79,10 +83,7 @@ impl Network {
     }
 
     pub fn create_stream_for(&self, socket: TcpStream, early_data: &[u8]) -> Stream {
-        let target = Target {
-            host: "127.0.0.1".into(),
-            port: self.destination.local_addr().unwrap().port(),
-        };
+        let target = Target::new("127.0.0.1", self.destination.local_addr().unwrap().port());
         self.client
             .create_stream(socket, target, early_data.to_vec(), Vec::new())
             .unwrap()
@@ -146,15 +147,15 @@ impl Relay {
         while let Ok(event) = circuit.receive_event().await {
             match event {
                 CircuitEvent::Message(ControlMessage::Extend {
-                    address,
+                    address: HopAddress::Socket(address),
                     identity,
-                    is_resume,
+                    purpose,
                     handshake,
                 }) => {
                     let link = open_link(&self.data_path, address, identity).await;
                     let request = CreateRequest {
                         position: request.position + 1,
-                        is_resume,
+                        purpose,
                         handshake,
                     };
                     let (next, reply) = link.request_circuit(request).await.unwrap();

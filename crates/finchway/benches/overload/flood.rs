@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, hint, io, sync::LazyLock, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use finchway_protocol::{
-    frame::{CircuitId, CreateRequest, Frame},
+    frame::{CircuitId, CircuitPurpose, CreateRequest, Frame},
     handshake::Initiator,
 };
 use finchway_testnet::monitor::read_cpu_time;
@@ -274,7 +274,7 @@ fn create_request(network: &Network) -> Result<CreateRequest> {
     let (_, handshake) = Initiator::start(&guard.identity, &guard.onion_key, 0)?;
     Ok(CreateRequest {
         position: 0,
-        is_resume: false,
+        purpose: CircuitPurpose::Normal,
         handshake,
     })
 }

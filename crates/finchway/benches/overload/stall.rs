@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use finchway_protocol::{
     cell::CellSize,
     credit::MAX_WINDOW,
-    frame::{CircuitId, CreateRequest, Frame},
+    frame::{CircuitId, CircuitPurpose, CreateRequest, Frame},
     handshake::{HandshakeReply, Initiator},
     message::{
         ControlMessage, Message, OpenRequest, ResumePoint, StreamId, StreamMessage, StreamToken,
@@ -140,7 +140,7 @@ pub async fn build_circuit(
         if position == 0 {
             let request = CreateRequest {
                 position,
-                is_resume: false,
+                purpose: CircuitPurpose::Normal,
                 handshake,
             };
             link.queue_frame(&Frame::Create {
@@ -149,9 +149,9 @@ pub async fn build_circuit(
             });
         } else {
             let message = Message::Control(ControlMessage::Extend {
-                address,
+                address: address.into(),
                 identity,
-                is_resume: false,
+                purpose: CircuitPurpose::Normal,
                 handshake,
             });
             link.queue_messages(circuit_id, &mut onion, CellSize::Small, &[message]);
@@ -191,10 +191,7 @@ fn queue_download(
             received_offset: 0,
             credit: MAX_WINDOW,
         },
-        target: Some(Target {
-            host: server.ip().to_string(),
-            port: server.port(),
-        }),
+        target: Some(Target::new(server.ip().to_string(), server.port())),
         data_age_ms: 0,
     });
     let request = encode_download_request(0);

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use finchway_directory::RelayRecord;
 use finchway_protocol::{
+    frame::CircuitPurpose,
     identity::IdentityKey,
     message::Target,
     reason::{ExtendFailure, ResetReason},
@@ -61,10 +62,7 @@ impl TestClient {
             .await
             .unwrap();
         let (socket, _) = listener.accept().await.unwrap();
-        let target = Target {
-            host: host.to_owned(),
-            port,
-        };
+        let target = Target::new(host, port);
         let handle = self
             .0
             .create_stream(socket, target, Vec::new(), Vec::new())
@@ -102,7 +100,12 @@ pub async fn extend_circuit(
     circuit: &mut Circuit,
     relay: &RelayRecord,
 ) -> Result<[u8; 32], BuildError> {
-    let extend = circuit.extend_to(relay.addresses[0], relay.identity, &relay.onion_key, false);
+    let extend = circuit.extend_to(
+        relay.addresses[0],
+        relay.identity,
+        &relay.onion_key,
+        CircuitPurpose::Normal,
+    );
     run_with_timeout(extend).await
 }
 

@@ -9,7 +9,7 @@ use finchway_directory::{
     Authority, AuthorityAddress, AuthoritySettings, DirectorySettings, RelayRecord, Roles,
     Subscriber,
 };
-use finchway_protocol::identity::IdentityKey;
+use finchway_protocol::{frame::CircuitPurpose, identity::IdentityKey};
 use finchway_relay::{DEFAULT_SHUTDOWN_TIMEOUT, Relay, RelaySettings, RelayStatus};
 use finchway_storage::DataDirectory;
 use finchway_transport::{Circuit, Link};
@@ -154,7 +154,7 @@ impl Network {
     pub async fn build_circuit(&self, hop_count: usize) -> Circuit {
         let (link, guard) = (self.connect_to_guard().await, self.relays[0].get_record());
         let mut circuit = link
-            .build_circuit(guard.identity, &guard.onion_key)
+            .build_circuit(guard.identity, &guard.onion_key, CircuitPurpose::Normal)
             .await
             .unwrap();
         for relay in &self.relays[1..hop_count] {
@@ -167,7 +167,12 @@ impl Network {
 
     pub async fn build_resume_circuit(&self) -> Circuit {
         let (mut circuit, exit) = (self.build_circuit(2).await, self.relays[2].get_record());
-        let extend = circuit.extend_to(exit.addresses[0], exit.identity, &exit.onion_key, true);
+        let extend = circuit.extend_to(
+            exit.addresses[0],
+            exit.identity,
+            &exit.onion_key,
+            CircuitPurpose::Resume,
+        );
         extend.await.unwrap();
         circuit
     }

@@ -1,7 +1,7 @@
 //! A link on which a test sends any bytes that it likes, with one circuit whose keys it has.
 
 use finchway_protocol::{
-    frame::{CircuitId, CreateRequest, Frame},
+    frame::{CircuitId, CircuitPurpose, CreateRequest, Frame},
     handshake::Initiator,
     onion::Onion,
 };
@@ -28,7 +28,7 @@ pub async fn open_raw_link(network: &Network, position: u8) -> (FrameStream, Oni
         Initiator::start(&record.identity, &record.onion_key, position).unwrap();
     let request = CreateRequest {
         position,
-        is_resume: false,
+        purpose: CircuitPurpose::Normal,
         handshake,
     };
     link.queue_frame(&Frame::Create {

@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use finchway_directory::RelayRecord;
 use finchway_protocol::cell::{Cell, CellSize};
-use finchway_protocol::frame::{CircuitId, CreateRequest, Frame};
+use finchway_protocol::frame::{CircuitId, CircuitPurpose, CreateRequest, Frame};
 use finchway_protocol::handshake::Initiator;
 use finchway_protocol::message::{
     ControlMessage, Message, OpenRequest, PayloadWriter, ResumePoint, StreamId, StreamMessage,
@@ -150,7 +150,7 @@ impl ClientEnd {
             Command::Create(
                 CreateRequest {
                     position,
-                    is_resume: false,
+                    purpose: CircuitPurpose::Normal,
                     handshake,
                 },
                 client,
@@ -409,10 +409,10 @@ pub fn create_open(destination: SocketAddr) -> Message<'static> {
             received_offset: 0,
             credit: DOWNLOAD_WINDOW,
         },
-        target: Some(Target {
-            host: destination.ip().to_string(),
-            port: destination.port(),
-        }),
+        target: Some(Target::new(
+            destination.ip().to_string(),
+            destination.port(),
+        )),
         data_age_ms: 0,
     };
     Message::Stream(STREAM_ID, StreamMessage::Open(request))

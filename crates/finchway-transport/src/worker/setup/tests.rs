@@ -1,4 +1,4 @@
-use finchway_protocol::identity::IdentityKey;
+use finchway_protocol::{frame::CircuitPurpose, identity::IdentityKey};
 use tokio::net::TcpListener;
 
 use super::*;
@@ -21,7 +21,7 @@ async fn is_request_sent_after(unused_time: Duration) -> bool {
     link.shared.post_to_owner(link.address, move |worker, key| {
         let request = CreateRequest {
             position: 1,
-            is_resume: false,
+            purpose: CircuitPurpose::Normal,
             handshake: [0; _],
         };
         worker.now += unused_time;
