@@ -9,7 +9,7 @@ pub enum ProtocolError {
     Unexpected(&'static str),
     #[error("cell length {0} is neither 512 nor 2048")]
     CellLength(usize),
-    #[error("report length {0} does not match any later hop")]
+    #[error("report length {0} is not 65")]
     ReportLength(usize),
     #[error("cell failed authentication")]
     Authentication,

@@ -20,9 +20,12 @@ pub const MAX_HOP_COUNT: usize = 4;
 /// Cells that one key may protect: 2^39 AES blocks, an attacker advantage of about 2^-50.
 const MAX_CELL_COUNT: u64 = 1 << 32;
 
+/// A reason and room for every hop's tag, so that the length does not show which hop reported.
+pub const REPORT_SIZE: usize = 1 + TAG_SIZE * MAX_HOP_COUNT;
+
 /// Separates the nonces of reports from each other and from those of cells (0).
 ///
-/// A report overtakes queued cells, so it cannot use the cell counter.
+/// A report overtakes queued cells, so each kind has a counter of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReportKind {
     Teardown = 1,
@@ -95,13 +98,15 @@ impl Onion {
         Ok(&cell[..cell.len() - self.get_overhead()])
     }
 
-    /// Seals this hop's own report. Fails if the hop has already sealed one of this `kind`.
+    /// Seals this hop's own report.
     pub fn create_report(
         &mut self,
         kind: ReportKind,
         reason: TeardownReason,
     ) -> Result<SealedReport, ProtocolError> {
-        self.seal_report(kind, SealedReport(vec![reason as u8]))
+        let mut bytes = vec![0; REPORT_SIZE];
+        bytes[0] = reason as u8;
+        self.seal_report(kind, SealedReport(bytes))
     }
 
     /// Adds this hop's layer to a later hop's report, so that earlier hops cannot recognize it.
@@ -110,27 +115,37 @@ impl Onion {
         kind: ReportKind,
         report: SealedReport,
     ) -> Result<SealedReport, ProtocolError> {
-        let length = report.0.len();
-        let max_length = 1 + TAG_SIZE * MAX_HOP_COUNT - self.get_overhead();
-        if length % TAG_SIZE != 1 || !(TAG_SIZE..=max_length).contains(&length) {
-            return Err(ProtocolError::ReportLength(length));
+        if report.0.len() != REPORT_SIZE {
+            return Err(ProtocolError::ReportLength(report.0.len()));
+        }
+        let (text, padding) = report.0.split_at(REPORT_SIZE - self.get_overhead());
+        check_padding(padding)?;
+        // The client would take an unsealed reason for this hop's own.
+        if decode_reason(text).is_some() {
+            return Err(ProtocolError::Authentication);
         }
         self.seal_report(kind, report)
     }
 
     /// Reads a report at the client. An invalid one is charged to the last hop whose layer is valid.
-    pub fn open_report(&self, kind: ReportKind, SealedReport(mut bytes): SealedReport) -> Report {
+    pub fn open_report(
+        &mut self,
+        kind: ReportKind,
+        SealedReport(mut bytes): SealedReport,
+    ) -> Report {
         let mut position = None;
-        for (index, layer) in (0..).zip(&self.layers) {
-            let nonce = build_nonce(kind as u8, 0);
-            if layer.opening.open_bytes(nonce, &mut bytes).is_err() {
+        for (index, layer) in (0..).zip(&mut self.layers) {
+            let nonce = layer.advance_report_nonce(kind);
+            if bytes.len() != REPORT_SIZE - TAG_SIZE * layer.position
+                || nonce
+                    .and_then(|nonce| layer.opening.open_bytes(nonce, &mut bytes))
+                    .is_err()
+            {
                 break;
             }
             position = Some(index);
             bytes.truncate(bytes.len() - TAG_SIZE);
-            if let [code] = bytes[..]
-                && let Some(&reason) = TeardownReason::VARIANTS.get(usize::from(code))
-            {
+            if let Some(reason) = decode_reason(&bytes) {
                 return Report { position, reason };
             }
         }
@@ -148,14 +163,9 @@ impl Onion {
         let [layer] = &mut self.layers[..] else {
             return Err(ProtocolError::Unexpected("a report before the handshake"));
         };
-        if layer.sealed_report_kinds & kind as u8 != 0 {
-            return Err(ProtocolError::Unexpected("a second report"));
-        }
-        layer.sealed_report_kinds |= kind as u8;
-        bytes.resize(bytes.len() + TAG_SIZE, 0);
-        layer
-            .sealing
-            .seal_bytes(build_nonce(kind as u8, 0), &mut bytes);
+        let nonce = layer.advance_report_nonce(kind)?;
+        let end = REPORT_SIZE - TAG_SIZE * layer.position;
+        layer.sealing.seal_bytes(nonce, &mut bytes[..end]);
         Ok(SealedReport(bytes))
     }
 
@@ -169,8 +179,8 @@ struct Layer {
     position: usize,
     sealing: DirectionKey,
     opening: DirectionKey,
-    /// A bit per [`ReportKind`] whose only nonce is used.
-    sealed_report_kinds: u8,
+    /// How many reports of each [`ReportKind`] this layer has sealed or opened.
+    report_counts: [u8; 2],
 }
 
 impl Layer {
@@ -183,8 +193,14 @@ impl Layer {
             position,
             sealing: DirectionKey::new(sealing_key),
             opening: DirectionKey::new(opening_key),
-            sealed_report_kinds: 0,
+            report_counts: [0; 2],
         }
+    }
+
+    fn advance_report_nonce(&mut self, kind: ReportKind) -> Result<Nonce, ProtocolError> {
+        let count = &mut self.report_counts[kind as usize - 1];
+        *count = count.checked_add(1).ok_or(ProtocolError::KeyExhausted)?;
+        Ok(build_nonce(kind as u8, u64::from(*count - 1)))
     }
 }
 
@@ -233,6 +249,13 @@ fn build_nonce(domain: u8, counter: u64) -> Nonce {
     bytes[0] = domain;
     bytes[4..].copy_from_slice(&counter.to_be_bytes());
     Nonce::assume_unique_for_key(bytes)
+}
+
+/// Returns `None` unless `text` is a reason followed by zeros, which a sealed layer never is.
+fn decode_reason(text: &[u8]) -> Option<TeardownReason> {
+    let (&code, padding) = text.split_first()?;
+    check_padding(padding).ok()?;
+    TeardownReason::VARIANTS.get(usize::from(code)).copied()
 }
 
 fn check_padding(padding: &[u8]) -> Result<(), ProtocolError> {

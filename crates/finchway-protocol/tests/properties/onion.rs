@@ -4,7 +4,7 @@ use finchway_protocol::{
     ProtocolError,
     cell::CellSize,
     handshake::HopKeys,
-    onion::{MAX_HOP_COUNT, Onion, Report, ReportKind, SealedReport},
+    onion::{MAX_HOP_COUNT, Onion, REPORT_SIZE, Report, ReportKind, SealedReport},
     reason::TeardownReason,
 };
 use proptest::{
@@ -193,10 +193,25 @@ proptest! {
         reason in select(TeardownReason::VARIANTS),
     ) {
         let mut circuit = Circuit::new(MAX_HOP_COUNT);
-        let sealed_report = circuit.send_report(kind, reason, position, 0);
-        let expected = Report { position: Some(position as u8), reason };
-        prop_assert_eq!(circuit.0[0].open_report(kind, sealed_report), expected);
-        prop_assert!(circuit.0[position + 1].create_report(kind, reason).is_err(), "nonce reuse");
+        let reports = [(); 2].map(|()| circuit.send_report(kind, reason, position, 0));
+        prop_assert_ne!(&reports[0].0[..16], &reports[1].0[..16], "nonce reuse");
+        for report in reports {
+            let expected = Report { position: Some(position as u8), reason };
+            prop_assert_eq!(report.0.len(), REPORT_SIZE);
+            prop_assert_eq!(circuit.0[0].open_report(kind, report), expected);
+        }
+    }
+
+    #[test]
+    fn a_hop_cannot_report_in_the_name_of_the_previous_one(
+        position in 0..MAX_HOP_COUNT,
+        kind in generate_report_kind(),
+        reason in select(TeardownReason::VARIANTS),
+    ) {
+        let mut forged_report = SealedReport(vec![0; REPORT_SIZE]);
+        forged_report.0[0] = reason as u8;
+        let hop = &mut Circuit::new(MAX_HOP_COUNT).0[position + 1];
+        prop_assert!(hop.wrap_report(kind, forged_report).is_err());
     }
 
     #[test]

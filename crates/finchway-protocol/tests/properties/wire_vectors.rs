@@ -236,6 +236,7 @@ fn a_report_of_the_middle_matches_its_vector() {
         Circuit::new(3).send_report(ReportKind::Teardown, TeardownReason::LinkTimeout, 1, 0);
     assert_eq!(
         hex::encode(report.0),
-        "8798f26d672052d29956dca53854bfd3d8a58820c8f16adb631149391d7794d90d"
+        "879ebff94254cf0bff5de7c85589e1c1a5f5a62183630ccc393d5b91837c72d59d\
+         b066662df4e3252fb38437fd5dac004b5e206af3607d2d1c3370e5ebcf619e2d"
     );
 }
