@@ -4,7 +4,7 @@ use finchway_protocol::{
     ProtocolError,
     cell::CellSize,
     handshake::HopKeys,
-    onion::{MAX_HOP_COUNT, Onion, REPORT_SIZE, Report, ReportKind, SealedReport},
+    onion::{MAX_HOP_COUNT, Onion, REPORT_SIZE, Report, ReportKind, SealedReport, TAG_SIZE},
     reason::TeardownReason,
 };
 use proptest::{
@@ -224,6 +224,10 @@ proptest! {
         let next_position = 1 + altering_position.index(position);
         let mut report = circuit.send_report(kind, TeardownReason::LinkTimeout, position, next_position);
         *byte_index.get_mut(&mut report.0) ^= 1;
+        if byte_index.index(REPORT_SIZE) >= REPORT_SIZE - TAG_SIZE * next_position {
+            prop_assert!(circuit.0[next_position].wrap_report(kind, report).is_err(), "padding");
+            return Ok(());
+        }
         let report = circuit.wrap_report(kind, report, 0..next_position);
         let expected = Report {
             position: Some(next_position as u8 - 1),
