@@ -47,6 +47,8 @@ enum Operation {
         is_large: bool,
         messages: Vec<(bool, PeerMessage)>,
     },
+    /// Writes the queued frames at once, so that the node handles them in one read.
+    Flush,
     /// Waits until the node has handled all earlier frames of the link.
     Synchronize,
 }
@@ -154,6 +156,7 @@ impl PeerLink {
         let create_report = |length: u8| SealedReport(vec![0; length.into()]);
         let frame = match operation {
             Operation::Create { position } => return self.create_circuit(position % 4).await,
+            Operation::Flush => return self.frames.flush_frames().await,
             Operation::Synchronize => return self.request_circuit(u8::MAX).await.map(drop),
             Operation::Heartbeat(elapsed_ms) => Frame::Heartbeat { elapsed_ms },
             Operation::Created => Frame::Created {
@@ -193,11 +196,11 @@ impl PeerLink {
                 let onion = self.onions.entry(circuit_id).or_default();
                 self.frames
                     .queue_messages(circuit_id, onion, size, &messages);
-                return self.frames.flush_frames().await;
+                return Ok(());
             }
         };
         self.frames.queue_frame(&frame);
-        self.frames.flush_frames().await
+        Ok(())
     }
 
     async fn create_circuit(&mut self, position: u8) -> io::Result<()> {
