@@ -1,6 +1,6 @@
 //! The control plane's view of the data path.
 //!
-//! A handle names an object that a worker thread owns. Its methods post a call to that worker and
+//! A handle names an object that a worker thread owns. Its methods post a command to that worker and
 //! never block. Calls on one handle take effect in order; calls on a closed object do nothing.
 //!
 //! | Node | Call order |
@@ -15,10 +15,7 @@ mod link;
 mod stream;
 
 pub(crate) use circuit::CircuitNotifier;
-pub use circuit::{BuildError, Circuit, CircuitEvent, MAX_STREAMS_PER_CIRCUIT};
-pub use data_path::{DataPath, DataPathSettings, DataPathStatus, Load};
+pub use circuit::{BuildError, Circuit, CircuitEvent};
+pub use data_path::{DataPath, DataPathSettings};
 pub use link::{CircuitAcceptor, Link};
-pub use stream::{Pacing, PendingStream, Stream, StreamEvent};
-
-/// A value that the data path drops when the link, circuit or stream that it was given for closes.
-pub type Permit = Box<dyn Send + Sync>;
+pub use stream::{PendingStream, Stream};

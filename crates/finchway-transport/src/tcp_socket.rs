@@ -2,10 +2,11 @@
 
 use std::{io, net::SocketAddr, os::fd::AsFd};
 
+use finchway_datapath::prepare_destination_socket;
 use socket2::SockRef;
-use tokio::net::TcpSocket;
+use tokio::net::{TcpSocket, TcpStream};
 
-const INITIAL_CONGESTION_CONTROL: &[u8] = b"reno";
+use crate::linux_socket::{INITIAL_CONGESTION_CONTROL, LinuxSocket};
 
 /// Creates a socket for the family of `address` that uses Reno, as do the connections it accepts.
 ///
@@ -20,17 +21,11 @@ pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
-/// Undoes the selection of [`create_socket`], for a connection that the pacer does not control.
-pub(crate) fn restore_host_congestion_control(socket: &impl AsFd) -> io::Result<()> {
-    let socket = SockRef::from(socket);
-    // Any other algorithm comes from the route's `congctl`, which overrides the host's default too.
-    if socket
-        .tcp_congestion()?
-        .starts_with(INITIAL_CONGESTION_CONTROL)
-    {
-        socket.set_tcp_congestion(&SockRef::from(&TcpSocket::new_v4()?).tcp_congestion()?)?;
-    }
-    Ok(())
+/// Connects to a stream's destination with a narrow receive window.
+pub async fn connect_destination(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = create_socket(address)?;
+    prepare_destination_socket(&LinuxSocket(socket.as_fd()))?;
+    socket.connect(address).await
 }
 
 /// Sends the ACK that TCP is delaying, if there is one.
@@ -42,7 +37,7 @@ pub fn send_pending_ack(socket: &impl AsFd) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{listener::bind_listener, receive_buffer::connect_destination};
+    use crate::{linux_socket::restore_host_congestion_control, listener::bind_listener};
 
     fn read_congestion_control(socket: &impl AsFd) -> String {
         let name = SockRef::from(socket).tcp_congestion().unwrap();

@@ -30,8 +30,8 @@ use rustls::{
 use tokio::net::TcpStream;
 
 use crate::{
-    connection_refusal::decode_refusal,
-    tcp_socket::{create_socket, restore_host_congestion_control},
+    connection_refusal::decode_refusal, linux_socket::restore_host_congestion_control,
+    tcp_socket::create_socket,
 };
 
 pub type TlsStream = tokio_rustls::TlsStream<TcpStream>;

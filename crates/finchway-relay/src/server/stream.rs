@@ -47,7 +47,7 @@ pub fn open_stream(
 }
 
 pub async fn connect_destination(address: SocketAddr) -> Result<TcpStream, ResetReason> {
-    finchway_transport::receive_buffer::connect_destination(address)
+    finchway_transport::tcp_socket::connect_destination(address)
         .await
         .map_err(|error| classify_connect_error(&error))
 }

@@ -1,7 +1,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
+use finchway_datapath::{Address, CircuitCommand, Command, MAX_STREAMS_PER_CIRCUIT};
 use finchway_protocol::{
-    ProtocolError,
     frame::CircuitPurpose,
     handshake::{HandshakeError, HandshakeReply, HopKeys, Initiator, OnionPublicKey},
     identity::Identity,
@@ -12,11 +12,7 @@ use finchway_protocol::{
 use tokio::sync::{Mutex, mpsc, watch};
 
 use super::PendingStream;
-use crate::shared::{Address, Shared};
-
-/// A client attaches at most this many streams to one circuit. The far end tolerates twice as many,
-/// because it learns late of streams that have moved away, and then closes the circuit.
-pub const MAX_STREAMS_PER_CIRCUIT: usize = 256;
+use crate::inbox::{Inboxes, Request};
 
 /// Leaves room for requests that the client has cancelled before the control plane saw them.
 const MAX_PENDING_EVENTS: usize = 2 * MAX_STREAMS_PER_CIRCUIT;
@@ -42,10 +38,12 @@ pub enum CircuitEvent {
 /// A circuit that ends at this node. After the handle is dropped, the circuit closes within a few
 /// seconds of its last stream, so that queued messages still arrive.
 pub struct Circuit {
-    shared: Arc<Shared>,
+    inboxes: Arc<Inboxes>,
     address: Address,
     /// This node's position at a relay; the next hop's position at a client.
     position: u8,
+    /// The circuit has been refused or joined, and needs no release.
+    is_consumed: bool,
     events: Mutex<mpsc::Receiver<Box<CircuitEvent>>>,
     state: watch::Receiver<CircuitState>,
 }
@@ -58,16 +56,17 @@ struct CircuitState {
 
 impl Circuit {
     pub(crate) fn new(
-        shared: Arc<Shared>,
+        inboxes: Arc<Inboxes>,
         address: Address,
         position: u8,
     ) -> (Self, CircuitNotifier) {
         let (event_sender, events) = mpsc::channel(MAX_PENDING_EVENTS);
         let (state_sender, state) = watch::channel(CircuitState::default());
         let circuit = Self {
-            shared,
+            inboxes,
             address,
             position,
+            is_consumed: false,
             events: Mutex::new(events),
             state,
         };
@@ -101,13 +100,15 @@ impl Circuit {
             purpose,
             handshake,
         });
+        let keys = initiator.finish(&self.receive_handshake_reply().await?)?;
+        let transcript_hash = keys.transcript_hash;
+        self.add_hop(identity, keys);
+        Ok(transcript_hash)
+    }
+
+    pub(super) async fn receive_handshake_reply(&self) -> Result<HandshakeReply, BuildError> {
         match self.receive_event().await.map_err(BuildError::Closed)? {
-            CircuitEvent::Message(ControlMessage::Extended(reply)) => {
-                let keys = initiator.finish(&reply)?;
-                let transcript_hash = keys.transcript_hash;
-                self.add_hop(identity, keys);
-                Ok(transcript_hash)
-            }
+            CircuitEvent::Message(ControlMessage::Extended(reply)) => Ok(reply),
             CircuitEvent::Message(ControlMessage::ExtendFailed(failure)) => Err(failure.into()),
             _ => {
                 self.close();
@@ -133,38 +134,32 @@ impl Circuit {
             let Address { worker, key } = circuit.address;
             let (_, batch) = batches
                 .entry(worker)
-                .or_insert((&circuit.shared, Vec::new()));
-            batch.push((key, reply, Onion::for_hop(circuit.position, keys)));
+                .or_insert((&circuit.inboxes, Vec::new()));
+            let accept = CircuitCommand::Accept(reply, Onion::for_hop(circuit.position, keys));
+            batch.push(Request::Command(Command::Circuit(key, accept)));
         }
-        for (worker, (shared, batch)) in batches {
-            shared.post_to_worker(worker, |worker| {
-                for (key, reply, onion) in batch {
-                    worker.accept_circuit(key, reply, onion);
-                }
-            });
+        for (worker, (inboxes, batch)) in batches {
+            inboxes.post_requests(worker, batch);
         }
     }
 
     /// Refuses a circuit that was admitted and not accepted.
-    pub fn refuse(self, reason: RefusalReason) {
-        self.shared.post_to_owner(self.address, move |worker, key| {
-            worker.refuse_circuit(key, reason);
-        });
+    pub fn refuse(mut self, reason: RefusalReason) {
+        self.is_consumed = true;
+        self.post_command(CircuitCommand::Refuse(reason));
     }
 
     /// Sends `reply` to the client, and from then on forwards cells between it and `next`.
-    pub fn forward_to(self, next: Self, reply: HandshakeReply) {
-        self.shared
-            .clone()
-            .post_to_owner(next.address, move |worker, _| {
-                worker.join_circuits(self, &next, reply);
-            });
+    pub fn forward_to(mut self, mut next: Self, reply: HandshakeReply) {
+        (self.is_consumed, next.is_consumed) = (true, true);
+        next.post_command(CircuitCommand::Join {
+            inbound: self.address,
+            reply,
+        });
     }
 
     pub fn send_message(&self, message: ControlMessage) {
-        self.shared.post_to_owner(self.address, move |worker, key| {
-            worker.send_control_message(key, message);
-        });
+        self.post_command(CircuitCommand::SendMessage(message));
     }
 
     /// Returns the next event, or the teardown once the circuit is closed.
@@ -204,9 +199,7 @@ impl Circuit {
 
     /// Tears the circuit down at once, ahead of any queued cell, and detaches its streams.
     pub fn close(&self) {
-        self.shared.post_to_owner(self.address, |worker, key| {
-            worker.tear_down_circuit(key, TeardownReason::Finished);
-        });
+        self.post_command(CircuitCommand::Close(TeardownReason::Finished));
     }
 
     pub(crate) fn get_address(&self) -> Address {
@@ -215,9 +208,21 @@ impl Circuit {
 
     pub(super) fn add_hop(&mut self, identity: Identity, keys: HopKeys) {
         self.position += 1;
-        self.shared.post_to_owner(self.address, move |worker, key| {
-            worker.add_hop(key, identity, &keys);
-        });
+        self.post_command(CircuitCommand::AddHop(identity, keys));
+    }
+
+    fn post_command(&self, command: CircuitCommand) {
+        let Address { worker, key } = self.address;
+        self.inboxes
+            .post_command(worker, Command::Circuit(key, command));
+    }
+}
+
+impl Drop for Circuit {
+    fn drop(&mut self) {
+        if !self.is_consumed && self.get_teardown().is_none() {
+            self.post_command(CircuitCommand::Release);
+        }
     }
 }
 
@@ -229,15 +234,12 @@ pub(crate) struct CircuitNotifier {
 }
 
 impl CircuitNotifier {
-    /// Discards the event if the handle is gone.
-    pub fn send_event(&self, event: CircuitEvent) -> Result<(), ProtocolError> {
-        match self.events.try_send(Box::new(event)) {
-            Err(mpsc::error::TrySendError::Full(_)) => Err(ProtocolError::LimitExceeded {
-                name: "unanswered requests",
-                limit: MAX_PENDING_EVENTS,
-            }),
-            _ => Ok(()),
-        }
+    /// Discards the event if the handle is gone. Returns false if too many are unanswered.
+    pub fn send_event(&self, event: CircuitEvent) -> bool {
+        !matches!(
+            self.events.try_send(Box::new(event)),
+            Err(mpsc::error::TrySendError::Full(_))
+        )
     }
 
     pub fn report_draining(&self, position: u8) {
@@ -248,9 +250,5 @@ impl CircuitNotifier {
     pub fn report_teardown(&self, report: Report) {
         self.state
             .send_modify(|state| state.teardown = Some(report));
-    }
-
-    pub fn is_handle_dropped(&self) -> bool {
-        self.events.is_closed()
     }
 }

@@ -6,20 +6,26 @@ use std::{
         atomic::{AtomicUsize, Ordering},
     },
     thread,
-    time::Duration,
+    time::Instant,
 };
 
+use finchway_datapath::{Command, DataPathStatus, Engine, EngineSettings, Load, Uplink};
 use finchway_protocol::{
     message::{MAX_HOST_LENGTH, Target},
+    random::generate_secret,
     reason::RefusalReason,
 };
-use finchway_scheduler::{SchedulerKind, shards::Shard};
+use finchway_scheduler::SchedulerKind;
 use prometheus_client::registry::Registry;
-use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 
 use super::{CircuitAcceptor, Link, Stream};
 use crate::{
-    metrics::MetricsCollector, shared::Shared, tls::TlsStream, worker::Worker, write_gate::Uplink,
+    inbox::{Inboxes, Request},
+    linux_socket::LinuxSocket,
+    metrics::MetricsCollector,
+    tls::TlsStream,
+    worker::Worker,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,41 +54,12 @@ impl Default for DataPathSettings {
     }
 }
 
-/// The inputs of admission control.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Load {
-    /// Bytes in circuit queues and stream buffers. Windows stop growing before admission refuses.
-    pub queue_memory: u64,
-    pub max_queue_memory: u64,
-    /// The smoothed lateness of the slowest worker's timer.
-    pub event_loop_lag: Duration,
-    /// Bytes per second written for low-rate circuits, averaged over about a second.
-    pub interactive_rate: u64,
-    /// The measured or configured ceiling of the uplink in bytes per second, once there is one.
-    pub uplink_capacity: Option<u64>,
-    pub stream_count: usize,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct DataPathStatus {
-    pub link_count: u64,
-    pub circuit_count: u64,
-    pub stream_count: u64,
-    pub relayed_bytes: u64,
-    /// All bytes written to, and read from, links and paced destination sockets.
-    pub sent_bytes: u64,
-    pub received_bytes: u64,
-    pub uplink_estimate_bytes_per_second: u64,
-    pub queue_memory_bytes: u64,
-    pub kernel_unsent_bytes: u64,
-}
-
 /// The worker threads of one node. They stop, and reset all sockets, when the last clone is dropped.
 #[derive(Clone)]
 pub struct DataPath(Arc<Workers>);
 
 struct Workers {
-    shared: Arc<Shared>,
+    inboxes: Arc<Inboxes>,
     assigned_link_count: AtomicUsize,
 }
 
@@ -90,14 +67,29 @@ impl DataPath {
     pub fn start(settings: &DataPathSettings) -> io::Result<Self> {
         let polls = (0..settings.worker_threads.max(1)).map(|_| mio::Poll::new());
         let polls = polls.collect::<io::Result<Vec<_>>>()?;
-        let shared = Arc::new(Shared::new(settings, &polls)?);
+        let engine_settings = EngineSettings {
+            scheduler: settings.scheduler,
+            bandwidth_rate: settings.bandwidth_rate,
+            max_queue_memory: settings.max_queue_memory,
+            worker_count: polls.len(),
+            is_relay: settings.is_relay,
+            records_history: settings.history_file.is_some(),
+            seed: *generate_secret(),
+        };
+        let (shared, engines) = Engine::create_all(&engine_settings, Instant::now());
+        let inboxes = Arc::new(Inboxes::new(shared, &polls)?);
         let data_path = Self(Arc::new(Workers {
-            shared: shared.clone(),
+            inboxes: inboxes.clone(),
             assigned_link_count: AtomicUsize::new(0),
         }));
-        let shards = Shard::create_all(polls.len());
-        for (index, (poll, shard)) in polls.into_iter().zip(shards).enumerate() {
-            let worker = Worker::new(index, poll, shard, shared.clone(), settings)?;
+        for (index, (poll, engine)) in polls.into_iter().zip(engines).enumerate() {
+            let worker = Worker::new(
+                index,
+                poll,
+                engine,
+                inboxes.clone(),
+                settings.history_file.as_deref(),
+            )?;
             thread::Builder::new()
                 .name(format!("data-path-{index}"))
                 .spawn(move || worker.run_event_loop())?;
@@ -122,13 +114,17 @@ impl DataPath {
                 (socket.into_std()?, connection.into())
             }
         };
-        let shared = &self.0.shared;
+        let inboxes = &self.0.inboxes;
         let link_index = self.0.assigned_link_count.fetch_add(1, Ordering::Relaxed);
-        let add_link = move |worker: &mut Worker| worker.add_link(socket, connection, acceptor);
-        let link = shared
-            .call_worker(link_index % shared.workers.len(), add_link)
-            .await;
-        link.map_err(io::Error::other)?
+        let (reply, link) = oneshot::channel();
+        let request = Request::AddLink {
+            socket: Arc::new(LinuxSocket(socket)),
+            connection: Box::new(connection),
+            acceptor,
+            reply,
+        };
+        inboxes.post_requests(link_index % inboxes.get_worker_count(), [request]);
+        link.await.map_err(io::Error::other)?
     }
 
     /// Takes over an application's connection as a detached stream to `target`.
@@ -148,7 +144,7 @@ impl DataPath {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
         Ok(Stream::create(
-            &self.0.shared,
+            &self.0.inboxes,
             socket.into_std()?,
             target,
             early_data,
@@ -158,59 +154,49 @@ impl DataPath {
 
     /// Tells the client of every accepted circuit that this node is about to shut down.
     pub fn announce_shutdown(&self) {
-        self.0.shared.post_to_all_workers(Worker::announce_shutdown);
+        self.0
+            .inboxes
+            .post_to_all_workers(|| Request::Command(Command::AnnounceShutdown));
     }
 
     /// Counts a refused connection or stream as one refused circuit.
     pub fn count_refusal(&self, reason: RefusalReason) {
         self.0
-            .shared
-            .post_to_worker(0, move |worker| worker.count_refusal(reason));
+            .inboxes
+            .post_command(0, Command::CountRefusal(reason));
     }
 
     /// Applies `bandwidth_rate` and `max_queue_memory`; the other settings need a restart.
     pub fn reload_settings(&self, settings: &DataPathSettings) {
+        self.get_uplink()
+            .set_bandwidth_rate(settings.bandwidth_rate, Instant::now());
         self.0
+            .inboxes
             .shared
-            .uplink
-            .set_bandwidth_rate(settings.bandwidth_rate);
-        self.0.shared.memory.set_limit(settings.max_queue_memory);
+            .set_memory_limit(settings.max_queue_memory);
     }
 
     /// Registers the metrics under names without the `finchway_` prefix, which `registry` adds.
     pub fn register_metrics(&self, registry: &mut Registry) {
-        registry.register_collector(Box::new(MetricsCollector(self.0.shared.clone())));
+        registry.register_collector(Box::new(MetricsCollector(self.0.inboxes.shared.clone())));
     }
 
     pub fn get_uplink(&self) -> &Uplink {
-        &self.0.shared.uplink
+        self.0.inboxes.shared.get_uplink()
     }
 
     /// Cheap enough to call for every circuit request, also from a [`CircuitAcceptor`].
     pub fn get_load(&self) -> Load {
-        let shared = &self.0.shared;
-        let mut load = Load {
-            queue_memory: shared.memory.get_used_bytes() as u64,
-            max_queue_memory: shared.memory.get_limit() as u64,
-            uplink_capacity: shared.uplink.get_capacity(),
-            ..Load::default()
-        };
-        for worker in &shared.workers {
-            let statistics = worker.statistics.lock();
-            load.event_loop_lag = load.event_loop_lag.max(statistics.event_loop_lag);
-            load.stream_count += statistics.stream_count as usize;
-            load.interactive_rate += statistics.interactive_rate as u64;
-        }
-        load
+        self.0.inboxes.shared.get_load()
     }
 
     pub fn get_status(&self) -> DataPathStatus {
-        self.0.shared.get_status()
+        self.0.inboxes.shared.get_status()
     }
 }
 
 impl Drop for Workers {
     fn drop(&mut self) {
-        self.shared.post_to_all_workers(Worker::stop_event_loop);
+        self.inboxes.post_to_all_workers(|| Request::Stop);
     }
 }

@@ -1,5 +1,6 @@
 use std::{sync::Arc, time::Duration};
 
+use finchway_datapath::{Command, LinkCommand, LinkKey, Permit};
 use finchway_protocol::{
     frame::{CircuitPurpose, CreateRequest},
     handshake::{HandshakeReply, Initiator, OnionPublicKey},
@@ -9,8 +10,8 @@ use finchway_protocol::{
 };
 use tokio::sync::{oneshot, watch};
 
-use super::{BuildError, Circuit, Permit};
-use crate::shared::{Address, Shared};
+use super::{BuildError, Circuit};
+use crate::inbox::{Inboxes, Request};
 
 /// Decides on the circuits that one link's peer requests.
 pub trait CircuitAcceptor: Send {
@@ -29,8 +30,9 @@ pub trait CircuitAcceptor: Send {
 /// two to three minutes without a circuit.
 #[derive(Clone)]
 pub struct Link {
-    pub(crate) shared: Arc<Shared>,
-    pub(crate) address: Address,
+    pub(crate) inboxes: Arc<Inboxes>,
+    pub(crate) worker: usize,
+    pub(crate) key: LinkKey,
     pub(crate) close_reason: watch::Receiver<Option<TeardownReason>>,
 }
 
@@ -60,24 +62,28 @@ impl Link {
         &self,
         request: CreateRequest,
     ) -> Result<(Circuit, HandshakeReply), BuildError> {
-        let (sender, receiver) = oneshot::channel();
-        self.shared.post_to_owner(self.address, move |worker, key| {
-            worker.request_circuit(key, request, sender);
-        });
-        receiver.await.unwrap_or_else(|_| {
-            let reason = self.get_close_reason();
-            Err(BuildError::Closed(Report {
+        let (reply, circuit) = oneshot::channel();
+        self.inboxes.post_requests(
+            self.worker,
+            [Request::CreateCircuit {
+                link: self.key,
+                request,
+                reply,
+            }],
+        );
+        let circuit = circuit.await.map_err(|_| {
+            BuildError::Closed(Report {
                 position: None,
-                reason,
-            }))
-        })
+                reason: self.get_close_reason(),
+            })
+        })?;
+        let reply = circuit.receive_handshake_reply().await?;
+        Ok((circuit, reply))
     }
 
     /// Sends padding, with the priority of a long download, until `duration` after the latest call.
     pub fn send_padding(&self, duration: Duration) {
-        self.shared.post_to_owner(self.address, move |worker, key| {
-            worker.send_padding(key, duration);
-        });
+        self.post_command(LinkCommand::SendPadding(duration));
     }
 
     pub fn is_closed(&self) -> bool {
@@ -92,9 +98,12 @@ impl Link {
 
     /// Resets the connection and tears down its circuits.
     pub fn close(&self) {
-        self.shared.post_to_owner(self.address, |worker, key| {
-            worker.close_link(key, TeardownReason::LinkClosed);
-        });
+        self.post_command(LinkCommand::Close);
+    }
+
+    fn post_command(&self, command: LinkCommand) {
+        self.inboxes
+            .post_command(self.worker, Command::Link(self.key, command));
     }
 
     fn get_close_reason(&self) -> TeardownReason {

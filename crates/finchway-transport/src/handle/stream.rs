@@ -1,40 +1,26 @@
 use std::{io, net::TcpStream, sync::Arc};
 
+use finchway_datapath::{
+    Command, NewStream, Pacing, Permit, SocketIo, SocketOption, StreamCommand, StreamEvent,
+};
 use finchway_protocol::{
     message::{StreamToken, Target},
+    random::generate_secret,
     reason::ResetReason,
 };
-use socket2::SockRef;
+
 use tokio::sync::mpsc;
 
-use super::{Circuit, Permit};
-use crate::{shared::Shared, worker::ClientEnd};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum StreamEvent {
-    /// The far end has confirmed the latest attachment: a first open, a resume or a move.
-    Opened,
-    /// The far end did not connect, and no byte has reached the destination. The stream is
-    /// detached: attach it to any circuit, or call [`Stream::abort`].
-    OpenFailed(ResetReason),
-    /// The circuit is gone, or the attachment was not possible. Attach the stream again within the
-    /// resume window. If `is_pinned`, it has opened or sent data, and only a circuit to the same
-    /// far end will do. If `is_idle`, it has carried no data for a while.
-    Detached { is_pinned: bool, is_idle: bool },
-    /// The stream has kept its circuit in the bulk class for half a second, or is active on a
-    /// circuit that carries a long transfer. Sent at most once per attachment.
-    SustainedBulk,
-    /// The last event. After an error, dropping the handle resets the application's connection.
-    Closed(Result<(), ResetReason>),
-}
+use super::Circuit;
+use crate::{inbox::Inboxes, linux_socket::LinuxSocket};
 
 /// The client's end of a stream. Dropping the handle before [`StreamEvent::Closed`] resets the
 /// stream. The application's socket closes only once the handle is dropped.
 pub struct Stream {
-    shared: Arc<Shared>,
+    inboxes: Arc<Inboxes>,
     /// Finds the stream on whichever worker owns it. Never sent to a peer.
     locator: StreamToken,
-    socket: Arc<TcpStream>,
+    socket: Arc<LinuxSocket>,
     /// Each event carries the `attach_count` that it belongs to.
     events: mpsc::UnboundedReceiver<(u32, StreamEvent)>,
     attach_count: u32,
@@ -44,16 +30,19 @@ pub struct Stream {
 
 impl Stream {
     pub(super) fn create(
-        shared: &Arc<Shared>,
+        inboxes: &Arc<Inboxes>,
         socket: TcpStream,
         target: Target,
         early_data: Vec<u8>,
         success_reply: Vec<u8>,
     ) -> Self {
         let (event_sender, events) = mpsc::unbounded_channel();
-        let (locator, socket) = (StreamToken(rand::random()), Arc::new(socket));
+        let (locator, socket) = (
+            StreamToken(*generate_secret()),
+            Arc::new(LinuxSocket(socket)),
+        );
         let stream = Self {
-            shared: shared.clone(),
+            inboxes: inboxes.clone(),
             locator,
             socket: socket.clone(),
             events,
@@ -61,23 +50,29 @@ impl Stream {
             result: None,
             has_opened: false,
         };
-        // The stream moves to its circuit's worker when it is attached.
-        shared.streams.lock().record_transfer(locator, 0);
-        shared.post_to_worker(0, move |worker| {
-            let end = ClientEnd::new(target, success_reply, event_sender);
-            worker.create_client_stream(locator, end, socket, &early_data);
-        });
+        inboxes.add_stream_listener(locator, event_sender);
+        let request = NewStream {
+            locator,
+            socket,
+            target,
+            early_data,
+            success_reply,
+        };
+        inboxes.post_command(
+            inboxes.shared.reserve_stream(locator),
+            Command::CreateStream(request),
+        );
         stream
     }
 
     /// Opens or resumes the stream on `circuit`. If it is attached elsewhere, it moves.
     pub fn attach_to(&mut self, circuit: &Circuit) {
         self.attach_count += 1;
-        let (attach_count, address) = (self.attach_count, circuit.get_address());
-        self.shared
-            .post_to_stream(self.locator, move |worker, key| {
-                worker.attach_client_stream(key, address, attach_count);
-            });
+        let command = StreamCommand::Attach {
+            circuit: circuit.get_address(),
+            attach_count: self.attach_count,
+        };
+        self.inboxes.post_to_stream(self.locator, command);
     }
 
     /// Returns the next event, skipping those that a later [`Self::attach_to`] has made obsolete.
@@ -103,40 +98,36 @@ impl Stream {
     /// If it never opened, the application has seen no reply, and its socket is returned for the
     /// caller to write a failure reply.
     pub async fn abort(mut self) -> Option<tokio::net::TcpStream> {
-        self.shared.post_to_stream(self.locator, |worker, key| {
-            worker.fail_stream(key, ResetReason::ConnectionReset);
-        });
+        self.inboxes.post_to_stream(
+            self.locator,
+            StreamCommand::Fail(ResetReason::ConnectionReset),
+        );
         while !matches!(self.receive_event().await, StreamEvent::Closed(_)) {}
         if self.has_opened {
             return None;
         }
-        SockRef::from(&self.socket).set_linger(None).ok()?;
+        self.socket
+            .set_option(SocketOption::ResetOnClose(false))
+            .ok()?;
         let socket = self.socket.clone();
         drop(self);
-        tokio::net::TcpStream::from_std(Arc::into_inner(socket)?).ok()
+        tokio::net::TcpStream::from_std(Arc::into_inner(socket)?.0).ok()
     }
 }
 
 impl Drop for Stream {
     fn drop(&mut self) {
-        self.shared.post_to_stream(self.locator, |worker, key| {
-            worker.close_stream(key, Err(ResetReason::ConnectionReset));
-        });
+        self.inboxes.remove_stream_listener(self.locator);
+        self.inboxes.post_to_stream(
+            self.locator,
+            StreamCommand::Close(ResetReason::ConnectionReset),
+        );
     }
-}
-
-/// Whether writes to a destination go through the scheduler and the pacer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Pacing {
-    /// The destination is reached over the uplink, as at an exit.
-    Paced,
-    /// The destination is local, as at an endpoint.
-    Unpaced,
 }
 
 /// A client's request for a new stream. Dropping it rejects the stream as overloaded.
 pub struct PendingStream {
-    pub(crate) shared: Arc<Shared>,
+    pub(crate) inboxes: Arc<Inboxes>,
     pub(crate) token: StreamToken,
     pub(crate) rejection: Option<ResetReason>,
     pub target: Target,
@@ -145,7 +136,7 @@ pub struct PendingStream {
 impl PendingStream {
     /// Connects the stream to `socket`. `permit` lives as long as the stream, attached or not.
     ///
-    /// `socket` must come from [`connect_destination`](crate::receive_buffer::connect_destination),
+    /// `socket` must come from [`connect_destination`](crate::tcp_socket::connect_destination),
     /// so that it is reset if the stream has closed meanwhile.
     pub fn accept(
         mut self,
@@ -153,11 +144,16 @@ impl PendingStream {
         pacing: Pacing,
         permit: Permit,
     ) -> io::Result<()> {
-        let socket = Arc::new(socket.into_std()?);
+        let socket = Arc::new(LinuxSocket(socket.into_std()?));
         self.rejection = None;
-        self.shared.post_to_stream(self.token, move |worker, key| {
-            worker.connect_far_stream(key, socket, pacing, permit);
-        });
+        self.inboxes.post_to_stream(
+            self.token,
+            StreamCommand::Connect {
+                socket,
+                pacing,
+                permit,
+            },
+        );
         Ok(())
     }
 
@@ -171,9 +167,8 @@ impl PendingStream {
 impl Drop for PendingStream {
     fn drop(&mut self) {
         if let Some(reason) = self.rejection {
-            self.shared.post_to_stream(self.token, move |worker, key| {
-                worker.close_stream(key, Err(reason));
-            });
+            self.inboxes
+                .post_to_stream(self.token, StreamCommand::Close(reason));
         }
     }
 }

@@ -12,7 +12,7 @@ use finchway_protocol::{
 use finchway_transport::{
     Circuit, CircuitAcceptor, CircuitEvent, DataPath, DataPathSettings, Link, Pacing, Permit,
     Stream,
-    receive_buffer::connect_destination,
+    tcp_socket::connect_destination,
     tls::{Acceptor, Connector, Service},
 };
 use parking_lot::Mutex;

@@ -121,7 +121,7 @@ impl<'a> PeerLink<'a> {
         }
         let socket = stream.get_ref().0.as_fd().try_clone_to_owned()?;
         Ok(Self {
-            round_trip: read_tcp_info(&socket.into())?.min_rtt + CREDIT_LOOP_DELAY,
+            round_trip: read_tcp_info(&socket)?.min_rtt + CREDIT_LOOP_DELAY,
             stream,
             commands,
             clock,

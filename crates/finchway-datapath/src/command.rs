@@ -1,0 +1,156 @@
+//! What the control plane, or another engine, asks of an engine.
+//!
+//! A command for a link, circuit or stream that has closed does nothing.
+
+use std::time::Duration;
+
+use finchway_protocol::{
+    frame::Demand,
+    handshake::{HandshakeReply, HopKeys},
+    identity::Identity,
+    message::{ControlMessage, OpenRequest, ResumePoint, StreamId, StreamToken, Target},
+    onion::{Onion, SealedReport},
+    reason::{RefusalReason, ResetReason, TeardownReason},
+};
+
+use crate::{
+    circuit::cell_queue::CellBatch,
+    history::ChannelName,
+    memory::Permit,
+    socket::{Pacing, Socket},
+    stream::state::StreamState,
+    table::{Address, ChannelKey, LinkKey},
+};
+
+pub enum Command {
+    Link(LinkKey, LinkCommand),
+    Circuit(ChannelKey, CircuitCommand),
+    /// Any engine accepts this, and passes it to the one that owns the stream.
+    Stream(StreamToken, StreamCommand),
+    /// Goes to the engine that [`Shared::reserve_stream`](crate::Shared::reserve_stream) names.
+    CreateStream(NewStream),
+    /// Tells the client of every accepted circuit that this node is about to shut down.
+    AnnounceShutdown,
+    CountRefusal(RefusalReason),
+    /// From another engine's [`Effect::Send`](crate::Effect::Send).
+    Batch(CommandBatch),
+}
+
+pub enum LinkCommand {
+    /// Sends padding, with the priority of a long download, for this long.
+    SendPadding(Duration),
+    Close,
+}
+
+pub enum CircuitCommand {
+    /// Gives a requested circuit its share of the node's capacity.
+    Admit(Permit),
+    /// Completes the handshake of an admitted circuit.
+    Accept(HandshakeReply, Onion),
+    Refuse(RefusalReason),
+    /// Adds a layer to a client's circuit.
+    AddHop(Identity, HopKeys),
+    /// Sends `reply` to the client of `inbound`, and from then on forwards cells between the two.
+    Join {
+        inbound: Address,
+        reply: HandshakeReply,
+    },
+    SendMessage(ControlMessage),
+    /// Lets the circuit close once it has been without a stream for a few seconds.
+    Release,
+    Close(TeardownReason),
+}
+
+pub enum StreamCommand {
+    /// Opens or resumes a client's stream. `attach_count` rises with each request.
+    Attach { circuit: Address, attach_count: u32 },
+    /// Answers [`CircuitUpdate::StreamRequested`](crate::CircuitUpdate::StreamRequested).
+    Connect {
+        socket: Socket,
+        pacing: Pacing,
+        permit: Permit,
+    },
+    /// Resets the stream once its socket has taken what was received.
+    Fail(ResetReason),
+    /// Resets the stream at once.
+    Close(ResetReason),
+}
+
+/// An application's connection, which becomes a detached stream to `target`.
+pub struct NewStream {
+    /// Names the stream in commands and effects. Never sent to a peer.
+    pub locator: StreamToken,
+    pub socket: Socket,
+    pub target: Target,
+    /// Stream bytes that have already been read from `socket`.
+    pub early_data: Vec<u8>,
+    /// Written to `socket` when the stream first opens, before any stream byte.
+    pub success_reply: Vec<u8>,
+}
+
+/// Commands between two engines, which the driver delivers in order.
+pub struct CommandBatch(pub(crate) Vec<WorkerCommand>);
+
+/// Work for the engine that owns a channel or stream, which may be the sender itself.
+pub(crate) enum WorkerCommand {
+    /// Cells for the channel's queue, from the circuit's other channel.
+    Forward {
+        key: ChannelKey,
+        batch: CellBatch,
+        demand: Demand,
+    },
+    /// The circuit's other channel has written bytes that this channel had received.
+    Drained {
+        key: ChannelKey,
+        byte_count: usize,
+        /// The expected time until that channel's next write, if it is bulk.
+        next_wait: Option<Duration>,
+    },
+    /// The second half of [`CircuitCommand::Join`]. `outbound` is `None` if that channel has closed.
+    Join {
+        key: ChannelKey,
+        outbound: Option<(Address, ChannelName)>,
+        reply: Box<HandshakeReply>,
+    },
+    /// The circuit's other channel has closed.
+    TearDown {
+        key: ChannelKey,
+        reason: TeardownReason,
+        report: Option<SealedReport>,
+    },
+    /// A later hop has announced its shutdown.
+    Draining {
+        key: ChannelKey,
+        report: SealedReport,
+    },
+    /// Answers an open that found no stream to resume.
+    Reset {
+        key: ChannelKey,
+        id: StreamId,
+        reason: ResetReason,
+    },
+    Stream(StreamToken, Box<StreamAction>),
+    /// A stream moves to the engine of the channel that it attaches to.
+    Transfer {
+        stream: Box<StreamState>,
+        channel: ChannelKey,
+        arrival: Arrival,
+    },
+}
+
+/// Work that follows a stream from engine to engine.
+pub(crate) enum StreamAction {
+    Command(StreamCommand),
+    /// The client asks to continue the stream on `circuit`.
+    Resume {
+        circuit: Address,
+        id: StreamId,
+        request: OpenRequest,
+    },
+}
+
+/// What a stream does once it has reached the engine of its new channel.
+pub(crate) enum Arrival {
+    SendOpen,
+    ConfirmOpen(StreamId, ResumePoint),
+}

@@ -1,0 +1,61 @@
+//! What an engine asks of its driver, and reports to the control plane.
+
+use finchway_protocol::{
+    frame::CreateRequest,
+    message::{ControlMessage, StreamToken, Target},
+    onion::Report,
+    reason::TeardownReason,
+};
+
+use crate::{
+    command::CommandBatch,
+    history::Event,
+    socket::Socket,
+    stream::client_end::StreamUpdate,
+    table::{ChannelKey, LinkKey},
+};
+
+/// The driver carries effects out in order.
+pub enum Effect {
+    /// Report the socket's readiness under this index from now on, starting with its present state.
+    RegisterSocket(usize, Socket),
+    /// Report the socket once it is writable, even if no write has failed.
+    RearmSocket(usize, Socket),
+    DeregisterSocket(Socket),
+    /// Pass `batch` to another engine as [`Command::Batch`](crate::Command::Batch).
+    Send {
+        worker: usize,
+        batch: CommandBatch,
+    },
+    LinkClosed(LinkKey, TeardownReason),
+    /// Answer with `Admit` or `Refuse` before the next write, so that a refusal waits in no queue.
+    CircuitRequested {
+        link: LinkKey,
+        key: ChannelKey,
+        request: CreateRequest,
+    },
+    Circuit(ChannelKey, CircuitUpdate),
+    Stream(StreamUpdate),
+    RecordHistory(Event),
+    FlushHistory,
+    /// Return the allocator's free pages to the kernel.
+    ReleaseMemory,
+}
+
+/// News of a circuit that ends at this node.
+pub enum CircuitUpdate {
+    Message(ControlMessage),
+    /// Answer with `Connect` or `Close`, even if the circuit has closed.
+    StreamRequested {
+        token: StreamToken,
+        target: Target,
+    },
+    /// The hop at `position` is about to shut down.
+    Draining {
+        position: u8,
+    },
+    /// The circuit now passes through this node. No update follows.
+    Joined,
+    /// Precedes the updates of the streams that the teardown detaches.
+    Closed(Report),
+}

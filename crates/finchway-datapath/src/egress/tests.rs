@@ -1,0 +1,116 @@
+//! The write gate on a socket in memory.
+
+use super::*;
+use crate::testing::memory_socket::Wire;
+
+/// Returns a gate whose socket has index 0.
+fn create_gate(kind: SchedulerKind) -> WriteGate {
+    let (now, (_, [socket, _])) = (Instant::now(), Wire::create_pair(0, 1 << 20));
+    let mut gate = WriteGate::new(Arc::new(Uplink::new(kind, None, now)), now);
+    gate.add_socket(0, socket, now).unwrap();
+    gate
+}
+
+#[test]
+fn interactive_writes_share_one_reading_and_leave_no_timer() {
+    let mut gate = create_gate(SchedulerKind::Paced);
+    for _ in 0..10 {
+        assert!(
+            gate.check_socket(0, Urgency::Interactive, Instant::now())
+                .unwrap()
+                >= 512
+        );
+
+        gate.record_write(0, 512, Urgency::Interactive, Instant::now());
+    }
+    assert_eq!(gate.get_kernel_unsent_bytes(Instant::now()), 0);
+    assert_eq!(
+        (
+            gate.uplink.get_tcp_info_read_count(),
+            gate.get_next_timeout()
+        ),
+        (1, None)
+    );
+}
+
+#[test]
+fn kist_grants_its_limit_once_per_round() {
+    let mut gate = create_gate(SchedulerKind::Kist);
+    let now = Instant::now() + Duration::from_secs(1);
+    let expected_bytes = get_socket(&mut gate.sockets, 0).sample.compute_kist_limit();
+    assert_eq!(gate.check_socket(0, Urgency::Bulk, now), Ok(expected_bytes));
+    gate.record_write(0, expected_bytes, Urgency::Bulk, now);
+    let retry_at = gate
+        .check_socket(0, Urgency::Bulk, now)
+        .unwrap_err()
+        .retry_at;
+    assert_eq!(retry_at, now + Duration::from_millis(2));
+    assert_eq!(
+        gate.check_socket(0, Urgency::Bulk, retry_at),
+        Ok(expected_bytes)
+    );
+}
+
+#[test]
+fn bandwidth_rate_bounds_the_rate_and_the_capacity_of_every_kind() {
+    for kind in [
+        SchedulerKind::Paced,
+        SchedulerKind::Kist,
+        SchedulerKind::Fifo,
+    ] {
+        let uplink = Uplink::new(kind, None, Instant::now());
+        assert_eq!(uplink.get_capacity(), None);
+        uplink.set_bandwidth_rate(Some(100_000), Instant::now());
+        assert_eq!(
+            (uplink.get_rate(), uplink.get_capacity()),
+            (100_000, Some(100_000))
+        );
+    }
+}
+
+#[test]
+fn single_segment_is_probed_only_with_an_ack_request() {
+    let (gate, now) = (
+        &mut create_gate(SchedulerKind::Paced),
+        Instant::now() + probing::PROBE_INTERVAL,
+    );
+    gate.record_write(0, 500, Urgency::Floor, now);
+    assert_eq!(gate.probing.probes.len(), 0);
+    assert!(gate.request_ack(0, 500, Urgency::Floor, now));
+    gate.record_write(0, 500, Urgency::Floor, now);
+    assert_eq!(gate.probing.probes.len(), 1);
+    assert!(!gate.request_ack(0, 500, Urgency::Floor, now));
+}
+
+#[test]
+fn local_destination_is_charged_only_while_it_shares_the_queue() {
+    let gate = &mut create_gate(SchedulerKind::Paced);
+    for (is_queued, rtt_ms, is_charged) in [
+        (false, 5, false),
+        (true, 0, false),
+        (true, 5, true),
+        (false, 0, true),
+    ] {
+        let sample = &mut get_socket(&mut gate.sockets, 0).sample;
+        (sample.min_rtt, sample.smoothed_rtt) = (Duration::ZERO, Duration::from_millis(rtt_ms));
+        gate.queue.is_queued = is_queued;
+        let initial_bytes = gate.uplink.pacer.get_charged_bytes();
+        for _ in 0..100 {
+            gate.record_destination_write(0, 100_000, Urgency::Bulk, gate.probing.estimated_at);
+        }
+        assert_eq!(
+            gate.uplink.pacer.get_charged_bytes() > initial_bytes,
+            is_charged
+        );
+    }
+}
+
+#[test]
+fn bandwidth_rate_covers_local_destinations() {
+    let gate = &mut create_gate(SchedulerKind::Paced);
+    get_socket(&mut gate.sockets, 0).sample.min_rtt = Duration::ZERO;
+    assert!(gate.bypasses_uplink(0));
+    gate.uplink
+        .set_bandwidth_rate(Some(100_000), Instant::now());
+    assert!(!gate.bypasses_uplink(0));
+}

@@ -1,0 +1,259 @@
+//! The state machine of one worker. Its submodules route events between the tables.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `commands` | Dispatch, and the way of a command to its stream |
+//! | `sockets` | Registration and retry timers |
+//! | `links` | Reading frames, queueing control frames, liveness |
+//! | `channels`, `grants` | Cells and credit of open circuits |
+//! | `circuit_setup`, `teardown` | The start and the end of a channel |
+//! | `multiplexing` | Streams into cells and back, where a circuit ends |
+//! | `streams`, `client_streams`, `far_streams` | A stream's life cycle; open and resume |
+//! | `stream_sockets`, `stream_reads` | A stream's socket |
+//! | `writes`, `padding` | What is written next |
+//! | `maintenance` | The timer and the memory limit |
+
+mod channels;
+mod circuit_setup;
+mod client_streams;
+mod commands;
+mod downlink;
+mod far_streams;
+mod grants;
+mod links;
+mod maintenance;
+mod multiplexing;
+mod padding;
+mod requests;
+mod sockets;
+mod stream_reads;
+mod stream_sockets;
+mod streams;
+mod teardown;
+mod writes;
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    mem,
+    sync::Arc,
+    time::Instant,
+};
+
+use finchway_protocol::message::StreamToken;
+use finchway_scheduler::{DownlinkQueueDetector, InvitedBytes, priority::Scheduler, shards::Shard};
+use foldhash::HashMap;
+use rand::{SeedableRng, rngs::StdRng};
+
+use self::{maintenance::MaintenanceTimer, teardown::Teardown, writes::WriteRound};
+use crate::{
+    circuit::channel::Channel,
+    command::{CommandBatch, StreamAction, WorkerCommand},
+    effect::{CircuitUpdate, Effect},
+    egress::{FlowOwner, WriteGate, teardown_pacer::TeardownPacer},
+    history::History,
+    ingress::{grant_queue::GrantQueue, request_queue::RequestQueue},
+    link::LinkState,
+    memory::{Charge, MemoryAccount},
+    settings::EngineSettings,
+    shared::Shared,
+    socket::{
+        Readiness,
+        table::{SocketOwner, SocketTable},
+    },
+    statistics::Statistics,
+    stream::state::StreamState,
+    table::{Address, ChannelKey, ChannelKind, LinkKey, LinkKind, StreamKey, StreamKind, Table},
+};
+
+/// The most that one socket is read, or written, before the others get their turn.
+const IO_BUFFER_SIZE: usize = 128 * 1024;
+
+/// Owns some of a node's links, with their channels and streams.
+///
+/// In each iteration of its loop, the driver calls:
+///
+/// 1. [`handle_command`](Self::handle_command) and [`handle_event`](Self::handle_event), for all that are pending.
+/// 2. [`read_links`](Self::read_links).
+/// 3. [`handle_timeout`](Self::handle_timeout), whether or not a timeout is due.
+/// 4. [`write_next_socket`](Self::write_next_socket), until it returns false.
+/// 5. [`poll_timeout`](Self::poll_timeout), and waits until then at most.
+///
+/// After steps 2, 3 and 4 it drains [`poll_event`](Self::poll_event). `now` never decreases.
+pub struct Engine {
+    index: usize,
+    shared: Arc<Shared>,
+    now: Instant,
+    rng: StdRng,
+
+    sockets: SocketTable,
+    links: Table<LinkKind, LinkState>,
+    channels: Table<ChannelKind, Channel>,
+    streams: Table<StreamKind, Box<StreamState>>,
+
+    gate: WriteGate,
+    scheduler: Scheduler<FlowOwner>,
+    shard: Shard,
+    /// The part of the pacer's rate that is due to this worker's flows, in bytes per second.
+    shard_rate: u64,
+    write_round: WriteRound,
+
+    is_relay: bool,
+    queue_detector: DownlinkQueueDetector,
+    /// The part of `statistics.received_bytes` that the downlink budget knows of.
+    reported_bytes: u64,
+    granted_bytes: InvitedBytes,
+    request_queue: RequestQueue,
+    grant_queue: GrantQueue,
+
+    effects: VecDeque<Effect>,
+    /// Commands for each worker. This worker runs its own at the end of the current event.
+    outboxes: Vec<VecDeque<WorkerCommand>>,
+    /// Work for streams that are on their way to this worker.
+    waiting_actions: HashMap<StreamToken, Vec<StreamAction>>,
+    /// Links that may have unread bytes.
+    readable_links: Vec<LinkKey>,
+    /// Links whose control frames wait for a write to share: until when, and since when.
+    deferred_links: BTreeSet<(Instant, LinkKey, Instant)>,
+    teardowns: TeardownPacer<Teardown>,
+    /// Streams that received messages from the link being read.
+    updated_streams: Vec<StreamKey>,
+    read_buffer: Box<[u8]>,
+    frame_buffer: Vec<u8>,
+    write_buffer: Box<[u8]>,
+
+    timer: MaintenanceTimer,
+    memory: MemoryAccount,
+    statistics: Statistics,
+    history: History,
+}
+
+impl Engine {
+    /// Returns what the engines of one node share, and the engines in order of their worker index.
+    pub fn create_all(settings: &EngineSettings, now: Instant) -> (Arc<Shared>, Vec<Self>) {
+        let shared = Arc::new(Shared::new(settings, now));
+        let mut rng = StdRng::from_seed(settings.seed);
+        let shards = Shard::create_all(settings.worker_count);
+        let engines = shards.into_iter().enumerate().map(|(index, shard)| Self {
+            index,
+            shared: shared.clone(),
+            now,
+            rng: StdRng::from_rng(&mut rng),
+            sockets: SocketTable::default(),
+            links: Table::new(),
+            channels: Table::new(),
+            streams: Table::new(),
+            gate: WriteGate::new(shared.uplink.clone(), now),
+            scheduler: Scheduler::new(settings.scheduler, now),
+            shard,
+            shard_rate: shared.uplink.get_rate(),
+            write_round: WriteRound::default(),
+            is_relay: settings.is_relay,
+            queue_detector: DownlinkQueueDetector::default(),
+            reported_bytes: 0,
+            granted_bytes: InvitedBytes::default(),
+            request_queue: RequestQueue::new(now),
+            grant_queue: GrantQueue::default(),
+            effects: VecDeque::new(),
+            outboxes: (0..settings.worker_count)
+                .map(|_| VecDeque::new())
+                .collect(),
+            waiting_actions: HashMap::default(),
+            readable_links: Vec::new(),
+            deferred_links: BTreeSet::new(),
+            teardowns: TeardownPacer::new(now),
+            updated_streams: Vec::new(),
+            read_buffer: vec![0; IO_BUFFER_SIZE].into(),
+            frame_buffer: Vec::new(),
+            write_buffer: vec![0; writes::WRITE_BUFFER_SIZE].into(),
+            timer: MaintenanceTimer::new(now),
+            memory: MemoryAccount::default(),
+            statistics: Statistics::default(),
+            history: History::new(settings.records_history),
+        });
+        let mut engines: Vec<_> = engines.collect();
+        engines.iter_mut().for_each(Self::synchronize_memory);
+        (shared, engines)
+    }
+
+    /// Takes an event of the socket that [`Effect::RegisterSocket`] gave `index`.
+    pub fn handle_event(&mut self, index: usize, readiness: Readiness, now: Instant) {
+        self.now = now;
+        match self.sockets.get_owner(index) {
+            Some(SocketOwner::Link(key)) => self.handle_link_event(key, index, readiness),
+            Some(SocketOwner::Stream(key)) => self.handle_stream_event(key, index, readiness),
+            None => {}
+        }
+        self.finish_event();
+    }
+
+    /// Runs the timers that are due, and starts a round of writes.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        self.now = now;
+        self.synchronize_memory();
+        self.run_deferred_teardowns();
+        self.serve_request_queue();
+        self.serve_grant_queue();
+        self.finish_event();
+        self.run_maintenance();
+        self.start_write_round();
+    }
+
+    pub fn poll_event(&mut self) -> Option<Effect> {
+        if let Some(event) = self.history.pop_event() {
+            return Some(Effect::RecordHistory(event));
+        }
+        // A stream's updates from this worker precede its transfer, and so those from the next.
+        self.effects.pop_front().or_else(|| {
+            let worker = self.outboxes.iter().position(|outbox| !outbox.is_empty())?;
+            let batch = CommandBatch(mem::take(&mut self.outboxes[worker]).into());
+            Some(Effect::Send { worker, batch })
+        })
+    }
+
+    /// Returns the latest time for the next iteration.
+    pub fn poll_timeout(&mut self) -> Instant {
+        if !self.readable_links.is_empty() || self.teardowns.has_backlog() {
+            return self.now;
+        }
+        let tick_at = self.schedule_tick();
+        self.get_write_timeout()
+            .map_or(tick_at, |write_at| write_at.min(tick_at))
+    }
+
+    /// Runs the commands that this worker has sent to itself, and removes closed entries. The caller
+    /// must not index a table afterwards with a key from before.
+    fn finish_event(&mut self) {
+        while let Some(command) = self.outboxes[self.index].pop_front() {
+            self.run_worker_command(command);
+        }
+        while let Some(key) = self.streams.pop_closed_key() {
+            self.remove_stream(key);
+        }
+        while let Some(key) = self.channels.pop_closed_key() {
+            let mut channel = self.channels.remove(key);
+            self.scheduler.remove_flow(channel.flow);
+            self.memory
+                .replace_charge(&mut channel.charge, Charge::default());
+        }
+        while let Some(key) = self.links.pop_closed_key() {
+            let link = self.links.remove(key);
+            self.scheduler.remove_flow(link.control_flow);
+            self.deregister_socket(link.socket_index);
+        }
+    }
+
+    fn send_command(&mut self, worker: usize, command: WorkerCommand) {
+        self.outboxes[worker].push_back(command);
+    }
+
+    fn report_circuit(&mut self, key: ChannelKey, update: CircuitUpdate) {
+        self.effects.push_back(Effect::Circuit(key, update));
+    }
+
+    fn to_address(&self, key: ChannelKey) -> Address {
+        Address {
+            worker: self.index,
+            key,
+        }
+    }
+}

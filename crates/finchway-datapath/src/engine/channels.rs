@@ -1,0 +1,261 @@
+//! Moves cells from a link into a channel's queue, and from there into a write.
+
+use std::{iter, time::Duration};
+
+use finchway_protocol::{
+    ProtocolError,
+    cell::{Cell, CellSize},
+    frame::{Demand, Frame},
+    reason::TeardownReason,
+};
+use finchway_scheduler::priority::{Backlog, Source};
+use smallvec::SmallVec;
+
+use super::Engine;
+use crate::{
+    circuit::{
+        cell_queue::{CellBatch, MAX_BATCH_CELL_COUNT},
+        channel::{Origin, Role},
+    },
+    command::WorkerCommand,
+    history::{Direction, Event},
+    table::{Address, ChannelKey},
+};
+
+/// Longer waits for a write are recorded in the history.
+const RECORDED_WAIT: Duration = Duration::from_millis(500);
+
+/// The end of a circuit encodes this, and then fills the cell inside the write buffer.
+static EMPTY_CELL: [u8; CellSize::Large.to_bytes()] = [0; _];
+
+impl Engine {
+    /// A cell takes the rest of its batch from `following_frames`.
+    pub(super) fn handle_channel_frame<'a>(
+        &mut self,
+        key: ChannelKey,
+        frame: Frame<'a>,
+        following_frames: &mut &'a [u8],
+    ) -> Result<(), ProtocolError> {
+        self.channels.prefetch_entry(key);
+        match frame {
+            Frame::Cell { cell, demand, .. } => {
+                let following_cells = iter::from_fn(|| frame.decode_similar_cell(following_frames));
+                let cells: SmallVec<[_; MAX_BATCH_CELL_COUNT]> = iter::once(cell)
+                    .chain(following_cells)
+                    .take(MAX_BATCH_CELL_COUNT)
+                    .collect();
+                self.handle_cells(key, &cells, demand)?;
+            }
+            Frame::Credit { byte_count, .. } => self.handle_credit(key, byte_count),
+            Frame::ReturnCredit { byte_count, .. } => {
+                self.channels[key].window.record_returned(byte_count)?;
+                self.record_drained(key, 0, None);
+            }
+            Frame::Created { reply, .. } => self.handle_created(key, reply)?,
+            Frame::Refused { reason, .. } => self.handle_refused(key, reason)?,
+            Frame::Destroy { report, .. } => {
+                self.request_teardown((key, TeardownReason::Neighbor, Origin::Neighbor(report)));
+            }
+            Frame::Draining { report, .. } => self.handle_draining(key, report)?,
+            Frame::Heartbeat { .. } | Frame::AckRequest | Frame::Create { .. } => {
+                unreachable!("the link handles these frames")
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn enqueue_cells(&mut self, key: ChannelKey, batch: CellBatch, demand: Demand) {
+        self.channels.prefetch_entry(key);
+        let Some(channel) = self.channels.get_mut(key) else {
+            return;
+        };
+        self.scheduler.record_arrival(
+            channel.flow,
+            batch.get_byte_count(),
+            Source::Declared(demand),
+            self.now,
+        );
+        channel.queue.push_batch(batch);
+        channel.update_charge(&mut self.memory, self.now);
+        self.schedule_channel(key);
+    }
+
+    /// Tells the scheduler if the channel can be written.
+    pub(super) fn schedule_channel(&mut self, key: ChannelKey) {
+        let channel = &self.channels[key];
+        if channel.get_backlog() == Backlog::Ready {
+            self.scheduler.mark_ready(channel.flow, self.now);
+        }
+    }
+
+    /// Encodes cells into `output` until they reach `limit` bytes, and returns their length.
+    ///
+    /// `quantum` is the circuit's share of one scheduler round, which may exceed `limit`.
+    pub(super) fn serve_channel(
+        &mut self,
+        key: ChannelKey,
+        output: &mut [u8],
+        limit: usize,
+        quantum: usize,
+    ) -> usize {
+        self.channels.prefetch_entry(key);
+        let (now, flow) = (self.now, self.channels[key].flow);
+        let demand = self.scheduler.get_demand(flow, now);
+        let is_bulk = self.scheduler.is_bulk(flow, now);
+        let wait = self.scheduler.get_wait(flow, now);
+        let (mut length, mut forwarded_bytes) = (0, 0);
+        while length < limit && self.channels[key].get_backlog() == Backlog::Ready {
+            let circuit_id = self.channels[key].get_circuit_id();
+            let mut encode_cell = |cell: &[u8]| {
+                let frame = Frame::Cell {
+                    circuit_id,
+                    demand,
+                    cell,
+                };
+                let end = length + frame.encode(&mut output[length..]);
+                end - cell.len()..end
+            };
+            let queue = &mut self.channels[key].queue;
+            let (range, delay) = if let Some((cell, batch)) = queue.peek_cell() {
+                forwarded_bytes += usize::from(batch.is_forwarded) * cell.len();
+                let encoded = (encode_cell(cell), now - batch.arrived_at);
+                queue.remove_cell();
+                encoded
+            } else {
+                let size = self.select_cell_size(&self.channels[key], quantum);
+                let range = encode_cell(&EMPTY_CELL[..size.to_bytes()]);
+                match self.fill_stream_cell(key, &mut output[range.clone()], size, quantum) {
+                    Some(()) => (range, wait),
+                    None => continue,
+                }
+            };
+            // A queued cell has left the cache, and a copy fetches it faster than the cipher does.
+            let (channel, end) = (&mut self.channels[key], range.end);
+            let cell = &mut output[range];
+            if let Err(error) = channel.onion.seal_cell(cell) {
+                self.reject_circuit_input(key, error);
+                return length;
+            }
+            length = end;
+            channel.credit.record_sent(cell.len(), now);
+            self.statistics
+                .record_relayed_cell(cell.len(), is_bulk, delay);
+            self.history
+                .record_cell(channel.name, Direction::Sent, &mut channel.digests, cell);
+        }
+        let channel = &mut self.channels[key];
+        channel.update_charge(&mut self.memory, now);
+        self.scheduler
+            .record_service(flow, length, channel.get_backlog(), now);
+        // A channel can be served twice in one write.
+        if !wait.is_zero() || !is_bulk {
+            channel.last_wait = wait;
+        }
+        if wait >= RECORDED_WAIT {
+            self.history.record_event(|| Event::Waited {
+                channel: channel.name,
+                wait_us: wait.as_micros() as u64,
+            });
+        }
+        if let Role::Forwarding(Address { worker, key }) = channel.role
+            && forwarded_bytes > 0
+        {
+            let next_wait = self
+                .scheduler
+                .is_bulk(flow, now)
+                .then_some(channel.last_wait);
+            self.send_command(
+                worker,
+                WorkerCommand::Drained {
+                    key,
+                    byte_count: forwarded_bytes,
+                    next_wait,
+                },
+            );
+        }
+        length
+    }
+
+    /// Returns the credit and memory of an idle channel, and closes one that nobody uses.
+    pub(super) fn maintain_channel(&mut self, key: ChannelKey) {
+        let Some(channel) = self.channels.get_mut(key) else {
+            return;
+        };
+        if channel.get_backlog() != Backlog::Empty {
+            return channel.update_charge(&mut self.memory, self.now);
+        }
+        channel.queue.release_capacity();
+        channel.update_charge(&mut self.memory, self.now);
+        if channel
+            .get_multiplexer()
+            .is_some_and(|end| end.is_abandoned(self.now))
+        {
+            return self.tear_down_circuit(key, TeardownReason::Finished);
+        }
+        if let Some(byte_count) = channel.credit.take_idle_credit(self.now) {
+            let (link, circuit_id) = (channel.link, channel.get_circuit_id());
+            self.send_control_frame(
+                link,
+                &Frame::ReturnCredit {
+                    circuit_id,
+                    byte_count,
+                },
+            );
+        }
+        self.restore_idle_window(key);
+    }
+
+    fn handle_cells(
+        &mut self,
+        key: ChannelKey,
+        cells: &[&[u8]],
+        demand: Demand,
+    ) -> Result<(), ProtocolError> {
+        let channel = &mut self.channels[key];
+        let byte_count = cells.iter().map(|cell| cell.len()).sum();
+        channel.window.record_received(byte_count)?;
+        for cell in cells {
+            self.history.record_cell(
+                channel.name,
+                Direction::Received,
+                &mut channel.digests,
+                cell,
+            );
+        }
+        let Role::Forwarding(Address { worker, key }) = channel.role else {
+            // Stream windows are backed by memory, so the end of a circuit always drains it.
+            let next_wait = (demand != Demand::Low).then_some(Duration::ZERO);
+            self.record_drained(key, byte_count, next_wait);
+            for cell in cells {
+                let Some(channel) = self.channels.get_mut(key) else {
+                    break;
+                };
+                let mut cell = Cell::copy_from(cell)?;
+                let payload = channel.onion.open_cell(&mut cell)?;
+                self.handle_payload(key, payload, demand)?;
+            }
+            return Ok(());
+        };
+        let mut batch = CellBatch::new(cells, true, self.now)?;
+        if channel.is_inbound {
+            for cell in batch.iter_mut() {
+                channel.onion.open_cell(cell)?;
+            }
+        }
+        self.send_command(worker, WorkerCommand::Forward { key, batch, demand });
+        Ok(())
+    }
+
+    fn handle_credit(&mut self, key: ChannelKey, byte_count: u32) {
+        let channel = &mut self.channels[key];
+        let blocked_duration = match channel.get_backlog() {
+            Backlog::Blocked => channel.credit.get_idle_duration(self.now),
+            _ => Duration::ZERO,
+        };
+        if let Some(multiplexer) = channel.get_multiplexer() {
+            multiplexer.last_credit_wait = blocked_duration;
+        }
+        channel.credit.add_grant(byte_count);
+        self.schedule_channel(key);
+    }
+}

@@ -1,0 +1,296 @@
+//! Circuit setup: requests, answers, and the join of a relay's two channels.
+
+use std::{mem, time::Instant};
+
+use finchway_protocol::{
+    ProtocolError,
+    cell::{Cell, CellSize},
+    credit::{CIRCUIT_WINDOW, ReceiveWindow, SendCredit},
+    frame::{CircuitId, CreateRequest, Demand, Frame},
+    handshake::{HandshakeReply, HopKeys},
+    identity::Identity,
+    message::{ControlMessage, Message, PayloadWriter},
+    onion::{MAX_HOP_COUNT, Onion},
+    reason::{ExtendFailure, RefusalReason, TeardownReason},
+};
+
+use super::Engine;
+use crate::{
+    circuit::{
+        cell_queue::CellBatch,
+        channel::{Channel, Role},
+        multiplexer::Multiplexer,
+    },
+    command::WorkerCommand,
+    effect::{CircuitUpdate, Effect},
+    egress::FlowOwner,
+    history::{ChannelName, Direction, Event},
+    memory::Permit,
+    table::{Address, ChannelKey, LinkKey},
+};
+
+impl Engine {
+    /// Sends `request` on a link, unless that is closed. The answer is a [`CircuitUpdate::Message`]:
+    /// `Extended` or `ExtendFailed`.
+    pub fn request_circuit(
+        &mut self,
+        link: LinkKey,
+        request: CreateRequest,
+        now: Instant,
+    ) -> Option<ChannelKey> {
+        self.now = now;
+        let key = self.send_create(link, request);
+        if key.is_none() {
+            self.close_link(link, TeardownReason::LinkClosed);
+        }
+        self.finish_event();
+        key
+    }
+
+    fn send_create(&mut self, link_key: LinkKey, request: CreateRequest) -> Option<ChannelKey> {
+        let circuit_id = self
+            .links
+            .get_mut(link_key)?
+            .allocate_circuit_id(self.now)?;
+        let key = self.insert_channel(link_key, circuit_id, Role::Requested);
+        self.links[link_key].record_admitted_channel();
+        let channel = self.channels[key].name;
+        self.history.record_event(|| Event::Requested { channel });
+        self.send_control_frame(
+            link_key,
+            &Frame::Create {
+                circuit_id,
+                request,
+            },
+        );
+        Some(key)
+    }
+
+    pub(super) fn admit_circuit(&mut self, key: ChannelKey, permit: Permit) {
+        if let Some(channel) = self.channels.get_mut(key) {
+            channel.permit = Some(permit);
+            self.links[channel.link].record_admitted_channel();
+        }
+    }
+
+    pub(super) fn accept_circuit(&mut self, key: ChannelKey, reply: HandshakeReply, onion: Onion) {
+        let Some(channel) = self.channels.get_mut(key) else {
+            return;
+        };
+        channel.onion = onion;
+        if let Some(multiplexer) = channel.get_multiplexer() {
+            multiplexer.handshake_at = self.now;
+        }
+        self.statistics.circuit_count += 1;
+        self.history.record_event(|| Event::Created {
+            channel: channel.name,
+            direction: Direction::Sent,
+        });
+        let (link, circuit_id) = (channel.link, channel.get_circuit_id());
+        self.send_control_frame(link, &Frame::Created { circuit_id, reply });
+    }
+
+    pub(super) fn refuse_circuit(&mut self, key: ChannelKey, reason: RefusalReason) {
+        if let Some(channel) = self.channels.get(key) {
+            self.send_refusal(channel.link, channel.get_circuit_id(), reason);
+            self.tear_down_refused_channel(key);
+        }
+    }
+
+    pub(super) fn count_refusal(&mut self, reason: RefusalReason) {
+        self.statistics.refusal_counts[reason as usize] += 1;
+    }
+
+    /// Adds a layer to a client's circuit.
+    pub(super) fn add_hop(&mut self, key: ChannelKey, identity: Identity, keys: &HopKeys) {
+        let Some(channel) = self.channels.get_mut(key) else {
+            return;
+        };
+        self.statistics.circuit_count += u64::from(channel.onion.is_empty());
+        channel.onion.add_hop(keys);
+        if let Some(multiplexer) = channel.get_multiplexer() {
+            multiplexer.far_end = Some(identity);
+            multiplexer.handshake_at = self.now;
+        }
+    }
+
+    /// The join continues on the worker of `inbound`. A later teardown takes
+    /// the same command queue, so it cannot overtake the join.
+    pub(super) fn join_outbound_channel(
+        &mut self,
+        key: ChannelKey,
+        inbound: Address,
+        reply: HandshakeReply,
+    ) {
+        let outbound = self
+            .start_forwarding(key, inbound)
+            .map(|name| (self.to_address(key), name));
+        let command = WorkerCommand::Join {
+            key: inbound.key,
+            outbound,
+            reply: Box::new(reply),
+        };
+        self.send_command(inbound.worker, command);
+    }
+
+    pub(super) fn join_inbound_channel(
+        &mut self,
+        key: ChannelKey,
+        outbound: Option<(Address, ChannelName)>,
+        reply: HandshakeReply,
+    ) {
+        let Some((outbound, next)) = outbound else {
+            return self.tear_down_circuit(key, TeardownReason::LinkClosed);
+        };
+        let Some(channel) = self.start_forwarding(key, outbound) else {
+            return self.tear_down_other_channel(outbound, TeardownReason::Neighbor, None);
+        };
+        self.history
+            .record_event(|| Event::Joined { channel, next });
+        self.send_control_message(key, ControlMessage::Extended(reply));
+    }
+
+    pub(super) fn send_control_message(&mut self, key: ChannelKey, message: ControlMessage) {
+        let Some(channel) = self.channels.get_mut(key) else {
+            return;
+        };
+        if let Some(multiplexer) = channel.get_multiplexer() {
+            multiplexer.last_used_at = self.now;
+        }
+        let mut cell = Cell::zeroed(CellSize::Small);
+        let mut writer =
+            PayloadWriter::new(&mut cell[..channel.onion.get_payload_size(CellSize::Small)]);
+        let is_appended = writer.append_message(&Message::Control(message));
+        assert!(is_appended, "every control message fits a small cell");
+        let batch = CellBatch::new(&[&cell], false, self.now).expect("a cell has a valid length");
+        self.enqueue_cells(key, batch, Demand::Low);
+    }
+
+    pub(super) fn handle_create(
+        &mut self,
+        link_key: LinkKey,
+        circuit_id: CircuitId,
+        request: CreateRequest,
+    ) -> Result<(), ProtocolError> {
+        self.links[link_key].accept_circuit_id(circuit_id)?;
+        if usize::from(request.position) >= MAX_HOP_COUNT {
+            self.send_refusal(link_key, circuit_id, RefusalReason::Role);
+            return Ok(());
+        }
+        let role = Role::End(Box::new(Multiplexer::new(self.now)));
+        let key = self.insert_channel(link_key, circuit_id, role);
+        self.effects.push_back(Effect::CircuitRequested {
+            link: link_key,
+            key,
+            request,
+        });
+        Ok(())
+    }
+
+    pub(super) fn handle_created(
+        &mut self,
+        key: ChannelKey,
+        reply: HandshakeReply,
+    ) -> Result<(), ProtocolError> {
+        self.check_requested(key)?;
+        let channel = &mut self.channels[key];
+        channel.role = Role::End(Box::new(Multiplexer::new(self.now)));
+        self.history.record_event(|| Event::Created {
+            channel: channel.name,
+            direction: Direction::Received,
+        });
+        self.report_circuit(key, CircuitUpdate::Message(ControlMessage::Extended(reply)));
+        Ok(())
+    }
+
+    pub(super) fn handle_refused(
+        &mut self,
+        key: ChannelKey,
+        reason: RefusalReason,
+    ) -> Result<(), ProtocolError> {
+        self.check_requested(key)?;
+        let channel = &self.channels[key];
+        self.record_refusal(
+            channel.link,
+            channel.get_circuit_id(),
+            Direction::Received,
+            reason,
+        );
+        let answer = ControlMessage::ExtendFailed(ExtendFailure::Refused(reason));
+        self.report_circuit(key, CircuitUpdate::Message(answer));
+        self.tear_down_refused_channel(key);
+        Ok(())
+    }
+
+    fn check_requested(&self, key: ChannelKey) -> Result<(), ProtocolError> {
+        match self.channels[key].role {
+            Role::Requested => Ok(()),
+            _ => Err(ProtocolError::Unexpected("an answer without a request")),
+        }
+    }
+
+    fn insert_channel(
+        &mut self,
+        link_key: LinkKey,
+        circuit_id: CircuitId,
+        role: Role,
+    ) -> ChannelKey {
+        let key = self.channels.peek_next_key();
+        let link = &mut self.links[link_key];
+        link.insert_channel(circuit_id, key, self.now);
+        let name = link.derive_channel_name(circuit_id);
+        self.channels.insert(Channel {
+            link: link_key,
+            socket_index: link.socket_index,
+            name,
+            flow: self
+                .scheduler
+                .add_circuit_flow(link.socket_index, FlowOwner::Channel(key)),
+            is_inbound: !matches!(role, Role::Requested),
+            role,
+            onion: Onion::default(),
+            queue: Default::default(),
+            credit: SendCredit::new(CIRCUIT_WINDOW, self.now),
+            window: ReceiveWindow::new(CIRCUIT_WINDOW, self.now),
+            charge: Default::default(),
+            is_draining: false,
+            last_wait: Default::default(),
+            digests: Default::default(),
+            permit: None,
+        })
+    }
+
+    fn start_forwarding(&mut self, key: ChannelKey, other_channel: Address) -> Option<ChannelName> {
+        let channel = self.channels.get_mut(key)?;
+        let name = channel.name;
+        if let Role::End(multiplexer) =
+            mem::replace(&mut channel.role, Role::Forwarding(other_channel))
+        {
+            self.detach_all_streams(&multiplexer, None);
+        }
+        self.report_circuit(key, CircuitUpdate::Joined);
+        Some(name)
+    }
+
+    fn send_refusal(&mut self, link_key: LinkKey, circuit_id: CircuitId, reason: RefusalReason) {
+        self.count_refusal(reason);
+        self.record_refusal(link_key, circuit_id, Direction::Sent, reason);
+        self.send_control_frame(link_key, &Frame::Refused { circuit_id, reason });
+    }
+
+    fn record_refusal(
+        &mut self,
+        link_key: LinkKey,
+        circuit_id: CircuitId,
+        direction: Direction,
+        reason: RefusalReason,
+    ) {
+        let link = &self.links[link_key];
+        self.history.record_event(|| Event::Refused {
+            channel: link.derive_channel_name(circuit_id),
+            direction,
+            reason,
+            link_min_rtt_us: self.gate.get_min_rtt(link.socket_index).as_micros() as u64,
+        });
+    }
+}

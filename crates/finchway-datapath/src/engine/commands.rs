@@ -1,0 +1,138 @@
+//! Dispatches commands, and routes those for a stream to the worker that owns it.
+
+use std::time::Instant;
+
+use finchway_protocol::{message::StreamToken, reason::TeardownReason};
+
+use super::Engine;
+use crate::{
+    circuit::channel::Origin,
+    command::{
+        CircuitCommand, Command, CommandBatch, LinkCommand, StreamAction, StreamCommand,
+        WorkerCommand,
+    },
+    stream::registry::Location,
+    table::{ChannelKey, StreamKey},
+};
+
+impl Engine {
+    pub fn handle_command(&mut self, command: Command, now: Instant) {
+        self.now = now;
+        match command {
+            Command::Link(key, LinkCommand::SendPadding(duration)) => {
+                self.send_padding(key, duration)
+            }
+            Command::Link(key, LinkCommand::Close) => {
+                self.close_link(key, TeardownReason::LinkClosed)
+            }
+            Command::Circuit(key, command) => self.run_circuit_command(key, command),
+            Command::Stream(token, command) => {
+                self.route_stream_action(token, StreamAction::Command(command))
+            }
+            Command::CreateStream(request) => self.create_client_stream(request),
+            Command::AnnounceShutdown => self.announce_shutdown(),
+            Command::CountRefusal(reason) => self.count_refusal(reason),
+            Command::Batch(CommandBatch(commands)) => self.outboxes[self.index].extend(commands),
+        }
+        self.finish_event();
+    }
+
+    pub(super) fn run_worker_command(&mut self, command: WorkerCommand) {
+        match command {
+            WorkerCommand::Forward { key, batch, demand } => self.enqueue_cells(key, batch, demand),
+            WorkerCommand::Drained {
+                key,
+                byte_count,
+                next_wait,
+            } => self.record_drained(key, byte_count, next_wait),
+            WorkerCommand::Join {
+                key,
+                outbound,
+                reply,
+            } => self.join_inbound_channel(key, outbound, *reply),
+            WorkerCommand::TearDown {
+                key,
+                reason,
+                report,
+            } => self.request_teardown((key, reason, Origin::OtherChannel(report))),
+            WorkerCommand::Draining { key, report } => self.send_draining(key, Some(report)),
+            WorkerCommand::Reset { key, id, reason } => self.send_reset(key, id, reason),
+            WorkerCommand::Stream(token, action) => self.route_stream_action(token, *action),
+            WorkerCommand::Transfer {
+                stream,
+                channel,
+                arrival,
+            } => {
+                if let Some(key) = self.insert_stream(stream) {
+                    self.complete_transfer(key, channel, arrival);
+                }
+            }
+        }
+    }
+
+    pub(super) fn release_waiting_actions(&mut self, token: StreamToken) {
+        for action in self.waiting_actions.remove(&token).unwrap_or_default() {
+            self.send_command(self.index, WorkerCommand::Stream(token, Box::new(action)));
+        }
+    }
+
+    fn run_circuit_command(&mut self, key: ChannelKey, command: CircuitCommand) {
+        match command {
+            CircuitCommand::Admit(permit) => self.admit_circuit(key, permit),
+            CircuitCommand::Accept(reply, onion) => self.accept_circuit(key, reply, onion),
+            CircuitCommand::Refuse(reason) => self.refuse_circuit(key, reason),
+            CircuitCommand::AddHop(identity, keys) => self.add_hop(key, identity, &keys),
+            CircuitCommand::Join { inbound, reply } => {
+                self.join_outbound_channel(key, inbound, reply)
+            }
+            CircuitCommand::SendMessage(message) => self.send_control_message(key, message),
+            CircuitCommand::Release => match self.get_multiplexer(key) {
+                Some(multiplexer) => multiplexer.is_released = true,
+                None => self.tear_down_circuit(key, TeardownReason::Finished),
+            },
+            CircuitCommand::Close(reason) => self.tear_down_circuit(key, reason),
+        }
+    }
+
+    fn route_stream_action(&mut self, token: StreamToken, action: StreamAction) {
+        let location = self.shared.streams.lock().locate_stream(token);
+        let key = match location {
+            Ok(Location { worker, .. }) if worker != self.index => {
+                return self.send_command(worker, WorkerCommand::Stream(token, Box::new(action)));
+            }
+            Ok(Location { key: None, .. }) => {
+                return self.waiting_actions.entry(token).or_default().push(action);
+            }
+            Ok(Location { key: Some(key), .. }) => Ok(key),
+            Err(reason) => Err(reason),
+        };
+        match (action, key) {
+            (
+                StreamAction::Resume {
+                    circuit,
+                    id,
+                    request,
+                },
+                key,
+            ) => self.resume_far_stream(key, circuit, id, &request),
+            (StreamAction::Command(command), Ok(key)) => self.run_stream_command(key, command),
+            (StreamAction::Command(_), Err(_)) => {}
+        }
+    }
+
+    fn run_stream_command(&mut self, key: StreamKey, command: StreamCommand) {
+        match command {
+            StreamCommand::Attach {
+                circuit,
+                attach_count,
+            } => self.attach_client_stream(key, circuit, attach_count),
+            StreamCommand::Connect {
+                socket,
+                pacing,
+                permit,
+            } => self.connect_far_stream(key, socket, pacing, permit),
+            StreamCommand::Fail(reason) => self.fail_stream(key, reason),
+            StreamCommand::Close(reason) => self.close_stream(key, Err(reason)),
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! The far end's side of opening and resuming a stream.
+
+use std::time::{Duration, Instant};
+
+use finchway_protocol::{
+    ProtocolError,
+    message::{MAX_HOST_LENGTH, OpenRequest, ResumePoint, StreamId, StreamMessage, Target},
+    reason::ResetReason,
+};
+
+use super::Engine;
+use crate::{
+    command::{Arrival, StreamAction, WorkerCommand},
+    effect::CircuitUpdate,
+    memory::Permit,
+    socket::{Pacing, Socket},
+    stream::{
+        connection::Connection,
+        far_end::FarEnd,
+        state::{Side, StreamState},
+    },
+    table::{Address, ChannelKey, StreamKey},
+};
+
+impl Engine {
+    pub(super) fn connect_far_stream(
+        &mut self,
+        key: StreamKey,
+        socket: Socket,
+        pacing: Pacing,
+        permit: Permit,
+    ) {
+        let stream = &mut *self.streams[key];
+        let (Side::Far(far_end), None) = (&mut stream.side, &stream.connection) else {
+            return;
+        };
+        far_end.permit = Some(permit);
+        stream.connection = Some(Connection::new(socket, pacing, self.now));
+        if self.register_connection(key) {
+            self.deliver_stream_data(key);
+        }
+    }
+
+    /// `handshake_at` is when this node accepted the circuit.
+    pub(super) fn handle_open(
+        &mut self,
+        channel: ChannelKey,
+        id: StreamId,
+        mut request: OpenRequest,
+        handshake_at: Instant,
+    ) -> Result<(), ProtocolError> {
+        let data_age = Duration::from_millis(request.data_age_ms.into());
+        if let Some(target) = request.target.take()
+            && let Some(unused_before) = handshake_at.checked_sub(data_age)
+        {
+            if target.host.len() > MAX_HOST_LENGTH {
+                return Err(ProtocolError::LimitExceeded {
+                    name: "host name bytes",
+                    limit: MAX_HOST_LENGTH,
+                });
+            }
+            if self
+                .shared
+                .streams
+                .lock()
+                .claim_token(request.token, self.index, unused_before)
+            {
+                self.create_far_stream(channel, id, &request, target);
+                return Ok(());
+            }
+        }
+        let circuit = self.to_address(channel);
+        let token = request.token;
+        let action = StreamAction::Resume {
+            circuit,
+            id,
+            request,
+        };
+        self.send_command(self.index, WorkerCommand::Stream(token, Box::new(action)));
+        Ok(())
+    }
+
+    fn create_far_stream(
+        &mut self,
+        channel: ChannelKey,
+        id: StreamId,
+        request: &OpenRequest,
+        target: Target,
+    ) {
+        let far_end = FarEnd::new(request.epoch);
+        let mut stream = StreamState::new(request.token, Side::Far(far_end), self.now);
+        stream.epoch = request.epoch;
+        let key = self
+            .insert_stream(stream)
+            .expect("the stream has no socket to register");
+        self.confirm_attachment(key, channel, id, request.resume_point);
+        self.report_circuit(
+            channel,
+            CircuitUpdate::StreamRequested {
+                token: request.token,
+                target,
+            },
+        );
+    }
+
+    /// Runs on the stream's worker, which need not be that of `circuit`.
+    pub(super) fn resume_far_stream(
+        &mut self,
+        key: Result<StreamKey, ResetReason>,
+        circuit: Address,
+        id: StreamId,
+        request: &OpenRequest,
+    ) {
+        let reason = match key {
+            Ok(key) if request.epoch > self.streams[key].epoch => {
+                self.streams[key].epoch = request.epoch;
+                self.statistics.resume_count += 1;
+                return self.transfer_stream(
+                    key,
+                    circuit,
+                    Arrival::ConfirmOpen(id, request.resume_point),
+                );
+            }
+            // The request was delayed on a circuit that the client has left.
+            Ok(_) => ResetReason::UnknownToken,
+            // A first attempt has delivered nothing, so the client may try another circuit.
+            Err(_) if request.epoch == 0 => ResetReason::Overloaded,
+            Err(reason) => reason,
+        };
+        self.send_command(
+            circuit.worker,
+            WorkerCommand::Reset {
+                key: circuit.key,
+                id,
+                reason,
+            },
+        );
+    }
+
+    /// Attaches the stream, or leaves it detached if the circuit is gone.
+    pub(super) fn confirm_attachment(
+        &mut self,
+        key: StreamKey,
+        channel: ChannelKey,
+        id: StreamId,
+        resume_point: ResumePoint,
+    ) {
+        let Some(multiplexer) = self.get_multiplexer(channel) else {
+            return;
+        };
+        let vacancy = multiplexer.check_vacancy(id);
+        let stream = &mut self.streams[key];
+        if let Err(error) = vacancy.and_then(|()| stream.sender.rewind_to(resume_point)) {
+            return self.reject_circuit_input(channel, error);
+        }
+        stream.detached_since = None;
+        let confirmation = StreamMessage::Opened(stream.receiver.take_resume_point());
+        self.attach_stream(key, channel, id, confirmation);
+    }
+}

@@ -1,0 +1,231 @@
+//! Links: reading frames, queueing control frames, and detecting a dead peer.
+
+use std::{
+    io, mem,
+    time::{Duration, Instant},
+};
+
+use finchway_protocol::{
+    ProtocolError,
+    frame::{Demand, Frame},
+    reason::TeardownReason,
+};
+use finchway_scheduler::priority::Source;
+
+use super::Engine;
+use crate::{
+    circuit::channel::Origin,
+    effect::Effect,
+    egress::FlowOwner,
+    link::{LinkState, TlsSession},
+    socket::{Pacing, Readiness, Socket, SocketOption, table::SocketOwner},
+    table::LinkKey,
+    timer::TICK,
+};
+
+/// Closes the link to a peer that sends heartbeats and does not read.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+
+impl Engine {
+    /// Takes over a `socket` whose TLS handshake is complete.
+    pub fn add_link(
+        &mut self,
+        socket: Socket,
+        connection: rustls::Connection,
+        now: Instant,
+    ) -> io::Result<LinkKey> {
+        self.now = now;
+        socket.set_option(SocketOption::UserTimeout(WRITE_TIMEOUT))?;
+        let session = TlsSession::new(socket, connection)?;
+        let key = self.links.peek_next_key();
+        let socket_index =
+            self.register_socket(&session.socket, SocketOwner::Link(key), Pacing::Paced)?;
+
+        let control_flow = self
+            .scheduler
+            .add_control_flow(socket_index, FlowOwner::Socket);
+        self.links
+            .insert(LinkState::new(session, socket_index, control_flow, now));
+        // Frames may have arrived together with the end of the TLS handshake.
+        self.mark_link_readable(key);
+        Ok(key)
+    }
+
+    pub(super) fn close_link(&mut self, key: LinkKey, reason: TeardownReason) {
+        let Some(link) = self.links.mark_closed(key) else {
+            return;
+        };
+        let channels = link.collect_channels();
+        tracing::debug!(%reason, circuit_count = channels.len(), "closing a link");
+        self.effects.push_back(Effect::LinkClosed(key, reason));
+        for channel in channels {
+            self.tear_down_channel(channel, reason, Origin::Link);
+        }
+        self.stop_padding(key);
+    }
+
+    pub(super) fn send_control_frame(&mut self, key: LinkKey, frame: &Frame<'_>) {
+        self.send_control_frame_within(key, frame, Duration::ZERO);
+    }
+
+    /// Adds `frame` to the link's next write, and requests one if there is none within `delay`.
+    pub(super) fn send_control_frame_within(
+        &mut self,
+        key: LinkKey,
+        frame: &Frame<'_>,
+        delay: Duration,
+    ) {
+        let link = &mut self.links[key];
+        let length = link.queue_control_frame(frame);
+        if matches!(frame, Frame::Created { .. } | Frame::Refused { .. }) {
+            self.scheduler
+                .record_setup_answer(link.control_flow, length, self.now);
+        }
+        match delay.checked_sub(TICK) {
+            Some(delay) => {
+                _ = self
+                    .deferred_links
+                    .insert((self.now + delay, key, self.now))
+            }
+            None => self.schedule_control_flow(key, length),
+        }
+    }
+
+    /// Requests the writes that [`Self::send_control_frame_within`] can defer no longer.
+    pub(super) fn flush_deferred_links(&mut self) {
+        while let Some(&(due_at, key, deferred_at)) = self.deferred_links.first()
+            && due_at <= self.now
+        {
+            self.deferred_links.pop_first();
+            let is_pending = |link: &LinkState| link.has_control_bytes_since(deferred_at);
+            if self.links.get(key).is_some_and(is_pending) {
+                self.schedule_control_flow(key, 0);
+            }
+        }
+    }
+
+    /// `length` bytes of the link's control frames are new.
+    fn schedule_control_flow(&mut self, key: LinkKey, length: usize) {
+        let link = &self.links[key];
+        self.scheduler.record_arrival(
+            link.control_flow,
+            length,
+            Source::Declared(Demand::Low),
+            self.now,
+        );
+        self.scheduler.mark_ready(link.control_flow, self.now);
+    }
+
+    pub(super) fn handle_link_event(&mut self, key: LinkKey, index: usize, readiness: Readiness) {
+        self.links.prefetch_entry(key);
+        self.gate.prefetch_socket(index);
+        // Any segment from the peer may carry the acknowledgement that the socket waits for.
+        self.unblock_socket(self.links[key].socket_index);
+        if self.links[key].handle_readiness(readiness) {
+            self.mark_link_readable(key);
+        }
+    }
+
+    /// Reads the readable links in turns. Credit bounds what a peer can send, so no link is skipped.
+    pub fn read_links(&mut self, now: Instant) {
+        /// Even a single link must be read faster than an iteration writes. Otherwise a CPU-bound
+        /// node's backlog stands in that link's receive buffer, where no priority applies.
+        const MAX_TURN_COUNT: usize = 8;
+
+        self.now = now;
+        (0..MAX_TURN_COUNT).for_each(|_| self.read_links_once());
+    }
+
+    fn read_links_once(&mut self) {
+        let link_count = self.readable_links.len();
+        for index in 0..link_count {
+            let key = self.readable_links[index];
+            if self.links.get(key).is_some() {
+                self.read_link(key);
+            }
+        }
+        self.readable_links.drain(..link_count);
+    }
+
+    /// Sends a heartbeat if one is due, and closes the link if it is dead or unused.
+    pub(super) fn maintain_link(&mut self, key: LinkKey) {
+        match self.links[key].run_timers(self.now) {
+            Ok(false) => {}
+            Ok(true) => {
+                self.statistics.heartbeat_count += 1;
+                self.schedule_control_flow(key, 0);
+            }
+            Err(reason) => self.close_link(key, reason),
+        }
+    }
+
+    fn mark_link_readable(&mut self, key: LinkKey) {
+        if self.links[key].mark_readable() {
+            self.readable_links.push(key);
+        }
+    }
+
+    fn read_link(&mut self, key: LinkKey) {
+        let mut plaintext = mem::take(&mut self.frame_buffer);
+        let read_result = self.read_plaintext(key, &mut plaintext);
+        if let Err(error) = self.handle_frames(key, &plaintext) {
+            tracing::debug!(%error, "protocol violation on a link");
+            self.close_link(key, TeardownReason::ProtocolViolation);
+        } else if read_result.is_err() {
+            self.close_link(key, TeardownReason::LinkClosed);
+        }
+        plaintext.clear();
+        self.frame_buffer = plaintext;
+        while let Some(stream) = self.updated_streams.pop() {
+            self.deliver_stream_data(stream);
+        }
+        self.finish_event();
+        self.enforce_memory_limit();
+    }
+
+    fn read_plaintext(&mut self, key: LinkKey, plaintext: &mut Vec<u8>) -> io::Result<()> {
+        let link = &mut self.links[key];
+        let (byte_count, has_more) =
+            link.read_plaintext(&mut self.read_buffer, plaintext, self.now)?;
+        self.statistics.received_bytes += byte_count as u64;
+        let uninvited_bytes = self.granted_bytes.record_arrival(byte_count);
+        self.shared
+            .downlink
+            .charge_arrival(uninvited_bytes, self.now);
+        self.gate
+            .record_read(link.socket_index, byte_count, self.now);
+        if has_more {
+            self.mark_link_readable(key);
+        }
+        Ok(())
+    }
+
+    fn handle_heartbeat(&mut self, key: LinkKey, elapsed_ms: u32) {
+        self.links[key].record_heartbeat(elapsed_ms, self.now);
+        self.measure_downlink_delay(key, Duration::from_millis(elapsed_ms.into()));
+    }
+
+    fn handle_frames(&mut self, key: LinkKey, mut input: &[u8]) -> Result<(), ProtocolError> {
+        while let Some(frame) = Frame::decode(&mut input)? {
+            match frame {
+                Frame::Heartbeat { elapsed_ms } => self.handle_heartbeat(key, elapsed_ms),
+                Frame::AckRequest => self.links[key].send_pending_ack(),
+                Frame::Create {
+                    circuit_id,
+                    request,
+                } => self.handle_create(key, circuit_id, request)?,
+                // A frame for an unknown circuit crossed our teardown, and is ignored.
+                _ => {
+                    let link = &self.links[key];
+                    if let Some(channel) =
+                        frame.get_circuit_id().and_then(|id| link.find_channel(id))
+                        && let Err(error) = self.handle_channel_frame(channel, frame, &mut input)
+                    {
+                        self.reject_circuit_input(channel, error);
+                    }
+                }
+            }
+        }
+        self.links[key].finish_input(input)
+    }
+}

@@ -1,0 +1,214 @@
+//! Periodic work, and the last defence of the memory limit.
+//!
+//! Links, channels and streams have no timers of their own. Each tick visits a fixed fraction of
+//! them, which spreads heartbeats evenly and costs nothing per cell.
+
+use std::{
+    cmp::Reverse,
+    mem,
+    time::{Duration, Instant},
+};
+
+use finchway_protocol::{
+    reason::{ResetReason, TeardownReason},
+    stream::{ACKNOWLEDGEMENT_DELAY, ACKNOWLEDGEMENT_THRESHOLD},
+};
+
+use super::Engine;
+use crate::{
+    effect::Effect,
+    memory::{CIRCUIT_STATE_BYTES, LINK_STATE_BYTES, STREAM_STATE_BYTES},
+    table::{ChannelKey, StreamKey},
+    timer::TICK,
+};
+
+/// Ticks between two visits of the same link (100 ms), stream (200 ms) and channel (1 s).
+const LINK_PERIOD: usize = 5;
+const STREAM_PERIOD: usize = 10;
+const CHANNEL_PERIOD: usize = 50;
+
+/// An idle worker with at most this many sockets runs a link period's ticks in one wake-up.
+const MAX_BATCHED_SOCKETS: usize = 100;
+
+/// Bounds a lag sample, so that one pause of the process is not taken for overload.
+const MAX_LAG_SAMPLE: Duration = Duration::from_millis(100);
+
+/// Holders of no more than an interactive burst are closed last.
+const SMALL_HOLDING_BYTES: usize = 20 * 1024;
+
+const MEMORY_WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+/// A healthy stream may wait this long for an acknowledgement. Among such streams, those that have
+/// transferred least are closed first; by age alone, a burst of new ones would evict all others.
+const NORMAL_WAIT: Duration = Duration::from_secs(3);
+
+pub(super) struct MaintenanceTimer {
+    due_at: Instant,
+    /// The loop sleeps past `due_at` on purpose, which is not lag.
+    slack: Duration,
+    /// The relayed bytes as of the previous tick, and whether they had changed since the one before.
+    relayed_bytes: u64,
+    was_active: bool,
+    tick_count: usize,
+    memory_warning_at: Instant,
+}
+
+impl MaintenanceTimer {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            due_at: now,
+            slack: Duration::ZERO,
+            relayed_bytes: 0,
+            was_active: false,
+            tick_count: 0,
+            memory_warning_at: now,
+        }
+    }
+}
+
+enum MemoryHolder {
+    Channel(ChannelKey),
+    Stream(StreamKey),
+}
+
+impl Engine {
+    /// Returns when the event loop must wake for [`Self::run_maintenance`].
+    pub(super) fn schedule_tick(&mut self) -> Instant {
+        let is_idle = !self.timer.was_active
+            && self.timer.relayed_bytes == self.statistics.relayed_bytes
+            && self.deferred_links.is_empty()
+            && self.links.len() + self.streams.len() <= MAX_BATCHED_SOCKETS;
+        self.timer.slack = TICK * if is_idle { LINK_PERIOD as u32 - 1 } else { 0 };
+        self.timer.due_at + self.timer.slack
+    }
+
+    pub(super) fn run_maintenance(&mut self) {
+        let Some(lateness) = self.now.checked_duration_since(self.timer.due_at) else {
+            return;
+        };
+        self.timer.due_at = self.now + TICK;
+        let slack = mem::take(&mut self.timer.slack).min(lateness);
+        for _ in 0..=slack.as_millis() / TICK.as_millis() {
+            self.timer.tick_count += 1;
+            self.visit_slices(self.timer.tick_count);
+        }
+        let relayed_bytes = self.statistics.relayed_bytes;
+        self.timer.was_active =
+            mem::replace(&mut self.timer.relayed_bytes, relayed_bytes) != relayed_bytes;
+        self.update_downlink_rate();
+        self.flush_deferred_links();
+        self.enforce_memory_limit();
+        self.publish_statistics(TICK + lateness, lateness - slack);
+        self.effects.push_back(Effect::FlushHistory);
+    }
+
+    fn visit_slices(&mut self, step: usize) {
+        for key in self.links.collect_key_slice(step, LINK_PERIOD) {
+            self.maintain_link(key);
+            self.finish_event();
+        }
+        for key in self.streams.collect_key_slice(step, STREAM_PERIOD) {
+            self.maintain_stream(key);
+        }
+        self.finish_event();
+        for key in self.channels.collect_key_slice(step, CHANNEL_PERIOD) {
+            self.maintain_channel(key);
+        }
+        self.finish_event();
+        if step.is_multiple_of(CHANNEL_PERIOD) {
+            self.release_free_memory();
+        }
+        if step.is_multiple_of(STREAM_PERIOD) {
+            self.statistics.kernel_unsent_bytes = self.gate.get_kernel_unsent_bytes(self.now);
+            self.shared.streams.lock().remove_expired_tokens(self.now);
+        }
+    }
+
+    /// Above `max_queue_memory`, closes the circuits and streams whose data has waited longest.
+    pub(super) fn enforce_memory_limit(&mut self) {
+        let mut excess_bytes = self.memory.get_excess_bytes();
+        if excess_bytes == 0 {
+            return;
+        }
+        if self.timer.memory_warning_at <= self.now {
+            self.timer.memory_warning_at = self.now + MEMORY_WARNING_INTERVAL;
+            tracing::warn!("max_queue_memory is reached; closing the oldest queues");
+        }
+        let channels = self.channels.iter().filter_map(|(key, channel)| {
+            Some((
+                channel.queue.get_oldest_arrival()?,
+                channel.charge.used,
+                MemoryHolder::Channel(key),
+            ))
+        });
+        let streams = self.streams.iter().map(|(key, stream)| {
+            (
+                stream.last_progress_at,
+                stream.charge.used,
+                MemoryHolder::Stream(key),
+            )
+        });
+        let mut holders: Vec<_> = channels
+            .chain(streams)
+            .filter(|&(_, used, _)| used > 0)
+            .collect();
+        holders.sort_by_cached_key(|&(waiting_since, used, ref holder)| {
+            let wait = self.now.saturating_duration_since(waiting_since);
+            // `used` is a buffer's capacity, which is up to twice its content.
+            let is_acknowledged_lazily = (used as u64) < 2 * ACKNOWLEDGEMENT_THRESHOLD;
+            let normal_wait =
+                NORMAL_WAIT + ACKNOWLEDGEMENT_DELAY * u32::from(is_acknowledged_lazily);
+            let transferred_bytes = match *holder {
+                MemoryHolder::Channel(_) => 0,
+                MemoryHolder::Stream(key) => {
+                    let stream = &self.streams[key];
+                    stream.sender.get_acknowledged_offset() + stream.receiver.get_delivered_offset()
+                }
+            };
+            (
+                used < SMALL_HOLDING_BYTES,
+                Reverse(wait.saturating_sub(normal_wait)),
+                transferred_bytes,
+                waiting_since,
+            )
+        });
+        for (_, used, holder) in holders {
+            match holder {
+                MemoryHolder::Channel(key) => {
+                    self.tear_down_circuit(key, TeardownReason::MemoryLimit)
+                }
+                MemoryHolder::Stream(key) => self.close_stream(key, Err(ResetReason::MemoryLimit)),
+            }
+            excess_bytes = excess_bytes.saturating_sub(used);
+            if excess_bytes == 0 {
+                break;
+            }
+        }
+        self.finish_event();
+        self.synchronize_memory();
+    }
+
+    pub(super) fn synchronize_memory(&mut self) {
+        let state_bytes = self.statistics.circuit_count * CIRCUIT_STATE_BYTES
+            + self.streams.len() as u64 * STREAM_STATE_BYTES
+            + self.links.len() as u64 * LINK_STATE_BYTES;
+        self.memory
+            .synchronize_with(&self.shared.memory, state_bytes as usize);
+    }
+
+    fn release_free_memory(&mut self) {
+        self.links.release_capacity();
+        self.channels.release_capacity();
+        self.effects.push_back(Effect::ReleaseMemory);
+    }
+
+    fn publish_statistics(&mut self, elapsed: Duration, lateness: Duration) {
+        let statistics = &mut self.statistics;
+        statistics.link_count = self.links.len() as u64;
+        statistics.stream_count = self.streams.len() as u64;
+        statistics.event_loop_lag =
+            (statistics.event_loop_lag * 15 + lateness.min(MAX_LAG_SAMPLE)) / 16;
+        statistics.interactive_rate *= (-elapsed.as_secs_f64()).exp();
+        *self.shared.statistics[self.index].lock() = statistics.clone();
+    }
+}

@@ -1,0 +1,58 @@
+//! Padding: a bulk flow without a circuit, which gives the estimator a load to measure.
+
+use std::time::Duration;
+
+use finchway_protocol::{
+    cell::CellSize,
+    frame::{CircuitId, Demand, Frame},
+};
+use finchway_scheduler::priority::{Backlog, Source};
+
+use super::Engine;
+use crate::{egress::FlowOwner, link::Padding, table::LinkKey};
+
+/// No circuit has the identifier 0, so the peer discards this frame.
+const PADDING_FRAME: Frame<'static> = Frame::Cell {
+    circuit_id: CircuitId(0),
+    demand: Demand::Sustained,
+    cell: &[0; CellSize::Large.to_bytes()],
+};
+
+impl Engine {
+    pub(super) fn send_padding(&mut self, key: LinkKey, duration: Duration) {
+        let Some(link) = self.links.get_mut(key) else {
+            return;
+        };
+        let flow = match &link.padding {
+            Some(padding) => padding.flow,
+            None => self
+                .scheduler
+                .add_padding_flow(link.socket_index, FlowOwner::Padding),
+        };
+        link.padding = Some(Padding {
+            flow,
+            until: self.now + duration,
+        });
+        let source = Source::Declared(Demand::Sustained);
+        self.scheduler.record_arrival(flow, 0, source, self.now);
+        self.scheduler.mark_ready(flow, self.now);
+    }
+
+    pub(super) fn stop_padding(&mut self, key: LinkKey) {
+        if let Some(padding) = self.links[key].padding.take() {
+            self.scheduler.remove_flow(padding.flow);
+        }
+    }
+
+    pub(super) fn serve_padding_flow(&mut self, key: LinkKey, output: &mut [u8]) -> usize {
+        let length = PADDING_FRAME.encode(output);
+        match self.links[key].padding {
+            Some(Padding { flow, until }) if self.now < until => {
+                self.scheduler
+                    .record_service(flow, length, Backlog::Ready, self.now);
+            }
+            _ => self.stop_padding(key),
+        }
+        length
+    }
+}

@@ -1,0 +1,142 @@
+//! Registers a stream's socket, and writes received data to it.
+
+use std::io::IoSlice;
+
+use finchway_protocol::reason::ResetReason;
+
+use super::Engine;
+use crate::{
+    egress::FlowOwner,
+    socket::{Pacing, Readiness, allow_would_block, table::SocketOwner},
+    stream::connection::{Connection, MAX_SPACED_BYTES, Request},
+    table::StreamKey,
+};
+
+impl Engine {
+    /// Registers the stream's socket, if it has one. On failure, closes the stream and returns false.
+    pub(super) fn register_connection(&mut self, key: StreamKey) -> bool {
+        let Some(mut connection) = self.streams[key].connection.take() else {
+            return true;
+        };
+        let registration = connection.bound_send_buffer().and_then(|()| {
+            self.register_socket(
+                &connection.socket,
+                SocketOwner::Stream(key),
+                connection.pacing,
+            )
+        });
+        match registration {
+            Ok(index) => {
+                let flow = (connection.pacing == Pacing::Paced)
+                    .then(|| self.scheduler.add_flow(index, FlowOwner::Socket));
+                connection.registration = Some((index, flow));
+                self.streams[key].connection = Some(connection);
+                true
+            }
+            Err(error) => {
+                tracing::debug!(%error, "cannot register a stream's socket");
+                drop(connection);
+                self.close_stream(key, Err(ResetReason::ConnectionReset));
+                false
+            }
+        }
+    }
+
+    pub(super) fn deregister_connection(&mut self, key: StreamKey) {
+        if let Some(connection) = &mut self.streams[key].connection
+            && let Some((index, flow)) = connection.registration.take()
+        {
+            // The request queue does not follow a stream to another worker.
+            (connection.request, connection.spaced_request_count) = (Request::Released, 0);
+            if let Some(flow) = flow {
+                self.scheduler.remove_flow(flow);
+            }
+            self.deregister_socket(index);
+        }
+    }
+
+    pub(super) fn handle_stream_event(
+        &mut self,
+        key: StreamKey,
+        index: usize,
+        readiness: Readiness,
+    ) {
+        self.unblock_socket(index);
+        let connection = self.streams[key]
+            .connection
+            .as_mut()
+            .expect("the socket is registered");
+        connection.is_readable |= readiness.is_readable || readiness.is_read_closed;
+        connection.is_writable |= readiness.is_writable;
+        if readiness.has_error
+            && let Some(error) = connection.socket.take_error()
+        {
+            connection.record_error(&error, self.now);
+        }
+        self.deliver_stream_data(key);
+        self.count_unread_bytes(key);
+    }
+
+    /// Writes received data to an unpaced socket, or schedules it for a paced one.
+    pub(super) fn deliver_stream_data(&mut self, key: StreamKey) {
+        let Some(stream) = self.streams.get_mut(key) else {
+            return;
+        };
+        if let Some(connection) = &mut stream.connection
+            && connection.request == Request::Absent
+            && stream.receiver.get_undelivered_bytes() > 0
+        {
+            connection.request = Request::Queued;
+            self.request_queue.push_stream(key);
+        }
+        match stream.connection.as_ref().and_then(Connection::get_flow) {
+            Some(flow) if stream.can_deliver_data() => self.scheduler.mark_ready(flow, self.now),
+            _ => _ = self.write_stream_data(key, usize::MAX),
+        }
+        self.update_stream(key);
+    }
+
+    /// Writes up to `limit` received bytes and then a due end of stream. Returns the byte count.
+    pub(super) fn write_stream_data(&mut self, key: StreamKey, limit: usize) -> usize {
+        let stream = &mut *self.streams[key];
+        let can_deliver_data = stream.can_deliver_data();
+        let Some(connection) = &mut stream.connection else {
+            return 0;
+        };
+        let mut byte_count = 0;
+        if can_deliver_data {
+            let (front, back) = stream.receiver.peek_data();
+            let front = &front[..front.len().min(limit)];
+            let back = &back[..back.len().min(limit - front.len())];
+            match allow_would_block(
+                connection
+                    .socket
+                    .write(&[IoSlice::new(front), IoSlice::new(back)]),
+            ) {
+                Ok(written) => {
+                    byte_count = written.unwrap_or(0);
+                    connection.is_writable = byte_count == front.len() + back.len();
+                }
+                Err(error) => connection.record_error(&error, self.now),
+            }
+        }
+        if byte_count > 0 {
+            stream
+                .receiver
+                .record_delivered(byte_count, self.memory.get_spare_bytes(), self.now);
+            stream.last_progress_at = self.now;
+            if connection.spaced_request_count > 0
+                && stream.receiver.get_undelivered_bytes() == 0
+                && stream.receiver.get_delivered_offset() < MAX_SPACED_BYTES
+            {
+                connection.request = Request::Absent;
+            }
+        }
+        if stream.receiver.take_end()
+            && let Err(error) = connection.socket.shut_down_writes()
+        {
+            connection.record_error(&error, self.now);
+        }
+        byte_count
+    }
+}

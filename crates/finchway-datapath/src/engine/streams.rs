@@ -1,0 +1,419 @@
+//! The life cycle of a stream, as far as the client and the far end share it.
+
+use std::{mem, sync::Arc};
+
+use finchway_protocol::{
+    ProtocolError,
+    frame::Demand,
+    message::{PayloadWriter, StreamId, StreamMessage},
+    reason::ResetReason,
+    stream::{ACKNOWLEDGEMENT_DELAY, ACKNOWLEDGEMENT_THRESHOLD, RESUME_WINDOW},
+};
+use finchway_scheduler::priority::Source;
+
+use super::Engine;
+use crate::{
+    circuit::multiplexer::Multiplexer,
+    command::{Arrival, WorkerCommand},
+    effect::Effect,
+    history::StreamChange,
+    memory::{Charge, Permit},
+    stream::{
+        client_end::StreamEvent,
+        connection::Connection,
+        state::{Attachment, Side, StreamState},
+    },
+    table::{Address, ChannelKey, StreamKey},
+};
+
+impl Engine {
+    /// Gives the stream up. What it has acknowledged still reaches the local socket before the reset.
+    pub(super) fn fail_stream(&mut self, key: StreamKey, reason: ResetReason) {
+        let stream = &mut *self.streams[key];
+        stream.has_lost_peer = true;
+        let has_received = stream.receiver.get_received_offset() > 0;
+        if !stream.connection.as_mut().is_some_and(|connection| {
+            has_received && connection.record_remote_failure(reason, self.now)
+        }) {
+            return self.close_stream(key, Err(reason));
+        }
+        if let Some(attachment) = self.detach_stream(key) {
+            self.send_reset(attachment.channel, attachment.id, reason);
+        }
+        self.update_stream(key);
+    }
+
+    /// Closes the stream. An error resets both the local socket and, if attached, the peer.
+    pub(super) fn close_stream(&mut self, key: StreamKey, result: Result<(), ResetReason>) {
+        if self.streams.mark_closed(key).is_none() {
+            return;
+        }
+        if let (Some(attachment), Err(reason)) = (self.detach_stream(key), result) {
+            self.send_reset(attachment.channel, attachment.id, reason);
+        }
+        self.deregister_connection(key);
+        let stream = &mut *self.streams[key];
+        if let (Side::Client(client), Some(connection)) = (&mut stream.side, &mut stream.connection)
+        {
+            self.effects.extend(
+                client
+                    .confirm_possible_open(connection, self.now)
+                    .map(Effect::Stream),
+            );
+        }
+        stream.record_change(
+            &mut self.history,
+            result.map_or_else(StreamChange::Reset, |()| StreamChange::Finished),
+        );
+        if let (Some(connection), Ok(())) = (stream.connection.take(), result) {
+            connection.close_gracefully();
+        }
+        let mut registry = self.shared.streams.lock();
+        match &stream.side {
+            Side::Client(client) => {
+                registry.remove_token(stream.locator);
+                let update = client.create_update(StreamEvent::Closed(result));
+                self.effects.push_back(Effect::Stream(update));
+            }
+            Side::Far(far_end) => {
+                let reason = result.err().unwrap_or(ResetReason::Completed);
+                registry.record_close(
+                    stream.locator,
+                    reason,
+                    far_end.get_retention(&stream.receiver),
+                    self.now,
+                );
+            }
+        }
+    }
+
+    /// Takes ownership of `stream`. Returns `None` if its socket cannot be registered.
+    pub(super) fn insert_stream(&mut self, stream: Box<StreamState>) -> Option<StreamKey> {
+        let locator = stream.locator;
+        let key = self.streams.insert(stream);
+        self.shared
+            .streams
+            .lock()
+            .record_location(locator, self.index, key);
+        self.release_waiting_actions(locator);
+        self.register_connection(key).then_some(key)
+    }
+
+    /// Detaches the stream and moves it to the worker of `circuit`. This ends the current event.
+    pub(super) fn transfer_stream(&mut self, key: StreamKey, circuit: Address, arrival: Arrival) {
+        self.detach_stream(key);
+        if circuit.worker == self.index {
+            return self.complete_transfer(key, circuit.key, arrival);
+        }
+        let stream = self.remove_stream(key);
+        self.shared
+            .streams
+            .lock()
+            .record_transfer(stream.locator, circuit.worker);
+        self.send_command(
+            circuit.worker,
+            WorkerCommand::Transfer {
+                stream,
+                channel: circuit.key,
+                arrival,
+            },
+        );
+    }
+
+    pub(super) fn complete_transfer(
+        &mut self,
+        key: StreamKey,
+        channel: ChannelKey,
+        arrival: Arrival,
+    ) {
+        match arrival {
+            Arrival::SendOpen => self.send_open(key, channel),
+            Arrival::ConfirmOpen(id, resume_point) => {
+                self.confirm_attachment(key, channel, id, resume_point)
+            }
+        }
+    }
+
+    /// `channel` must end here and have a vacancy for `id`.
+    pub(super) fn attach_stream(
+        &mut self,
+        key: StreamKey,
+        channel: ChannelKey,
+        id: StreamId,
+        first_message: StreamMessage<'static>,
+    ) {
+        let multiplexer = self
+            .get_multiplexer(channel)
+            .expect("the circuit ends here");
+        multiplexer.streams.insert(id, key);
+        let stream = &mut self.streams[key];
+        let is_awaiting_resume_point = matches!(stream.side, Side::Client(_)) && stream.epoch > 0;
+        stream.attachment = Some(Attachment {
+            channel,
+            id,
+            first_message: Some(first_message),
+            is_awaiting_resume_point,
+            is_reset: false,
+            is_ready: false,
+        });
+        let change = StreamChange::Attached {
+            channel: self.channels[channel].name,
+            epoch: stream.epoch,
+        };
+        stream.record_change(&mut self.history, change);
+        // A resume request is a single cell, and must not wait as bulk behind its own backlog.
+        if !is_awaiting_resume_point {
+            self.record_initial_backlog(key, channel);
+        }
+        self.update_stream(key);
+    }
+
+    /// Reports the data that the stream brings to `channel`. A long transfer stays one, so that it
+    /// does not compete with the backlog of the interactive streams that resume with it.
+    pub(super) fn record_initial_backlog(&mut self, key: StreamKey, channel: ChannelKey) {
+        let stream = &self.streams[key];
+        let byte_count = stream.sender.get_unsent_bytes();
+        let source = match stream.sent_demand {
+            Demand::Sustained if byte_count > 0 => Source::Declared(Demand::Sustained),
+            _ => Source::Local,
+        };
+        self.scheduler
+            .record_arrival(self.channels[channel].flow, byte_count, source, self.now);
+    }
+
+    pub(super) fn detach_stream(&mut self, key: StreamKey) -> Option<Attachment> {
+        let stream = &mut self.streams[key];
+        let attachment = stream.attachment.take()?;
+        stream.detached_since.get_or_insert(self.now);
+        if let Some(multiplexer) = self.get_multiplexer(attachment.channel) {
+            multiplexer.streams.remove(&attachment.id);
+            multiplexer.ready_streams.retain(|&ready| ready != key);
+        }
+        Some(attachment)
+    }
+
+    /// Detaches the streams of a circuit that no longer ends here.
+    pub(super) fn detach_all_streams(
+        &mut self,
+        multiplexer: &Multiplexer,
+        permit: Option<Arc<Permit>>,
+    ) {
+        for &key in multiplexer.streams.values() {
+            self.detach_stream(key);
+            let stream = &mut self.streams[key];
+            stream.record_change(&mut self.history, StreamChange::Detached);
+            match &mut stream.side {
+                Side::Client(client) => self
+                    .effects
+                    .push_back(Effect::Stream(client.report_detached(self.now))),
+                Side::Far(far_end) => far_end.lost_circuit_permit.clone_from(&permit),
+            }
+        }
+    }
+
+    pub(super) fn handle_stream_message(
+        &mut self,
+        key: StreamKey,
+        message: StreamMessage<'_>,
+        demand: Demand,
+    ) -> Result<(), ProtocolError> {
+        let stream = &mut *self.streams[key];
+        match &mut stream.side {
+            Side::Client(client) => client.check_message(&message, demand, self.now)?,
+            Side::Far(far_end) => far_end.record_message(&message),
+        }
+        match message {
+            StreamMessage::Data(data) => {
+                stream.receiver.handle_data(data)?;
+                if let Some(flow) = stream.connection.as_ref().and_then(Connection::get_flow) {
+                    self.scheduler.record_arrival(
+                        flow,
+                        data.len(),
+                        Source::Declared(demand),
+                        self.now,
+                    );
+                }
+            }
+            StreamMessage::End => stream.receiver.handle_end()?,
+            StreamMessage::Acknowledge { offset, credit } => {
+                if offset > stream.sender.get_acknowledged_offset() {
+                    stream.last_progress_at = self.now;
+                }
+                let was_blocked = stream.is_blocked_on_credit();
+                stream.sender.handle_acknowledgement(offset, credit)?;
+                // While the stream waited for this credit, its circuit looked idle.
+                if credit > 0
+                    && was_blocked
+                    && let Some(attachment) = &stream.attachment
+                {
+                    let flow = self.channels[attachment.channel].flow;
+                    self.scheduler.record_arrival(
+                        flow,
+                        0,
+                        Source::Declared(Demand::Backlogged),
+                        self.now,
+                    );
+                }
+            }
+            StreamMessage::ReturnCredit(byte_count) => {
+                stream.receiver.handle_returned_credit(byte_count)?
+            }
+            StreamMessage::Open(_) => {
+                return Err(ProtocolError::Unexpected("an open from the far end"));
+            }
+            StreamMessage::Opened(resume_point) => self.handle_opened(key, resume_point)?,
+            StreamMessage::Reset(reason) => self.handle_reset(key, reason),
+        }
+        if self.updated_streams.last() != Some(&key) {
+            self.updated_streams.push(key);
+        }
+        Ok(())
+    }
+
+    pub(super) fn write_stream_messages(
+        &mut self,
+        key: StreamKey,
+        writer: &mut PayloadWriter<'_>,
+        demand: Demand,
+    ) {
+        let stream = &mut *self.streams[key];
+        let unsent_bytes = stream.sender.get_unsent_bytes();
+        stream.write_messages(writer, self.now);
+        let byte_count = unsent_bytes - stream.sender.get_unsent_bytes();
+        if byte_count > 0 {
+            stream.sent_demand = demand;
+        }
+        if let Side::Client(client) = &mut stream.side
+            && stream.sender.get_sent_offset() > 0
+        {
+            client.record_sent(byte_count, demand != Demand::Low, self.now);
+        }
+        self.update_stream(key);
+    }
+
+    /// Acts on any change: reads the socket, then closes the stream or schedules its messages.
+    pub(super) fn update_stream(&mut self, key: StreamKey) {
+        if self.streams.get(key).is_none() {
+            return;
+        }
+        self.read_stream_data(key);
+        let stream = &mut *self.streams[key];
+        if stream.is_finished() {
+            return self.close_stream(key, Ok(()));
+        }
+        if let Some(reason) = stream.find_flushed_failure(self.now) {
+            if !stream.needs_reset_confirmation() {
+                return self.close_stream(key, Err(reason));
+            }
+            self.request_reset(key, reason);
+        }
+        let stream = &mut *self.streams[key];
+        let charge = Charge {
+            used: stream.sender.get_allocated_bytes()
+                + stream.receiver.get_allocated_bytes()
+                + stream.connection.as_ref().map_or(0, |connection| {
+                    connection.receive_buffer.get_chargeable_bytes()
+                }),
+            reserved: stream.receiver.get_reserved_bytes(self.now),
+            standing: 0,
+        };
+        self.memory.replace_charge(&mut stream.charge, charge);
+        if stream.has_messages()
+            && let Some(attachment) = &mut stream.attachment
+        {
+            let (channel, was_ready) = (
+                attachment.channel,
+                mem::replace(&mut attachment.is_ready, true),
+            );
+            if !was_ready && let Some(multiplexer) = self.get_multiplexer(channel) {
+                multiplexer.ready_streams.push_back(key);
+            }
+            self.schedule_channel(channel);
+        }
+    }
+
+    /// Runs the stream's timers and releases its unused memory.
+    pub(super) fn maintain_stream(&mut self, key: StreamKey) {
+        let (now, stream) = (self.now, &mut *self.streams[key]);
+        if stream
+            .detached_since
+            .is_some_and(|since| now - since >= RESUME_WINDOW)
+        {
+            return self.fail_stream(key, ResetReason::ResumeTimeout);
+        }
+        match stream.receiver.get_unacknowledged_bytes() {
+            0 => stream.last_acknowledged_at = now,
+            byte_count => {
+                stream.is_acknowledgement_due = byte_count >= ACKNOWLEDGEMENT_THRESHOLD
+                    || stream.receiver.is_end_delivered()
+                    || now - stream.last_acknowledged_at >= ACKNOWLEDGEMENT_DELAY;
+            }
+        }
+        if stream.sender.get_buffered_bytes() + stream.receiver.get_undelivered_bytes() == 0 {
+            stream.last_progress_at = now;
+        }
+        if let Some(connection) = &mut stream.connection {
+            // Not earlier, or the answer to a probe would reset a stream that still has data to deliver.
+            if stream.sender.is_finished() {
+                connection.enable_keepalive();
+            }
+            connection.trim_receive_buffer();
+        }
+        stream.sender.release_idle_resources(now);
+        stream.receiver.release_idle_resources();
+        match &mut stream.side {
+            Side::Client(client) => {
+                let multiplexer = stream
+                    .attachment
+                    .as_ref()
+                    .and_then(|attachment| self.channels[attachment.channel].get_multiplexer());
+                let update = client
+                    .detect_sustained_bulk(multiplexer.and_then(|end| end.last_sustained_at), now);
+                self.effects.extend(update.map(Effect::Stream));
+            }
+            Side::Far(far_end) => far_end.expire_reservation(stream.detached_since, now),
+        }
+        self.update_stream(key);
+    }
+
+    /// Sends a reset once per attachment. The stream resumes as usual until the far end confirms it.
+    fn request_reset(&mut self, key: StreamKey, reason: ResetReason) {
+        let stream = &mut *self.streams[key];
+        if let Some(attachment) = &mut stream.attachment
+            && attachment.is_open()
+        {
+            attachment.is_reset = true;
+            stream.detached_since.get_or_insert(self.now);
+            let (channel, id) = (attachment.channel, attachment.id);
+            self.send_reset(channel, id, reason);
+        }
+    }
+
+    fn handle_reset(&mut self, key: StreamKey, reason: ResetReason) {
+        if let Some(attachment) = self.detach_stream(key)
+            && let Side::Far(_) = self.streams[key].side
+        {
+            self.send_reset(attachment.channel, attachment.id, reason);
+        }
+        let stream = &mut *self.streams[key];
+        match (&mut stream.side, reason) {
+            (Side::Client(client), ..) if reason.is_open_failure() && !client.has_opened() => {
+                self.effects
+                    .push_back(Effect::Stream(client.report_open_failure(reason)));
+            }
+            (.., ResetReason::Completed) if stream.receiver.is_end_delivered() => {
+                self.close_stream(key, Ok(()))
+            }
+            _ => self.fail_stream(key, reason),
+        }
+    }
+
+    /// The stream must be detached.
+    pub(super) fn remove_stream(&mut self, key: StreamKey) -> Box<StreamState> {
+        self.deregister_connection(key);
+        let mut stream = self.streams.remove(key);
+        self.memory
+            .replace_charge(&mut stream.charge, Charge::default());
+        stream
+    }
+}

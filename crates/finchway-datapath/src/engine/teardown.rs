@@ -1,0 +1,242 @@
+//! Teardown in both directions, and the announcement of a shutdown.
+
+use std::{mem, sync::Arc, time::Duration};
+
+use finchway_protocol::{
+    ProtocolError,
+    frame::Frame,
+    onion::{Onion, Report, ReportKind, SealedReport},
+    reason::TeardownReason,
+};
+
+use super::Engine;
+use crate::{
+    circuit::{
+        cell_queue::CellQueue,
+        channel::{Origin, Role},
+    },
+    command::WorkerCommand,
+    effect::CircuitUpdate,
+    history::Event,
+    table::{Address, ChannelKey},
+};
+
+/// A circuit carries one announcement, which is lost if it overtakes this hop's handshake reply.
+const ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(1);
+
+pub(super) type Teardown = (ChannelKey, TeardownReason, Origin);
+
+impl Engine {
+    pub(super) fn tear_down_circuit(&mut self, key: ChannelKey, reason: TeardownReason) {
+        self.tear_down_channel(key, reason, Origin::Local);
+    }
+
+    pub(super) fn announce_shutdown(&mut self) {
+        for key in self.channels.collect_key_slice(0, 1) {
+            let channel = &mut self.channels[key];
+            let is_new = channel.get_multiplexer().is_some_and(|end| {
+                end.streams.is_empty() && self.now - end.handshake_at < ANNOUNCEMENT_DELAY
+            });
+            if channel.is_inbound && !is_new {
+                self.send_draining(key, None);
+            }
+        }
+    }
+
+    pub(super) fn reject_circuit_input(&mut self, key: ChannelKey, error: ProtocolError) {
+        tracing::debug!(%error, "protocol violation on a circuit");
+        self.tear_down_circuit(key, TeardownReason::ProtocolViolation);
+    }
+
+    /// Runs `teardown` at once, unless this loop iteration has already run many.
+    pub(super) fn request_teardown(&mut self, teardown: Teardown) {
+        if let Some((key, reason, origin)) =
+            self.teardowns.admit_teardown(teardown, self.channels.len())
+        {
+            self.tear_down_channel(key, reason, origin);
+        }
+    }
+
+    pub(super) fn run_deferred_teardowns(&mut self) {
+        self.teardowns.start_iteration();
+        while let Some((key, reason, origin)) = self.teardowns.pop_teardown() {
+            self.tear_down_channel(key, reason, origin);
+            self.finish_event();
+        }
+    }
+
+    pub(super) fn tear_down_channel(
+        &mut self,
+        key: ChannelKey,
+        reason: TeardownReason,
+        origin: Origin,
+    ) {
+        let Some(role) = self.close_channel(key) else {
+            return;
+        };
+        let is_from_other_channel = matches!(origin, Origin::OtherChannel(_));
+        let mut later_report = None;
+        match origin {
+            Origin::Link => {}
+            Origin::Neighbor(report) => {
+                later_report = (!self.channels[key].is_inbound).then_some(report)
+            }
+            Origin::Local => self.send_destroy(key, reason, None),
+            Origin::OtherChannel(report) => self.send_destroy(key, reason, report),
+        }
+
+        let channel = &mut self.channels[key];
+        let mut report = Report {
+            position: None,
+            reason,
+        };
+        // Of a circuit's channels at one node, exactly one has layers.
+        if !channel.onion.is_empty() {
+            if let Some(sealed_report) = later_report.take() {
+                report = channel
+                    .onion
+                    .open_report(ReportKind::Teardown, sealed_report);
+            }
+            self.statistics.circuit_count -= 1;
+            self.statistics.teardown_counts[report.reason as usize] += 1;
+        }
+        self.history.record_event(|| Event::Teardown {
+            channel: channel.name,
+            reason: report.reason,
+            position: report.position,
+        });
+
+        match role {
+            Role::Forwarding(_) if is_from_other_channel => {}
+            Role::Forwarding(other) => self.tear_down_other_channel(other, reason, later_report),
+            role => self.report_closed_circuit(key, role, report),
+        }
+    }
+
+    pub(super) fn tear_down_other_channel(
+        &mut self,
+        other: Address,
+        reason: TeardownReason,
+        report: Option<SealedReport>,
+    ) {
+        self.send_command(
+            other.worker,
+            WorkerCommand::TearDown {
+                key: other.key,
+                reason,
+                report,
+            },
+        );
+    }
+
+    /// The neighbour needs no frame: it has sent or received the refusal.
+    pub(super) fn tear_down_refused_channel(&mut self, key: ChannelKey) {
+        if let Some(role) = self.close_channel(key) {
+            let report = Report {
+                position: None,
+                reason: TeardownReason::Finished,
+            };
+            self.report_closed_circuit(key, role, report);
+        }
+    }
+
+    fn report_closed_circuit(&mut self, key: ChannelKey, role: Role, report: Report) {
+        self.report_circuit(key, CircuitUpdate::Closed(report));
+        if let Role::End(multiplexer) = role {
+            let permit = self.channels[key].permit.take();
+            self.detach_all_streams(&multiplexer, permit.map(Arc::new));
+        }
+    }
+
+    /// Returns the role that the channel had, or `None` if it was closed already.
+    fn close_channel(&mut self, key: ChannelKey) -> Option<Role> {
+        let channel = self.channels.mark_closed(key)?;
+        self.links[channel.link].remove_channel(channel.get_circuit_id());
+        channel.queue = CellQueue::default();
+        Some(mem::replace(&mut channel.role, Role::Closed))
+    }
+
+    pub(super) fn handle_draining(
+        &mut self,
+        key: ChannelKey,
+        report: SealedReport,
+    ) -> Result<(), ProtocolError> {
+        let channel = &mut self.channels[key];
+        if channel.is_inbound || mem::replace(&mut channel.is_draining, true) {
+            return Err(ProtocolError::Unexpected("this shutdown announcement"));
+        }
+        match channel.role {
+            Role::Requested | Role::Closed => {}
+            Role::End(_) => {
+                if let Some(position) = channel
+                    .onion
+                    .open_report(ReportKind::Draining, report)
+                    .position
+                {
+                    self.report_circuit(key, CircuitUpdate::Draining { position });
+                }
+            }
+            Role::Forwarding(other) => self.send_command(
+                other.worker,
+                WorkerCommand::Draining {
+                    key: other.key,
+                    report,
+                },
+            ),
+        }
+        Ok(())
+    }
+
+    /// A circuit carries one announcement; the client leaves it after the first.
+    pub(super) fn send_draining(&mut self, key: ChannelKey, later_report: Option<SealedReport>) {
+        if let Some(channel) = self.channels.get_mut(key)
+            && let Some(report) = seal_report(
+                &mut channel.onion,
+                ReportKind::Draining,
+                TeardownReason::Finished,
+                later_report,
+            )
+        {
+            let (link, circuit_id) = (channel.link, channel.get_circuit_id());
+            self.send_control_frame(link, &Frame::Draining { circuit_id, report });
+        }
+    }
+
+    /// Toward the exit a teardown carries no cause.
+    fn send_destroy(
+        &mut self,
+        key: ChannelKey,
+        reason: TeardownReason,
+        later_report: Option<SealedReport>,
+    ) {
+        let channel = &mut self.channels[key];
+        let report = channel.is_inbound.then(|| {
+            seal_report(
+                &mut channel.onion,
+                ReportKind::Teardown,
+                reason,
+                later_report,
+            )
+        });
+        let frame = Frame::Destroy {
+            circuit_id: channel.get_circuit_id(),
+            report: report.flatten().unwrap_or_default(),
+        };
+        let link = channel.link;
+        let needs_write = !self.links[link].has_control_bytes();
+        let delay = self.teardowns.schedule_frame(needs_write, self.now);
+        self.send_control_frame_within(link, &frame, delay);
+    }
+}
+
+/// Wraps a later hop's report if it is well formed, and otherwise seals this hop's own.
+fn seal_report(
+    onion: &mut Onion,
+    kind: ReportKind,
+    reason: TeardownReason,
+    later_report: Option<SealedReport>,
+) -> Option<SealedReport> {
+    later_report
+        .and_then(|report| onion.wrap_report(kind, report).ok())
+        .or_else(|| onion.create_report(kind, reason).ok())
+}

@@ -1,0 +1,301 @@
+//! A link: its TLS session, queued control frames, circuit identifiers and liveness.
+
+mod tls_session;
+
+use std::{
+    collections::VecDeque,
+    io::{self, Read},
+    mem,
+    time::{Duration, Instant},
+};
+
+use finchway_protocol::{
+    ProtocolError,
+    frame::{CircuitId, Frame},
+    liveness::{HEARTBEAT_TIMEOUT, HeartbeatSender, PeerLiveness},
+    reason::TeardownReason,
+};
+use finchway_scheduler::{OneWayDelay, priority::FlowId};
+use foldhash::HashMap;
+
+pub(crate) use self::tls_session::TlsSession;
+use crate::{
+    history::ChannelName,
+    socket::{Readiness, SocketOption, allow_would_block},
+    table::ChannelKey,
+};
+
+/// The initiator closes a link after this long without a circuit, and the acceptor a minute later.
+const UNUSED_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// A later request could cross the initiator's close of the unused link.
+const MAX_REUSE_DELAY: Duration = UNUSED_TIMEOUT.saturating_sub(Duration::from_secs(5));
+
+/// Queued control frames may take the first limit plus the second for each circuit. A peer that
+/// causes more is not reading our answers.
+const MAX_CONTROL_BYTES: usize = 32 * 1024;
+const MAX_CONTROL_BYTES_PER_CIRCUIT: usize = 256;
+
+/// No control frame is longer.
+const MAX_CONTROL_FRAME_SIZE: usize = 96;
+
+/// The public fields belong to the write path and to ingress.
+pub(crate) struct LinkState {
+    pub socket_index: usize,
+    pub control_flow: FlowId,
+    pub padding: Option<Padding>,
+    pub input_delay: OneWayDelay,
+    session: TlsSession,
+    channels: HashMap<CircuitId, ChannelKey>,
+    peak_channel_count: usize,
+    next_circuit_id: u32,
+    last_peer_circuit_id: u32,
+    /// Encoded frames. They precede any cell, so a write may end in the middle of one.
+    control_bytes: VecDeque<u8>,
+    partial_frame: Vec<u8>,
+    heartbeats: HeartbeatSender,
+    peer: PeerLiveness,
+    last_written_at: Instant,
+    last_used_at: Instant,
+    /// The link is in the engine's list of readable links.
+    is_readable: bool,
+    /// An end of file or an error follows the unread bytes, and will raise no further event.
+    is_read_closed: bool,
+}
+
+pub(crate) struct Padding {
+    pub flow: FlowId,
+    pub until: Instant,
+}
+
+impl LinkState {
+    pub fn new(
+        session: TlsSession,
+        socket_index: usize,
+        control_flow: FlowId,
+        now: Instant,
+    ) -> Self {
+        Self {
+            socket_index,
+            control_flow,
+            padding: None,
+            input_delay: OneWayDelay::default(),
+            channels: HashMap::default(),
+            peak_channel_count: 0,
+            next_circuit_id: if session.is_initiator() { 1 } else { 2 },
+            last_peer_circuit_id: 0,
+            session,
+            control_bytes: VecDeque::new(),
+            partial_frame: Vec::new(),
+            heartbeats: HeartbeatSender::new(now),
+            peer: PeerLiveness::new(now),
+            last_written_at: now,
+            last_used_at: now,
+            is_readable: false,
+            is_read_closed: false,
+        }
+    }
+
+    /// Returns `None` if the link must not carry another circuit.
+    pub fn allocate_circuit_id(&mut self, now: Instant) -> Option<CircuitId> {
+        let is_unused = self.channels.is_empty() && now - self.last_written_at >= MAX_REUSE_DELAY;
+        if is_unused && !self.session.is_initiator() {
+            return None;
+        }
+        let next_circuit_id = self.next_circuit_id.checked_add(2)?;
+        Some(CircuitId(mem::replace(
+            &mut self.next_circuit_id,
+            next_circuit_id,
+        )))
+    }
+
+    pub fn accept_circuit_id(&mut self, CircuitId(id): CircuitId) -> Result<(), ProtocolError> {
+        if id <= self.last_peer_circuit_id || id % 2 == self.next_circuit_id % 2 {
+            return Err(ProtocolError::Unexpected("this circuit identifier"));
+        }
+        self.last_peer_circuit_id = id;
+        Ok(())
+    }
+
+    pub fn insert_channel(&mut self, circuit_id: CircuitId, key: ChannelKey, now: Instant) {
+        if self.channels.is_empty() {
+            self.peer = PeerLiveness::new(now);
+        }
+        self.last_used_at = now;
+        self.channels.insert(circuit_id, key);
+    }
+
+    /// Raises the limit of queued control frames. Circuits that are refused must not.
+    pub fn record_admitted_channel(&mut self) {
+        self.peak_channel_count = self
+            .channels
+            .len()
+            .clamp(self.peak_channel_count, self.peak_channel_count + 1);
+    }
+
+    pub fn find_channel(&self, circuit_id: CircuitId) -> Option<ChannelKey> {
+        self.channels.get(&circuit_id).copied()
+    }
+
+    /// Returns the channels in the order of their keys.
+    pub fn collect_channels(&self) -> Vec<ChannelKey> {
+        let mut keys: Vec<_> = self.channels.values().copied().collect();
+        keys.sort_unstable();
+        keys
+    }
+
+    pub fn remove_channel(&mut self, circuit_id: CircuitId) {
+        self.channels.remove(&circuit_id);
+    }
+
+    pub fn derive_channel_name(&self, circuit_id: CircuitId) -> ChannelName {
+        ChannelName {
+            link: self.session.get_name(),
+            circuit: circuit_id.0,
+        }
+    }
+
+    /// Returns the encoded length of `frame`.
+    pub fn queue_control_frame(&mut self, frame: &Frame<'_>) -> usize {
+        let mut buffer = [0; MAX_CONTROL_FRAME_SIZE];
+        let length = frame.encode(&mut buffer);
+        self.control_bytes.extend(&buffer[..length]);
+        length
+    }
+
+    /// Adds a heartbeat to the next write, unless the previous one is recent.
+    pub fn queue_heartbeat(&mut self, now: Instant) {
+        if let Some(heartbeat) = self.heartbeats.take_heartbeat(now) {
+            self.queue_control_frame(&heartbeat);
+        }
+    }
+
+    pub fn has_control_bytes(&self) -> bool {
+        !self.control_bytes.is_empty()
+    }
+
+    /// Returns whether control frames that were queued at `queued_at` still wait for a write.
+    pub fn has_control_bytes_since(&self, queued_at: Instant) -> bool {
+        self.last_written_at <= queued_at && self.has_control_bytes()
+    }
+
+    /// Moves queued control bytes to `output`, and returns their count.
+    pub fn take_control_bytes(&mut self, output: &mut [u8]) -> usize {
+        let length = output.len().min(self.control_bytes.len());
+        self.control_bytes
+            .read_exact(&mut output[..length])
+            .expect("length is within the queue");
+        length
+    }
+
+    /// Encrypts `plaintext`, writes what the socket accepts, and returns that byte count.
+    pub fn write_plaintext(&mut self, plaintext: &[u8], now: Instant) -> io::Result<usize> {
+        self.last_written_at = now;
+        self.session.write_plaintext(plaintext)
+    }
+
+    /// Returns whether encrypted bytes wait for the socket.
+    pub fn has_unsent_bytes(&self) -> bool {
+        self.session.has_unsent_bytes()
+    }
+
+    /// Returns whether the link must be read.
+    pub fn handle_readiness(&mut self, readiness: Readiness) -> bool {
+        self.is_read_closed |= readiness.is_read_closed || readiness.has_error;
+        readiness.is_readable || self.is_read_closed
+    }
+
+    /// Returns false if the link was marked already. [`Self::read_plaintext`] clears the mark.
+    pub fn mark_readable(&mut self) -> bool {
+        !mem::replace(&mut self.is_readable, true)
+    }
+
+    /// Reads once through `buffer`, and appends the plaintext that follows the last complete frame.
+    /// Returns the byte count of the read, and whether the socket must be read again.
+    pub fn read_plaintext(
+        &mut self,
+        buffer: &mut [u8],
+        plaintext: &mut Vec<u8>,
+        now: Instant,
+    ) -> io::Result<(usize, bool)> {
+        self.is_readable = false;
+        plaintext.append(&mut self.partial_frame);
+        let byte_count = match allow_would_block(self.session.socket.read(buffer))? {
+            Some(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Some(byte_count) => {
+                self.peer.record_input(now);
+                byte_count
+            }
+            None => 0,
+        };
+        self.session
+            .decrypt_into(&buffer[..byte_count], plaintext)?;
+        // A short read has emptied the socket, and new bytes raise a new event.
+        let has_more = byte_count == buffer.len() || (byte_count > 0 && self.is_read_closed);
+        Ok((byte_count, has_more))
+    }
+
+    /// Keeps the plaintext after the last complete frame, and checks that the peer reads our answers.
+    pub fn finish_input(&mut self, partial_frame: &[u8]) -> Result<(), ProtocolError> {
+        self.partial_frame.extend_from_slice(partial_frame);
+        let limit = MAX_CONTROL_BYTES + MAX_CONTROL_BYTES_PER_CIRCUIT * self.peak_channel_count;
+        if self.control_bytes.len() > limit {
+            return Err(ProtocolError::LimitExceeded {
+                name: "unread control bytes",
+                limit,
+            });
+        }
+        Ok(())
+    }
+
+    pub fn record_heartbeat(&mut self, elapsed_ms: u32, now: Instant) {
+        self.peer.record_heartbeat(elapsed_ms, now);
+    }
+
+    pub fn send_pending_ack(&self) {
+        // A failure leaves the ACK to its timer.
+        let _ = self.session.socket.set_option(SocketOption::QuickAck);
+    }
+
+    /// Returns whether a heartbeat now needs a write, or why the link must close.
+    pub fn run_timers(&mut self, now: Instant) -> Result<bool, TeardownReason> {
+        if self.channels.is_empty() {
+            let factor = if self.session.is_initiator() {
+                1.0
+            } else {
+                1.5
+            };
+            if now - self.last_used_at >= UNUSED_TIMEOUT.mul_f32(factor) {
+                return Err(TeardownReason::Finished);
+            }
+            if self.has_undelivered_teardowns(now) {
+                // Across a one-way cut the reset still arrives, and the peer's own timeout may be far off.
+                return Err(TeardownReason::LinkTimeout);
+            }
+            return Ok(false);
+        }
+        self.last_used_at = now;
+        if self.is_peer_silent(now) {
+            return Err(TeardownReason::LinkTimeout);
+        }
+        let is_due = now >= self.heartbeats.get_due_time() && self.control_bytes.is_empty();
+        if is_due {
+            self.control_bytes.shrink_to(MAX_CONTROL_FRAME_SIZE);
+            self.partial_frame.shrink_to_fit();
+            self.queue_heartbeat(now);
+        }
+        Ok(is_due)
+    }
+
+    /// After a pause of this process, the peer's heartbeats may still be unread.
+    fn is_peer_silent(&self, now: Instant) -> bool {
+        self.peer.has_timed_out(now) && self.session.socket.count_unread_bytes() == 0
+    }
+
+    /// Returns whether the peer may have missed the teardown of the link's last circuits.
+    fn has_undelivered_teardowns(&self, now: Instant) -> bool {
+        now - self.last_used_at < HEARTBEAT_TIMEOUT
+            && self.is_peer_silent(now)
+            && !matches!(self.session.socket.count_unacknowledged_bytes(), Ok(0))
+    }
+}

@@ -1,0 +1,184 @@
+//! Accounting against `max_queue_memory`.
+//!
+//! Memory is *used* by queues and buffers, and *reserved* by credit above the initial windows.
+//! Both are elastic: without spare memory they fall back to their initial sizes as they drain. The
+//! *state* of open circuits, links and streams is not, so the elastic part yields to it, and does so
+//! before admission refuses anything. See `journal/memory-after-bursts.md`.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+/// The state of an idle circuit, stream and link. A link also has a TLS session.
+pub const CIRCUIT_STATE_BYTES: u64 = 4096;
+pub const STREAM_STATE_BYTES: u64 = 4096;
+pub const LINK_STATE_BYTES: u64 = 10_240;
+
+/// The rest of the limit is headroom for initial windows, which are overcommitted.
+const MAX_ELASTIC_PERCENT: usize = 50;
+
+/// Elastic memory and state together. Admission starts to refuse at 80%.
+const MAX_TOTAL_PERCENT: usize = 70;
+
+/// Standing queues need to cover about two scheduler rounds, and no more than one full write per flow.
+/// A transfer that slows down keeps a larger queue for seconds, when new circuits may need the memory.
+const STANDING_QUEUE_SECONDS: f64 = 0.4;
+const STANDING_QUEUE_BYTES_PER_FLOW: usize = 128 << 10;
+
+/// One bandwidth-delay product of 1 Gbit/s and 200 ms.
+const MIN_STANDING_QUEUE_LIMIT: usize = 24 << 20;
+
+/// One window or buffer grows by at most this part of what is free.
+const GROWTH_DIVISOR: usize = 4;
+
+/// A value that the data path drops when the link, circuit or stream that it was given for closes.
+pub type Permit = Box<dyn Send + Sync>;
+
+/// The totals of all workers.
+pub(crate) struct MemoryBudget {
+    limit: AtomicUsize,
+    used: AtomicUsize,
+    reserved: AtomicUsize,
+    state: AtomicUsize,
+}
+
+impl MemoryBudget {
+    pub fn new(limit: u64) -> Self {
+        let budget = Self {
+            limit: 0.into(),
+            used: 0.into(),
+            reserved: 0.into(),
+            state: 0.into(),
+        };
+        budget.set_limit(limit);
+        budget
+    }
+
+    pub fn set_limit(&self, limit: u64) {
+        self.limit
+            .store(limit.try_into().unwrap_or(usize::MAX), Relaxed);
+    }
+
+    pub fn get_limit(&self) -> usize {
+        self.limit.load(Relaxed)
+    }
+
+    pub fn get_used_bytes(&self) -> usize {
+        self.used.load(Relaxed)
+    }
+}
+
+/// What one channel or stream holds, in bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Charge {
+    pub used: usize,
+    pub reserved: usize,
+    /// The part of `used` by which a channel's queue exceeds an initial window. A queue that waits
+    /// for credit has none, so that a slow next hop does not stop the growth of other windows.
+    pub standing: usize,
+}
+
+/// One worker's share. It touches the shared totals once per loop iteration, not once per cell.
+#[derive(Default)]
+pub(crate) struct MemoryAccount {
+    own: Charge,
+    published: Charge,
+    others: Charge,
+    published_state: usize,
+    limit: usize,
+    elastic_limit: usize,
+}
+
+impl MemoryAccount {
+    pub fn replace_charge(&mut self, charge: &mut Charge, new_charge: Charge) {
+        self.own.used = self.own.used - charge.used + new_charge.used;
+        self.own.reserved = self.own.reserved - charge.reserved + new_charge.reserved;
+        self.own.standing = self.own.standing - charge.standing + new_charge.standing;
+        *charge = new_charge;
+    }
+
+    /// `state_bytes` covers this worker's circuits, links and streams.
+    pub fn synchronize_with(&mut self, budget: &MemoryBudget, state_bytes: usize) {
+        let publish = |total: &AtomicUsize, own: usize, published: usize| {
+            total.fetch_add(own.wrapping_sub(published), Relaxed) - published
+        };
+        self.others.used = publish(&budget.used, self.own.used, self.published.used);
+        self.others.reserved =
+            publish(&budget.reserved, self.own.reserved, self.published.reserved);
+        let total_state = state_bytes + publish(&budget.state, state_bytes, self.published_state);
+        (self.published, self.published_state) = (self.own, state_bytes);
+        self.limit = budget.get_limit();
+        self.elastic_limit = (self.limit / 100 * MAX_TOTAL_PERCENT)
+            .saturating_sub(total_state)
+            .min(self.limit / 100 * MAX_ELASTIC_PERCENT);
+    }
+
+    /// Returns how much one window or buffer may grow now: a part of what is free.
+    pub fn get_spare_bytes(&self) -> usize {
+        let committed = self.own.used + self.own.reserved + self.others.used + self.others.reserved;
+        self.elastic_limit.saturating_sub(committed) / GROWTH_DIVISOR
+    }
+
+    /// As [`Self::get_spare_bytes`], for a channel of a worker that sends `rate` bytes per second.
+    pub fn get_spare_queue_bytes(&self, rate: u64, ready_flow_count: usize) -> usize {
+        let limit = ((rate as f64 * STANDING_QUEUE_SECONDS) as usize)
+            .min(ready_flow_count * STANDING_QUEUE_BYTES_PER_FLOW)
+            .max(MIN_STANDING_QUEUE_LIMIT);
+        (limit.saturating_sub(self.own.standing) / GROWTH_DIVISOR).min(self.get_spare_bytes())
+    }
+
+    /// Returns what this worker must free: nothing below the limit, and above it the worker's
+    /// proportional part of the way back to 90%.
+    pub fn get_excess_bytes(&self) -> usize {
+        let used = self.own.used + self.others.used;
+        if used <= self.limit {
+            return 0;
+        }
+        let excess = used - self.limit / 10 * 9;
+        (excess as u128 * self.own.used as u128 / used as u128) as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Grows one buffer for as long as there is spare memory, and returns its size in MB.
+    fn grow_buffer(other_state_bytes: usize) -> usize {
+        let budget = MemoryBudget::new(100_000_000);
+        MemoryAccount::default().synchronize_with(&budget, other_state_bytes);
+        let (mut account, mut charge) = <(MemoryAccount, Charge)>::default();
+        account.synchronize_with(&budget, 5_000_000);
+        while let spare_bytes @ 1.. = account.get_spare_bytes() {
+            let used = charge.used + spare_bytes;
+            account.replace_charge(
+                &mut charge,
+                Charge {
+                    used,
+                    ..Charge::default()
+                },
+            );
+        }
+        charge.used.div_ceil(1_000_000)
+    }
+
+    #[test]
+    fn buffers_yield_to_the_state_of_all_workers() {
+        assert_eq!(grow_buffer(0), 50);
+        assert_eq!(grow_buffer(30_000_000), 35);
+        assert_eq!(grow_buffer(70_000_000), 0);
+    }
+
+    #[test]
+    fn standing_queues_stop_windows_before_memory_is_short() {
+        let mut account = MemoryAccount::default();
+        account.synchronize_with(&MemoryBudget::new(512 << 20), 0);
+        let charge = Charge {
+            used: 70_000_000,
+            reserved: 0,
+            standing: 60_000_000,
+        };
+        account.replace_charge(&mut Charge::default(), charge);
+        assert_eq!(account.get_spare_queue_bytes(160_000_000, 1000), 1_000_000);
+        assert_eq!(account.get_spare_queue_bytes(150_000_000, 1000), 0);
+        assert_eq!(account.get_spare_queue_bytes(160_000_000, 100), 0);
+    }
+}

@@ -1,0 +1,17 @@
+//! What all engines of a node are created with.
+
+use finchway_scheduler::SchedulerKind;
+
+#[derive(Clone, Debug)]
+pub struct EngineSettings {
+    pub scheduler: SchedulerKind,
+    /// A ceiling for the pacer, in bytes per second.
+    pub bandwidth_rate: Option<u64>,
+    pub max_queue_memory: u64,
+    pub worker_count: usize,
+    /// The node passes its input on over its uplink, so its writes determine what it receives.
+    pub is_relay: bool,
+    pub records_history: bool,
+    /// Stream tokens derive from this, so outside tests it must be secret and random.
+    pub seed: [u8; 32],
+}

@@ -1,0 +1,132 @@
+//! What the engines of one node share with each other and with the control plane.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use finchway_protocol::message::StreamToken;
+use finchway_scheduler::DownlinkBudget;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    egress::Uplink, memory::MemoryBudget, settings::EngineSettings, statistics::Statistics,
+    stream::registry::StreamRegistry,
+};
+
+pub struct Shared {
+    pub(crate) uplink: Arc<Uplink>,
+    pub(crate) downlink: DownlinkBudget,
+    pub(crate) memory: MemoryBudget,
+    pub(crate) streams: Mutex<StreamRegistry>,
+    /// A copy for each worker, which it refreshes on its timer.
+    pub(crate) statistics: Vec<Mutex<Statistics>>,
+}
+
+/// The inputs of admission control.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Load {
+    /// Bytes in circuit queues and stream buffers. Windows stop growing before admission refuses.
+    pub queue_memory: u64,
+    pub max_queue_memory: u64,
+    /// The smoothed lateness of the slowest worker's timer.
+    pub event_loop_lag: Duration,
+    /// Bytes per second written for low-rate circuits, averaged over about a second.
+    pub interactive_rate: u64,
+    /// The measured or configured ceiling of the uplink in bytes per second, once there is one.
+    pub uplink_capacity: Option<u64>,
+    pub stream_count: usize,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DataPathStatus {
+    pub link_count: u64,
+    pub circuit_count: u64,
+    pub stream_count: u64,
+    pub relayed_bytes: u64,
+    /// All bytes written to, and read from, links and paced destination sockets.
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    pub uplink_estimate_bytes_per_second: u64,
+    pub queue_memory_bytes: u64,
+    pub kernel_unsent_bytes: u64,
+}
+
+impl Shared {
+    pub(crate) fn new(settings: &EngineSettings, now: Instant) -> Self {
+        Self {
+            uplink: Arc::new(Uplink::new(
+                settings.scheduler,
+                settings.bandwidth_rate,
+                now,
+            )),
+            downlink: DownlinkBudget::new(now),
+            memory: MemoryBudget::new(settings.max_queue_memory),
+            streams: Mutex::new(StreamRegistry::new(now)),
+            statistics: (0..settings.worker_count)
+                .map(|_| Mutex::default())
+                .collect(),
+        }
+    }
+
+    /// Returns the worker that must receive the command which creates the client's stream `locator`.
+    pub fn reserve_stream(&self, locator: StreamToken) -> usize {
+        // The stream moves to its circuit's worker when it is attached.
+        let worker = 0;
+        self.streams.lock().record_transfer(locator, worker);
+        worker
+    }
+
+    /// Returns the worker that owns the stream, or is about to, unless the stream is closed.
+    pub fn find_stream_worker(&self, token: StreamToken) -> Option<usize> {
+        Some(self.streams.lock().locate_stream(token).ok()?.worker)
+    }
+
+    pub fn get_uplink(&self) -> &Uplink {
+        &self.uplink
+    }
+
+    pub fn set_memory_limit(&self, max_queue_memory: u64) {
+        self.memory.set_limit(max_queue_memory);
+    }
+
+    pub fn get_load(&self) -> Load {
+        let mut load = Load {
+            queue_memory: self.memory.get_used_bytes() as u64,
+            max_queue_memory: self.memory.get_limit() as u64,
+            uplink_capacity: self.uplink.get_capacity(),
+            ..Load::default()
+        };
+        for statistics in &self.statistics {
+            let statistics = statistics.lock();
+            load.event_loop_lag = load.event_loop_lag.max(statistics.event_loop_lag);
+            load.stream_count += statistics.stream_count as usize;
+            load.interactive_rate += statistics.interactive_rate as u64;
+        }
+        load
+    }
+
+    pub fn sum_statistics(&self) -> Statistics {
+        let mut total = Statistics::default();
+        for statistics in &self.statistics {
+            total.add_counts(&statistics.lock());
+        }
+        total
+    }
+
+    pub fn get_status(&self) -> DataPathStatus {
+        let total = self.sum_statistics();
+        DataPathStatus {
+            link_count: total.link_count,
+            circuit_count: total.circuit_count,
+            stream_count: total.stream_count,
+            relayed_bytes: total.relayed_bytes,
+            sent_bytes: total.sent_bytes,
+            received_bytes: total.received_bytes,
+            uplink_estimate_bytes_per_second: self.uplink.get_rate(),
+            queue_memory_bytes: self.memory.get_used_bytes() as u64,
+            kernel_unsent_bytes: total.kernel_unsent_bytes,
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! What the engine needs of a TCP connection.
+
+pub(crate) mod table;
+
+use std::{
+    fmt::Debug,
+    io::{self, IoSlice},
+    sync::Arc,
+    time::Duration,
+};
+
+use finchway_scheduler::TcpSample;
+
+/// The connection closes when the last clone is dropped.
+pub type Socket = Arc<dyn SocketIo>;
+
+/// A non-blocking TCP connection with the semantics of Linux.
+pub trait SocketIo: Debug + Send + Sync {
+    /// Identifies the socket to the driver.
+    fn get_descriptor(&self) -> i32;
+    fn get_peer_port(&self) -> Option<u16>;
+    fn read(&self, buffer: &mut [u8]) -> io::Result<usize>;
+    fn write(&self, slices: &[IoSlice<'_>]) -> io::Result<usize>;
+    fn shut_down_writes(&self) -> io::Result<()>;
+    fn take_error(&self) -> Option<io::Error>;
+    fn set_option(&self, option: SocketOption) -> io::Result<()>;
+    fn read_tcp_info(&self) -> io::Result<TcpSample>;
+    /// Returns the window in the latest segment that the socket sent, or 0 before Linux 6.2.
+    fn read_advertised_window(&self) -> io::Result<usize>;
+    fn read_receive_buffer_size(&self) -> io::Result<usize>;
+    /// Returns the bytes that wait to be read.
+    fn count_unread_bytes(&self) -> usize;
+    /// Returns the written bytes, and the FIN, that the peer has not acknowledged, sent or not.
+    fn count_unacknowledged_bytes(&self) -> io::Result<usize>;
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum SocketOption {
+    NoDelay,
+    /// Sends the ACK that TCP is delaying, if there is one.
+    QuickAck,
+    /// `SO_LINGER` with a timeout of zero.
+    ResetOnClose(bool),
+    UserTimeout(Duration),
+    /// Starts keepalive probes after this idle time.
+    Keepalive(Duration),
+    MaxSegmentSize(usize),
+    /// `TCP_NOTSENT_LOWAT`.
+    UnsentLowWater(usize),
+    CongestionControl(&'static str),
+    /// Selects the algorithm that the host would use for this route.
+    HostCongestionControl,
+    /// The least time beyond the RTT after which TCP retransmits. Requires Linux 6.15.
+    MinRetransmissionTimeout(Duration),
+    ReceiveBufferSize(usize),
+    /// Turns autotuning of the receive buffer off or on, and keeps its size (`SO_BUF_LOCK`).
+    ReceiveBufferLock(bool),
+    /// The number of buffered bytes from which the socket is readable.
+    ReceiveLowWater(usize),
+    /// The largest window that the socket advertises until autotuning changes it.
+    WindowClamp(usize),
+}
+
+/// An edge-triggered event of a socket.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Readiness {
+    pub is_readable: bool,
+    pub is_writable: bool,
+    pub is_read_closed: bool,
+    pub has_error: bool,
+}
+
+/// Whether writes to a destination go through the scheduler and the pacer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pacing {
+    /// The destination is reached over the uplink, as at an exit.
+    Paced,
+    /// The destination is local, as at an endpoint.
+    Unpaced,
+}
+
+/// Maps `WouldBlock` to `None`.
+pub(crate) fn allow_would_block<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,95 @@
+//! An engine's counters. It updates plain integers and publishes a copy on its timer.
+
+use std::time::Duration;
+
+use finchway_protocol::reason::{RefusalReason, TeardownReason};
+use strum::VariantArray;
+
+const DELAY_BUCKET_MICROSECONDS: [u64; 14] = [
+    100, 250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000, 500_000,
+    1_000_000, 5_000_000,
+];
+
+#[derive(Clone, Default)]
+pub struct Statistics {
+    pub link_count: u64,
+    pub circuit_count: u64,
+    pub stream_count: u64,
+    pub kernel_unsent_bytes: u64,
+    pub relayed_bytes: u64,
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    pub socket_write_count: u64,
+    pub heartbeat_count: u64,
+    pub resume_count: u64,
+    pub refusal_counts: [u64; RefusalReason::VARIANTS.len()],
+    pub teardown_counts: [u64; TeardownReason::VARIANTS.len()],
+    pub interactive_delay: DelayHistogram,
+    pub bulk_delay: DelayHistogram,
+    /// Bytes written for interactive flows, decayed with a time constant of one second.
+    pub interactive_rate: f64,
+    pub event_loop_lag: Duration,
+}
+
+impl Statistics {
+    pub fn record_relayed_cell(&mut self, byte_count: usize, is_bulk: bool, delay: Duration) {
+        self.relayed_bytes += byte_count as u64;
+        if is_bulk {
+            self.bulk_delay.record_delay(delay);
+        } else {
+            self.interactive_rate += byte_count as f64;
+            self.interactive_delay.record_delay(delay);
+        }
+    }
+
+    pub fn add_counts(&mut self, other: &Self) {
+        self.link_count += other.link_count;
+        self.circuit_count += other.circuit_count;
+        self.stream_count += other.stream_count;
+        self.kernel_unsent_bytes += other.kernel_unsent_bytes;
+        self.relayed_bytes += other.relayed_bytes;
+        self.sent_bytes += other.sent_bytes;
+        self.received_bytes += other.received_bytes;
+        self.socket_write_count += other.socket_write_count;
+        self.heartbeat_count += other.heartbeat_count;
+        self.resume_count += other.resume_count;
+        add_elements(&mut self.refusal_counts, &other.refusal_counts);
+        add_elements(&mut self.teardown_counts, &other.teardown_counts);
+        self.interactive_delay.add_counts(&other.interactive_delay);
+        self.bulk_delay.add_counts(&other.bulk_delay);
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct DelayHistogram {
+    pub counts: [u64; DELAY_BUCKET_MICROSECONDS.len() + 1],
+    pub sum_seconds: f64,
+}
+
+impl DelayHistogram {
+    fn record_delay(&mut self, delay: Duration) {
+        let microseconds = delay.as_micros() as u64;
+        self.counts[DELAY_BUCKET_MICROSECONDS.partition_point(|&bound| bound < microseconds)] += 1;
+        self.sum_seconds += microseconds as f64 * 1e-6;
+    }
+
+    fn add_counts(&mut self, other: &Self) {
+        add_elements(&mut self.counts, &other.counts);
+        self.sum_seconds += other.sum_seconds;
+    }
+
+    pub fn to_buckets(&self) -> Vec<(f64, u64)> {
+        let bounds = DELAY_BUCKET_MICROSECONDS.map(|bound| bound as f64 / 1e6);
+        bounds
+            .into_iter()
+            .chain([f64::INFINITY])
+            .zip(self.counts)
+            .collect()
+    }
+}
+
+fn add_elements(totals: &mut [u64], counts: &[u64]) {
+    for (total, count) in totals.iter_mut().zip(counts) {
+        *total += count;
+    }
+}

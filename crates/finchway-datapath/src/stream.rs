@@ -1,0 +1,7 @@
+//! Streams: byte sequences between a client and a far end, which outlive their circuits.
+
+pub(crate) mod client_end;
+pub(crate) mod connection;
+pub(crate) mod far_end;
+pub(crate) mod registry;
+pub(crate) mod state;

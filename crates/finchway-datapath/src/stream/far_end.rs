@@ -1,0 +1,55 @@
+//! What only the far end of a stream knows.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use finchway_protocol::{message::StreamMessage, stream::StreamReceiver};
+
+use crate::{memory::Permit, stream::registry::Retention};
+
+/// Below the 30 s that a request waits for a circuit, so a client that has left fails no other's.
+const SLOT_RESERVATION_TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub(crate) struct FarEnd {
+    pub permit: Option<Permit>,
+    /// Keeps new users from taking the admission slot that the stream's resume will need.
+    pub lost_circuit_permit: Option<Arc<Permit>>,
+    /// The client has shown that it will not repeat its open.
+    is_open_final: bool,
+    /// An earlier open, perhaps with data, may still be delayed on another circuit.
+    has_delayed_open: bool,
+}
+
+impl FarEnd {
+    pub fn new(epoch: u32) -> Self {
+        Self {
+            has_delayed_open: epoch > 0,
+            ..Self::default()
+        }
+    }
+
+    pub fn record_message(&mut self, message: &StreamMessage<'_>) {
+        self.is_open_final |= matches!(
+            message,
+            StreamMessage::Acknowledge { .. } | StreamMessage::Reset(_)
+        );
+    }
+
+    pub fn expire_reservation(&mut self, detached_since: Option<Instant>, now: Instant) {
+        if detached_since.is_none_or(|since| now - since >= SLOT_RESERVATION_TIMEOUT) {
+            self.lost_circuit_permit = None;
+        }
+    }
+
+    pub fn get_retention(&self, receiver: &StreamReceiver) -> Retention {
+        let may_repeat_data = !self.is_open_final && receiver.get_delivered_offset() > 0;
+        if may_repeat_data || self.has_delayed_open {
+            Retention::Required
+        } else {
+            Retention::Optional
+        }
+    }
+}

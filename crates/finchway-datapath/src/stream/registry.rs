@@ -1,0 +1,154 @@
+//! Finds a stream by its token, and remembers closed tokens so that no request runs twice.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    time::{Duration, Instant},
+};
+
+use finchway_protocol::{message::StreamToken, reason::ResetReason, stream::RESUME_WINDOW};
+
+use crate::table::StreamKey;
+
+/// The limit for each kind of [`Retention`]. Beyond it, the oldest token is forgotten early.
+const MAX_CLOSED_TOKENS: usize = 50_000;
+
+/// A client starts its resume window at the teardown, which can be long after the close here.
+const TOKEN_LIFETIME: Duration = RESUME_WINDOW.saturating_mul(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Location {
+    pub worker: usize,
+    /// `None` while the stream is on its way to `worker`.
+    pub key: Option<StreamKey>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Retention {
+    /// The client may repeat its open, and the destination may have seen data.
+    Required,
+    /// The token only improves the answer to a late resume.
+    Optional,
+}
+
+pub(crate) struct StreamRegistry {
+    entries: HashMap<StreamToken, Result<Location, ResetReason>>,
+    /// Closed tokens in order of expiry, by [`Retention`].
+    closed_tokens: [VecDeque<(Instant, StreamToken)>; 2],
+    /// Every required token that closed after this time is still known, or has expired.
+    complete_since: Instant,
+}
+
+impl StreamRegistry {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            entries: HashMap::new(),
+            closed_tokens: Default::default(),
+            complete_since: now,
+        }
+    }
+
+    /// Returns where the stream is, or why there is none.
+    pub fn locate_stream(&self, token: StreamToken) -> Result<Location, ResetReason> {
+        *self
+            .entries
+            .get(&token)
+            .unwrap_or(&Err(ResetReason::UnknownToken))
+    }
+
+    /// Assigns `token` to `worker` and returns true, if it is certain that no stream has used it
+    /// since `unused_before`.
+    pub fn claim_token(
+        &mut self,
+        token: StreamToken,
+        worker: usize,
+        unused_before: Instant,
+    ) -> bool {
+        let is_unused = unused_before >= self.complete_since && !self.entries.contains_key(&token);
+        if is_unused {
+            self.record_transfer(token, worker);
+        }
+        is_unused
+    }
+
+    pub fn record_transfer(&mut self, token: StreamToken, worker: usize) {
+        self.entries
+            .insert(token, Ok(Location { worker, key: None }));
+    }
+
+    pub fn record_location(&mut self, token: StreamToken, worker: usize, key: StreamKey) {
+        self.entries.insert(
+            token,
+            Ok(Location {
+                worker,
+                key: Some(key),
+            }),
+        );
+    }
+
+    pub fn record_close(
+        &mut self,
+        token: StreamToken,
+        reason: ResetReason,
+        retention: Retention,
+        now: Instant,
+    ) {
+        self.entries.insert(token, Err(reason));
+        let closed_tokens = &mut self.closed_tokens[retention as usize];
+        closed_tokens.push_back((now, token));
+        if closed_tokens.len() > MAX_CLOSED_TOKENS
+            && let Some((closed_at, oldest)) = closed_tokens.pop_front()
+        {
+            self.entries.remove(&oldest);
+            if matches!(retention, Retention::Required) {
+                self.complete_since = closed_at;
+            }
+        }
+    }
+
+    pub fn remove_token(&mut self, token: StreamToken) {
+        self.entries.remove(&token);
+    }
+
+    pub fn remove_expired_tokens(&mut self, now: Instant) {
+        for closed_tokens in &mut self.closed_tokens {
+            while let Some((_, token)) =
+                closed_tokens.pop_front_if(|(closed_at, _)| now - *closed_at >= TOKEN_LIFETIME)
+            {
+                self.entries.remove(&token);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forgetting_a_required_token_rejects_only_older_claims() {
+        for (retention, is_old_claim_accepted) in
+            [(Retention::Required, false), (Retention::Optional, true)]
+        {
+            let started_at = Instant::now();
+            let closed_at = started_at + Duration::from_secs(1);
+            let mut registry = StreamRegistry::new(started_at);
+            let tokens: Vec<_> = (0..=MAX_CLOSED_TOKENS as u128)
+                .map(|index| StreamToken(index.to_le_bytes()))
+                .collect();
+            for &token in &tokens {
+                registry.record_close(token, ResetReason::ConnectionReset, retention, closed_at);
+            }
+            assert_eq!(registry.entries.len(), MAX_CLOSED_TOKENS);
+            assert_eq!(
+                registry.claim_token(tokens[0], 0, started_at),
+                is_old_claim_accepted
+            );
+
+            let later = closed_at + TOKEN_LIFETIME;
+            assert!(registry.claim_token(StreamToken([9; 16]), 0, later));
+            assert!(!registry.claim_token(tokens[1], 0, later));
+            registry.remove_expired_tokens(later);
+            assert!(registry.claim_token(tokens[1], 0, later));
+        }
+    }
+}

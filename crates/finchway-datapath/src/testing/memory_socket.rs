@@ -1,0 +1,255 @@
+//! A connection in memory, with the socket semantics of Linux and no model of TCP.
+//!
+//! Bytes move only when a test calls [`Wire::deliver_bytes`]. Events are edge-triggered, so an
+//! engine that leaves bytes unread, or forgets a blocked write, stalls as it would on epoll.
+#![allow(dead_code)]
+
+use std::{
+    collections::VecDeque,
+    io::{self, ErrorKind, IoSlice, Read},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
+
+use finchway_scheduler::TcpSample;
+use parking_lot::Mutex;
+
+use crate::socket::{Readiness, Socket, SocketIo, SocketOption};
+
+const SEGMENT_SIZE: usize = 1448;
+const ROUND_TRIP: Duration = Duration::from_millis(10);
+
+/// Both ends of a connection. The descriptor of side `s` of wire `w` is `2 * w + s`.
+#[derive(Clone, Debug)]
+pub(crate) struct Wire(Arc<Mutex<[End; 2]>>);
+
+#[derive(Debug, Default)]
+struct End {
+    /// The size of each of the two buffers.
+    capacity: usize,
+    unacknowledged: VecDeque<u8>,
+    unread: VecDeque<u8>,
+    acknowledged_bytes: u64,
+    has_sent_end: bool,
+    has_received_end: bool,
+    is_closed: bool,
+    resets_on_close: bool,
+    is_reset: bool,
+    error: Option<ErrorKind>,
+    waits_for_space: bool,
+    has_event: bool,
+}
+
+#[derive(Debug)]
+struct MemorySocket {
+    wire: Wire,
+    descriptor: i32,
+}
+
+impl Wire {
+    pub fn create_pair(index: usize, capacity: usize) -> (Self, [Socket; 2]) {
+        let create_end = |()| End {
+            capacity,
+            ..End::default()
+        };
+        let wire = Self(Arc::new(Mutex::new([(); 2].map(create_end))));
+        let create_socket = |side| -> Socket {
+            Arc::new(MemorySocket {
+                wire: wire.clone(),
+                descriptor: 2 * index as i32 + side,
+            })
+        };
+        let sockets = [0, 1].map(create_socket);
+        (wire, sockets)
+    }
+
+    /// Moves up to `max_bytes` that `side` has written, and then its end of file or its reset.
+    /// Returns whether anything moved.
+    pub fn deliver_bytes(&self, side: usize, max_bytes: usize) -> bool {
+        let mut ends = self.0.lock();
+        let [sender, receiver] = ends.get_disjoint_mut([side, 1 - side]).unwrap();
+        if sender.is_closed && sender.resets_on_close {
+            return receiver.handle_reset();
+        }
+        if receiver.is_closed && !sender.unacknowledged.is_empty() {
+            return !mem::replace(&mut receiver.resets_on_close, true);
+        }
+        if sender.is_reset || receiver.is_reset {
+            return false;
+        }
+        let byte_count = max_bytes
+            .min(sender.unacknowledged.len())
+            .min(receiver.capacity - receiver.unread.len());
+        io::copy(
+            &mut (&mut sender.unacknowledged).take(byte_count as u64),
+            &mut receiver.unread,
+        )
+        .unwrap();
+        sender.acknowledged_bytes += byte_count as u64;
+        let is_end = sender.has_sent_end
+            && sender.unacknowledged.is_empty()
+            && !mem::replace(&mut receiver.has_received_end, true);
+        sender.has_event |= byte_count > 0 && mem::take(&mut sender.waits_for_space);
+        receiver.has_event |= byte_count > 0 || is_end;
+        byte_count > 0 || is_end
+    }
+
+    pub fn reset_both_ends(&self) {
+        for end in self.0.lock().iter_mut() {
+            end.handle_reset();
+        }
+    }
+
+    /// Has the next [`Self::take_event`] report the present state, as a registration with epoll does.
+    pub fn rearm_events(&self, side: usize) {
+        let end = &mut self.0.lock()[side];
+        (end.has_event, end.waits_for_space) = (true, true);
+    }
+
+    pub fn take_event(&self, side: usize) -> Option<Readiness> {
+        let end = &mut self.0.lock()[side];
+        let is_read_closed = end.has_received_end || end.is_reset;
+        mem::take(&mut end.has_event).then(|| Readiness {
+            is_readable: !end.unread.is_empty() || is_read_closed,
+            is_writable: end.unacknowledged.len() < end.capacity || end.is_reset,
+            is_read_closed,
+            has_error: end.error.is_some(),
+        })
+    }
+}
+
+impl End {
+    /// Returns false if the end was reset already.
+    fn handle_reset(&mut self) -> bool {
+        if mem::replace(&mut self.is_reset, true) {
+            return false;
+        }
+        self.has_event = true;
+        self.error = Some(if self.has_received_end {
+            ErrorKind::BrokenPipe
+        } else {
+            ErrorKind::ConnectionReset
+        });
+        true
+    }
+}
+
+impl MemorySocket {
+    fn access_end<T>(&self, access: impl FnOnce(&mut End, &End) -> T) -> T {
+        let side = self.descriptor as usize % 2;
+        let mut ends = self.wire.0.lock();
+        let [end, peer] = ends.get_disjoint_mut([side, 1 - side]).unwrap();
+        access(end, peer)
+    }
+}
+
+impl SocketIo for MemorySocket {
+    fn get_descriptor(&self) -> i32 {
+        self.descriptor
+    }
+
+    fn get_peer_port(&self) -> Option<u16> {
+        None
+    }
+
+    fn read(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.access_end(|end, _| {
+            let byte_count = buffer.len().min(end.unread.len());
+            end.unread.read_exact(&mut buffer[..byte_count])?;
+            if byte_count > 0 || end.has_received_end {
+                return Ok(byte_count);
+            }
+            // Only one call reports a reset. Later reads return an end of file.
+            match end.error.take() {
+                None if end.is_reset => Ok(0),
+                error => Err(error.unwrap_or(ErrorKind::WouldBlock).into()),
+            }
+        })
+    }
+
+    fn write(&self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        self.access_end(|end, _| {
+            if end.is_reset || end.has_sent_end {
+                return Err(end.error.take().unwrap_or(ErrorKind::BrokenPipe).into());
+            }
+            let initial_length = end.unacknowledged.len();
+            for slice in slices {
+                let byte_count = slice.len().min(end.capacity - end.unacknowledged.len());
+                end.unacknowledged.extend(&slice[..byte_count]);
+                end.waits_for_space |= byte_count < slice.len();
+            }
+            if initial_length == end.capacity {
+                return Err(ErrorKind::WouldBlock.into());
+            }
+            Ok(end.unacknowledged.len() - initial_length)
+        })
+    }
+
+    fn shut_down_writes(&self) -> io::Result<()> {
+        self.access_end(|end, _| {
+            end.has_sent_end = true;
+            if end.is_reset {
+                Err(ErrorKind::NotConnected.into())
+            } else {
+                Ok(())
+            }
+        })
+    }
+
+    fn take_error(&self) -> Option<io::Error> {
+        self.access_end(|end, _| end.error.take().map(io::Error::from))
+    }
+
+    fn set_option(&self, option: SocketOption) -> io::Result<()> {
+        if let SocketOption::ResetOnClose(is_enabled) = option {
+            self.access_end(|end, _| end.resets_on_close = is_enabled);
+        }
+        Ok(())
+    }
+
+    fn read_tcp_info(&self) -> io::Result<TcpSample> {
+        self.access_end(|end, _| {
+            let segment_count = end.unacknowledged.len().div_ceil(SEGMENT_SIZE);
+            Ok(TcpSample {
+                mss: SEGMENT_SIZE,
+                cwnd_segments: 100,
+                unacked_segments: segment_count,
+                in_flight_segments: segment_count,
+                peer_window_bytes: 100 * SEGMENT_SIZE,
+                sent_bytes: end.acknowledged_bytes + end.unacknowledged.len() as u64,
+                acked_bytes: end.acknowledged_bytes,
+                smoothed_rtt: ROUND_TRIP,
+                min_rtt: ROUND_TRIP,
+                ..TcpSample::default()
+            })
+        })
+    }
+
+    fn read_advertised_window(&self) -> io::Result<usize> {
+        self.access_end(|end, _| Ok(end.capacity - end.unread.len()))
+    }
+
+    fn read_receive_buffer_size(&self) -> io::Result<usize> {
+        self.access_end(|end, _| Ok(end.capacity))
+    }
+
+    fn count_unread_bytes(&self) -> usize {
+        self.access_end(|end, _| end.unread.len())
+    }
+
+    fn count_unacknowledged_bytes(&self) -> io::Result<usize> {
+        self.access_end(|end, peer| {
+            Ok(end.unacknowledged.len() + usize::from(end.has_sent_end && !peer.has_received_end))
+        })
+    }
+}
+
+impl Drop for MemorySocket {
+    fn drop(&mut self) {
+        self.access_end(|end, _| {
+            (end.is_closed, end.has_sent_end) = (true, true);
+            end.resets_on_close |= !end.unread.is_empty();
+        });
+    }
+}

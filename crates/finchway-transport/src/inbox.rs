@@ -1,0 +1,103 @@
+//! The queues between the handles and the worker threads.
+
+use std::{collections::HashMap, io, mem, sync::Arc};
+
+use finchway_datapath::{
+    Command, LinkKey, Shared, Socket, StreamCommand, StreamEvent, StreamUpdate,
+};
+use finchway_protocol::{frame::CreateRequest, message::StreamToken};
+use mio::{Poll, Token, Waker};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{Circuit, CircuitAcceptor, Link};
+
+const WAKER_TOKEN: Token = Token(usize::MAX);
+
+type StreamListener = mpsc::UnboundedSender<(u32, StreamEvent)>;
+
+pub(crate) enum Request {
+    Command(Command),
+    AddLink {
+        socket: Socket,
+        connection: Box<rustls::Connection>,
+        acceptor: Option<Box<dyn CircuitAcceptor>>,
+        reply: oneshot::Sender<io::Result<Link>>,
+    },
+    /// `reply` is dropped if the link is closed.
+    CreateCircuit {
+        link: LinkKey,
+        request: CreateRequest,
+        reply: oneshot::Sender<Circuit>,
+    },
+    Stop,
+}
+
+pub(crate) struct Inboxes {
+    pub shared: Arc<Shared>,
+    workers: Vec<(Mutex<Vec<Request>>, Waker)>,
+    stream_listeners: Mutex<HashMap<StreamToken, StreamListener>>,
+}
+
+impl Inboxes {
+    pub fn new(shared: Arc<Shared>, polls: &[Poll]) -> io::Result<Self> {
+        let workers = polls
+            .iter()
+            .map(|poll| Ok((Mutex::default(), Waker::new(poll.registry(), WAKER_TOKEN)?)));
+        Ok(Self {
+            shared,
+            workers: workers.collect::<io::Result<_>>()?,
+            stream_listeners: Mutex::default(),
+        })
+    }
+
+    pub fn get_worker_count(&self) -> usize {
+        self.workers.len()
+    }
+
+    /// Wakes the worker only if its queue was empty, so a batch costs at most one system call.
+    pub fn post_requests(&self, worker: usize, requests: impl IntoIterator<Item = Request>) {
+        let (queue, waker) = &self.workers[worker];
+        let mut queue = queue.lock();
+        let was_empty = queue.is_empty();
+        queue.extend(requests);
+        drop(queue);
+        if was_empty {
+            waker.wake().expect("an eventfd accepts a write");
+        }
+    }
+
+    pub fn post_command(&self, worker: usize, command: Command) {
+        self.post_requests(worker, [Request::Command(command)]);
+    }
+
+    pub fn post_to_all_workers(&self, create_request: impl Fn() -> Request) {
+        (0..self.workers.len()).for_each(|worker| self.post_requests(worker, [create_request()]));
+    }
+
+    pub fn post_to_stream(&self, token: StreamToken, command: StreamCommand) {
+        if let Some(worker) = self.shared.find_stream_worker(token) {
+            self.post_command(worker, Command::Stream(token, command));
+        }
+    }
+
+    /// Exchanges the worker's queued requests with the empty `buffer`.
+    pub fn take_requests(&self, worker: usize, buffer: &mut Vec<Request>) {
+        mem::swap(&mut *self.workers[worker].0.lock(), buffer);
+    }
+
+    pub fn add_stream_listener(&self, locator: StreamToken, listener: StreamListener) {
+        self.stream_listeners.lock().insert(locator, listener);
+    }
+
+    pub fn remove_stream_listener(&self, locator: StreamToken) {
+        self.stream_listeners.lock().remove(&locator);
+    }
+
+    pub fn notify_stream_listener(&self, update: StreamUpdate) {
+        if let Some(listener) = self.stream_listeners.lock().get(&update.locator) {
+            // A handle that is being dropped posts the stream's reset.
+            let _ = listener.send((update.attach_count, update.event));
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! The engine's view of a kernel TCP socket.
+
+use std::{
+    fmt::Debug,
+    io::{self, IoSlice, Read},
+    net::{Shutdown, TcpStream},
+    os::fd::{AsFd, AsRawFd},
+    time::Duration,
+};
+
+use finchway_datapath::{SocketIo, SocketOption};
+use finchway_scheduler::TcpSample;
+use libc::{IPPROTO_TCP, SOL_SOCKET};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::TcpSocket;
+
+use crate::tcp_info;
+
+pub(crate) const INITIAL_CONGESTION_CONTROL: &[u8] = b"reno";
+
+/// From `linux/tcp.h`.
+const TCP_RTO_MIN_US: libc::c_int = 45;
+
+/// From `linux/socket.h`.
+const SOCK_RCVBUF_LOCK: usize = 2;
+
+#[derive(Debug)]
+pub(crate) struct LinuxSocket<T = TcpStream>(pub T);
+
+impl<T: AsFd + Debug + Send + Sync> SocketIo for LinuxSocket<T> {
+    fn get_descriptor(&self) -> i32 {
+        self.0.as_fd().as_raw_fd()
+    }
+
+    fn get_peer_port(&self) -> Option<u16> {
+        Some(SockRef::from(&self.0).peer_addr().ok()?.as_socket()?.port())
+    }
+
+    fn read(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        (&*SockRef::from(&self.0)).read(buffer)
+    }
+
+    /// Uses `sendmsg`, which skips the file permission checks of `writev`.
+    fn write(&self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        SockRef::from(&self.0).send_vectored(slices)
+    }
+
+    fn shut_down_writes(&self) -> io::Result<()> {
+        SockRef::from(&self.0).shutdown(Shutdown::Write)
+    }
+
+    fn take_error(&self) -> Option<io::Error> {
+        SockRef::from(&self.0).take_error().unwrap_or_else(Some)
+    }
+
+    fn set_option(&self, option: SocketOption) -> io::Result<()> {
+        let socket = SockRef::from(&self.0);
+        let set_integer =
+            |level, name, value| tcp_info::set_integer_option(self.0.as_fd(), level, name, value);
+        match option {
+            SocketOption::NoDelay => socket.set_tcp_nodelay(true),
+            SocketOption::QuickAck => socket.set_tcp_quickack(true),
+            SocketOption::ResetOnClose(is_enabled) => {
+                socket.set_linger(is_enabled.then_some(Duration::ZERO))
+            }
+            SocketOption::UserTimeout(timeout) => socket.set_tcp_user_timeout(Some(timeout)),
+            SocketOption::Keepalive(idle_time) => {
+                socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(idle_time))
+            }
+            SocketOption::MaxSegmentSize(size) => set_integer(IPPROTO_TCP, libc::TCP_MAXSEG, size),
+            SocketOption::UnsentLowWater(size) => {
+                set_integer(IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, size)
+            }
+            SocketOption::CongestionControl(name) => socket.set_tcp_congestion(name.as_bytes()),
+            SocketOption::HostCongestionControl => restore_host_congestion_control(&self.0),
+            SocketOption::MinRetransmissionTimeout(timeout) => {
+                set_integer(IPPROTO_TCP, TCP_RTO_MIN_US, timeout.as_micros() as usize)
+            }
+            SocketOption::ReceiveBufferSize(size) => socket.set_recv_buffer_size(size),
+            SocketOption::ReceiveBufferLock(is_locked) => set_integer(
+                SOL_SOCKET,
+                libc::SO_BUF_LOCK,
+                usize::from(is_locked) * SOCK_RCVBUF_LOCK,
+            ),
+            SocketOption::ReceiveLowWater(size) => set_integer(SOL_SOCKET, libc::SO_RCVLOWAT, size),
+            SocketOption::WindowClamp(size) => {
+                set_integer(IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, size)
+            }
+        }
+    }
+
+    fn read_tcp_info(&self) -> io::Result<TcpSample> {
+        tcp_info::read_tcp_info(self.0.as_fd())
+    }
+
+    fn read_advertised_window(&self) -> io::Result<usize> {
+        tcp_info::read_advertised_window(self.0.as_fd())
+    }
+
+    fn read_receive_buffer_size(&self) -> io::Result<usize> {
+        SockRef::from(&self.0).recv_buffer_size()
+    }
+
+    fn count_unread_bytes(&self) -> usize {
+        rustix::io::ioctl_fionread(&self.0).unwrap_or(0) as usize
+    }
+
+    fn count_unacknowledged_bytes(&self) -> io::Result<usize> {
+        tcp_info::read_unacknowledged_bytes(self.0.as_fd())
+    }
+}
+
+/// Undoes the selection of Reno, for a connection that the pacer does not control.
+pub(crate) fn restore_host_congestion_control(socket: &impl AsFd) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    // Any other algorithm comes from the route's `congctl`, which overrides the host's default too.
+    if socket
+        .tcp_congestion()?
+        .starts_with(INITIAL_CONGESTION_CONTROL)
+    {
+        socket.set_tcp_congestion(&SockRef::from(&TcpSocket::new_v4()?).tcp_congestion()?)?;
+    }
+    Ok(())
+}
