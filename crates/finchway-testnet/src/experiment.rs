@@ -1,6 +1,6 @@
 //! One execution of a scenario: starts the daemons, applies the load and collects the records.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread::{self, ScopedJoinHandle};
 use std::time::Instant;
 
@@ -29,6 +29,8 @@ pub struct Experiment {
     pub system: System,
     /// Applies only if `system` is Finchway.
     pub scheduler: SchedulerKind,
+    /// The program of Finchway's daemons, if it is not the running one.
+    pub binary: Option<PathBuf>,
     pub seed: u64,
     pub scenario: Scenario,
     /// Present in a run with `--machines`.

@@ -20,6 +20,7 @@ pub mod report;
 mod run;
 pub mod sandbox;
 pub mod scenario;
+mod sweep;
 pub mod system;
 pub mod timeline;
 pub mod up;
@@ -29,3 +30,4 @@ pub use distributed::{MergeArguments, RecoverArguments, merge_shares, recover_sh
 pub use generate::{GenerateArguments, print_generated_scenario};
 pub use random::{RandomArguments, print_random_scenario};
 pub use run::{RunArguments, run_scenario};
+pub use sweep::{SummarizeArguments, SweepArguments, run_sweep, summarize_sweeps};

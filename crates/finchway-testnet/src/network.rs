@@ -19,10 +19,10 @@ use std::collections::HashSet;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use crate::records::{DelayLineRecords, TunnelRecords};
-use crate::scenario::{Change, NodeKind, Scenario};
+use crate::scenario::{Change, NodeKind, QueueKind, Scenario};
 use crate::timeline::Clock;
 use delay_line::{DelayLine, Routes};
 pub use host::{AccessLink, Attachment, Host, Port};
@@ -54,6 +54,14 @@ impl Network {
 
     /// Like [`Self::create`], but leaves out the hosts that are behind `tunnel`.
     pub fn create_share(scenario: &Scenario, seed: u64, tunnel: Option<Tunnel>) -> Result<Self> {
+        let queues: HashSet<_> = scenario.nodes.iter().map(|group| group.queue).collect();
+        for queue in queues {
+            ensure!(
+                queue == QueueKind::Fifo || has_qdisc(&queue.to_string())?,
+                "`queue = \"{queue}\"` needs the module sch_{queue}, which this kernel lacks; \
+                 load it, or use `finchway testnet sweep` in virtual time"
+            );
+        }
         let tunnel = tunnel.map(Arc::new);
         let core = Namespace::create()?;
         core.enable_forwarding()?;
@@ -80,9 +88,7 @@ impl Network {
                 attachment,
             }));
         }
-        let has_netem = Namespace::create()?
-            .run_batch("tc", "qdisc add dev lo root netem\n")
-            .is_ok();
+        let has_netem = has_qdisc("netem")?;
         let delay_line = (!has_netem || tunnel.is_some() || !scenario.region_delays.is_empty())
             .then(|| start_delay_line(&core, &hosts, scenario, seed, tunnel.clone()))
             .transpose()?;
@@ -179,19 +185,25 @@ impl Network {
     }
 
     fn install_shaping(&self, host: &Host) -> Result<()> {
-        let Some(link) = host.get_link() else {
+        let Some(Attachment { namespace, link }) = &host.attachment else {
             return Ok(());
         };
         let shaping = *link.shaping.lock();
         if let Some(delay_line) = &self.delay_line {
             delay_line.set_impairment(host.address, shaping.impairment);
         }
-        let commands = shaping.format_tc_commands(self.delay_line.is_none());
-        if !commands.is_empty() {
+        if host.node.group.share_link_with.is_none() {
+            namespace.run_batch("tc", &shaping.format_host_commands())?;
+            let commands = shaping.format_router_commands(self.delay_line.is_none());
             link.router.run_batch("tc", &commands)?;
         }
         Ok(())
     }
+}
+
+fn has_qdisc(name: &str) -> Result<bool> {
+    let command = format!("qdisc add dev lo root {name}\n");
+    Ok(Namespace::create()?.run_batch("tc", &command).is_ok())
 }
 
 fn start_delay_line(

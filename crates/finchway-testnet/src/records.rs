@@ -92,6 +92,8 @@ pub struct Transfer {
     pub flow_index: usize,
     pub byte_count: u64,
     pub longest_gap: Duration,
+    /// Also if that is outside the measured period.
+    pub first_byte_time: Option<Duration>,
 }
 
 /// Periodic samples of the queues of one shaped node.

@@ -47,6 +47,10 @@ pub struct Report {
     pub version: u32,
     pub passed: bool,
     pub checks: Vec<Check>,
+    /// The names of the workloads that cross relays and to which P3 applies.
+    pub low_rate_workloads: Vec<String>,
+    /// The names of the workloads that cross relays and to which P4 applies.
+    pub bulk_workloads: Vec<String>,
     /// By workload name.
     pub latency: BTreeMap<String, LatencyReport>,
     pub bulk: BTreeMap<String, BulkReport>,
@@ -76,14 +80,30 @@ impl Report {
             if workload.kind.is_bulk() {
                 bulk.insert(name, BulkReport::new(workload, workload_records, &timeline));
             } else if workload.kind != WorkloadKind::Idle {
-                latency.insert(name, LatencyReport::new(workload_records, &timeline));
+                latency.insert(
+                    name,
+                    LatencyReport::new(
+                        workload_records,
+                        &timeline,
+                        scenario.has_unequal_paths(workload),
+                    ),
+                );
             }
         }
+        let list_relayed_workloads = |is_selected: fn(WorkloadKind) -> bool| {
+            let workloads = scenario.workloads.iter();
+            workloads
+                .filter(|workload| !workload.direct && is_selected(workload.kind))
+                .map(|workload| workload.name.clone())
+                .collect()
+        };
         let queues = records.queues.iter();
         let mut report = Self {
             version: FORMAT_VERSION,
             passed: false,
             checks: Vec::new(),
+            low_rate_workloads: list_relayed_workloads(|kind| kind == WorkloadKind::Interactive),
+            bulk_workloads: list_relayed_workloads(WorkloadKind::is_bulk),
             queues: queues
                 .map(|(name, queues)| (name.clone(), QueueReport::new(queues, &timeline.loaded)))
                 .collect(),

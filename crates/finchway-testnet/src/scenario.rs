@@ -2,6 +2,7 @@
 
 mod fault;
 mod node;
+mod overrides;
 mod validation;
 mod workload;
 
@@ -13,7 +14,8 @@ use finchway_config::{ConfigError, ConfigFile, Rate, TimeSpan};
 use serde::{Deserialize, Serialize};
 
 pub use fault::{Fault, FaultKind, MachineFault, RandomFaults};
-pub use node::{Node, NodeGroup, NodeKind, Role};
+pub use node::{Node, NodeGroup, NodeKind, QueueKind, Role, ShaperLocation};
+pub use overrides::ScenarioSource;
 pub use workload::{Bounds, Workload, WorkloadKind};
 
 /// The only `version` of the scenario format that this build reads.
@@ -45,13 +47,30 @@ pub struct Scenario {
     pub skip_history: bool,
     /// Bounds on report values, keyed by their dotted path in `report.json`.
     pub targets: BTreeMap<String, Target>,
+    /// Named variations, each a table of values by the dotted key that they replace.
+    #[serde(skip_serializing)]
+    pub cases: BTreeMap<String, toml::Table>,
 }
 
 impl Scenario {
     /// Reads and validates the scenario at `path`.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let file = ConfigFile::read(path)?;
-        let scenario: Self = file.parse()?;
+        Self::parse(&ConfigFile::read(path)?, &[])
+    }
+
+    /// Applies `overrides`, each a case's name or `KEY=VALUE`, to `file` and validates the result.
+    pub fn parse(file: &ConfigFile, overrides: &[String]) -> Result<Self, ConfigError> {
+        let mut scenario: Self = file.parse()?;
+        if !overrides.is_empty() {
+            let mut root = toml::Value::Table(file.parse()?);
+            for text in overrides {
+                scenario = overrides::apply_override(&mut root, text)
+                    .and_then(|()| {
+                        Self::deserialize(root.clone()).map_err(|error| error.message().to_owned())
+                    })
+                    .map_err(|cause| file.reject_key(&format!("override `{text}`"), cause))?;
+            }
+        }
         validation::validate_scenario(&scenario)
             .map_err(|(key, cause)| file.reject_key(&key, cause))?;
         Ok(scenario)
@@ -62,6 +81,30 @@ impl Scenario {
         &self.changes[..self
             .changes
             .partition_point(|change| change.at < self.phases.loaded)]
+    }
+
+    /// Returns whether each flow of `workload` keeps one path, and those paths can differ in latency.
+    pub fn has_unequal_paths(&self, workload: &Workload) -> bool {
+        let nodes = self.list_nodes();
+        let spans_groups = |is_selected: &dyn Fn(&Node) -> bool| {
+            let mut names = nodes
+                .iter()
+                .filter(|node| is_selected(node))
+                .map(|node| &node.group.name);
+            names
+                .next()
+                .is_some_and(|first| names.any(|name| name != first))
+        };
+        let source = nodes.iter().find(|node| node.matches(&workload.from));
+        let has_unequal_relays = source.is_some_and(|source| {
+            Role::PATH
+                .iter()
+                .any(|&role| spans_groups(&|node| source.group.allows_relay(role, node)))
+        });
+        workload.kind != WorkloadKind::Fetch
+            && (has_unequal_relays
+                || spans_groups(&|node| node.matches(&workload.from))
+                || spans_groups(&|node| node.matches(&workload.to)))
     }
 
     /// Expands every node group, in file order.
@@ -168,7 +211,10 @@ mod tests {
             .collect();
         assert!(!paths.is_empty());
         for path in paths {
-            Scenario::load(&path).unwrap();
+            let file = ConfigFile::read(&path).unwrap();
+            for case in Scenario::load(&path).unwrap().cases.into_keys() {
+                Scenario::parse(&file, &[case]).unwrap();
+            }
         }
     }
 

@@ -17,9 +17,10 @@ use finchway_relay::{Endpoint, Relay};
 use finchway_storage::load_or_create_identity_key;
 use finchway_testnet::{
     DemoArguments, GenerateArguments, MergeArguments, RandomArguments, RecoverArguments,
-    RunArguments, merge_shares, print_generated_scenario, print_random_scenario, recover_share,
+    RunArguments, SummarizeArguments, SweepArguments, merge_shares, print_generated_scenario,
+    print_random_scenario, recover_share,
     report::{PlotArguments, print_latency_plot},
-    run_demo, run_scenario,
+    run_demo, run_scenario, run_sweep, summarize_sweeps,
     up::{UpArguments, run_local_network},
 };
 use tracing::level_filters::LevelFilter;
@@ -115,6 +116,10 @@ pub enum TestnetCommand {
     Up(UpArguments),
     /// Run a scenario in network namespaces, check the promises and write a report
     Run(RunArguments),
+    /// Run scenarios over many seeds, kernels and binaries, in virtual or real time
+    Sweep(SweepArguments),
+    /// Print one summary of the results of several sweeps
+    Summarize(SummarizeArguments),
     /// Combine the records of a run on several machines into one checked report
     Merge(MergeArguments),
     /// Write the records of a machine that was killed during a run on several machines
@@ -162,6 +167,10 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Top(config) => run_top(&config.path)?,
         Command::Testnet(TestnetCommand::Up(arguments)) => run_local_network(&arguments)?,
         Command::Testnet(TestnetCommand::Run(arguments)) => return run_scenario(arguments),
+        Command::Testnet(TestnetCommand::Sweep(arguments)) => return run_sweep(arguments),
+        Command::Testnet(TestnetCommand::Summarize(arguments)) => {
+            return summarize_sweeps(&arguments);
+        }
         Command::Testnet(TestnetCommand::Merge(arguments)) => return merge_shares(arguments),
         Command::Testnet(TestnetCommand::Recover(arguments)) => recover_share(&arguments)?,
         Command::Testnet(TestnetCommand::Generate(arguments)) => {

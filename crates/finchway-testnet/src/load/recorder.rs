@@ -78,6 +78,7 @@ pub struct TransferMeter<'a> {
 impl TransferMeter<'_> {
     pub fn record_progress(&mut self, byte_count: usize, now: Duration) {
         self.end_gap(now);
+        self.transfer.first_byte_time.get_or_insert(now);
         if self.measured_period.contains(&now) {
             self.transfer.byte_count += byte_count as u64;
         }

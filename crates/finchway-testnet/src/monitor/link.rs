@@ -1,4 +1,4 @@
-//! Reads a router's FIFO statistics through one long-lived `tc` process.
+//! Reads a namespace's queue statistics through one long-lived `tc` process.
 
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Child, Command, Stdio};
@@ -6,7 +6,7 @@ use std::process::{Child, Command, Stdio};
 use anyhow::{Context, Result};
 use serde::Deserialize;
 
-use crate::network::{Namespace, UPLINK_DEVICE};
+use crate::network::{DOWNLINK_DEVICE, Namespace};
 use crate::records::{LinkSample, QueueRecords};
 use crate::timeline::Clock;
 
@@ -26,14 +26,14 @@ struct QdiscStatistics {
 }
 
 impl LinkMonitor {
-    pub fn start(router: &Namespace) -> Result<Self> {
+    pub fn start(namespace: &Namespace) -> Result<Self> {
         let mut command = Command::new("tc");
         command
             .args(["-statistics", "-json", "-batch", "-"])
             .stdin(Stdio::piped())
             .stdout(Stdio::piped());
         Ok(Self {
-            process: router.enter(|| Ok(command.spawn()?))?,
+            process: namespace.enter(|| Ok(command.spawn()?))?,
         })
     }
 
@@ -57,10 +57,10 @@ impl LinkMonitor {
             let Some(rate_bytes_per_second) = qdisc.options["rate"].as_u64() else {
                 continue;
             };
-            let samples = if qdisc.dev == UPLINK_DEVICE {
-                &mut records.uplink
-            } else {
+            let samples = if qdisc.dev == DOWNLINK_DEVICE {
                 &mut records.downlink
+            } else {
+                &mut records.uplink
             };
             samples.push(LinkSample {
                 time: clock.now(),

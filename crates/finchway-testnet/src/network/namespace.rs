@@ -38,6 +38,9 @@ impl Namespace {
 
     /// Runs `program` (`ip` or `tc`) in this namespace on `commands`, one per line.
     pub fn run_batch(&self, program: &str, commands: &str) -> Result<()> {
+        if commands.is_empty() {
+            return Ok(());
+        }
         let command = duct::cmd!(program, "-batch", "-").stdin_bytes(commands);
         let output = self.enter(|| {
             let output = command.stderr_capture().unchecked().run();

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 
-use super::shaping::{DOWNLINK_DEVICE, UPLINK_DEVICE};
+use super::shaping::{DOWNLINK_DEVICE, HOST_DEVICE, UPLINK_DEVICE};
 use super::{AccessLink, Attachment, Namespace, Shaping};
 use crate::scenario::{CongestionControl, Node, Scenario};
 
@@ -34,7 +34,10 @@ pub fn attach_node(
         None => Arc::new(create_access_link(core, node, scenario)?),
     };
     let namespace = Namespace::create()?;
-    let peer = format!("eth0 netns {}", namespace.get_path());
+    if node.group.ecn {
+        namespace.set_ipv4_sysctls(&[("tcp_ecn", "1")])?;
+    }
+    let peer = format!("{HOST_DEVICE} netns {}", namespace.get_path());
     let address = address.to_string();
     let mut router_commands = String::new();
     if let Some(owner) = link_owner {
@@ -61,9 +64,9 @@ pub fn attach_node(
         ""
     };
     let route_attribute = select_congestion_control(&namespace, scenario.congestion_control)?;
-    let host_commands = format!("address add {address}/32 dev eth0\n")
+    let host_commands = format!("address add {address}/32 dev {HOST_DEVICE}\n")
         + &format_route(
-            "eth0",
+            HOST_DEVICE,
             &format!("default {initial_window} {route_attribute}"),
         );
     namespace.run_batch("ip", &host_commands)?;

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use super::statistics::{compute_jain_index, to_megabits, to_milliseconds};
+use super::statistics::{Distribution, compute_jain_index, to_megabits, to_milliseconds};
 use crate::records::WorkloadRecords;
 use crate::scenario::Workload;
 use crate::timeline::Timeline;
@@ -15,6 +15,8 @@ pub struct BulkReport {
     pub jain_index: f64,
     /// The longest time for which any flow's receiver got no byte.
     pub longest_gap_ms: f64,
+    /// From the workload's start until each flow's receiver got a byte.
+    pub first_byte_ms: Distribution,
 }
 
 impl BulkReport {
@@ -33,7 +35,14 @@ impl BulkReport {
             .iter()
             .map(|transfer| transfer.longest_gap)
             .chain(missing_flow_gap);
+        let start_time = timeline.get_active_period(workload).start;
+        let first_byte_delays = transfers
+            .iter()
+            .filter_map(|transfer| transfer.first_byte_time)
+            .map(|time| to_milliseconds(time.saturating_sub(start_time)))
+            .chain(std::iter::repeat(f64::INFINITY));
         Self {
+            first_byte_ms: first_byte_delays.take(workload.count).collect(),
             flow_count: workload.count,
             verified_bytes: verified_bytes as u64,
             goodput_mbit_per_second: to_megabits(verified_bytes) / duration.as_secs_f64(),

@@ -10,7 +10,7 @@ use super::Report;
 use super::table::format_number;
 use crate::history::HistoryReport;
 use crate::records::Records;
-use crate::scenario::{Target, WorkloadKind};
+use crate::scenario::Target;
 
 /// The bound of promise P3.
 pub const MAX_ADDED_LATENCY_MS: f64 = 50.0;
@@ -152,22 +152,16 @@ pub(super) fn run_checks(report: &Report, records: &Records) -> Result<Vec<Check
 fn list_targets(report: &Report) -> BTreeMap<String, Target> {
     let scenario = &report.experiment.scenario;
     let history_limits = report.history.iter().flat_map(|_| HISTORY_LIMITS);
-    let relayed_workloads = scenario
-        .workloads
+    let latency_limits = report
+        .low_rate_workloads
         .iter()
-        .filter(|workload| !workload.direct);
-    let promises = relayed_workloads.filter_map(|workload| match workload.kind {
-        WorkloadKind::Fetch | WorkloadKind::Idle | WorkloadKind::Link => None,
-        WorkloadKind::Interactive => Some((
-            format!("latency.{}.added_p99_ms", workload.name),
-            MAX_ADDED_LATENCY_MS,
-        )),
-        _ => Some((
-            format!("bulk.{}.longest_gap_ms", workload.name),
-            MAX_PROGRESS_GAP_MS,
-        )),
-    });
-    promises
+        .map(|name| (format!("latency.{name}.added_p99_ms"), MAX_ADDED_LATENCY_MS));
+    let progress_limits = report
+        .bulk_workloads
+        .iter()
+        .map(|name| (format!("bulk.{name}.longest_gap_ms"), MAX_PROGRESS_GAP_MS));
+    latency_limits
+        .chain(progress_limits)
         .chain(
             history_limits
                 .chain(EMULATION_LIMITS)

@@ -1,11 +1,12 @@
 //! Results of interactive and fetch workloads.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use serde::Serialize;
 
-use super::statistics::{Distribution, to_milliseconds};
+use super::statistics::{Distribution, compute_median, to_milliseconds};
 use crate::records::{Exchange, WorkloadRecords};
 use crate::timeline::Timeline;
 
@@ -28,17 +29,47 @@ pub struct PhaseLatencies {
 }
 
 impl LatencyReport {
-    pub fn new(records: &WorkloadRecords, timeline: &Timeline) -> Self {
+    /// With `has_unequal_paths`, added latency is relative to each flow's own idle median. The
+    /// percentiles would otherwise describe only the longest paths, and hide a queue on the others.
+    pub fn new(records: &WorkloadRecords, timeline: &Timeline, has_unequal_paths: bool) -> Self {
         let summarize_phases = |get_latency: fn(&Exchange) -> f64| {
             let [bare_ms, idle_ms, loaded_ms]: [Distribution; 3] = split_phases(records, timeline)
                 .map(|exchanges| exchanges.map(get_latency).collect());
+            let mut flow_samples = BTreeMap::<_, Vec<_>>::new();
+            let [_, idle_exchanges, _] = split_phases(records, timeline);
+            for exchange in
+                idle_exchanges.filter(|exchange| has_unequal_paths && exchange.timing.is_some())
+            {
+                flow_samples
+                    .entry(exchange.flow_index)
+                    .or_default()
+                    .push(get_latency(exchange));
+            }
+            let medians: BTreeMap<_, _> = flow_samples
+                .into_iter()
+                .map(|(flow_index, samples)| (flow_index, compute_median(samples)))
+                .collect();
+            let get_excess = |exchange: &Exchange| {
+                get_latency(exchange) - medians.get(&exchange.flow_index).unwrap_or(&idle_ms.p50)
+            };
+            let [_, idle_excess, loaded_excess]: [Distribution; 3] =
+                split_phases(records, timeline)
+                    .map(|exchanges| exchanges.map(get_excess).collect());
+            // Failures in the idle phase must not make the difference negative.
+            let subtract_idle = |loaded_ms: f64, idle_ms: f64| {
+                if idle_ms.is_infinite() {
+                    f64::INFINITY
+                } else {
+                    loaded_ms - idle_ms
+                }
+            };
             PhaseLatencies {
                 bare_ms,
                 idle_ms,
                 loaded_ms,
                 idle_over_bare_p50_ms: idle_ms.p50 - bare_ms.p50,
-                added_p50_ms: loaded_ms.p50 - idle_ms.p50,
-                added_p99_ms: loaded_ms.p99 - idle_ms.p99,
+                added_p50_ms: subtract_idle(loaded_excess.p50, idle_excess.p50),
+                added_p99_ms: subtract_idle(loaded_excess.p99, idle_excess.p99),
             }
         };
         Self {
@@ -91,4 +122,48 @@ fn get_first_byte_ms(exchange: &Exchange) -> f64 {
     exchange.timing.map_or(f64::INFINITY, |timing| {
         to_milliseconds(timing.first_byte_time - timing.start_time)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::records::ExchangeTiming;
+    use crate::scenario::Phases;
+
+    #[test]
+    fn long_path_does_not_hide_a_queue_on_a_short_one() {
+        let timeline = Timeline::new(&Phases::default());
+        let mut records = WorkloadRecords::default();
+        let (idle_time, loaded_time) = (timeline.idle.start, timeline.loaded.start);
+        for (flow_index, start_time, latency_ms) in [
+            (0, idle_time, 500),
+            (0, loaded_time, 500),
+            (1, idle_time, 125),
+            (1, loaded_time, 250),
+        ] {
+            let end_time = start_time + Duration::from_millis(latency_ms);
+            let timing = Some(ExchangeTiming {
+                start_time,
+                first_byte_time: end_time,
+                end_time,
+            });
+            records.exchanges.push(Exchange {
+                flow_index,
+                scheduled_time: start_time,
+                timing,
+            });
+        }
+        let compute_added_p99 = |records: &WorkloadRecords, has_unequal_paths| {
+            LatencyReport::new(records, &timeline, has_unequal_paths)
+                .completion
+                .added_p99_ms
+        };
+        assert_eq!(compute_added_p99(&records, false), 0.0);
+        assert_eq!(compute_added_p99(&records, true), 125.0);
+        for index in 0..records.exchanges.len() {
+            let mut records = records.clone();
+            records.exchanges[index].timing = None;
+            assert_eq!(compute_added_p99(&records, true), f64::INFINITY);
+        }
+    }
 }

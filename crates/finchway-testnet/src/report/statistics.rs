@@ -2,7 +2,13 @@
 
 use std::time::Duration;
 
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
 use serde::Serialize;
+
+const BOOTSTRAP_SAMPLE_COUNT: usize = 2000;
+/// With fewer values on a side, even disjoint ranges are not significant at 95%.
+const MIN_VALUES_FOR_INTERVAL: usize = 4;
 
 /// Nearest-rank percentiles, which are NaN if there are no samples.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -37,6 +43,40 @@ pub fn sort_samples(samples: impl IntoIterator<Item = f64>) -> Vec<f64> {
     samples
 }
 
+/// Returns NaN if there are no samples.
+pub fn compute_median(samples: impl IntoIterator<Item = f64>) -> f64 {
+    match &sort_samples(samples)[..] {
+        [] => f64::NAN,
+        samples => samples[(samples.len() - 1) / 2].midpoint(samples[samples.len() / 2]),
+    }
+}
+
+/// Returns the median of `values` minus that of `baseline`, then the bounds of its 95% confidence
+/// interval from a percentile bootstrap. The bounds are NaN if there are too few values.
+pub fn estimate_median_change(baseline: &[f64], values: &[f64]) -> [f64; 3] {
+    let change = compute_median(values.to_vec()) - compute_median(baseline.to_vec());
+    if baseline.len().min(values.len()) < MIN_VALUES_FOR_INTERVAL {
+        return [change, f64::NAN, f64::NAN];
+    }
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(0);
+    let mut draw_median = |values: &[f64]| {
+        compute_median(
+            values
+                .iter()
+                .map(|_| values[rng.random_range(..values.len())]),
+        )
+    };
+    let changes = sort_samples(
+        (0..BOOTSTRAP_SAMPLE_COUNT).map(|_| draw_median(values) - draw_median(baseline)),
+    );
+    let tail_count = BOOTSTRAP_SAMPLE_COUNT / 40;
+    [
+        change,
+        changes[tail_count],
+        changes[BOOTSTRAP_SAMPLE_COUNT - 1 - tail_count],
+    ]
+}
+
 /// Returns Jain's fairness index of `flow_count` flows. Flows without a share count as zero.
 pub fn compute_jain_index(shares: &[f64], flow_count: usize) -> f64 {
     let sum_of_squares: f64 = shares.iter().map(|share| share * share).sum();
@@ -63,6 +103,17 @@ mod tests {
             [100.0, 198.0, 200.0]
         );
         assert!(Distribution::from_iter([]).p99.is_nan());
+    }
+
+    #[test]
+    fn confidence_interval_excludes_zero_only_for_a_real_change() {
+        let baseline: Vec<_> = (0..20).map(f64::from).collect();
+        for (shift, is_significant) in [(1.0, false), (15.0, true)] {
+            let values: Vec<_> = baseline.iter().map(|value| value + shift).collect();
+            let [change, low, high] = estimate_median_change(&baseline, &values);
+            assert_eq!((change, low > 0.0), (shift, is_significant));
+            assert!(low < change && change < high);
+        }
     }
 
     #[test]

@@ -19,6 +19,11 @@ pub struct NodeGroup {
     /// Absent means unshaped.
     pub uplink: Option<Rate>,
     pub downlink: Option<Rate>,
+    /// The queueing discipline of each shaped direction.
+    pub queue: QueueKind,
+    /// The host requests ECN on the connections that it opens, and its fq_codel marks packets.
+    pub ecn: bool,
+    pub shaper: ShaperLocation,
     /// The depth of each shaped direction's drop-tail FIFO, at its initial rate.
     pub fifo: TimeSpan,
     /// The depth of each shaper's token bucket. Below 1 ms, late kernel timers cost throughput.
@@ -46,6 +51,25 @@ pub struct NodeGroup {
     pub peers: Option<PeerSettings>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Deserialize, Serialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum QueueKind {
+    Fifo,
+    FqCodel,
+    Cake,
+}
+
+/// Where the uplink's rate limit and queue are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ShaperLocation {
+    /// One hop from the host, like a modem.
+    Router,
+    /// On the host's own interface, where TCP small queues limit what each socket enqueues.
+    Host,
+}
+
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct PeerSettings {
@@ -67,6 +91,9 @@ impl Default for NodeGroup {
             count: 1,
             uplink: None,
             downlink: None,
+            queue: QueueKind::Fifo,
+            ecn: false,
+            shaper: ShaperLocation::Router,
             fifo: TimeSpan(Duration::from_millis(100)),
             burst: TimeSpan(Duration::from_millis(1)),
             delay: TimeSpan::default(),

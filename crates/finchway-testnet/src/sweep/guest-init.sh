@@ -1,0 +1,14 @@
+# Process 1 of a guest. Arguments: WORKING_DIRECTORY OUTPUT_DIRECTORY [VARIABLE=VALUE]... COMMAND...
+export PATH=/usr/sbin:/usr/bin:/sbin:/bin
+working_directory=$1 output_directory=$2
+shift 2
+mount -t proc proc /proc
+mount -t sysfs sysfs /sys
+ulimit -n 1000000
+# The shell's working directory remains the host's directory below the mount.
+cd "$output_directory" || exit
+mount -t tmpfs tmpfs "$output_directory"
+cp ./*.toml "$output_directory"
+env --ignore-environment --chdir="$working_directory" "$@" >>output.log 2>&1
+cp --recursive "$output_directory/." .
+sync
