@@ -8,38 +8,56 @@ use std::{
 
 use ipnet::IpNet;
 
-/// Ranges that are not globally routed, and IPv6 ranges that can embed a private IPv4 address.
+/// The ranges that IANA's special-purpose registries mark as not globally reachable, multicast, IPv6
+/// outside `2000::/3`, and IPv6 ranges that can embed a private IPv4 address.
 static PRIVATE_NETWORKS: LazyLock<Vec<IpNet>> = LazyLock::new(|| {
-    [
+    parse_networks(&[
         "0.0.0.0/8",
         "10.0.0.0/8",
         "100.64.0.0/10", // Carrier-grade NAT.
         "127.0.0.0/8",
         "169.254.0.0/16",
         "172.16.0.0/12",
-        "192.0.0.0/24", // Protocol assignments.
+        "192.0.0.0/24",   // Protocol assignments.
+        "192.88.99.0/24", // 6to4 relays.
         "192.168.0.0/16",
         "198.18.0.0/15", // Benchmarking.
         "224.0.0.0/3",   // Multicast, reserved and broadcast.
-        "::/8",          // Unspecified, loopback, IPv4-compatible and NAT64.
-        "2001::/32",     // Teredo.
+        "::/3",          // Unspecified, loopback, IPv4-compatible, NAT64 and discard-only.
+        "2001::/23",     // Protocol assignments: Teredo, benchmarking, ORCHID and local anycast.
         "2002::/16",     // 6to4.
-        "fc00::/7",
-        "fe80::/9", // Link-local and site-local.
-        "ff00::/8",
-    ]
-    .map(|text| text.parse().expect("the table holds valid networks"))
-    .into()
+        "4000::/2",      // Reserved, and segment routing.
+        "8000::/1",      // Reserved, unique local, link-local, site-local and multicast.
+    ])
 });
+
+/// Separate from [`PRIVATE_NETWORKS`], because example configurations give nodes such addresses.
+static DOCUMENTATION_NETWORKS: LazyLock<Vec<IpNet>> = LazyLock::new(|| {
+    parse_networks(&[
+        "192.0.2.0/24",
+        "198.51.100.0/24",
+        "203.0.113.0/24",
+        "2001:db8::/32",
+        "3fff::/20",
+    ])
+});
+
+fn parse_networks(texts: &[&str]) -> Vec<IpNet> {
+    let parse_network = |text: &&str| text.parse().expect("the table holds valid networks");
+    texts.iter().map(parse_network).collect()
+}
 
 /// Returns whether `address` is private, loopback, link-local or otherwise not a public host.
 pub fn is_private_address(address: IpAddr) -> bool {
-    is_private_network(&address.to_canonical().into())
+    let address = address.to_canonical();
+    PRIVATE_NETWORKS
+        .iter()
+        .any(|range| range.contains(&address))
 }
 
-/// Returns whether `network` lies wholly inside one private range.
-pub fn is_private_network(network: &IpNet) -> bool {
-    PRIVATE_NETWORKS.iter().any(|range| range.contains(network))
+/// Returns the ranges that hold no public server.
+pub fn iter_special_networks<'a>() -> impl Iterator<Item = &'a IpNet> {
+    PRIVATE_NETWORKS.iter().chain(&*DOCUMENTATION_NETWORKS)
 }
 
 /// Returns the addresses that one host typically controls: a /32 or a /64.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::rule::{ExitRule, ParseRuleError};
 use crate::{
-    address::{is_private_address, is_private_network},
+    address::{is_private_address, iter_special_networks},
     codec::deserialize_bounded,
 };
 
@@ -17,9 +17,10 @@ const MAX_SUMMARY_RULES: usize = 128;
 
 /// An ordered list of rules. The first match decides, and no match rejects.
 ///
-/// Two kinds of destination match an `accept` rule only if the rule names them: a private address
-/// needs a rule whose network lies inside a private range, and a public address of the exit itself
-/// needs a rule for exactly that address. So `accept *:*` never exposes the operator's network.
+/// Some destinations match an `accept` rule only if the rule names them. An address in a
+/// special-purpose range or an on-link prefix needs a rule whose network lies inside that range or
+/// prefix, and a public address of the exit itself needs a rule for exactly that address. So
+/// `accept *:*` never exposes the operator's network.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct ExitPolicy {
@@ -47,20 +48,26 @@ impl FromIterator<ExitRule> for ExitPolicy {
 impl ExitPolicy {
     pub const REJECT_ALL: Self = Self { rules: Vec::new() };
 
-    /// Returns whether an exit whose host has `own_addresses` may connect to `destination`.
-    pub fn allows_destination(&self, destination: SocketAddr, own_addresses: &[IpAddr]) -> bool {
+    /// Returns whether an exit may connect to `destination`. `own_networks` are its host's
+    /// addresses, each with the length of its on-link prefix.
+    pub fn allows_destination(&self, destination: SocketAddr, own_networks: &[IpNet]) -> bool {
         let address = destination.ip().to_canonical();
+        let is_own_public_address =
+            own_networks.iter().any(|own| own.addr() == address) && !is_private_address(address);
+        let protected_network = if is_own_public_address {
+            Some(IpNet::from(address))
+        } else {
+            iter_special_networks()
+                .chain(own_networks)
+                .filter(|network| network.contains(&address))
+                .min_by_key(|network| network.prefix_len())
+                .copied()
+        };
         let is_named_by = |rule: &ExitRule| {
-            if is_private_address(address) {
-                rule.network.as_ref().is_some_and(is_private_network)
-            } else if own_addresses
-                .iter()
-                .any(|own| own.to_canonical() == address)
-            {
-                rule.network == Some(IpNet::from(address))
-            } else {
-                true
-            }
+            protected_network.is_none_or(|protected| {
+                rule.network
+                    .is_some_and(|network| protected.contains(&network))
+            })
         };
         self.find_rules(destination.port())
             .filter(|rule| {

@@ -41,7 +41,11 @@ impl RelayRecord {
             && match address {
                 None => self.exit_policy.allows_some_address(port),
                 Some(address) => {
-                    let own_addresses: Vec<_> = self.addresses.iter().map(SocketAddr::ip).collect();
+                    let own_addresses = Vec::from_iter(
+                        self.addresses
+                            .iter()
+                            .map(|own| own.ip().to_canonical().into()),
+                    );
                     self.exit_policy
                         .allows_destination((address, port).into(), &own_addresses)
                 }

@@ -1,7 +1,5 @@
 //! Parsing and evaluation of exit policies. No test here opens a socket.
 
-use std::net::IpAddr;
-
 use super::synthetic::{create_record, parse_policy};
 use crate::{
     ExitPolicy, ExitRule, RelayRecord,
@@ -10,11 +8,12 @@ use crate::{
 
 #[track_caller]
 fn assert_decisions(policy: &ExitPolicy, allowed: &[&str], rejected: &[&str]) {
-    let own_addresses = [IpAddr::from([203, 0, 113, 1]), IpAddr::from([127, 0, 0, 1])];
+    let own_networks =
+        ["11.0.0.1/24", "127.0.0.1/8", "2a00:1::1/64"].map(|text| text.parse().unwrap());
     for (destinations, expected) in [(allowed, true), (rejected, false)] {
         for destination in destinations {
             assert_eq!(
-                policy.allows_destination(destination.parse().unwrap(), &own_addresses),
+                policy.allows_destination(destination.parse().unwrap(), &own_networks),
                 expected,
                 "{destination}"
             );
@@ -39,11 +38,26 @@ fn wildcards_never_reach_private_or_own_addresses() {
         "[::ffff:10.0.0.1]:80",
         "[64:ff9b::a00:1]:80",
         "[2002:a00:1::]:80",
+        "192.0.2.1:80",
+        "192.88.99.2:80",
+        "198.51.100.1:80",
+        "203.0.113.1:80",
+        "11.0.0.2:80",
+        "[2a00:1::2]:80",
+        "[64:ff9b:1::1]:80",
+        "[100::1]:80",
+        "[100:0:0:1::1]:80",
+        "[2001:2::1]:80",
+        "[2001:10::1]:80",
+        "[2001:db8::1]:80",
+        "[3fff::1]:80",
+        "[5f00::1]:80",
+        "[ff02::1]:80",
         "[fd00::1]:80",
         "[fe80::1]:80",
-        "203.0.113.1:80",
-        "[::ffff:203.0.113.1]:80",
-        "192.0.2.1:0",
+        "11.0.0.1:80",
+        "[::ffff:11.0.0.1]:80",
+        "11.0.1.1:0",
     ];
     let broad_policy = parse_policy(&[
         "accept 0.0.0.0/1:*",
@@ -51,9 +65,23 @@ fn wildcards_never_reach_private_or_own_addresses() {
         "accept [::]/0:*",
     ]);
     for policy in [ExitPolicy::default(), broad_policy] {
-        assert_decisions(&policy, &["192.0.2.1:443", "[2001:db8::1]:22"], &rejected);
+        assert_decisions(&policy, &["11.0.1.1:443", "[2a00:2::1]:22"], &rejected);
     }
-    assert_decisions(&ExitPolicy::default(), &[], &["192.0.2.1:25"]);
+    assert_decisions(&ExitPolicy::default(), &[], &["11.0.1.1:25"]);
+}
+
+#[test]
+fn a_rule_inside_a_protected_network_opens_it() {
+    let policy = parse_policy(&[
+        "accept [2a00:1::]/64:*",
+        "accept 192.0.2.0/25:*",
+        "accept 11.0.0.0/8:*",
+    ]);
+    assert_decisions(
+        &policy,
+        &["[2a00:1::2]:80", "192.0.2.1:80", "11.0.1.1:80"],
+        &["[2a00:1::1]:80", "192.0.2.200:80", "11.0.0.2:80"],
+    );
 }
 
 #[test]
@@ -62,21 +90,21 @@ fn first_match_wins_and_no_match_rejects() {
         "reject *:23",
         "accept *:443",
         "accept 127.0.0.0/8:*",
-        "accept 203.0.113.1:80-81",
+        "accept 11.0.0.1:80-81",
     ]);
     assert_decisions(
         &policy,
         &[
             "127.0.0.1:443",
             "[::ffff:127.0.0.1]:22",
-            "203.0.113.1:81",
-            "192.0.2.1:443",
+            "11.0.0.1:81",
+            "11.0.1.1:443",
         ],
         &[
             "127.0.0.1:23",
             "10.0.0.1:443",
-            "203.0.113.1:443",
-            "192.0.2.1:80",
+            "11.0.0.1:443",
+            "11.0.1.1:80",
         ],
     );
 }
@@ -137,8 +165,8 @@ fn long_policy_is_published_only_as_a_summary() {
         .exit_policy;
     assert_decisions(
         &summary,
-        &["192.0.2.1:1000", "192.0.2.1:1299"],
-        &["192.0.2.1:25"],
+        &["11.0.1.1:1000", "11.0.1.1:1299"],
+        &["11.0.1.1:25"],
     );
     transfer_policy(exit_policy).unwrap_err();
 }

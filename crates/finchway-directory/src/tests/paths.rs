@@ -171,7 +171,7 @@ fn exit_is_chosen_by_policy() {
     };
     for (address, port, expected_exit) in [
         (None, 22, 2),
-        (Some([192, 0, 2, 1].into()), 443, 5),
+        (Some([11, 0, 0, 1].into()), 443, 5),
         (Some([10, 0, 0, 1].into()), 22, 8),
         (None, 80, 8),
     ] {

@@ -42,7 +42,7 @@ impl Exit {
         let ip = address.ip().to_canonical();
         let is_own = listed_addresses.contains(&ip) || self.own_addresses.contains(ip);
         self.policy
-            .allows_destination(address, is_own.then_some(ip).as_slice())
+            .allows_destination(address, is_own.then_some(ip.into()).as_slice())
     }
 
     /// Connects to exactly the addresses that were checked, so a second DNS answer changes nothing.
@@ -73,13 +73,13 @@ mod tests {
 
     #[tokio::test]
     async fn the_default_policy_rejects_advertised_and_listed_addresses() {
-        let [advertised, listed, other] = [1, 2, 3].map(|host| IpAddr::from([192, 0, 2, host]));
+        let [advertised, listed, other] = [1, 2, 3].map(|host| IpAddr::from([11, 0, 0, host]));
         let exit = Exit {
             policy: ExitPolicy::default(),
             resolver: Resolver::from_system().unwrap(),
             own_addresses: OwnAddresses::new(vec![advertised]).unwrap(),
         };
-        let mapped_advertised = "::ffff:192.0.2.1".parse().unwrap();
+        let mapped_advertised = "::ffff:11.0.0.1".parse().unwrap();
         let decisions = [advertised, mapped_advertised, listed, other]
             .map(|address| exit.allows_address((address, 443).into(), &[listed]));
         assert_eq!(decisions, [false, false, false, true]);
