@@ -11,7 +11,7 @@ use finchway_protocol::{identity::Identity, reason::ExtendFailure};
 use finchway_transport::{
     Link,
     connection_refusal::ConnectionRefusal,
-    tls::{Service, TlsStream},
+    tls::{Connector, Service, TlsStream},
 };
 use tokio::time::timeout;
 
@@ -79,13 +79,21 @@ impl RelayState {
         circuit: Holder,
     ) -> Result<Link, ExtendFailure> {
         let admission = &self.server.admission;
-        let (identity, descriptor) = match next_hop {
-            NextHop::Relay(identity) => (identity, admission.admit_outgoing_link()),
-            NextHop::Endpoint(identity, _) => (identity, admission.admit_destination(circuit)),
+        let (identity, connector, descriptor) = match next_hop {
+            NextHop::Relay(identity) => {
+                (identity, &self.connector, admission.admit_outgoing_link())
+            }
+            // Anonymous, because `address` may forward to a relay, which would adopt an
+            // authenticated link and send other clients' circuits through the forwarder.
+            NextHop::Endpoint(identity, _) => (
+                identity,
+                &Connector::new(None),
+                admission.admit_destination(circuit),
+            ),
         };
         let descriptor = descriptor.ok_or(ExtendFailure::Unreachable)?;
         charge_outgoing_handshake(self.server.data_path.get_uplink());
-        let connect = self.connector.connect(address, identity, Service::Link);
+        let connect = connector.connect(address, identity, Service::Link);
         let stream = timeout(CONNECT_TIMEOUT, connect)
             .await
             .map_err(|_| ExtendFailure::Unreachable)?

@@ -1,5 +1,7 @@
 //! Who may use a relay in which position, and where a circuit or stream may go from there.
 
+use std::time::Duration;
+
 use finchway_directory::{ExitPolicy, RelayRecord, Roles};
 use finchway_protocol::{
     frame::{CircuitPurpose, CreateRequest},
@@ -9,9 +11,14 @@ use finchway_protocol::{
 };
 use finchway_storage::load_or_create_identity_key;
 use finchway_transport::BuildError;
-use tokio::task::JoinSet;
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+    task::JoinSet,
+    time::sleep,
+};
 
-use crate::support::{Network, extend_circuit, get_failure, reserve_address, wait_until};
+use crate::support::{LOOPBACK, Network, extend_circuit, get_failure, reserve_address, wait_until};
 
 #[tokio::test]
 async fn a_position_needs_the_role_and_a_listed_previous_hop() {
@@ -169,4 +176,29 @@ async fn the_exit_reports_why_a_stream_cannot_open() {
             .await;
         assert_eq!(result.err(), Some(ResetReason::NotPermitted), "{host}");
     }
+}
+
+#[tokio::test]
+async fn a_relay_does_not_adopt_a_link_through_the_forwarder_of_a_client() {
+    let network = Network::start().await;
+    let middle = &network.relays[1];
+    let listener = TcpListener::bind(LOOPBACK).await.unwrap();
+    let false_endpoint = RelayRecord {
+        addresses: vec![listener.local_addr().unwrap()],
+        ..(*middle.get_record()).clone()
+    };
+    let middle_address = middle.settings.listen[0];
+    let forwarder = tokio::spawn(async move {
+        let (mut socket, _) = listener.accept().await?;
+        copy_bidirectional(&mut socket, &mut TcpStream::connect(middle_address).await?).await
+    });
+    let mut circuit = network.build_circuit(3).await;
+    // An earlier link would count as a simultaneous open, which the identities decide.
+    sleep(Duration::from_millis(5100)).await;
+    let failure = get_failure(extend_circuit(&mut circuit, &false_endpoint).await);
+    assert_eq!(failure, ExtendFailure::Refused(RefusalReason::Role));
+
+    let (_circuit, mut stream) = network.open_echo_stream().await;
+    forwarder.abort();
+    stream.check_echo(5000).await;
 }
