@@ -5,6 +5,7 @@ mod exit;
 mod known_relays;
 mod link_table;
 mod links;
+mod metrics;
 mod quota;
 mod settings;
 mod state;
@@ -25,11 +26,15 @@ use self::{
     exit::Exit,
     known_relays::KnownRelays,
     link_table::LinkTable,
+    metrics::RelayCollector,
     quota::{Quota, QuotaLevel},
     state::RelayState,
     uplink::SharedUplink,
 };
-pub use self::{quota::QuotaStatus, settings::RelaySettings};
+pub use self::{
+    quota::{QuotaStartDay, QuotaStatus},
+    settings::RelaySettings,
+};
 use crate::{
     AdmissionStatus, DaemonError,
     server::{HopOwner, Server, bind_listeners, start_accepting},
@@ -56,7 +61,11 @@ impl Relay {
     ) -> Result<Self, DaemonError> {
         settings.validate()?;
         let identity_key = data_directory.load_or_create_identity_key()?;
-        let quota = Quota::load(settings.monthly_quota, data_directory.clone())?;
+        let quota = Quota::load(
+            settings.monthly_quota,
+            settings.quota_start_day,
+            data_directory.clone(),
+        )?;
         let listeners = bind_listeners(&settings.listen)?;
         let testing_network = settings.directory.testing_network;
         let server = Server::start(
@@ -90,6 +99,7 @@ impl Relay {
             quota,
             uplink,
         });
+        registry.register_collector(Box::new(RelayCollector(Arc::downgrade(&state))));
         let tasks = &state.server.tasks;
         tasks.spawn_control(state.clone().follow_directory());
         tasks.spawn_control(state.clone().enforce_quota());
@@ -128,7 +138,9 @@ impl Relay {
         state
             .server
             .reload_limits(&settings.data_path, settings.max_circuits);
-        state.quota.set_limit(settings.monthly_quota);
+        state
+            .quota
+            .set_limit(settings.monthly_quota, settings.quota_start_day);
         *state.exit.write() = exit;
         *state.settings.write() = settings;
         Ok(())

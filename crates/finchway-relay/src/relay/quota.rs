@@ -2,7 +2,10 @@
 
 mod ledger;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use finchway_storage::{DataDirectory, StorageError};
 use jiff::{Timestamp, tz::Offset};
@@ -10,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use self::ledger::{Ledger, Usage};
-pub use self::ledger::{QuotaLevel, QuotaStatus};
+pub use self::ledger::{QuotaLevel, QuotaStartDay, QuotaStatus};
 
 const FILE_NAME: &str = "quota.json";
 const FILE_VERSION: u32 = 1;
@@ -31,21 +34,25 @@ pub struct Quota {
 impl Quota {
     pub fn load(
         limit: Option<u64>,
+        start_day: QuotaStartDay,
         data_directory: Arc<DataDirectory>,
     ) -> Result<Self, StorageError> {
         let saved_usage = data_directory.load_state(FILE_NAME, FILE_VERSION)?;
+        let mut ledger = Ledger::new(limit, start_day, saved_usage.unwrap_or_default());
+        // `set_limit` then logs a quota that is already used up.
+        ledger.limit = None;
         let quota = Self {
-            ledger: Mutex::new(Ledger::new(None, saved_usage.unwrap_or_default())),
+            ledger: Mutex::new(ledger),
             exhaustion: Notify::new(),
             data_directory: data_directory.into(),
         };
         quota.count_traffic(0);
-        quota.set_limit(limit);
+        quota.set_limit(limit, start_day);
         Ok(quota)
     }
 
-    pub fn set_limit(&self, limit: Option<u64>) {
-        self.update_ledger(|ledger| ledger.limit = limit);
+    pub fn set_limit(&self, limit: Option<u64>, start_day: QuotaStartDay) {
+        self.update_ledger(|ledger| (ledger.limit, ledger.start_day) = (limit, start_day));
     }
 
     pub fn get_level(&self) -> QuotaLevel {
@@ -75,7 +82,8 @@ impl Quota {
     /// `process_bytes` is all the traffic since the process started.
     pub async fn record_traffic(&self, process_bytes: u64) {
         self.count_traffic(process_bytes);
-        self.save_usage(Ledger::take_reservation).await;
+        self.save_usage(|ledger| ledger.take_reservation(Instant::now()))
+            .await;
     }
 
     pub async fn save_exact_usage(&self, process_bytes: u64) {
@@ -109,7 +117,8 @@ impl Quota {
         }
     }
 
-    /// A full disk does not stop the relay; the count in memory still enforces the quota.
+    /// A full disk does not stop the relay; the count in memory still enforces the quota, and the
+    /// data directory retries the write.
     async fn save_usage(&self, take_usage: fn(&mut Ledger) -> Option<Usage>) {
         let write_guard = self.data_directory.lock().await;
         let Some(usage) = take_usage(&mut self.ledger.lock()) else {
@@ -118,7 +127,7 @@ impl Quota {
         let data_directory = write_guard.clone();
         let save = move || data_directory.save_state(FILE_NAME, FILE_VERSION, &usage);
         if let Ok(Err(error)) = tokio::task::spawn_blocking(save).await {
-            tracing::warn!("a restart will forget recent use of monthly_quota: {error}");
+            tracing::warn!("cannot save the use of monthly_quota, retrying: {error}");
         }
     }
 }

@@ -5,7 +5,7 @@ use finchway_directory::{
 };
 use finchway_transport::DataPathSettings;
 
-use crate::server::remove_covered_addresses;
+use crate::{QuotaStartDay, server::remove_covered_addresses};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RelaySettings {
@@ -18,8 +18,9 @@ pub struct RelaySettings {
     pub advertised_bandwidth: Option<u64>,
     pub family_secret: Option<FamilySecret>,
     pub max_circuits: Option<usize>,
-    /// Bytes sent plus bytes received per calendar month in UTC.
+    /// Bytes sent plus bytes received per month, from `quota_start_day` in UTC.
     pub monthly_quota: Option<u64>,
+    pub quota_start_day: QuotaStartDay,
     pub shutdown_timeout: Duration,
     pub directory: DirectorySettings,
     pub data_path: DataPathSettings,

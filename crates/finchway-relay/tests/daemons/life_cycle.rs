@@ -167,3 +167,21 @@ async fn the_quota_closes_links_and_survives_a_crash() {
     wait_until(|| middle.get_daemon().is_ready()).await;
     extend_circuit(&mut circuit, &record).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_quota_file_of_the_first_release_opens_whole() {
+    let mut network = Network::start().await;
+    let middle = &mut network.relays[1];
+    middle.stop_daemon().await;
+    let month_start = jiff::Timestamp::now().strftime("%Y-%m-01");
+    let content = format!(
+        r#"{{"version":1,"state":{{"month_start":"{month_start}","byte_count":600000000}}}}"#
+    );
+    fs::write(middle.data_directory.get_path().join("quota.json"), content).unwrap();
+    middle.settings.monthly_quota = Some(1 << 30);
+    middle.start_daemon().await;
+    assert_eq!(
+        middle.get_status().quota.unwrap().used_bytes / 1_000_000,
+        600
+    );
+}

@@ -7,7 +7,7 @@ use finchway_config::{Address, AddressList, ConfigError, NodeKind, Rate, Size, T
 use finchway_directory::{AuthoritySettings, ExitPolicy, FamilySecret, PathSettings, Roles};
 use finchway_protocol::identity::Identity;
 use finchway_relay::{
-    AuthorizedClients, DEFAULT_SHUTDOWN_TIMEOUT, EndpointSettings, RelaySettings,
+    AuthorizedClients, DEFAULT_SHUTDOWN_TIMEOUT, EndpointSettings, QuotaStartDay, RelaySettings,
 };
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,8 @@ pub struct RelayConfig {
     family_secret: Option<FamilySecret>,
     advertised_bandwidth: Option<Rate>,
     monthly_quota: Option<Size>,
+    #[serde(default)]
+    quota_start_day: QuotaStartDay,
     max_circuits: Option<usize>,
     #[serde(default = "get_default_shutdown_timeout")]
     shutdown_timeout: TimeSpan,
@@ -57,6 +59,7 @@ impl KindConfig for RelayConfig {
             family_secret: relay.family_secret.clone(),
             max_circuits: relay.max_circuits,
             monthly_quota: relay.monthly_quota.map(Size::as_bytes),
+            quota_start_day: relay.quota_start_day,
             shutdown_timeout: relay.shutdown_timeout.as_duration(),
             directory: config.common.create_directory_settings(file)?,
             data_path: config.data_path.create_settings(),

@@ -1,4 +1,6 @@
-//! The arithmetic of the monthly quota, without I/O. The date is a parameter.
+//! The arithmetic of the monthly quota, without I/O. The date and the time are parameters.
+
+use std::time::{Duration, Instant};
 
 use jiff::{ToSpan, civil::Date};
 use serde::{Deserialize, Serialize};
@@ -6,9 +8,14 @@ use serde::{Deserialize, Serialize};
 /// The last part in this many of the quota is for moving circuits away and finishing streams.
 const DRAIN_DIVISOR: u64 = 100;
 
-/// The saved usage is up to two parts in this many of the quota ahead of the real one. So a crash
-/// forgets no traffic, and a month takes about this many writes.
+/// The saved usage is up to two parts in this many of the quota ahead of the real one, so a crash
+/// forgets no traffic.
 const RESERVATION_DIVISOR: u64 = 2000;
+
+/// Bounds the traffic that is forgotten if the quota is lowered between a crash and the restart.
+const MAX_SAVE_INTERVAL: Duration = Duration::from_secs(60);
+
+const MAX_OTHER_PERIODS: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum QuotaLevel {
@@ -25,71 +32,151 @@ pub struct QuotaStatus {
     pub reset_date: Date,
 }
 
+/// The day of the month on which the count restarts. A shorter month uses its last day.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "i64")]
+pub struct QuotaStartDay(i8);
+
+impl Default for QuotaStartDay {
+    fn default() -> Self {
+        Self(1)
+    }
+}
+
+impl TryFrom<i64> for QuotaStartDay {
+    type Error = String;
+
+    fn try_from(day: i64) -> Result<Self, String> {
+        match day {
+            1..=31 => Ok(Self(day as i8)),
+            _ => Err(format!(
+                "is {day}, expected a day of the month from 1 to 31"
+            )),
+        }
+    }
+}
+
+impl QuotaStartDay {
+    /// Returns the start of the period that is `period_offset` periods after the one of `date`.
+    fn find_period_start(self, date: Date, period_offset: i32) -> Date {
+        let find_start = |month_offset: i32| {
+            let month = date.first_of_month().saturating_add(month_offset.months());
+            month.saturating_add((self.0.min(month.days_in_month()) - 1).days())
+        };
+        find_start(period_offset - i32::from(date < find_start(0)))
+    }
+}
+
 /// The content of the state file.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
     month_start: Date,
     byte_count: u64,
+    /// The part of `byte_count` that was charged in advance.
+    #[serde(default)]
+    reserved_bytes: u64,
+    /// The starts and byte counts of the latest periods that the clock has left, and may return to.
+    #[serde(default)]
+    other_periods: Vec<(Date, u64)>,
 }
 
 pub struct Ledger {
     pub limit: Option<u64>,
+    pub start_day: QuotaStartDay,
     usage: Usage,
     saved_usage: Usage,
+    saved_at: Option<Instant>,
     /// The process's traffic counter at the last update.
     process_bytes: u64,
 }
 
 impl Ledger {
-    pub fn new(limit: Option<u64>, saved_usage: Usage) -> Self {
+    pub fn new(limit: Option<u64>, start_day: QuotaStartDay, saved_usage: Usage) -> Self {
+        // A reservation under a higher limit could exceed the whole of this one.
+        let max_reservation = limit.map_or(0, |limit| 2 * compute_step(limit));
+        let excess_bytes = saved_usage.reserved_bytes.saturating_sub(max_reservation);
         Self {
             limit,
-            usage: saved_usage,
+            start_day,
+            usage: Usage {
+                byte_count: saved_usage.byte_count.saturating_sub(excess_bytes),
+                reserved_bytes: 0,
+                ..saved_usage.clone()
+            },
             saved_usage,
+            saved_at: None,
             process_bytes: 0,
         }
     }
 
     /// `process_bytes` is all the traffic since the process started.
     pub fn record_traffic(&mut self, process_bytes: u64, today: Date) {
-        // A clock that is set back, as on a host that boots without one, resets nothing.
-        let month_start = today.first_of_month();
-        if month_start > self.usage.month_start {
-            self.usage = Usage {
-                month_start,
-                byte_count: 0,
-            };
+        let period_start = self.start_day.find_period_start(today, 0);
+        if period_start != self.usage.month_start {
+            self.enter_period(period_start, today);
         }
         let new_bytes = process_bytes.saturating_sub(self.process_bytes);
         self.process_bytes += new_bytes;
         self.usage.byte_count = self.usage.byte_count.saturating_add(new_bytes);
     }
 
-    /// Returns the usage to save, if the real usage is about to overtake the saved one.
-    pub fn take_reservation(&mut self) -> Option<Usage> {
-        let step = self.limit?.div_ceil(RESERVATION_DIVISOR);
-        let Usage {
-            month_start,
-            byte_count,
-        } = self.usage;
-        let is_covered = month_start == self.saved_usage.month_start
-            && byte_count.saturating_add(step) <= self.saved_usage.byte_count;
+    /// Either the previous date or `today` may be wrong, so the period that ends keeps its count.
+    fn enter_period(&mut self, period_start: Date, today: Date) {
+        let usage = &mut self.usage;
+        let previous_start = std::mem::replace(&mut usage.month_start, period_start);
+        let has_start_day_changed =
+            self.start_day.find_period_start(previous_start, 0) != previous_start;
+        if has_start_day_changed && today < previous_start.saturating_add(1.month()) {
+            return;
+        }
+        let periods = &mut usage.other_periods;
+        if usage.byte_count > 0 {
+            periods.push((previous_start, usage.byte_count));
+        }
+        // A clock that is set back resets nothing.
+        if period_start > previous_start {
+            usage.byte_count = 0;
+        }
+        for (_, byte_count) in periods.extract_if(.., |period| period.0 == period_start) {
+            usage.byte_count = usage.byte_count.saturating_add(byte_count);
+        }
+        periods.drain(..periods.len().saturating_sub(MAX_OTHER_PERIODS));
+    }
+
+    /// Returns the usage to save, unless the saved one is recent and slightly ahead of the real one.
+    pub fn take_reservation(&mut self, now: Instant) -> Option<Usage> {
+        let step = compute_step(self.limit?);
+        let lead_bytes = self
+            .saved_usage
+            .byte_count
+            .checked_sub(self.usage.byte_count);
+        let is_recent = self
+            .saved_at
+            .is_some_and(|time| now - time < MAX_SAVE_INTERVAL);
+        let is_covered = self.usage.month_start == self.saved_usage.month_start
+            && lead_bytes.is_some_and(|lead| {
+                lead == 2 * step || is_recent && (step..2 * step).contains(&lead)
+            });
         // Waiting for the first traffic keeps a restart loop from using up the quota.
         if is_covered || self.process_bytes == 0 {
             return None;
         }
-        self.saved_usage = Usage {
-            month_start,
-            byte_count: byte_count.saturating_add(2 * step),
-        };
-        Some(self.saved_usage)
+        self.saved_at = Some(now);
+        Some(self.take_usage(2 * step))
     }
 
     /// Returns the usage to save at shutdown, which gives the unused reservation back.
     pub fn take_exact_usage(&mut self) -> Option<Usage> {
-        self.limit?;
-        self.saved_usage = self.usage;
-        Some(self.usage)
+        self.limit.map(|_| self.take_usage(0))
+    }
+
+    fn take_usage(&mut self, reserved_bytes: u64) -> Usage {
+        self.saved_usage = Usage {
+            byte_count: self.usage.byte_count.saturating_add(reserved_bytes),
+            reserved_bytes,
+            ..self.usage.clone()
+        };
+        self.saved_usage.clone()
     }
 
     pub fn get_level(&self) -> QuotaLevel {
@@ -106,9 +193,13 @@ impl Ledger {
         Some(QuotaStatus {
             limit_bytes: self.limit?,
             used_bytes: self.usage.byte_count,
-            reset_date: self.usage.month_start.saturating_add(1.month()),
+            reset_date: self.start_day.find_period_start(self.usage.month_start, 1),
         })
     }
+}
+
+fn compute_step(limit: u64) -> u64 {
+    limit.div_ceil(RESERVATION_DIVISOR)
 }
 
 #[cfg(test)]
@@ -120,8 +211,17 @@ mod tests {
     const LIMIT: u64 = 1_000_000_000;
     const TODAY: Date = date(2027, 12, 31);
 
+    fn load_ledger(limit: u64, usage: Usage) -> Ledger {
+        Ledger::new(Some(limit), QuotaStartDay::default(), usage)
+    }
+
     fn create_ledger() -> Ledger {
-        Ledger::new(Some(LIMIT), Usage::default())
+        load_ledger(LIMIT, Usage::default())
+    }
+
+    fn get_count(ledger: &Ledger) -> (u64, Date) {
+        let status = ledger.get_status().unwrap();
+        (status.used_bytes, status.reset_date)
     }
 
     #[test]
@@ -142,22 +242,64 @@ mod tests {
                 "{process_bytes} bytes on {today}"
             );
         }
-        let expected = QuotaStatus {
-            limit_bytes: LIMIT,
-            used_bytes: 5,
-            reset_date: date(2028, 2, 1),
-        };
-        assert_eq!(ledger.get_status(), Some(expected));
+        assert_eq!(get_count(&ledger), (5, date(2028, 2, 1)));
+    }
+
+    #[test]
+    fn a_corrected_clock_restores_the_count_and_the_reset_date() {
+        for wrong_dates in [
+            &[date(2028, 12, 31)][..],
+            &[date(2028, 1, 1)],
+            &[date(2040, 1, 1), date(2030, 1, 1)],
+        ] {
+            let mut ledger = create_ledger();
+            ledger.record_traffic(1000, TODAY);
+            for &wrong_date in wrong_dates {
+                ledger.record_traffic(1003, wrong_date);
+            }
+            let mut restarted_ledger = load_ledger(LIMIT, ledger.take_exact_usage().unwrap());
+            for ledger in [&mut ledger, &mut restarted_ledger] {
+                ledger.record_traffic(0, TODAY);
+                assert_eq!(get_count(ledger), (1003, date(2028, 1, 1)));
+            }
+        }
+    }
+
+    #[test]
+    fn a_new_start_day_keeps_the_count_and_short_months_use_their_last_day() {
+        let mut ledger = create_ledger();
+        ledger.record_traffic(1000, date(2027, 2, 20));
+        for (start_day, today, expected) in [
+            (15, date(2027, 2, 20), (1000, date(2027, 3, 15))),
+            (1, date(2027, 2, 20), (1000, date(2027, 3, 1))),
+            (31, date(2027, 2, 20), (1000, date(2027, 2, 28))),
+            (31, date(2027, 2, 28), (0, date(2027, 3, 31))),
+        ] {
+            ledger.start_day = start_day.try_into().unwrap();
+            ledger.record_traffic(1000, today);
+            assert_eq!(get_count(&ledger), expected, "day {start_day} on {today}");
+        }
+    }
+
+    #[test]
+    fn a_crash_under_a_lowered_limit_charges_a_thousandth_of_that_limit() {
+        let (mut ledger, now) = (load_ledger(1000 * LIMIT, Usage::default()), Instant::now());
+        ledger.record_traffic(5, TODAY);
+        let before_reload = ledger.take_reservation(now).unwrap();
+        ledger.limit = Some(LIMIT);
+        for usage in [before_reload, ledger.take_reservation(now).unwrap()] {
+            assert_eq!(get_count(&load_ledger(LIMIT, usage)).0, 5 + LIMIT / 1000);
+        }
     }
 
     #[test]
     fn the_saved_usage_stays_slightly_ahead_with_few_writes() {
-        let mut ledger = create_ledger();
+        let (mut ledger, now) = (create_ledger(), Instant::now());
         let mut write_count = 0;
         for process_bytes in (1..LIMIT).step_by(100_000) {
             assert!(write_count == 0 || ledger.saved_usage.byte_count >= process_bytes);
             ledger.record_traffic(process_bytes, TODAY);
-            write_count += u64::from(ledger.take_reservation().is_some());
+            write_count += u64::from(ledger.take_reservation(now).is_some());
             assert!(ledger.saved_usage.byte_count <= process_bytes + LIMIT / 1000);
         }
         assert!(write_count <= RESERVATION_DIVISOR, "{write_count} writes");
@@ -167,6 +309,6 @@ mod tests {
     fn a_start_without_traffic_reserves_nothing() {
         let mut ledger = create_ledger();
         ledger.record_traffic(0, TODAY);
-        assert_eq!(ledger.take_reservation(), None);
+        assert_eq!(ledger.take_reservation(Instant::now()), None);
     }
 }

@@ -116,6 +116,7 @@ impl Network {
                 family_secret: None,
                 max_circuits: None,
                 monthly_quota: None,
+                quota_start_day: Default::default(),
                 shutdown_timeout: DEFAULT_SHUTDOWN_TIMEOUT * 10,
                 directory: directory_settings.clone(),
                 data_path: Default::default(),
