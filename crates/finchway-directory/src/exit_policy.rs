@@ -78,6 +78,17 @@ impl ExitPolicy {
             .is_some_and(|rule| rule.is_accept)
     }
 
+    /// Returns whether a client may learn of `address` by a lookup: it is public, or a rule names it.
+    pub fn allows_lookup(&self, address: IpAddr) -> bool {
+        let mut ports = self
+            .rules
+            .iter()
+            .filter(|rule| rule.is_accept)
+            .flat_map(|rule| [*rule.ports.start(), *rule.ports.end()]);
+        !is_private_address(address)
+            || ports.any(|port| self.allows_destination((address, port).into(), &[]))
+    }
+
     /// Returns whether `port` is open toward public IPv4 or IPv6 addresses in general.
     pub(crate) fn allows_most_addresses(&self, port: u16) -> bool {
         [IpAddr::from([0_u8; 4]), IpAddr::from([0_u8; 16])]

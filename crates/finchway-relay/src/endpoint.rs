@@ -19,6 +19,7 @@ use finchway_transport::{
     Circuit, CircuitEvent, DataPathSettings, DataPathStatus, Pacing, PendingStream,
     tls::{Accepted, Service},
 };
+use futures_util::TryFutureExt;
 use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
@@ -145,7 +146,12 @@ impl EndpointState {
     }
 
     fn forward_stream(&self, stream: PendingStream, circuit: Holder) {
-        let connect = connect_destination(self.settings.read().forward);
+        let connect =
+            connect_destination(self.settings.read().forward).map_err(|reason| match reason {
+                // No other exit would help.
+                ResetReason::EgressFailed => ResetReason::HostUnreachable,
+                reason => reason,
+            });
         open_stream(&self.server, stream, circuit, Pacing::Unpaced, connect);
     }
 }

@@ -23,8 +23,6 @@ pub enum DaemonError {
     Workers(io::Error),
     #[error("cannot list this host's addresses, which an exit must not connect to: {0}")]
     InterfaceAddresses(io::Error),
-    #[error("cannot create the DNS resolver: {0}")]
-    Resolver(hickory_resolver::net::NetError),
     #[error(transparent)]
     Directory(#[from] DirectoryError),
     #[error(transparent)]

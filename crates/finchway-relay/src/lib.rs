@@ -21,6 +21,6 @@ pub use crate::{
     admission::AdmissionStatus,
     endpoint::{AuthorizedClients, Endpoint, EndpointSettings, EndpointStatus},
     error::DaemonError,
-    relay::{QuotaStartDay, QuotaStatus, Relay, RelaySettings, RelayStatus},
+    relay::{ExitStatus, QuotaStartDay, QuotaStatus, Relay, RelaySettings, RelayStatus},
     server::DEFAULT_SHUTDOWN_TIMEOUT,
 };

@@ -22,18 +22,19 @@ use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 
+pub use self::{
+    exit::ExitStatus,
+    quota::{QuotaStartDay, QuotaStatus},
+    settings::RelaySettings,
+};
 use self::{
-    exit::Exit,
+    exit::{Exit, ExitHost},
     known_relays::KnownRelays,
     link_table::LinkTable,
     metrics::RelayCollector,
     quota::{Quota, QuotaLevel},
     state::RelayState,
     uplink::SharedUplink,
-};
-pub use self::{
-    quota::{QuotaStartDay, QuotaStatus},
-    settings::RelaySettings,
 };
 use crate::{
     AdmissionStatus, DaemonError,
@@ -46,6 +47,8 @@ pub struct RelayStatus {
     pub admission: AdmissionStatus,
     /// Present if `monthly_quota` is set.
     pub quota: Option<QuotaStatus>,
+    /// Present if the relay has the exit role.
+    pub exit: Option<ExitStatus>,
     pub publisher: PublisherStatus,
     pub data_path: DataPathStatus,
 }
@@ -87,12 +90,14 @@ impl Relay {
         )?;
         publisher.get_subscriber().register_metrics(registry);
 
+        let exit_host = Arc::new(ExitHost::register_in(registry));
         let state = Arc::new(RelayState {
             identity: identity_key.get_identity(),
             connector: Connector::new(Some(&identity_key)),
             known_relays: KnownRelays::new(publisher.get_subscriber().get_view()),
             links: LinkTable::default(),
-            exit: RwLock::new(Exit::from_settings(&settings)?),
+            exit: RwLock::new(Exit::from_settings(&settings, &exit_host)?),
+            exit_host,
             settings: RwLock::new(settings),
             server,
             publisher,
@@ -104,6 +109,7 @@ impl Relay {
         tasks.spawn_control(state.clone().follow_directory());
         tasks.spawn_control(state.clone().enforce_quota());
         tasks.spawn_control(state.clone().test_uplink_on_demand());
+        tasks.spawn_control(state.exit_host.clone().check_resolver());
         start_accepting(&state, listeners, &identity_key);
         Ok(Self(HopOwner(state)))
     }
@@ -122,6 +128,7 @@ impl Relay {
         RelayStatus {
             admission,
             quota: state.quota.get_status(),
+            exit: state.get_exit_status(),
             publisher: state.publisher.get_status(),
             data_path: state.server.data_path.get_status(),
             roles: state.settings.read().roles,
@@ -133,7 +140,7 @@ impl Relay {
     /// `listen` and `directory` need a restart.
     pub fn reload(&self, settings: RelaySettings) -> Result<(), DaemonError> {
         let state = &self.0;
-        let exit = Exit::from_settings(&settings)?;
+        let exit = Exit::from_settings(&settings, &state.exit_host)?;
         state.publisher.reload(settings.to_descriptor_settings())?;
         state
             .server

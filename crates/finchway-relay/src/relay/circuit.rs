@@ -16,7 +16,7 @@ use finchway_protocol::{
 use finchway_transport::{BuildError, Circuit, CircuitEvent, Pacing, PendingStream};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::{link_table::NextHop, state::RelayState};
+use super::{exit::race_attempts, link_table::NextHop, state::RelayState};
 use crate::{admission::Holder, position, server::open_stream};
 
 /// How long a circuit may end at a guard or a middle, where it is of no use.
@@ -42,7 +42,7 @@ impl RelayState {
             };
             match event {
                 Ok(CircuitEvent::Message(ControlMessage::Extend {
-                    address: HopAddress::Socket(address),
+                    address,
                     identity,
                     purpose,
                     handshake,
@@ -76,19 +76,37 @@ impl RelayState {
 
     async fn create_next_hop(
         self: &Arc<Self>,
-        address: SocketAddr,
+        address: HopAddress,
         identity: Identity,
         request: CreateRequest,
         circuit: Holder,
     ) -> Result<(Circuit, HandshakeReply), ExtendFailure> {
-        let permitted_hop = match request.position {
-            position::ENDPOINT => self.authorize_endpoint(identity, address),
-            _ => self.authorize_relay(identity, address),
+        let is_endpoint = request.position == position::ENDPOINT;
+        let addresses = match address {
+            _ if is_endpoint => self.resolve_endpoint(address, circuit).await?,
+            HopAddress::Socket(address) => vec![
+                self.authorize_relay(identity, address)
+                    .ok_or(ExtendFailure::NotPermitted)?,
+            ],
+            HopAddress::Name { .. } => return Err(ExtendFailure::NotPermitted),
         };
-        let (next_hop, address) = permitted_hop.ok_or(ExtendFailure::NotPermitted)?;
+        let open_link = |address| {
+            let next_hop = if is_endpoint {
+                NextHop::Endpoint(identity, address)
+            } else {
+                NextHop::Relay(identity)
+            };
+            self.get_or_open_link(next_hop, address, circuit)
+        };
         // The peer may have just closed an idle link, or restarted. A new link settles which.
         for _ in 0..2 {
-            let link = self.get_or_open_link(next_hop, address, circuit).await?;
+            let link = race_attempts(addresses.clone(), open_link).await;
+            let link = link.map_err(|failures| {
+                let mut answers = failures
+                    .into_iter()
+                    .filter(|&failure| failure != ExtendFailure::Unreachable);
+                answers.next_back().unwrap_or(ExtendFailure::Unreachable)
+            })?;
             match timeout(CREATE_TIMEOUT, link.request_circuit(request.clone())).await {
                 Ok(Ok(created)) => return Ok(created),
                 Ok(Err(BuildError::Failed(failure))) => return Err(failure),
@@ -109,24 +127,46 @@ impl RelayState {
         &self,
         identity: Identity,
         requested_address: SocketAddr,
-    ) -> Option<(NextHop, SocketAddr)> {
+    ) -> Option<SocketAddr> {
         let record = self
             .find_relay(&identity)
             .filter(|_| identity != self.identity)?;
         let addresses = record.addresses.iter();
-        let address =
-            addresses.max_by_key(|address| address.is_ipv4() == requested_address.is_ipv4())?;
-        Some((NextHop::Relay(identity), *address))
+        addresses
+            .copied()
+            .max_by_key(|address| address.is_ipv4() == requested_address.is_ipv4())
     }
 
-    fn authorize_endpoint(
+    /// Returns the addresses of an endpoint that the exit policy allows.
+    async fn resolve_endpoint(
         &self,
-        identity: Identity,
-        address: SocketAddr,
-    ) -> Option<(NextHop, SocketAddr)> {
-        let exit = self.exit.read().clone()?;
-        exit.allows_address(address, &self.get_listed_addresses())
-            .then_some((NextHop::Endpoint(identity, address), address))
+        address: HopAddress,
+        circuit: Holder,
+    ) -> Result<Vec<SocketAddr>, ExtendFailure> {
+        let exit = self
+            .exit
+            .read()
+            .clone()
+            .ok_or(ExtendFailure::NotPermitted)?;
+        let (host, port, _query_descriptor) = match address {
+            HopAddress::Socket(address) => (address.ip().to_string(), address.port(), None),
+            HopAddress::Name { host, port } => {
+                let descriptor = self.server.admission.admit_destination(circuit);
+                (
+                    host,
+                    port,
+                    Some(descriptor.ok_or(ExtendFailure::Unreachable)?),
+                )
+            }
+        };
+        let result = exit
+            .resolve_allowed_addresses(&host, port, &self.get_listed_addresses())
+            .await;
+        result.map_err(|reason| match reason {
+            ResetReason::NotPermitted => ExtendFailure::NotPermitted,
+            ResetReason::HostNotFound => ExtendFailure::HostNotFound,
+            _ => ExtendFailure::Unreachable,
+        })
     }
 
     fn open_exit_stream(&self, stream: PendingStream, circuit: Holder) {
@@ -137,7 +177,7 @@ impl RelayState {
             return stream.reject(ResetReason::Overloaded);
         }
         let (target, listed_addresses) = (stream.target.clone(), self.get_listed_addresses());
-        let connect = async move { exit.connect_target(&target, &listed_addresses).await };
+        let connect = async move { exit.open_target(&target, &listed_addresses).await };
         open_stream(&self.server, stream, circuit, Pacing::Paced, connect);
     }
 

@@ -1,8 +1,11 @@
 //! Resolves a stream's target, applies the exit policy to the result, and connects.
 
-mod own_addresses;
+mod host;
+mod own_networks;
+mod port_health;
 mod racing;
 mod resolver;
+mod socket_pair;
 
 use std::{
     net::{IpAddr, SocketAddr},
@@ -10,60 +13,164 @@ use std::{
 };
 
 use finchway_directory::ExitPolicy;
-use finchway_protocol::{message::Target, reason::ResetReason};
-use tokio::net::TcpStream;
+use finchway_protocol::{
+    message::{Target, TargetKind},
+    reason::ResetReason,
+};
+use ipnet::IpNet;
+use itertools::Itertools;
+use tokio::{io::AsyncWriteExt, net::TcpStream};
 
-use self::{own_addresses::OwnAddresses, racing::connect_any, resolver::Resolver};
+pub use self::{
+    host::{ExitHost, ExitStatus},
+    racing::race_attempts,
+};
+use self::{own_networks::to_host_network, resolver::LookupError, socket_pair::create_socket_pair};
 use crate::{DaemonError, RelaySettings};
 
+/// The exit role under one version of the settings.
 pub struct Exit {
     policy: ExitPolicy,
-    resolver: Resolver,
-    own_addresses: OwnAddresses,
+    advertised_addresses: Vec<IpAddr>,
+    host: Arc<ExitHost>,
 }
 
 impl Exit {
     /// Returns `None` if `settings` lack the exit role.
-    pub fn from_settings(settings: &RelaySettings) -> Result<Option<Arc<Self>>, DaemonError> {
+    pub fn from_settings(
+        settings: &RelaySettings,
+        host: &Arc<ExitHost>,
+    ) -> Result<Option<Arc<Self>>, DaemonError> {
         if !settings.roles.exit {
             return Ok(None);
         }
-        let advertised_addresses = settings.advertised_addresses.iter().map(SocketAddr::ip);
+        host.read_system_state()
+            .map_err(DaemonError::InterfaceAddresses)?;
         Ok(Some(Arc::new(Self {
             policy: settings.exit_policy.clone(),
-            resolver: Resolver::from_system()?,
-            own_addresses: OwnAddresses::new(advertised_addresses.collect())
-                .map_err(DaemonError::InterfaceAddresses)?,
+            advertised_addresses: settings
+                .advertised_addresses
+                .iter()
+                .map(SocketAddr::ip)
+                .collect(),
+            host: host.clone(),
         })))
     }
 
+    /// Returns the connection to `target`, or one from which the result of a lookup can be read.
+    ///
     /// `listed_addresses` count as this host's own, like those of its interfaces.
-    pub fn allows_address(&self, address: SocketAddr, listed_addresses: &[IpAddr]) -> bool {
-        let ip = address.ip().to_canonical();
-        let is_own = listed_addresses.contains(&ip) || self.own_addresses.contains(ip);
-        self.policy
-            .allows_destination(address, is_own.then_some(ip.into()).as_slice())
-    }
-
-    /// Connects to exactly the addresses that were checked, so a second DNS answer changes nothing.
-    pub async fn connect_target(
+    pub async fn open_target(
         &self,
         target: &Target,
         listed_addresses: &[IpAddr],
     ) -> Result<TcpStream, ResetReason> {
-        if !self.policy.allows_some_address(target.port) {
+        let open = async {
+            let lines = match target.kind {
+                TargetKind::Connect => return self.connect_target(target, listed_addresses).await,
+                TargetKind::Resolve => self.look_up_addresses(&target.host).await?,
+                TargetKind::ResolvePointer => self.look_up_name(&target.host).await?,
+            };
+            let write_lines = async {
+                let (mut writer, reader) = create_socket_pair().await?;
+                writer
+                    .write_all(format!("{lines}\n").as_bytes())
+                    .await
+                    .map(|()| reader)
+            };
+            write_lines.await.map_err(|_| ResetReason::Overloaded)
+        };
+        open.await
+            .inspect_err(|&reason| self.host.count_failure(reason))
+    }
+
+    /// Returns the addresses of `host` that the policy allows, alternating between the families.
+    pub async fn resolve_allowed_addresses(
+        &self,
+        host: &str,
+        port: u16,
+        listed_addresses: &[IpAddr],
+    ) -> Result<Vec<SocketAddr>, ResetReason> {
+        if !self.policy.allows_some_address(port) {
             return Err(ResetReason::NotPermitted);
         }
-        let addresses = self.resolver.resolve_host(&target.host).await?;
-        let allowed_addresses: Vec<_> = addresses
+        let addresses = self.host.get_resolver().resolve_host(host).await?;
+        let own_networks = self.list_own_networks(listed_addresses);
+        let (ipv4, ipv6): (Vec<_>, Vec<_>) = addresses
             .into_iter()
-            .map(|address| SocketAddr::new(address.to_canonical(), target.port))
-            .filter(|&address| self.allows_address(address, listed_addresses))
-            .collect();
-        if allowed_addresses.is_empty() {
-            return Err(ResetReason::NotPermitted);
+            .map(|address| SocketAddr::new(address.to_canonical(), port))
+            .filter(|&address| self.policy.allows_destination(address, &own_networks))
+            .partition(SocketAddr::is_ipv4);
+        let addresses = ipv4.into_iter().interleave(ipv6).collect_vec();
+        (!addresses.is_empty())
+            .then_some(addresses)
+            .ok_or(ResetReason::NotPermitted)
+    }
+
+    fn list_own_networks(&self, listed_addresses: &[IpAddr]) -> Vec<IpNet> {
+        let addresses = self.advertised_addresses.iter().chain(listed_addresses);
+        addresses
+            .copied()
+            .map(to_host_network)
+            .chain(self.host.list_interface_networks())
+            .collect()
+    }
+
+    /// Connects to exactly the addresses that were checked, so a second DNS answer changes nothing.
+    async fn connect_target(
+        &self,
+        target: &Target,
+        listed_addresses: &[IpAddr],
+    ) -> Result<TcpStream, ResetReason> {
+        let addresses = self.resolve_allowed_addresses(&target.host, target.port, listed_addresses);
+        let result = race_attempts(addresses.await?, |address| {
+            self.host.connect_address(address)
+        });
+        result.await.map_err(select_failure)
+    }
+
+    /// Omits what would reveal the operator's internal network.
+    async fn look_up_addresses(&self, host: &str) -> Result<String, ResetReason> {
+        let mut addresses = self.host.get_resolver().resolve_host(host).await?;
+        addresses.retain(|&address| self.policy.allows_lookup(address));
+        (!addresses.is_empty())
+            .then(|| addresses.iter().join("\n"))
+            .ok_or(ResetReason::HostNotFound)
+    }
+
+    async fn look_up_name(&self, host: &str) -> Result<String, ResetReason> {
+        let address = host
+            .parse()
+            .ok()
+            .filter(|&address| self.policy.allows_lookup(address));
+        Ok(self
+            .host
+            .get_resolver()
+            .resolve_address(address.ok_or(ResetReason::HostNotFound)?)
+            .await?)
+    }
+}
+
+/// Prefers the destination's answer. A missing route for one address family says least.
+fn select_failure(reasons: Vec<ResetReason>) -> ResetReason {
+    let get_rank = |reason: &ResetReason| match reason {
+        ResetReason::EgressFailed => 0,
+        ResetReason::HostUnreachable => 1,
+        ResetReason::ConnectionRefused => 3,
+        _ => 2,
+    };
+    reasons
+        .into_iter()
+        .max_by_key(get_rank)
+        .unwrap_or(ResetReason::ConnectTimeout)
+}
+
+impl From<LookupError> for ResetReason {
+    fn from(error: LookupError) -> Self {
+        match error {
+            LookupError::NotFound => Self::HostNotFound,
+            LookupError::NoAnswer => Self::ResolverFailed,
         }
-        connect_any(allowed_addresses, crate::server::connect_destination).await
     }
 }
 
@@ -71,18 +178,34 @@ impl Exit {
 mod tests {
     use super::*;
 
+    /// Opens no socket: the hosts are addresses, and only the policy is applied.
     #[tokio::test]
     async fn the_default_policy_rejects_advertised_and_listed_addresses() {
-        let [advertised, listed, other] = [1, 2, 3].map(|host| IpAddr::from([11, 0, 0, host]));
         let exit = Exit {
             policy: ExitPolicy::default(),
-            resolver: Resolver::from_system().unwrap(),
-            own_addresses: OwnAddresses::new(vec![advertised]).unwrap(),
+            advertised_addresses: vec![[11, 0, 0, 1].into()],
+            host: Arc::new(ExitHost::register_in(&mut Default::default())),
         };
-        let mapped_advertised = "::ffff:11.0.0.1".parse().unwrap();
-        let decisions = [advertised, mapped_advertised, listed, other]
-            .map(|address| exit.allows_address((address, 443).into(), &[listed]));
-        assert_eq!(decisions, [false, false, false, true]);
-        assert!(exit.own_addresses.contains([127, 0, 0, 1].into()));
+        let listed_addresses = [[11, 0, 0, 2].into()];
+        for host in [
+            "11.0.0.1",
+            "::ffff:11.0.0.1",
+            "11.2",
+            "0x7f000001",
+            "11.0.0.3",
+        ] {
+            let result = exit
+                .resolve_allowed_addresses(host, 443, &listed_addresses)
+                .await;
+            assert_eq!(result.is_ok(), host == "11.0.0.3", "{host}");
+        }
+    }
+
+    #[test]
+    fn a_refusal_is_reported_in_preference_to_a_missing_route() {
+        let reasons = [ResetReason::ConnectionRefused, ResetReason::EgressFailed];
+        for reasons in reasons.into_iter().permutations(2) {
+            assert_eq!(select_failure(reasons), ResetReason::ConnectionRefused);
+        }
     }
 }

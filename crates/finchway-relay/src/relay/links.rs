@@ -128,7 +128,8 @@ fn classify_connect_error(error: io::Error) -> ExtendFailure {
     match error.downcast().map_err(|error| error.kind()) {
         Ok(ConnectionRefusal(reason)) => ExtendFailure::Refused(reason),
         // The TLS library reports a different identity as invalid data.
-        Err(ErrorKind::ConnectionRefused | ErrorKind::InvalidData) => ExtendFailure::NotListening,
+        Err(ErrorKind::InvalidData) => ExtendFailure::WrongIdentity,
+        Err(ErrorKind::ConnectionRefused) => ExtendFailure::NotListening,
         Err(_) => ExtendFailure::Unreachable,
     }
 }

@@ -34,6 +34,20 @@ impl Collector for RelayCollector {
                 ),
             ]);
         }
+        if let Some(exit) = state.get_exit_status() {
+            gauges.extend([
+                (
+                    "exit_resolver_up",
+                    "0 while no DNS server answers, else 1",
+                    exit.resolver_error.is_none().into(),
+                ),
+                (
+                    "exit_blocked_ports",
+                    "Ports on which the exit reaches no destination",
+                    exit.blocked_ports.len() as u64,
+                ),
+            ]);
+        }
         gauges.into_iter().try_for_each(|(name, help, value)| {
             ConstGauge::new(value as f64).encode(encoder.encode_descriptor(
                 name,

@@ -17,7 +17,7 @@ use parking_lot::RwLock;
 
 use super::{
     RelaySettings,
-    exit::Exit,
+    exit::{Exit, ExitHost, ExitStatus},
     known_relays::KnownRelays,
     link_table::LinkTable,
     quota::{Quota, QuotaLevel},
@@ -36,6 +36,7 @@ pub struct RelayState {
     pub settings: RwLock<RelaySettings>,
     /// Present while the relay has the exit role.
     pub exit: RwLock<Option<Arc<Exit>>>,
+    pub exit_host: Arc<ExitHost>,
     pub publisher: Publisher,
     pub known_relays: KnownRelays,
     pub links: LinkTable,
@@ -51,6 +52,13 @@ impl RelayState {
             self.publisher.get_subscriber().request_refresh();
         }
         record
+    }
+
+    pub fn get_exit_status(&self) -> Option<ExitStatus> {
+        self.exit
+            .read()
+            .as_ref()
+            .map(|_| self.exit_host.get_status())
     }
 
     /// Returns why the relay takes on no new work, whatever its load.

@@ -52,7 +52,7 @@ pub async fn connect_destination(address: SocketAddr) -> Result<TcpStream, Reset
         .map_err(|error| classify_connect_error(&error))
 }
 
-/// A local shortage is reported as overload, so that the client tries another exit.
+/// A local shortage, route or firewall has a reason of its own, so that the client tries another exit.
 fn classify_connect_error(error: &io::Error) -> ResetReason {
     match (error.kind(), Errno::from_io_error(error)) {
         (ErrorKind::ConnectionRefused | ErrorKind::ConnectionReset, _) => {
@@ -62,6 +62,19 @@ fn classify_connect_error(error: &io::Error) -> ResetReason {
         (_, Some(Errno::MFILE | Errno::NFILE | Errno::NOBUFS | Errno::NOMEM)) => {
             ResetReason::Overloaded
         }
+        (
+            _,
+            Some(
+                Errno::NETUNREACH
+                | Errno::NETDOWN
+                | Errno::AFNOSUPPORT
+                | Errno::ADDRNOTAVAIL
+                | Errno::ADDRINUSE
+                | Errno::ACCESS
+                | Errno::PERM
+                | Errno::INVAL,
+            ),
+        ) => ResetReason::EgressFailed,
         _ => ResetReason::HostUnreachable,
     }
 }

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use finchway_directory::{ExitPolicy, RelayRecord};
 use finchway_protocol::{
+    frame::CircuitPurpose,
     handshake::{AUTHENTICATION_CONTEXT, OnionPublicKey},
     identity::IdentityKey,
-    message::ControlMessage,
+    message::{ControlMessage, HopAddress},
     reason::{ExtendFailure, ResetReason},
 };
 use finchway_relay::{AuthorizedClients, DEFAULT_SHUTDOWN_TIMEOUT, Endpoint, EndpointSettings};
@@ -156,21 +157,36 @@ async fn the_exit_checks_the_address_and_identity_of_an_endpoint() {
     let mut fixture = Fixture::start().await;
     let mut circuit = fixture.network.build_circuit(3).await;
     let (_reservation, closed_address) = reserve_address();
-    for record in [
-        RelayRecord {
-            addresses: vec![closed_address],
-            ..fixture.record.clone()
-        },
-        RelayRecord {
-            identity: fixture.client_key.get_identity(),
-            ..fixture.record.clone()
-        },
+    let (identity, port) = (fixture.record.identity, fixture.record.addresses[0].port());
+    let create_name = |host: &str| HopAddress::Name {
+        host: host.into(),
+        port,
+    };
+    let (onion_key, purpose) = (fixture.record.onion_key, CircuitPurpose::Normal);
+    for (address, identity, expected) in [
+        (closed_address.into(), identity, ExtendFailure::NotListening),
+        (
+            create_name("localhost"),
+            fixture.client_key.get_identity(),
+            ExtendFailure::WrongIdentity,
+        ),
+        (
+            create_name("missing.invalid"),
+            identity,
+            ExtendFailure::HostNotFound,
+        ),
     ] {
-        assert_eq!(
-            get_failure(extend_circuit(&mut circuit, &record).await),
-            ExtendFailure::NotListening
-        );
+        let result = circuit
+            .extend_to(address, identity, &onion_key, purpose)
+            .await;
+        assert_eq!(get_failure(result), expected);
     }
+    let mut named_circuit = fixture.network.build_circuit(3).await;
+    named_circuit
+        .extend_to(create_name("localhost"), identity, &onion_key, purpose)
+        .await
+        .unwrap();
+
     fixture.network.relays[2].reload_with(|settings| settings.exit_policy = ExitPolicy::default());
     let result = extend_circuit(&mut circuit, &fixture.record).await;
     assert_eq!(get_failure(result), ExtendFailure::NotPermitted);

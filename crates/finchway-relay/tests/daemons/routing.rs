@@ -155,11 +155,7 @@ async fn the_exit_reports_why_a_stream_cannot_open() {
             closed_address.port(),
             Some(ResetReason::ConnectionRefused),
         ),
-        (
-            &overlong_label,
-            echo_port,
-            Some(ResetReason::HostUnreachable),
-        ),
+        (&overlong_label, echo_port, Some(ResetReason::HostNotFound)),
     ] {
         let result = network
             .client

@@ -1,13 +1,9 @@
-//! Connects to a host with several addresses, of which some may not answer (RFC 8305).
+//! Tries the addresses of a host or of the name servers, of which some may not answer (RFC 8305).
 
-use std::{collections::VecDeque, net::SocketAddr, time::Duration};
+use std::{net::SocketAddr, time::Duration};
 
-use finchway_protocol::reason::ResetReason;
-use itertools::Itertools;
-use tokio::{
-    task::JoinSet,
-    time::{sleep, timeout},
-};
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{sleep, timeout};
 
 const MAX_ADDRESSES: usize = 8;
 const MAX_PARALLEL_ATTEMPTS: usize = 2;
@@ -16,45 +12,33 @@ const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 /// Applies only to an attempt that holds up a later one. The caller's timeout ends the others.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// Returns the first connection that succeeds, alternating between the address families.
-pub async fn connect_any<T: Send + 'static, F>(
+/// Returns the first success, or else the errors in the order of their occurrence.
+pub async fn race_attempts<T, E, F: Future<Output = Result<T, E>>>(
     addresses: Vec<SocketAddr>,
-    connect: impl Fn(SocketAddr) -> F,
-) -> Result<T, ResetReason>
-where
-    F: Future<Output = Result<T, ResetReason>> + Send + 'static,
-{
-    let (ipv4, ipv6): (Vec<_>, Vec<_>) = addresses.into_iter().partition(SocketAddr::is_ipv4);
-    let mut addresses: VecDeque<_> = ipv4
-        .into_iter()
-        .interleave(ipv6)
-        .take(MAX_ADDRESSES)
-        .collect();
-    let mut attempts = JoinSet::new();
-    let mut failure = ResetReason::HostUnreachable;
+    start_attempt: impl Fn(SocketAddr) -> F,
+) -> Result<T, Vec<E>> {
+    let mut addresses = addresses.into_iter().take(MAX_ADDRESSES);
+    let (mut attempts, mut errors) = (FuturesUnordered::new(), Vec::new());
     loop {
-        if let Some(address) = addresses.pop_front() {
+        if let Some(address) = addresses.next() {
             let holds_up_others = addresses.len() >= MAX_PARALLEL_ATTEMPTS;
             let duration = if holds_up_others {
                 ATTEMPT_TIMEOUT
             } else {
                 Duration::MAX
             };
-            attempts.spawn(timeout(duration, connect(address)));
+            attempts.push(timeout(duration, start_attempt(address)));
         }
-        let may_start_attempt = !addresses.is_empty() && attempts.len() < MAX_PARALLEL_ATTEMPTS;
+        let may_start_attempt = addresses.len() > 0 && attempts.len() < MAX_PARALLEL_ATTEMPTS;
         let attempt = tokio::select! {
-            attempt = attempts.join_next() => attempt,
+            attempt = attempts.next() => attempt,
             () = sleep(ATTEMPT_DELAY), if may_start_attempt => continue,
         };
-        let Some(Ok(result)) = attempt else {
-            return Err(failure);
-        };
-        match result.unwrap_or(Err(ResetReason::ConnectTimeout)) {
-            Ok(connection) => return Ok(connection),
-            // A missing route for one address family says less than any other failure.
-            Err(ResetReason::HostUnreachable) => {}
-            Err(reason) => failure = reason,
+        match attempt {
+            Some(Ok(Ok(value))) => return Ok(value),
+            Some(Ok(Err(error))) => errors.push(error),
+            Some(Err(_elapsed)) => {}
+            None => return Err(errors),
         }
     }
 }
@@ -67,20 +51,18 @@ mod tests {
 
     const OPEN: u16 = 1;
     const SILENT: u16 = 2;
-    const REFUSING: u16 = 3;
-    const UNROUTABLE: u16 = 4;
+    const UNROUTABLE: u16 = 3;
 
     /// Connects to simulated hosts whose port selects their behaviour.
-    async fn connect_to_ports(ports: &[u16]) -> (Result<(), ResetReason>, Duration) {
+    async fn connect_to_ports(ports: &[u16]) -> (Result<(), Vec<()>>, Duration) {
         let started_at = Instant::now();
         let addresses = ports.iter().map(|&port| ([192, 0, 2, 1], port).into());
-        let result = connect_any(
+        let result = race_attempts(
             addresses.collect(),
             async |address: SocketAddr| match address.port() {
                 OPEN => Ok(()),
                 SILENT => std::future::pending().await,
-                REFUSING => Err(ResetReason::ConnectionRefused),
-                _ => Err(ResetReason::HostUnreachable),
+                _ => Err(()),
             },
         );
         (result.await, started_at.elapsed())
@@ -100,15 +82,5 @@ mod tests {
             connect_to_ports(&[SILENT, SILENT, OPEN]).await,
             (Ok(()), ATTEMPT_TIMEOUT)
         );
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_refusal_is_reported_in_preference_to_a_missing_route() {
-        for ports in [[REFUSING, UNROUTABLE], [UNROUTABLE, REFUSING]] {
-            assert_eq!(
-                connect_to_ports(&ports).await,
-                (Err(ResetReason::ConnectionRefused), Duration::ZERO)
-            );
-        }
     }
 }

@@ -1,56 +1,185 @@
-//! Resolves host names with the system's name servers and hosts file.
+//! A stub resolver with the sources and the failover of the C library. See `journal/exit-resolver.md`.
 
-use std::net::IpAddr;
+mod cache;
+mod exchange;
+mod name;
+mod system;
+#[cfg(test)]
+mod tests;
 
-use finchway_protocol::reason::ResetReason;
-use hickory_resolver::{
-    TokioResolver,
-    config::{LookupIpStrategy, ResolverConfig, ResolverOpts},
-    net::runtime::TokioRuntimeProvider,
-    system_conf::read_system_conf,
+use std::{
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    sync::Arc,
+    time::Duration,
 };
 
-use crate::DaemonError;
+use hickory_proto::rr::{Name, RData, RecordType};
+use parking_lot::Mutex;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, timeout},
+};
 
-/// With the library's default of 32, one client's unanswered queries would fail all others.
-const MAX_ACTIVE_REQUESTS: usize = 16_384;
+use self::{
+    cache::Cache,
+    exchange::{Answer, query_server},
+    name::{parse_address, parse_name},
+    system::SystemConfig,
+};
+use super::racing::race_attempts;
 
-pub struct Resolver(TokioResolver);
+/// How long a name server that has answered in place of an earlier one is asked first.
+const FAILOVER_DURATION: Duration = Duration::from_secs(30);
+
+/// While no name server works, a client learns this soon that it needs another exit.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(1);
+
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LookupError {
+    /// The name is invalid, or a name server has stated that it has no such record.
+    NotFound,
+    /// No name server has answered, which says nothing about the name.
+    NoAnswer,
+}
+
+/// Ignores the search domains, which would let clients probe the operator's internal names.
+#[derive(Default)]
+pub struct Resolver {
+    config: Mutex<Arc<SystemConfig>>,
+    cache: Cache,
+    /// The name server to ask first, and until when.
+    failover: Mutex<Option<(SocketAddr, Instant)>>,
+    lookup_failed: Notify,
+    outage: Mutex<Option<String>>,
+}
 
 impl Resolver {
-    /// Ignores the search domains, which would let clients probe the operator's internal names.
-    pub fn from_system() -> Result<Self, DaemonError> {
-        let (name_servers, mut options) = match read_system_conf() {
-            Ok((config, options)) => (config.name_servers, options),
-            Err(error) => {
-                tracing::warn!(
-                    "cannot use /etc/resolv.conf, so the exit resolves only the names in /etc/hosts: {error}"
-                );
-                (Vec::new(), ResolverOpts::default())
-            }
-        };
-        options.ip_strategy = LookupIpStrategy::Ipv4AndIpv6;
-        // One socket per address family at a time, which is what admission has counted.
-        options.num_concurrent_reqs = 1;
-        options.max_active_requests = MAX_ACTIVE_REQUESTS;
-        let config = ResolverConfig::from_name_servers(name_servers);
-        let builder = TokioResolver::builder_with_config(config, TokioRuntimeProvider::default());
-        builder
-            .with_options(options)
-            .build()
-            .map(Self)
-            .map_err(DaemonError::Resolver)
+    /// Applies `/etc/resolv.conf` and `/etc/hosts` if either has changed.
+    pub fn refresh_config(&self) {
+        let current = self.get_config();
+        if let Some(config) = current.read_if_changed() {
+            *self.config.lock() = Arc::new(config);
+        }
     }
 
-    /// `host` is a name or an IP address.
-    pub async fn resolve_host(&self, host: &str) -> Result<Vec<IpAddr>, ResetReason> {
-        if let Ok(address) = host.parse() {
+    /// `host` is a name or an IP address. The result is not empty.
+    pub async fn resolve_host(&self, host: &str) -> Result<Vec<IpAddr>, LookupError> {
+        if let Some(address) = parse_address(host) {
             return Ok(vec![address]);
         }
-        let lookup = Box::pin(self.0.lookup_ip(host)).await;
-        Ok(lookup
-            .map_err(|_| ResetReason::HostUnreachable)?
-            .iter()
-            .collect())
+        let host = host.strip_suffix('.').unwrap_or(host).to_ascii_lowercase();
+        if let Some(addresses) = self.get_config().addresses_by_name.get(&host) {
+            return Ok(addresses.clone());
+        }
+        // RFC 6761, section 6, and RFC 7686.
+        match host.rsplit('.').next() {
+            Some("localhost") => {
+                return Ok(vec![Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()]);
+            }
+            Some("invalid" | "onion") => return Err(LookupError::NotFound),
+            _ => {}
+        }
+        let name = parse_name(&host).ok_or(LookupError::NotFound)?;
+        let records = self
+            .look_up_records(name, &[RecordType::A, RecordType::AAAA])
+            .await?;
+        let addresses = Vec::from_iter(records.iter().filter_map(RData::ip_addr));
+        (!addresses.is_empty())
+            .then_some(addresses)
+            .ok_or(LookupError::NotFound)
+    }
+
+    pub async fn resolve_address(&self, address: IpAddr) -> Result<String, LookupError> {
+        if let Some(name) = self.get_config().names_by_address.get(&address) {
+            return Ok(name.clone());
+        }
+        match self
+            .look_up_records(address.into(), &[RecordType::PTR])
+            .await?
+            .first()
+        {
+            Some(RData::PTR(name)) => Ok(name.to_ascii().trim_end_matches('.').into()),
+            _ => Err(LookupError::NotFound),
+        }
+    }
+
+    /// Returns the cause, while no name server answers.
+    pub fn get_outage(&self) -> Option<String> {
+        self.outage.lock().clone()
+    }
+
+    /// After a failed lookup, tells a broken domain from a broken name server by a query for the root.
+    pub async fn check_health(&self) {
+        loop {
+            if self.get_outage().is_none() {
+                self.lookup_failed.notified().await;
+            }
+            if let Err(cause) = self.query_servers(&Name::root(), &[RecordType::NS]).await
+                && self.outage.lock().replace(cause.clone()).is_none()
+            {
+                tracing::warn!(
+                    "the exit cannot resolve host names, so clients use other exits; check the DNS \
+                     servers in /etc/resolv.conf: {cause}"
+                );
+            }
+            sleep(HEALTH_CHECK_INTERVAL).await;
+        }
+    }
+
+    fn get_config(&self) -> Arc<SystemConfig> {
+        self.config.lock().clone()
+    }
+
+    async fn look_up_records(
+        &self,
+        name: Name,
+        types: &'static [RecordType],
+    ) -> Result<Vec<RData>, LookupError> {
+        // Boxed, so that the task of a stream to an address stays small.
+        let query = Box::pin(async {
+            let duration = self.get_outage().map_or(Duration::MAX, |_| OUTAGE_TIMEOUT);
+            timeout(duration, self.query_servers(&name, types))
+                .await
+                .ok()?
+                .ok()
+        });
+        let records = self
+            .cache
+            .get_or_query((name.clone(), types[0]), query)
+            .await;
+        records.ok_or_else(|| {
+            self.lookup_failed.notify_one();
+            LookupError::NoAnswer
+        })
+    }
+
+    /// Returns the first answer, or else each server's failure as text.
+    async fn query_servers(&self, name: &Name, types: &[RecordType]) -> Result<Answer, String> {
+        let config = self.get_config();
+        let mut servers = config.name_servers.clone();
+        if let Some((preferred_server, expires_at)) = *self.failover.lock()
+            && Instant::now() < expires_at
+        {
+            servers.sort_by_key(|&server| server != preferred_server);
+        }
+        let (first_server, config) = (servers.first().copied(), &*config);
+        let query = |server| async move {
+            match query_server(server, config, name, types).await {
+                Ok(answer) => Ok((server, answer)),
+                Err(cause) => Err(format!("{}: {cause}", server.ip())),
+            }
+        };
+        let (server, answer) = race_attempts(servers, query)
+            .await
+            .map_err(|causes| causes.join("; "))?;
+        if Some(server) != first_server {
+            *self.failover.lock() = Some((server, Instant::now() + FAILOVER_DURATION));
+        }
+        if self.outage.lock().take().is_some() {
+            tracing::info!("the exit resolves host names again");
+        }
+        Ok(answer)
     }
 }

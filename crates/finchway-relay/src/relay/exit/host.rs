@@ -1,0 +1,171 @@
+//! What an exit knows about its own host: its resolver, its networks and the ports that it reaches.
+
+use std::{
+    io,
+    net::SocketAddr,
+    pin::pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use finchway_protocol::reason::ResetReason;
+use ipnet::IpNet;
+use parking_lot::Mutex;
+use prometheus_client::{
+    metrics::{counter::Counter, family::Family},
+    registry::Registry,
+};
+use serde::{Deserialize, Serialize};
+use tokio::{net::TcpStream, time::timeout};
+
+use super::{own_networks::read_interface_networks, port_health::PortHealth, resolver::Resolver};
+use crate::server::connect_destination;
+
+/// DHCP and IPv6 privacy extensions change addresses and name servers while the relay runs.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Covers three SYNs. An attempt continues only if another host accepts on its port meanwhile.
+const EGRESS_TIMEOUT: Duration = Duration::from_secs(4);
+
+const WARNING_INTERVAL: Duration = Duration::from_secs(600);
+
+/// An exit's own failures, which its operator can fix.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExitStatus {
+    /// Present while no name server answers.
+    pub resolver_error: Option<String>,
+    /// Ports that the policy allows, and on which recent connections have all failed.
+    pub blocked_ports: Vec<u16>,
+}
+
+/// Lasts across reloads.
+pub struct ExitHost {
+    resolver: Resolver,
+    interface_networks: Mutex<Vec<IpNet>>,
+    port_health: Mutex<PortHealth>,
+    failure_counts: Family<[(&'static str, &'static str); 1], Counter>,
+    refresh_due_at: Mutex<Instant>,
+    warning_due_at: Mutex<Instant>,
+}
+
+impl ExitHost {
+    pub fn register_in(registry: &mut Registry) -> Self {
+        let now = Instant::now();
+        let host = Self {
+            resolver: Resolver::default(),
+            interface_networks: Mutex::default(),
+            port_health: Mutex::new(PortHealth::new(now)),
+            failure_counts: Family::default(),
+            refresh_due_at: Mutex::new(now),
+            warning_due_at: Mutex::new(now),
+        };
+        registry.register(
+            "exit_stream_failures",
+            "Streams that the exit could not open",
+            host.failure_counts.clone(),
+        );
+        host
+    }
+
+    pub fn read_system_state(&self) -> io::Result<()> {
+        self.resolver.refresh_config();
+        *self.interface_networks.lock() = read_interface_networks()?;
+        Ok(())
+    }
+
+    pub fn get_resolver(&self) -> &Resolver {
+        self.refresh_system_state();
+        &self.resolver
+    }
+
+    pub fn list_interface_networks(&self) -> Vec<IpNet> {
+        self.refresh_system_state();
+        self.interface_networks.lock().clone()
+    }
+
+    pub fn get_status(&self) -> ExitStatus {
+        ExitStatus {
+            resolver_error: self.resolver.get_outage(),
+            blocked_ports: self.port_health.lock().list_blocked_ports(Instant::now()),
+        }
+    }
+
+    pub fn count_failure(&self, reason: ResetReason) {
+        self.failure_counts
+            .get_or_create(&[("reason", reason.into())])
+            .inc();
+    }
+
+    pub async fn check_resolver(self: Arc<Self>) {
+        self.resolver.check_health().await;
+    }
+
+    /// The error satisfies [`ResetReason::is_exit_failure`] if this host's firewall may be the cause.
+    pub async fn connect_address(&self, destination: SocketAddr) -> Result<TcpStream, ResetReason> {
+        let started_at = Instant::now();
+        let mut connect = pin!(connect_destination(destination));
+        let is_port_open = || {
+            self.port_health
+                .lock()
+                .has_connected_since(destination, started_at)
+        };
+        let result = match timeout(EGRESS_TIMEOUT, &mut connect).await {
+            Ok(result) => result,
+            Err(_) if is_port_open() => connect.await,
+            Err(_) => Err(ResetReason::EgressTimeout),
+        };
+        result
+            .inspect(|_| {
+                self.port_health
+                    .lock()
+                    .record_success(destination, Instant::now())
+            })
+            .map_err(|reason| self.attribute_failure(destination, reason))
+    }
+
+    fn attribute_failure(&self, destination: SocketAddr, reason: ResetReason) -> ResetReason {
+        let (mut health, now) = (self.port_health.lock(), Instant::now());
+        // Many hosts have no IPv6 route, and reach the same destinations over IPv4.
+        let lacks_ipv6 = destination.is_ipv6() && reason == ResetReason::EgressFailed;
+        if lacks_ipv6
+            || reason == ResetReason::Overloaded
+            || !health.record_failure(destination, reason.is_exit_failure(), now)
+        {
+            return reason;
+        }
+        if health.is_blocked(destination, now)
+            && try_restart_timer(&self.warning_due_at, WARNING_INTERVAL)
+        {
+            let (port, version) = (
+                destination.port(),
+                if destination.is_ipv4() { 4 } else { 6 },
+            );
+            tracing::warn!(
+                "the exit's recent outbound IPv{version} connections to port {port} have all failed; \
+                 if a firewall blocks them, add \"reject *:{port}\" to exit_policy"
+            );
+        }
+        if reason.is_exit_failure() {
+            reason
+        } else {
+            ResetReason::EgressFailed
+        }
+    }
+
+    fn refresh_system_state(&self) {
+        if try_restart_timer(&self.refresh_due_at, REFRESH_INTERVAL) {
+            // After an error the previous networks stay.
+            let _ = self.read_system_state();
+        }
+    }
+}
+
+/// Returns false, and changes nothing, if `due_at` has not passed.
+fn try_restart_timer(due_at: &Mutex<Instant>, interval: Duration) -> bool {
+    let (mut due_at, now) = (due_at.lock(), Instant::now());
+    let has_expired = *due_at <= now;
+    if has_expired {
+        *due_at = now + interval;
+    }
+    has_expired
+}

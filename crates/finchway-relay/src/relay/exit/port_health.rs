@@ -1,0 +1,152 @@
+//! Tells a port that this host cannot reach anywhere from a destination that is down.
+
+use std::{
+    collections::HashMap,
+    net::{IpAddr, SocketAddr},
+    time::{Duration, Instant},
+};
+
+use itertools::Itertools;
+
+const WINDOW: Duration = Duration::from_secs(600);
+
+/// A firewall that rejects looks like a closed port, until this many hosts have done so in a row.
+const MIN_REJECTING_HOSTS: usize = 3;
+
+/// The operator hears of a port once it has failed one connection in this many. Some client of a
+/// busy exit always asks for a port on which nobody listens.
+const REPORT_DIVISOR: u64 = 100;
+
+/// Whether the destination is IPv4, and its port. Firewalls treat the families separately.
+type Key = (bool, u16);
+
+pub struct PortHealth {
+    ports: HashMap<Key, Port>,
+    /// Connections in the previous window and in the present one.
+    connection_counts: [u64; 2],
+    window_started_at: Instant,
+}
+
+/// The failures count from `connected_at`.
+#[derive(Default)]
+struct Port {
+    connected_at: Option<Instant>,
+    failed_at: Option<Instant>,
+    failed_hosts: Vec<IpAddr>,
+    suspect_count: u64,
+}
+
+impl PortHealth {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            ports: HashMap::new(),
+            connection_counts: [0; 2],
+            window_started_at: now,
+        }
+    }
+
+    /// Returns whether any host of the family of `destination` has accepted a connection on its port.
+    pub fn has_connected_since(&self, destination: SocketAddr, time: Instant) -> bool {
+        let port = self.ports.get(&to_key(destination));
+        port.is_some_and(|port| port.connected_at >= Some(time))
+    }
+
+    pub fn record_success(&mut self, destination: SocketAddr, now: Instant) {
+        *self.count_connection(destination, now) = Port {
+            connected_at: Some(now),
+            ..Port::default()
+        };
+    }
+
+    /// Returns whether the failure may be this host's own. `is_suspect` says so from the start.
+    pub fn record_failure(
+        &mut self,
+        destination: SocketAddr,
+        is_suspect: bool,
+        now: Instant,
+    ) -> bool {
+        let port = self.count_connection(destination, now);
+        let hosts = &mut port.failed_hosts;
+        if hosts.len() < MIN_REJECTING_HOSTS && !hosts.contains(&destination.ip()) {
+            hosts.push(destination.ip());
+        }
+        let is_suspect = is_suspect || hosts.len() == MIN_REJECTING_HOSTS;
+        port.failed_at = Some(now);
+        port.suspect_count += u64::from(is_suspect);
+        is_suspect
+    }
+
+    pub fn is_blocked(&self, destination: SocketAddr, now: Instant) -> bool {
+        let port = self.ports.get(&to_key(destination));
+        port.is_some_and(|port| self.is_port_blocked(port, now))
+    }
+
+    pub fn list_blocked_ports(&self, now: Instant) -> Vec<u16> {
+        let blocked_ports = self
+            .ports
+            .iter()
+            .filter(|(_, port)| self.is_port_blocked(port, now));
+        blocked_ports
+            .map(|(&(_, port), _)| port)
+            .sorted()
+            .dedup()
+            .collect()
+    }
+
+    fn is_port_blocked(&self, port: &Port, now: Instant) -> bool {
+        port.suspect_count > self.connection_counts.iter().sum::<u64>() / REPORT_DIVISOR
+            && is_recent(port.failed_at, now)
+    }
+
+    fn count_connection(&mut self, destination: SocketAddr, now: Instant) -> &mut Port {
+        if now - self.window_started_at >= WINDOW {
+            (self.window_started_at, self.connection_counts) =
+                (now, [self.connection_counts[1], 0]);
+            self.ports
+                .retain(|_, port| is_recent(port.connected_at.max(port.failed_at), now));
+        }
+        self.connection_counts[1] += 1;
+        self.ports.entry(to_key(destination)).or_default()
+    }
+}
+
+fn to_key(destination: SocketAddr) -> Key {
+    (destination.is_ipv4(), destination.port())
+}
+
+fn is_recent(time: Option<Instant>, now: Instant) -> bool {
+    time.is_some_and(|time| now - time < WINDOW)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_address(host: u8, port: u16) -> SocketAddr {
+        ([192, 0, 2, host], port).into()
+    }
+
+    #[test]
+    fn a_port_is_blocked_once_several_hosts_reject_it_and_until_one_accepts() {
+        let now = Instant::now();
+        let mut health = PortHealth::new(now);
+        let verdicts =
+            [1, 1, 1, 2, 3].map(|host| health.record_failure(create_address(host, 80), false, now));
+        assert_eq!(verdicts, [false, false, false, false, true]);
+        health.record_success(create_address(1, 443), now);
+        assert_eq!(health.list_blocked_ports(now), [80]);
+        assert!(health.list_blocked_ports(now + WINDOW).is_empty());
+        health.record_success(create_address(4, 80), now);
+        assert!(health.list_blocked_ports(now).is_empty());
+    }
+
+    #[test]
+    fn a_rarely_used_port_of_a_busy_exit_is_not_reported() {
+        let now = Instant::now();
+        let mut health = PortHealth::new(now);
+        assert!(health.record_failure(create_address(1, 81), true, now));
+        assert_eq!(health.list_blocked_ports(now), [81]);
+        (0..200).for_each(|host| health.record_success(create_address(host, 443), now));
+        assert!(health.list_blocked_ports(now).is_empty());
+    }
+}

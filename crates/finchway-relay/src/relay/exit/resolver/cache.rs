@@ -1,0 +1,122 @@
+//! Keeps answers for a time from which a client cannot tell when another one asked.
+
+use std::{num::NonZero, sync::Arc, time::Duration};
+
+use hickory_proto::rr::{Name, RData, RecordType};
+use lru::LruCache;
+use parking_lot::Mutex;
+use tokio::{sync::OnceCell, time::Instant};
+
+use super::exchange::Answer;
+
+const MAX_ENTRIES: NonZero<usize> = NonZero::new(16_384).unwrap();
+
+/// The bounds and the jitter are those of Tor's exits.
+const MIN_TTL_SECONDS: u32 = 300;
+const MAX_TTL_SECONDS: u32 = 3600;
+const TTL_JITTER_SECONDS: f64 = 240.0;
+
+type Key = (Name, RecordType);
+
+/// Empty while the query is in progress, so that concurrent lookups share it.
+type Slot = Arc<OnceCell<Entry>>;
+
+struct Entry {
+    records: Option<Vec<RData>>,
+    expires_at: Instant,
+}
+
+pub struct Cache(Mutex<LruCache<Key, Slot>>);
+
+impl Default for Cache {
+    fn default() -> Self {
+        let mut entries = LruCache::unbounded();
+        // Unlike a capacity at construction, this allocates nothing.
+        entries.resize(MAX_ENTRIES);
+        Self(Mutex::new(entries))
+    }
+}
+
+impl Cache {
+    /// Returns `None` if `query` fails. Failures and empty answers are not kept.
+    pub async fn get_or_query(
+        &self,
+        key: Key,
+        query: impl Future<Output = Option<Answer>>,
+    ) -> Option<Vec<RData>> {
+        let create_entry = || async {
+            let answer = query.await;
+            let ttl = answer.as_ref().and_then(|answer| answer.ttl_seconds);
+            Entry {
+                expires_at: Instant::now() + ttl.map_or(Duration::ZERO, draw_lifetime),
+                records: answer.map(|answer| answer.records),
+            }
+        };
+        self.get_slot(key)
+            .get_or_init(create_entry)
+            .await
+            .records
+            .clone()
+    }
+
+    fn get_slot(&self, key: Key) -> Slot {
+        let mut entries = self.0.lock();
+        let slot = entries.get_or_insert_mut(key, Slot::default);
+        if slot
+            .get()
+            .is_some_and(|entry| entry.expires_at <= Instant::now())
+        {
+            *slot = Slot::default();
+        }
+        slot.clone()
+    }
+}
+
+fn draw_lifetime(ttl_seconds: u32) -> Duration {
+    let clipped_seconds = f64::from(ttl_seconds.clamp(MIN_TTL_SECONDS, MAX_TTL_SECONDS));
+    Duration::from_secs_f64(
+        clipped_seconds + rand::random_range(-TTL_JITTER_SECONDS..TTL_JITTER_SECONDS),
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+    use tokio::time::advance;
+
+    use super::*;
+
+    /// Returns the seconds after which an answer with `ttl_seconds` needs another query.
+    async fn measure_lifetime(ttl_seconds: u32) -> u64 {
+        let (cache, key, started_at) = (
+            Cache::default(),
+            (Name::root(), RecordType::A),
+            Instant::now(),
+        );
+        let mut answer = Some(Answer {
+            records: Vec::new(),
+            ttl_seconds: Some(ttl_seconds),
+        });
+        while cache
+            .get_or_query(key.clone(), async { answer.take() })
+            .await
+            .is_some()
+        {
+            advance(Duration::from_secs(1)).await;
+        }
+        started_at.elapsed().as_secs()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn lifetimes_are_clipped_and_randomized() {
+        for (ttl_seconds, expected) in [(0, 60..=540), (1000, 760..=1240), (86_400, 3360..=3840)] {
+            let mut lifetimes = Vec::new();
+            for _ in 0..30 {
+                lifetimes.push(measure_lifetime(ttl_seconds).await);
+            }
+            let (shortest, longest) = lifetimes.into_iter().minmax().into_option().unwrap();
+            assert!(expected.contains(&shortest) && expected.contains(&longest));
+            assert!(longest - shortest > 200);
+        }
+    }
+}

@@ -1,0 +1,267 @@
+//! Lookups at mock name servers on loopback.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use futures_util::future::join_all;
+use hickory_proto::{
+    op::{Message, ResponseCode},
+    rr::{
+        Record,
+        rdata::{CNAME, PTR},
+    },
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, UdpSocket},
+};
+
+use super::*;
+
+const ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 7);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Mode {
+    Answering,
+    Failing(ResponseCode),
+    NotRecursive,
+    Silent,
+    SilentForIpv6,
+    Truncating,
+}
+
+struct NameServer {
+    address: SocketAddr,
+    mode: Mutex<Mode>,
+    query_count: AtomicUsize,
+}
+
+impl NameServer {
+    async fn start(mode: Mode) -> Arc<Self> {
+        let (listener, socket) = loop {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            if let Ok(socket) = UdpSocket::bind(listener.local_addr().unwrap()).await {
+                break (listener, socket);
+            }
+        };
+        let server = Arc::new(Self {
+            address: socket.local_addr().unwrap(),
+            mode: Mutex::new(mode),
+            query_count: AtomicUsize::new(0),
+        });
+        tokio::spawn(server.clone().serve_queries(listener, socket));
+        server
+    }
+
+    async fn serve_queries(self: Arc<Self>, listener: TcpListener, socket: UdpSocket) {
+        let mut buffer = [0; 512];
+        loop {
+            tokio::select! {
+                Ok((length, peer)) = socket.recv_from(&mut buffer) => {
+                    if let Some(response) = self.answer_query(&buffer[..length], true) {
+                        socket.send_to(&response, peer).await.unwrap();
+                    }
+                }
+                Ok((mut stream, _)) = listener.accept() => {
+                    let query = &mut buffer[..stream.read_u16().await.unwrap().into()];
+                    stream.read_exact(query).await.unwrap();
+                    let response = self.answer_query(query, false).unwrap();
+                    stream.write_u16(response.len() as u16).await.unwrap();
+                    stream.write_all(&response).await.unwrap();
+                }
+            }
+        }
+    }
+
+    fn answer_query(&self, bytes: &[u8], is_udp: bool) -> Option<Vec<u8>> {
+        self.query_count.fetch_add(1, Relaxed);
+        let mut response = Message::from_vec(bytes).unwrap().into_response();
+        let (query, alias) = (
+            response.queries[0].clone(),
+            parse_name("alias.test").unwrap(),
+        );
+        let metadata = &mut response.metadata;
+        metadata.recursion_available = true;
+        match (*self.mode.lock(), &*query.name.to_ascii(), query.query_type) {
+            (Mode::Silent, ..) | (Mode::SilentForIpv6, _, RecordType::AAAA) => return None,
+            (Mode::Failing(code), ..) => metadata.response_code = code,
+            (Mode::NotRecursive, ..) => metadata.recursion_available = false,
+            (Mode::Truncating, ..) if is_udp => metadata.truncation = true,
+            (_, "missing.test.", _) => metadata.response_code = ResponseCode::NXDomain,
+            (_, "broken.test.", _) => metadata.response_code = ResponseCode::ServFail,
+            (.., RecordType::A) => response.answers.extend([
+                Record::from_rdata(query.name, 1, RData::CNAME(CNAME(alias.clone()))),
+                Record::from_rdata(alias, 1, RData::A(ADDRESS.into())),
+            ]),
+            (.., RecordType::PTR) => {
+                response
+                    .answers
+                    .push(Record::from_rdata(query.name, 1, RData::PTR(PTR(alias))))
+            }
+            _ => {}
+        }
+        Some(response.to_vec().unwrap())
+    }
+}
+
+fn create_resolver(servers: &[&NameServer]) -> Resolver {
+    let mut config = SystemConfig::parse(
+        "",
+        "\u{feff}127.0.0.9 Local_Name alias # comment\r\nbad line\n",
+    );
+    config.name_servers = servers.iter().map(|server| server.address).collect();
+    Resolver {
+        config: Mutex::new(Arc::new(config)),
+        ..Resolver::default()
+    }
+}
+
+#[tokio::test]
+async fn names_that_the_c_library_accepts_are_queried_once() {
+    let server = NameServer::start(Mode::Answering).await;
+    let resolver = create_resolver(&[&server]);
+    let hosts = [
+        "a_b.test",
+        "_a._b.test",
+        "a-.test",
+        "r3---x.test",
+        "xn--a.test",
+        "1.2.test",
+        "single",
+        "bücher.test",
+    ];
+    for host in hosts {
+        let spellings = [host.to_owned(), host.to_uppercase(), format!("{host}.")];
+        for result in join_all(spellings.iter().map(|host| resolver.resolve_host(host))).await {
+            assert_eq!(result, Ok(vec![ADDRESS.into()]), "{host}");
+        }
+    }
+    assert_eq!(server.query_count.load(Relaxed), 2 * hosts.len());
+    assert_eq!(
+        resolver.resolve_address(ADDRESS.into()).await.unwrap(),
+        "alias.test"
+    );
+    assert_eq!(
+        resolver.resolve_host("missing.test").await,
+        Err(LookupError::NotFound)
+    );
+}
+
+#[tokio::test]
+async fn local_and_invalid_names_need_no_server() {
+    let resolver = create_resolver(&[]);
+    for host in [
+        "local_name.",
+        "ALIAS",
+        "127.9",
+        "0x7f000009",
+        "0177.0.0.011",
+        "2130706441",
+    ] {
+        assert_eq!(
+            resolver.resolve_host(host).await,
+            Ok(vec![[127, 0, 0, 9].into()]),
+            "{host}"
+        );
+    }
+    assert!(resolver.resolve_host("a.localhost").await.unwrap()[0].is_loopback());
+    for host in [
+        "",
+        ".",
+        "a..b",
+        "a/b",
+        "a.onion",
+        "a.invalid",
+        &"a".repeat(64),
+        &"a.".repeat(128),
+    ] {
+        assert_eq!(
+            resolver.resolve_host(host).await,
+            Err(LookupError::NotFound),
+            "{host}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn one_faulty_server_fails_no_lookup_and_delays_only_the_first() {
+    let working_server = NameServer::start(Mode::Answering).await;
+    let codes = [
+        ResponseCode::Refused,
+        ResponseCode::ServFail,
+        ResponseCode::NotImp,
+        ResponseCode::FormErr,
+    ];
+    for mode in codes
+        .map(Mode::Failing)
+        .into_iter()
+        .chain([Mode::NotRecursive, Mode::Silent])
+    {
+        let faulty_server = NameServer::start(mode).await;
+        for servers in [
+            [&*faulty_server, &working_server],
+            [&working_server, &faulty_server],
+        ] {
+            let resolver = create_resolver(&servers);
+            for index in 0..100 {
+                assert!(
+                    resolver
+                        .resolve_host(&format!("host{index}.test"))
+                        .await
+                        .is_ok(),
+                    "{mode:?}"
+                );
+            }
+        }
+        assert!(faulty_server.query_count.load(Relaxed) < 20, "{mode:?}");
+    }
+}
+
+#[tokio::test]
+async fn truncation_and_a_lost_ipv6_answer_fail_no_lookup() {
+    for mode in [Mode::Truncating, Mode::SilentForIpv6] {
+        let resolver = create_resolver(&[&*NameServer::start(mode).await]);
+        assert_eq!(
+            resolver.resolve_host("a.test").await,
+            Ok(vec![ADDRESS.into()])
+        );
+    }
+}
+
+#[tokio::test]
+async fn only_a_broken_server_is_an_outage() {
+    for (mode, is_outage) in [
+        (Mode::Answering, false),
+        (Mode::Failing(ResponseCode::Refused), true),
+    ] {
+        let server = NameServer::start(mode).await;
+        let resolver = create_resolver(&[&server]);
+        assert_eq!(
+            resolver.resolve_host("broken.test").await,
+            Err(LookupError::NoAnswer)
+        );
+        timeout(Duration::from_secs(1), resolver.check_health())
+            .await
+            .unwrap_err();
+        assert_eq!(resolver.get_outage().is_some(), is_outage);
+        *server.mode.lock() = Mode::Answering;
+        resolver.resolve_host("a.test").await.unwrap();
+        assert_eq!(resolver.get_outage(), None);
+    }
+}
+
+#[test]
+fn resolv_conf_is_read_as_the_c_library_reads_it() {
+    for (text, expected) in [
+        ("", "127.0.0.1:53"),
+        ("\u{feff}nameserver 127.0.0.2\r\n", "127.0.0.2:53"),
+        (
+            "options unknown\nnameserver bad\nnameserver fe80::1%7 # router\n",
+            "[fe80::1%7]:53",
+        ),
+    ] {
+        assert_eq!(
+            SystemConfig::parse(text, "").name_servers,
+            [expected.parse().unwrap()]
+        );
+    }
+}
