@@ -4,12 +4,14 @@ mod bare_path;
 mod bulk;
 pub mod connection;
 mod flow;
+mod interruption;
 mod latency;
 pub mod payload;
 mod peers;
 mod recorder;
 mod request;
 mod server;
+mod session;
 mod stream;
 mod tasks;
 
@@ -163,16 +165,16 @@ async fn run_flow(flow: Flow, recorder: &Recorder) -> Result<()> {
         clock,
         ..
     } = recorder;
-    let period = if workload.kind.is_bulk() {
+    let period = if workload.kind.is_bulk() || workload.kind.is_interrupted() {
         clock.sleep_until(timeline.warm_up.start).await;
         timeline.get_active_period(workload)
     } else if workload.kind == WorkloadKind::Link {
         let period = timeline.get_active_period(workload);
         period.start..period.end.min(timeline.loaded.end)
-    } else if flow.peers.is_some() {
+    } else if flow.peers.is_some() && workload.start.is_none() {
         timeline.idle.start.saturating_sub(PEER_RAMP_DURATION)..timeline.loaded.end
     } else {
-        timeline.idle.start..timeline.loaded.end
+        recorder.get_exchange_period()
     };
     let stop_time = timeline.get_active_period(workload).end;
     let traffic = async {
@@ -181,18 +183,26 @@ async fn run_flow(flow: Flow, recorder: &Recorder) -> Result<()> {
             WorkloadKind::Idle => {
                 let spread = workload.start_spread.unwrap_or_default().as_duration();
                 let open_time = spread * flow.index as u32 / workload.count as u32;
-                clock.sleep_until(open_time).await;
+                let start_time = workload.start.map_or(Duration::ZERO, |_| period.start);
+                clock.sleep_until(start_time + open_time).await;
                 latency::run_interactive_flow(flow, period.end..period.end).await?
             }
             WorkloadKind::Fetch => latency::run_fetch_flow(flow, period).await,
             WorkloadKind::Link => latency::run_link_flow(flow, period).await,
+            WorkloadKind::Push => session::run_push_flow(flow).await?,
+            WorkloadKind::Query => session::run_query_flow(flow, period).await?,
+            WorkloadKind::Video => session::run_video_flow(flow, period).await?,
+            WorkloadKind::Cancel => interruption::run_cancel_flow(flow, period).await?,
+            WorkloadKind::Reset => interruption::run_reset_flow(flow, period).await?,
+            WorkloadKind::Duplex => bulk::run_duplex(flow, period.start).await?,
             WorkloadKind::Download => bulk::run_download(flow, period.start).await?,
             WorkloadKind::Upload => bulk::run_upload(flow, period.start).await?,
             WorkloadKind::Churn => bulk::run_churn(flow, period.start).await?,
         }
         Ok(())
     };
-    let is_cancelled_at_stop = workload.stop.is_some() && workload.kind != WorkloadKind::Link;
+    let is_cancelled_at_stop =
+        workload.stop.is_some() && (workload.kind.is_bulk() || workload.kind == WorkloadKind::Idle);
     tokio::select! {
         result = traffic => result,
         () = clock.sleep_until(stop_time), if is_cancelled_at_stop => Ok(()),

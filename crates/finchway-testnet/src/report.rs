@@ -26,7 +26,7 @@ use serde::Serialize;
 use crate::experiment::Experiment;
 use crate::history::HistoryReport;
 use crate::records::{Records, WorkloadRecords};
-use crate::scenario::WorkloadKind;
+use crate::scenario::{Workload, WorkloadKind};
 use crate::timeline::Timeline;
 pub use bulk::BulkReport;
 use capacity::CapacityReport;
@@ -90,10 +90,10 @@ impl Report {
                 );
             }
         }
-        let list_relayed_workloads = |is_selected: fn(WorkloadKind) -> bool| {
+        let list_relayed_workloads = |is_selected: fn(&Workload) -> bool| {
             let workloads = scenario.workloads.iter();
             workloads
-                .filter(|workload| !workload.direct && is_selected(workload.kind))
+                .filter(|workload| !workload.direct && is_selected(workload))
                 .map(|workload| workload.name.clone())
                 .collect()
         };
@@ -102,8 +102,8 @@ impl Report {
             version: FORMAT_VERSION,
             passed: false,
             checks: Vec::new(),
-            low_rate_workloads: list_relayed_workloads(|kind| kind == WorkloadKind::Interactive),
-            bulk_workloads: list_relayed_workloads(WorkloadKind::is_bulk),
+            low_rate_workloads: list_relayed_workloads(Workload::has_added_latency),
+            bulk_workloads: list_relayed_workloads(|workload| workload.kind.is_bulk()),
             queues: queues
                 .map(|(name, queues)| (name.clone(), QueueReport::new(queues, &timeline.loaded)))
                 .collect(),

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use fault::{Fault, FaultKind, MachineFault, RandomFaults};
 pub use node::{Node, NodeGroup, NodeKind, QueueKind, Role, ShaperLocation};
 pub use overrides::ScenarioSource;
-pub use workload::{Bounds, Workload, WorkloadKind};
+pub use workload::{Bounds, Credentials, Workload, WorkloadKind};
 
 /// The only `version` of the scenario format that this build reads.
 pub const SCENARIO_VERSION: u32 = 1;

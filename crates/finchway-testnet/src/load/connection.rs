@@ -38,11 +38,15 @@ pub async fn connect_to_client(host: &Host, proxy_address: SocketAddr) -> Result
 pub async fn connect_through_proxy(
     proxy: TcpStream,
     destination: TargetAddr<'_>,
-    isolation_key: &str,
+    isolation_key: Option<&str>,
 ) -> Result<TcpStream> {
-    let stream =
-        Socks5Stream::connect_with_password_and_socket(proxy, destination, isolation_key, "-");
-    Ok(stream.await?.into_inner())
+    let stream = match isolation_key {
+        Some(key) => {
+            Socks5Stream::connect_with_password_and_socket(proxy, destination, key, "-").await
+        }
+        None => Socks5Stream::connect_with_socket(proxy, destination).await,
+    };
+    Ok(stream?.into_inner())
 }
 
 /// Accepted sockets inherit these options from their listener.

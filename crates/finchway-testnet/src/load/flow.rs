@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use finchway_protocol::identity::Identity;
 use rand::rngs::Xoshiro256PlusPlus;
-use rand::{RngExt, SeedableRng};
+use rand::{Rng, RngExt, SeedableRng};
 use tokio_socks::TargetAddr;
 
 use super::connection::{connect_directly, connect_through_proxy, connect_to_client};
@@ -18,6 +18,7 @@ use super::request::Request;
 use super::stream::Stream;
 use crate::network::{Host, Port};
 use crate::records::ProxyConnection;
+use crate::scenario::{Credentials, Workload};
 
 /// One of a workload's `count` flows.
 #[derive(Clone)]
@@ -88,7 +89,11 @@ impl Flow {
             .share_circuits_with
             .as_ref()
             .unwrap_or(&workload.name);
-        let isolation_key = format!("{owner}.{}.{circuit_index}", self.index);
+        let isolation_key = match workload.credentials {
+            Credentials::Separate => Some(format!("{owner}.{}.{circuit_index}", self.index)),
+            Credentials::Shared => Some(owner.clone()),
+            Credentials::None => None,
+        };
         let mut proxy_address = self.source.get_socket_address(Port::Socks);
         proxy_address.set_port(proxy_address.port() + self.client_index as u16);
         let proxy = connect_to_client(&self.source, proxy_address).await?;
@@ -106,7 +111,7 @@ impl Flow {
             Some(hostname) => TargetAddr::Domain(hostname.into(), self.destination.port()),
             None => TargetAddr::Ip(self.destination),
         };
-        connect_through_proxy(proxy, destination, &isolation_key)
+        connect_through_proxy(proxy, destination, isolation_key.as_deref())
             .await
             .map(Stream::Tcp)
     }
@@ -125,18 +130,30 @@ impl Flow {
     /// Registers all exchanges of `period` in advance, so that a slow or broken stream cannot
     /// reduce the number of samples.
     pub fn schedule_exchanges(&mut self, period: Range<Duration>) -> Vec<ScheduledExchange> {
-        let interval = self.recorder.workload.interval;
-        let spread = match self.recorder.workload.start_spread {
-            Some(spread) => spread.as_duration(),
-            None => interval.sample(&mut self.rng),
+        let times = draw_schedule(&self.recorder.workload, period, &mut self.rng);
+        let register_exchange = |time| ScheduledExchange {
+            index: self.recorder.register_exchange(self.index, time),
+            time,
         };
-        let mut time = period.start + spread.mul_f64(self.rng.random());
-        let mut schedule = Vec::new();
-        while time < period.end {
-            let index = self.recorder.register_exchange(self.index, time);
-            schedule.push(ScheduledExchange { index, time });
-            time += interval.sample(&mut self.rng);
-        }
-        schedule
+        times.into_iter().map(register_exchange).collect()
     }
+}
+
+/// Returns the start times of one flow's exchanges within `period`.
+pub fn draw_schedule(
+    workload: &Workload,
+    period: Range<Duration>,
+    rng: &mut impl Rng,
+) -> Vec<Duration> {
+    let spread = match workload.start_spread {
+        Some(spread) => spread.as_duration(),
+        None => workload.interval.sample(rng),
+    };
+    let mut time = period.start + spread.mul_f64(rng.random());
+    let mut times = Vec::new();
+    while time < period.end {
+        times.push(time);
+        time += workload.interval.sample(rng);
+    }
+    times
 }

@@ -15,19 +15,31 @@ use super::request::Request;
 use super::stream::{Reader, Stream};
 use crate::timeline::Clock;
 
-/// Opens one stream at once, and sends pipelined requests on it throughout `period`.
+/// Opens one stream, and sends pipelined requests on it throughout `period`.
+///
+/// The stream opens at once. If the workload has a `start`, it opens as part of the first exchange.
 pub async fn run_interactive_flow(mut flow: Flow, period: Range<Duration>) -> Result<()> {
     let schedule = flow.schedule_exchanges(period.clone());
     let recorder = flow.recorder.clone();
     let clock = recorder.clock;
+    let first_exchange = recorder.workload.start.and(schedule.first().copied());
+    if let Some(exchange) = first_exchange {
+        clock.sleep_until(exchange.time).await;
+    }
     let mut stream = flow.connect(0).await?;
+    let open_time = first_exchange.map_or(Duration::ZERO, |_| clock.now());
     let (mut reader, mut writer) = stream.split();
     let (outstanding_sender, mut outstanding_receiver) = mpsc::unbounded_channel();
     let send_requests = async move {
         for exchange in schedule {
             clock.sleep_until(exchange.time).await;
             let request = flow.generate_request();
-            outstanding_sender.send((exchange.index, clock.now(), request))?;
+            let start_time = if exchange.time < open_time {
+                exchange.time
+            } else {
+                clock.now()
+            };
+            outstanding_sender.send((exchange.index, start_time, request))?;
             writer.send_request(&request).await?;
         }
         anyhow::Ok(())
@@ -123,7 +135,7 @@ pub async fn run_link_flow(mut flow: Flow, period: Range<Duration>) {
 }
 
 /// Receives the whole response, and returns the time at which its first byte arrived.
-async fn receive_timed_response(
+pub async fn receive_timed_response(
     request: &Request,
     reader: &mut Reader<'_>,
     clock: Clock,

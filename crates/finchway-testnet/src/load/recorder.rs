@@ -21,6 +21,16 @@ pub struct Recorder {
 }
 
 impl Recorder {
+    /// Returns the period in which the workload's scheduled exchanges start.
+    pub fn get_exchange_period(&self) -> Range<Duration> {
+        let active_period = self.timeline.get_active_period(&self.workload);
+        let start_time = match self.workload.start {
+            Some(_) => active_period.start,
+            None => self.timeline.idle.start,
+        };
+        start_time..active_period.end.min(self.timeline.loaded.end)
+    }
+
     /// Registers an exchange and returns its index. It counts as failed until it is completed.
     pub fn register_exchange(&self, flow_index: usize, scheduled_time: Duration) -> usize {
         let exchanges = &mut self.records.lock().exchanges;
@@ -44,6 +54,16 @@ impl Recorder {
             end_time: self.clock.now(),
         };
         self.records.lock().exchanges[exchange_index].timing = Some(timing);
+    }
+
+    /// Completes an exchange whose latency is the time since `due_time`, or zero before it.
+    pub fn record_lateness(&self, exchange_index: usize, due_time: Duration) {
+        let end_time = self.clock.now().max(due_time);
+        self.records.lock().exchanges[exchange_index].timing = Some(ExchangeTiming {
+            start_time: due_time,
+            first_byte_time: end_time,
+            end_time,
+        });
     }
 
     pub fn record_result(&self, result: anyhow::Result<()>) {

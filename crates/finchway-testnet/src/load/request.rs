@@ -37,14 +37,14 @@ pub struct Request {
 impl Request {
     /// Sends the header and the request body, in one segment if they fit.
     pub async fn send(&self, writer: &mut WriteHalf<'_>) -> Result<()> {
+        self.send_body(writer, self.encode_header().as_flattened())
+            .await
+    }
+
+    /// Sends `prefix` and the request body.
+    pub async fn send_body(&self, writer: &mut WriteHalf<'_>, prefix: &[u8]) -> Result<()> {
         let [(seed, byte_count), _] = self.describe_bodies();
-        send_payload(
-            writer,
-            self.encode_header().as_flattened(),
-            seed,
-            byte_count,
-        )
-        .await
+        send_payload(writer, prefix, seed, byte_count).await
     }
 
     /// Reads a header. Returns `None` if the stream ends before its first byte.

@@ -7,10 +7,13 @@ use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 
+use super::interruption::{send_until_cancelled, send_until_stop};
 use super::payload::CorruptPayload;
 use super::recorder::Recorder;
 use super::request::{ENDLESS, Request};
+use super::session::send_pushed_messages;
 use super::tasks::Tasks;
+use crate::scenario::WorkloadKind;
 
 pub async fn serve_connections(
     listener: TcpListener,
@@ -46,9 +49,8 @@ async fn serve_requests(
     first_seeds: &Mutex<HashSet<u64>>,
     workload_index: &mut usize,
 ) -> Result<()> {
-    let (mut reader, mut writer) = stream.split();
     let mut is_first_request = true;
-    while let Some(request) = Request::receive_header(&mut reader).await? {
+    while let Some(request) = Request::receive_header(&mut stream.split().0).await? {
         let recorder = recorders
             .get(request.workload_index)
             .ok_or(CorruptPayload)?;
@@ -67,8 +69,20 @@ async fn serve_requests(
                 meter.record_progress(byte_count, recorder.clock.now());
             }
         };
-        request.receive_body(&reader, record_progress).await?;
-        request.send_response(&mut writer).await?;
+        let (reader, mut writer) = stream.split();
+        let receive_body = request.receive_body(&reader, record_progress);
+        if recorder.workload.kind == WorkloadKind::Duplex {
+            return tokio::try_join!(receive_body, request.send_response(&mut writer)).map(drop);
+        }
+        receive_body.await?;
+        match recorder.workload.kind {
+            WorkloadKind::Push => send_pushed_messages(&request, recorder, &mut writer).await?,
+            WorkloadKind::Cancel if request.response_bytes == ENDLESS => {
+                send_until_cancelled(&request, &mut stream).await?
+            }
+            WorkloadKind::Reset => return send_until_stop(&request, recorder, &mut stream).await,
+            _ => request.send_response(&mut writer).await?,
+        }
     }
     Ok(())
 }

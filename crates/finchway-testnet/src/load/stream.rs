@@ -1,6 +1,6 @@
 //! A flow's connection: a TCP stream, or a circuit of emulated peers.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 
@@ -23,6 +23,13 @@ pub enum Writer<'a> {
 }
 
 impl Stream {
+    pub fn into_tcp(self) -> Result<TcpStream> {
+        match self {
+            Self::Tcp(stream) => Ok(stream),
+            Self::Emulated(..) => bail!("emulated peers do not support this kind of workload"),
+        }
+    }
+
     pub fn split(&mut self) -> (Reader<'_>, Writer<'_>) {
         match self {
             Self::Tcp(stream) => {

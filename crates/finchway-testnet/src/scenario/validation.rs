@@ -204,9 +204,14 @@ fn validate_peer_workload(
         return Ok(());
     };
     require(
-        workload.kind != WorkloadKind::Upload,
+        !matches!(workload.kind, WorkloadKind::Upload | WorkloadKind::Duplex),
         "kind",
         "peers do not upload",
+    )?;
+    require(
+        workload.kind != WorkloadKind::Push && !workload.kind.is_interrupted(),
+        "kind",
+        "peers do not push, cancel or reset",
     )?;
     require(
         !destination.group.peers.unwrap_or(peers).anonymous,
@@ -273,12 +278,12 @@ fn validate_workload(
         "link requires `direct = true` and a relay in `to`",
     )?;
     require(
-        workload.kind.is_bulk()
-            || workload.kind == WorkloadKind::Link
-            || (workload.start.is_none()
-                && (workload.stop.is_none() || workload.kind == WorkloadKind::Idle)),
+        !workload.kind.is_interrupted()
+            || workload
+                .stop
+                .is_some_and(|stop| stop < scenario.phases.loaded),
         "kind",
-        "only download, upload, churn and link take `start` and `stop`, and idle takes `stop`",
+        "cancel and reset require a `stop` within the loaded phase",
     )?;
     require(
         workload

@@ -19,11 +19,12 @@ pub struct Workload {
     pub to: String,
     /// Connects with plain TCP instead of through the `from` node's SOCKS proxy.
     pub direct: bool,
+    pub credentials: Credentials,
     /// Names a workload whose SOCKS credentials, and therefore circuits, these flows share.
     pub share_circuits_with: Option<String>,
     /// Offsets from the start of the loaded phase, for bulk kinds. By default a bulk flow runs
     /// from the start of the warm-up to the end of the run. An idle flow also closes at `stop`.
-    /// A link flow takes both, like a bulk flow.
+    /// Other kinds that take `start` open their streams then.
     pub start: Option<TimeSpan>,
     pub stop: Option<TimeSpan>,
     /// The time after a bulk workload starts in which it is not measured.
@@ -35,9 +36,19 @@ pub struct Workload {
     /// The time within which all flows start their first exchange or fetch. Default: one interval.
     /// Idle flows open their streams evenly over this time, and by default all at once.
     pub start_spread: Option<TimeSpan>,
-    /// The requests of one fetch, and the parallel connections that carry them.
+    /// The requests of one fetch, query exchange or churn stream.
     pub request_count: usize,
+    /// The parallel connections of one fetch.
     pub connection_count: usize,
+    /// How long before its playback time a video segment may be requested.
+    pub prebuffer: TimeSpan,
+}
+
+impl Workload {
+    /// Returns whether P3 is checked. A workload with a `start` has no idle samples to compare with.
+    pub fn has_added_latency(&self) -> bool {
+        matches!(self.kind, WorkloadKind::Interactive | WorkloadKind::Push) && self.start.is_none()
+    }
 }
 
 impl Default for Workload {
@@ -49,6 +60,7 @@ impl Default for Workload {
             from: "client".to_owned(),
             to: "server".to_owned(),
             direct: false,
+            credentials: Credentials::Separate,
             share_circuits_with: None,
             start: None,
             stop: None,
@@ -62,8 +74,20 @@ impl Default for Workload {
             start_spread: None,
             request_count: 1,
             connection_count: 1,
+            prebuffer: TimeSpan(Duration::from_secs(30)),
         }
     }
+}
+
+/// The SOCKS credentials of a workload's streams.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Credentials {
+    /// Different for each flow, and for each fetch or churn stream.
+    Separate,
+    /// Equal for all streams of the workload.
+    Shared,
+    None,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
@@ -83,12 +107,32 @@ pub enum WorkloadKind {
     Idle,
     /// Scheduled TLS connections to a relay, each closed after its handshake or refusal.
     Link,
+    /// Scheduled messages from the server to a client that sends nothing.
+    Push,
+    /// Scheduled groups of successive requests on one long-lived stream.
+    Query,
+    /// Segments that are requested ahead of their playback times, on one long-lived stream.
+    Video,
+    /// A download that a request on the same stream cancels at `stop`, as in HTTP/2.
+    Cancel,
+    /// A download that the server resets at `stop`.
+    Reset,
+    /// An endless request from `start` on, on a stream that downloads from the warm-up on.
+    Duplex,
 }
 
 impl WorkloadKind {
     /// Returns whether the kind generates load, as opposed to measuring latency.
     pub fn is_bulk(self) -> bool {
-        matches!(self, Self::Download | Self::Upload | Self::Churn)
+        matches!(
+            self,
+            Self::Download | Self::Upload | Self::Churn | Self::Duplex
+        )
+    }
+
+    /// Returns whether the kind's one exchange starts at `stop`.
+    pub fn is_interrupted(self) -> bool {
+        matches!(self, Self::Cancel | Self::Reset)
     }
 }
 
