@@ -45,10 +45,7 @@ impl Uplink for UnmeasuredUplink {
 #[tokio::main]
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let settings = DirectorySettings {
-        authorities: arguments.authorities,
-        testing_network: true,
-    };
+    let settings = DirectorySettings::new(arguments.authorities, true);
     let start_time = Instant::now();
     let (mut relays, mut clients) = (JoinSet::new(), JoinSet::new());
     for index in 0..arguments.relays {
@@ -96,6 +93,7 @@ fn start_relay(settings: &DirectorySettings, key: &IdentityKey, exit: bool) -> R
         exit_policy: ExitPolicy::REJECT_ALL,
         advertised_bandwidth: Some(rand::random_range(625_000..50_000_000)),
         family_secret: None,
+        details: Default::default(),
     };
     let publisher = Publisher::start(
         settings.clone(),

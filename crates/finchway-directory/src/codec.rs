@@ -1,11 +1,24 @@
 //! The binary encoding of every directory document: `postcard`, with bounded sequences.
 
-use std::{fmt, io, marker::PhantomData};
+use std::{fmt, io, marker::PhantomData, sync::Arc};
 
 use serde::{
     Deserialize, Deserializer, Serialize,
     de::{DeserializeOwned, Error, SeqAccess, Visitor},
 };
+
+/// Leaves room for a post-quantum public key.
+const MAX_UNKNOWN_FIELDS_SIZE: usize = 2048;
+
+/// The fields that later releases add to a record or an entry. This release compares, hashes and
+/// forwards them as opaque bytes. The pointer keeps an empty value small, since each slot has one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct UnknownFields(Option<Arc<FieldBytes>>);
+
+#[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct FieldBytes(
+    #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_UNKNOWN_FIELDS_SIZE>")] Vec<u8>,
+);
 
 pub fn encode_value(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
     postcard::to_vec(value).expect("directory documents have an encoding")

@@ -90,7 +90,7 @@ impl ExitPolicy {
     }
 
     /// Returns whether `port` is open toward public IPv4 or IPv6 addresses in general.
-    pub(crate) fn allows_most_addresses(&self, port: u16) -> bool {
+    pub fn allows_most_addresses(&self, port: u16) -> bool {
         [IpAddr::from([0_u8; 4]), IpAddr::from([0_u8; 16])]
             .iter()
             .any(|address| {
@@ -108,7 +108,7 @@ impl ExitPolicy {
             .is_some_and(|rule| rule.is_accept)
     }
 
-    pub(crate) fn has_accept_rule(&self) -> bool {
+    pub fn has_accept_rule(&self) -> bool {
         self.rules.iter().any(|rule| rule.is_accept)
     }
 

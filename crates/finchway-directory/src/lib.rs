@@ -11,6 +11,7 @@ mod address;
 mod authority;
 mod codec;
 mod descriptor;
+mod details;
 mod dialer;
 mod exit_policy;
 mod family;
@@ -38,12 +39,13 @@ use std::{io, net::SocketAddr};
 pub use crate::{
     address::is_private_address,
     authority::{Authority, AuthoritySettings, AuthorityStatus},
+    details::RelayDetails,
     exit_policy::{ExitPolicy, ExitRule, ParseRuleError},
     family::FamilySecret,
     path::{ExitRequirement, Path, PathError, PathRequest, PathSelector, PathSettings},
     publisher::{DescriptorSettings, Publisher, PublisherStatus},
     record::RelayRecord,
-    roles::Roles,
+    roles::{Role, Roles},
     server::Uplink,
     settings::{AuthorityAddress, DirectorySettings},
     store::DirectoryStatus,

@@ -136,3 +136,21 @@ pub fn find_list<'a>(lists: &'a [SignedList], authority: &Identity) -> Option<&'
         .iter()
         .find(|list| list.header.authority == *authority)
 }
+
+/// Returns the latest `signed_at` that `majority` of `lists` have reached.
+pub fn find_majority_time<'a>(
+    lists: impl Iterator<Item = &'a SignedList>,
+    majority: usize,
+) -> Option<UnixTime> {
+    select_majority_value(lists.map(|list| list.header.signed_at), majority)
+}
+
+/// Returns the highest value that `majority` of `values` reach, so that a minority cannot raise it.
+pub fn select_majority_value<T: Ord>(
+    values: impl Iterator<Item = T>,
+    majority: usize,
+) -> Option<T> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values.into_iter().nth_back(majority - 1)
+}

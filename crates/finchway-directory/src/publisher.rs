@@ -30,8 +30,8 @@ use self::{
     publication::maintain_publication,
 };
 use crate::{
-    DirectoryError, DirectorySettings, DirectoryStatus, ExitPolicy, FamilySecret, RelayRecord,
-    Roles, Subscriber, Uplink,
+    DirectoryError, DirectorySettings, DirectoryStatus, ExitPolicy, FamilySecret, RelayDetails,
+    RelayRecord, Roles, Subscriber, Uplink,
     descriptor::{Descriptor, SignedDescriptor},
     family::FamilyProof,
     message::{Request, Response},
@@ -54,10 +54,12 @@ pub struct DescriptorSettings {
     /// In bytes per second. The default is the observed capacity of the [`Uplink`].
     pub advertised_bandwidth: Option<u64>,
     pub family_secret: Option<FamilySecret>,
+    pub details: RelayDetails,
 }
 
 impl DescriptorSettings {
     pub fn validate(&self) -> Result<(), DirectoryError> {
+        self.details.validate()?;
         validate_addresses(&self.addresses).map_err(|cause| DirectoryError::InvalidSetting {
             key: "advertised_addresses",
             cause: cause.to_owned(),
@@ -279,6 +281,7 @@ impl PublisherState {
                     ExitPolicy::REJECT_ALL
                 },
                 family: family_proof.as_ref().map(FamilyProof::get_family_id),
+                details: settings.details.clone(),
             },
             bandwidth,
             family_proof,

@@ -6,8 +6,8 @@ use finchway_protocol::{handshake::OnionPublicKey, identity::Identity};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ExitPolicy, Roles, address::get_subnet, codec::deserialize_bounded, family::FamilyId,
-    settings::ServerAddress,
+    ExitPolicy, RelayDetails, Roles, address::get_subnet, codec::deserialize_bounded,
+    family::FamilyId, settings::ServerAddress,
 };
 
 /// The part of a descriptor that authorities copy into their lists unchanged.
@@ -23,6 +23,7 @@ pub struct RelayRecord {
     #[serde(deserialize_with = "ExitPolicy::deserialize_summary")]
     pub exit_policy: ExitPolicy,
     pub family: Option<FamilyId>,
+    pub details: RelayDetails,
 }
 
 impl RelayRecord {

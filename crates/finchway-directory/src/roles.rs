@@ -23,7 +23,7 @@ impl Default for Roles {
 }
 
 impl Roles {
-    pub(crate) fn contains(self, role: Role) -> bool {
+    pub fn contains(self, role: Role) -> bool {
         match role {
             Role::Guard => self.guard,
             Role::Middle => self.middle,

@@ -28,6 +28,13 @@ pub struct DirectorySettings {
 }
 
 impl DirectorySettings {
+    pub fn new(authorities: Vec<AuthorityAddress>, testing_network: bool) -> Self {
+        Self {
+            authorities,
+            testing_network,
+        }
+    }
+
     pub fn validate(&self) -> Result<(), DirectoryError> {
         match self.get_identities().len() {
             1..=MAX_AUTHORITIES => Ok(()),

@@ -21,7 +21,7 @@ pub use self::{download::Download, status::DirectoryStatus};
 use self::{persistence::ListFile, status::Metrics};
 use crate::{
     DirectoryError, DirectorySettings, NetworkView,
-    list::{MAX_RELAYS, SignedList, find_list},
+    list::{MAX_RELAYS, SignedList, find_list, find_majority_time},
     run_blocking,
     time::{UnixTime, get_unix_time},
     update::{DiffError, KnownLists, Update},
@@ -100,6 +100,10 @@ impl ListStore {
         self.view.subscribe()
     }
 
+    pub fn notify_view_watchers(&self) {
+        self.view.send_modify(|_| ());
+    }
+
     pub fn report_relay_count(&self, relay_count: usize) {
         self.reported_relay_count
             .store(relay_count.min(MAX_RELAYS), Ordering::Relaxed);
@@ -124,11 +128,13 @@ impl ListStore {
 
     /// Returns whether `list` is as recent as a live authority and an honest cache would make it.
     pub fn is_fresh(&self, list: &SignedList, now: UnixTime) -> bool {
-        let max_age = self
-            .settings
+        now <= list.header.signed_at + self.get_max_fresh_age()
+    }
+
+    pub fn get_max_fresh_age(&self) -> u64 {
+        self.settings
             .get_timing()
-            .get_max_fresh_age(self.get_view().get_relay_count());
-        now <= list.header.signed_at + max_age
+            .get_max_fresh_age(self.get_view().get_relay_count())
     }
 
     pub fn count_fresh_lists(&self, now: UnixTime) -> usize {
@@ -204,6 +210,8 @@ impl ListStore {
             let view = NetworkView::from_lists(&valid_lists, &self.settings);
             self.view.send_replace(Arc::new(view));
         }
+        let time = find_majority_time(valid_lists.into_iter(), self.settings.get_majority());
+        self.get_view().set_time(time.unwrap_or(0));
         self.metrics
             .relay_count
             .set(self.get_view().get_relay_count() as i64);

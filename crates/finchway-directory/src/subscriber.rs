@@ -16,8 +16,9 @@ use tokio::{
 
 use self::round::Rounds;
 use crate::{
-    DirectoryError, DirectorySettings, DirectoryStatus, NetworkView, store::ListStore,
-    time::add_jitter,
+    DirectoryError, DirectorySettings, DirectoryStatus, NetworkView,
+    store::ListStore,
+    time::{UnixTime, add_jitter, get_unix_time},
 };
 
 /// Refresh requests raise a node's download rate by at most this factor.
@@ -41,7 +42,9 @@ struct SubscriberState {
     /// Set if this node is a relay, which downloads from the authorities and not from caches.
     relay_identity: Option<Identity>,
     preferred_caches: Mutex<Vec<Identity>>,
-    has_finished_first_download: watch::Sender<bool>,
+    /// On the wall clock, which runs during a suspend.
+    last_round_time: Mutex<Option<UnixTime>>,
+    overdue_round: Notify,
     refresh_request: Notify,
 }
 
@@ -81,7 +84,8 @@ impl Subscriber {
             store,
             relay_identity,
             preferred_caches: Mutex::new(preferred_caches),
-            has_finished_first_download: watch::Sender::new(false),
+            last_round_time: Mutex::default(),
+            overdue_round: Notify::new(),
             refresh_request: Notify::new(),
         });
         let mut task = JoinSet::new();
@@ -104,16 +108,16 @@ impl Subscriber {
         self.state.store.watch_view()
     }
 
-    /// Returns whether the first round of downloads has ended, even in failure. Until then the view
-    /// is that of the previous run.
-    pub fn has_finished_first_download(&self) -> bool {
-        *self.state.has_finished_first_download.borrow()
-    }
-
-    /// Returns once [`Self::has_finished_first_download`] is true.
-    pub async fn wait_for_first_download(&self) {
-        let mut receiver = self.state.has_finished_first_download.subscribe();
-        let _ = receiver.wait_for(|has_finished| *has_finished).await;
+    /// Returns whether the view is as current as the directory servers can make it.
+    ///
+    /// It is false from the start, and after a suspend, until a round of downloads has ended, even
+    /// in failure. [`Self::watch_view`] reports the end of that round.
+    pub fn is_current(&self) -> bool {
+        let is_current = self.state.is_current();
+        if !is_current {
+            self.state.overdue_round.notify_waiters();
+        }
+        is_current
     }
 
     /// Brings the next download forward, for a caller that finds the view outdated.
@@ -136,6 +140,13 @@ impl Subscriber {
 }
 
 impl SubscriberState {
+    fn is_current(&self) -> bool {
+        let max_age = self.store.get_max_fresh_age();
+        self.last_round_time
+            .lock()
+            .is_some_and(|time| get_unix_time().abs_diff(time) <= max_age)
+    }
+
     /// Returns whether the view has what this node needs to do its job.
     fn is_satisfied(&self) -> bool {
         let view = self.store.get_view();
@@ -160,7 +171,11 @@ async fn follow_lists(state: Arc<SubscriberState>) {
         }
         was_failing = result.is_err();
         state.store.record_download_result(result.as_ref().err());
-        state.has_finished_first_download.send_replace(true);
+        let was_current = state.is_current();
+        *state.last_round_time.lock() = Some(get_unix_time());
+        if !was_current {
+            state.store.notify_view_watchers();
+        }
         state.store.run_maintenance().await;
 
         let interval = state.store.get_update_interval();
@@ -183,7 +198,13 @@ async fn follow_lists(state: Arc<SubscriberState>) {
         };
         let delay = add_jitter(delay);
         let min_delay = delay.min(interval / MAX_REFRESH_SPEEDUP);
-        sleep(min_delay).await;
-        let _ = timeout(delay - min_delay, state.refresh_request.notified()).await;
+        let refresh = async {
+            sleep(min_delay).await;
+            state.refresh_request.notified().await;
+        };
+        tokio::select! {
+            _ = timeout(delay, refresh) => {}
+            () = state.overdue_round.notified() => {}
+        }
     }
 }

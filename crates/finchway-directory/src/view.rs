@@ -2,18 +2,21 @@
 
 mod guards;
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
 
 use finchway_protocol::identity::Identity;
 
 use self::guards::GuardThresholds;
 use crate::{
     DirectorySettings, RelayRecord,
-    list::{Entry, SignedList, WEIGHT_UNIT},
+    list::{Entry, SignedList, WEIGHT_UNIT, find_majority_time},
     path::PositionWeights,
     roles::Role,
     settings::ServerAddress,
-    time::{HOUR_SECONDS, get_unix_time},
+    time::{HOUR_SECONDS, UnixTime, get_unix_time},
 };
 
 /// An immutable snapshot of the usable relays.
@@ -24,6 +27,8 @@ pub struct NetworkView {
     position_weights: PositionWeights,
     guard_thresholds: GuardThresholds,
     testing_network: bool,
+    /// Advances without a new view while the lists keep their content.
+    time: AtomicU64,
 }
 
 impl NetworkView {
@@ -43,12 +48,14 @@ impl NetworkView {
             .filter_map(|votes| count_votes(votes, majority))
             .filter(|entry| {
                 let addresses = &entry.record.addresses;
-                !addresses.is_empty()
+                entry.record.details.is_compatible()
+                    && !addresses.is_empty()
                     && addresses
                         .iter()
                         .all(|address| settings.allows_address(address))
             });
-        Self::from_entries(entries.collect(), settings.testing_network)
+        let time = find_majority_time(lists.iter().copied(), majority).unwrap_or(0);
+        Self::from_entries(entries.collect(), time, settings.testing_network)
     }
 
     /// Builds a view without authorities from records and their weights, for simulations and tests.
@@ -61,20 +68,28 @@ impl NetworkView {
             weight,
             first_listed_hour: 0,
         });
-        Self::from_entries(entries.collect(), testing_network)
+        Self::from_entries(entries.collect(), get_unix_time(), testing_network)
     }
 
-    fn from_entries(mut entries: Vec<Entry>, testing_network: bool) -> Self {
+    fn from_entries(mut entries: Vec<Entry>, time: UnixTime, testing_network: bool) -> Self {
         entries.sort_unstable_by_key(|entry| entry.record.identity);
         Self {
             position_weights: PositionWeights::new(&entries),
-            guard_thresholds: GuardThresholds::new(
-                &entries,
-                (get_unix_time() / HOUR_SECONDS) as u32,
-            ),
+            guard_thresholds: GuardThresholds::new(&entries, (time / HOUR_SECONDS) as u32),
             entries,
             testing_network,
+            time: AtomicU64::new(time),
         }
+    }
+
+    /// Returns the Unix time that a majority of the lists has reached, or 0 without a majority.
+    /// Neither the local clock nor a minority of the authorities can advance it.
+    pub fn get_time(&self) -> UnixTime {
+        self.time.load(Ordering::Relaxed)
+    }
+
+    pub fn set_time(&self, time: UnixTime) {
+        self.time.store(time, Ordering::Relaxed);
     }
 
     pub fn get_relay(&self, identity: &Identity) -> Option<&Arc<RelayRecord>> {
@@ -101,7 +116,7 @@ impl NetworkView {
     }
 
     /// Returns the weight of a relay in bytes per second.
-    pub(crate) fn get_weight(&self, identity: &Identity) -> Option<u64> {
+    pub fn get_weight(&self, identity: &Identity) -> Option<u64> {
         self.get_entry(identity)
             .map(|entry| u64::from(entry.weight) * WEIGHT_UNIT)
     }
@@ -118,13 +133,13 @@ impl NetworkView {
     }
 
     /// Returns whether one circuit may contain both relays.
-    pub(crate) fn are_independent(&self, first: &RelayRecord, second: &RelayRecord) -> bool {
+    pub fn are_independent(&self, first: &RelayRecord, second: &RelayRecord) -> bool {
         !first.shares_operator_with(second)
             && (self.testing_network || !first.shares_subnet_with(second))
     }
 
     /// Draws one of the relays that have `role` and satisfy `is_eligible`, by weight.
-    pub(crate) fn choose_relay(
+    pub fn choose_relay(
         &self,
         role: Role,
         is_eligible: impl Fn(&RelayRecord) -> bool,

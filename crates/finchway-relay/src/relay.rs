@@ -119,6 +119,10 @@ impl Relay {
         self.0.publisher.is_listed() && self.0.get_drain_reason().is_none()
     }
 
+    pub fn get_publisher(&self) -> &Publisher {
+        &self.0.publisher
+    }
+
     pub fn get_status(&self) -> RelayStatus {
         let state = &self.0;
         let mut admission = state.server.get_admission_status();

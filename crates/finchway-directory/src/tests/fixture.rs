@@ -93,6 +93,7 @@ impl Host {
             exit_policy: ExitPolicy::default(),
             advertised_bandwidth: Some(1_000_000),
             family_secret: None,
+            details: Default::default(),
         }
     }
 
@@ -169,10 +170,7 @@ impl Network {
         Self {
             authority_hosts,
             relay_hosts: create_hosts(relay_count),
-            settings: DirectorySettings {
-                authorities,
-                testing_network: true,
-            },
+            settings: DirectorySettings::new(authorities, true),
         }
     }
 

@@ -37,6 +37,7 @@ pub fn create_record(index: usize) -> RelayRecord {
         roles: ALL_ROLES,
         exit_policy: ExitPolicy::default(),
         family: None,
+        details: Default::default(),
     }
 }
 
@@ -89,10 +90,7 @@ pub fn create_signers(count: usize) -> (Vec<Signer>, DirectorySettings) {
         address: ([127, 0, 0, 1], 0).into(),
         identity: signer.key.get_identity(),
     });
-    let settings = DirectorySettings {
-        authorities: authorities.collect(),
-        testing_network: false,
-    };
+    let settings = DirectorySettings::new(authorities.collect(), false);
     (signers, settings)
 }
 

@@ -77,6 +77,7 @@ mod tests {
             roles: Default::default(),
             exit_policy: Default::default(),
             family: None,
+            details: Default::default(),
         };
         let relays = KnownRelays::new(Arc::new(NetworkView::from_records([(record, 1)], true)));
         let (empty_view, now) = (

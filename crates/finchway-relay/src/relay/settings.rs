@@ -1,7 +1,8 @@
 use std::{net::SocketAddr, time::Duration};
 
 use finchway_directory::{
-    DescriptorSettings, DirectoryError, DirectorySettings, ExitPolicy, FamilySecret, Roles,
+    DescriptorSettings, DirectoryError, DirectorySettings, ExitPolicy, FamilySecret, RelayDetails,
+    Roles,
 };
 use finchway_transport::DataPathSettings;
 
@@ -17,6 +18,7 @@ pub struct RelaySettings {
     /// The path selection weight in bytes per second. The default is the observed capacity.
     pub advertised_bandwidth: Option<u64>,
     pub family_secret: Option<FamilySecret>,
+    pub details: RelayDetails,
     pub max_circuits: Option<usize>,
     /// Bytes sent plus bytes received per month, from `quota_start_day` in UTC.
     pub monthly_quota: Option<u64>,
@@ -44,6 +46,7 @@ impl RelaySettings {
             exit_policy: self.exit_policy.clone(),
             advertised_bandwidth: self.advertised_bandwidth,
             family_secret: self.family_secret.clone(),
+            details: self.details.clone(),
         }
     }
 }

@@ -189,10 +189,7 @@ async fn fetch_records(manifest: &Manifest) -> Result<Vec<Arc<RelayRecord>>> {
             identity: entry.identity,
         })
     });
-    let settings = DirectorySettings {
-        authorities: authorities.collect(),
-        testing_network: true,
-    };
+    let settings = DirectorySettings::new(authorities.collect(), true);
     let subscriber = Subscriber::start(settings, None)?;
     let view = subscriber
         .watch_view()

@@ -4,7 +4,9 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use finchway_client::{ClientSettings, EndpointAddress};
 use finchway_config::{Address, AddressList, ConfigError, NodeKind, Rate, Size, TimeSpan};
-use finchway_directory::{AuthoritySettings, ExitPolicy, FamilySecret, PathSettings, Roles};
+use finchway_directory::{
+    AuthoritySettings, ExitPolicy, FamilySecret, PathSettings, RelayDetails, Roles,
+};
 use finchway_protocol::identity::Identity;
 use finchway_relay::{
     AuthorizedClients, DEFAULT_SHUTDOWN_TIMEOUT, EndpointSettings, QuotaStartDay, RelaySettings,
@@ -29,6 +31,8 @@ pub struct RelayConfig {
     #[serde(default)]
     exit_policy: ExitPolicy,
     family_secret: Option<FamilySecret>,
+    nickname: Option<String>,
+    contact: Option<String>,
     advertised_bandwidth: Option<Rate>,
     monthly_quota: Option<Size>,
     #[serde(default)]
@@ -57,6 +61,10 @@ impl KindConfig for RelayConfig {
             exit_policy: relay.exit_policy.clone(),
             advertised_bandwidth: relay.advertised_bandwidth.map(Rate::as_bytes_per_second),
             family_secret: relay.family_secret.clone(),
+            details: RelayDetails::new(
+                relay.nickname.as_deref().unwrap_or_default(),
+                relay.contact.as_deref().unwrap_or_default(),
+            ),
             max_circuits: relay.max_circuits,
             monthly_quota: relay.monthly_quota.map(Size::as_bytes),
             quota_start_day: relay.quota_start_day,

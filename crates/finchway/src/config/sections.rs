@@ -47,10 +47,7 @@ impl CommonConfig {
             );
             return Err(file.reject_key("authorities", cause));
         }
-        let settings = DirectorySettings {
-            authorities: self.authorities.clone(),
-            testing_network: self.testing_network,
-        };
+        let settings = DirectorySettings::new(self.authorities.clone(), self.testing_network);
         locate_invalid_setting(file, settings.validate())?;
         Ok(settings)
     }

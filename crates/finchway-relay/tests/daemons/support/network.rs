@@ -114,6 +114,7 @@ impl Network {
                     .collect(),
                 advertised_bandwidth: None,
                 family_secret: None,
+                details: Default::default(),
                 max_circuits: None,
                 monthly_quota: None,
                 quota_start_day: Default::default(),
@@ -204,10 +205,7 @@ async fn start_authority(data_directory: Arc<DataDirectory>) -> (Authority, Dire
         .unwrap()
         .get_identity();
     let (_reservation, address) = reserve_address();
-    let directory = DirectorySettings {
-        authorities: vec![AuthorityAddress { address, identity }],
-        testing_network: true,
-    };
+    let directory = DirectorySettings::new(vec![AuthorityAddress { address, identity }], true);
     let settings = AuthoritySettings {
         listen: address,
         directory: directory.clone(),

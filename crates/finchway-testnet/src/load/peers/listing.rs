@@ -39,10 +39,7 @@ impl Listing {
                 address: daemon.host.get_socket_address(Port::Directory),
                 identity: daemon.node.identity,
             });
-        let directory = DirectorySettings {
-            authorities: authorities.collect(),
-            testing_network: true,
-        };
+        let directory = DirectorySettings::new(authorities.collect(), true);
         let keys: Vec<_> = (0..count).map(|_| IdentityKey::generate()).collect();
         host.enter(|| {
             let runtime = Runtime::new()?;
@@ -95,6 +92,7 @@ async fn publish_all(
             exit_policy: Default::default(),
             advertised_bandwidth: None,
             family_secret: None,
+            details: Default::default(),
         };
         let publisher = match &first_publisher {
             Some(first_publisher) => first_publisher.start_sibling(settings, key)?,

@@ -1,0 +1,76 @@
+//! The parts of a record that do not affect a path: the operator's text and the capabilities.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DirectoryError,
+    codec::{UnknownFields, deserialize_bounded},
+};
+
+const MAX_NICKNAME_LENGTH: usize = 32;
+const MAX_CONTACT_LENGTH: usize = 200;
+const MAX_CAPABILITIES: usize = 64;
+/// Version 2 of the link and circuit protocols. `docs/directory.md` assigns the numbers.
+const LINK_CAPABILITY: u16 = 1;
+
+/// The default has no text, and the capabilities of this release.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RelayDetails {
+    /// Neither unique nor verified. Empty if the operator has set none.
+    pub nickname: Box<str>,
+    pub contact: Box<str>,
+    #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_CAPABILITIES>")]
+    pub capabilities: Vec<u16>,
+    pub(crate) unknown_fields: UnknownFields,
+}
+
+impl Default for RelayDetails {
+    fn default() -> Self {
+        Self::new("", "")
+    }
+}
+
+impl RelayDetails {
+    pub fn new(nickname: &str, contact: &str) -> Self {
+        Self {
+            nickname: nickname.trim().into(),
+            contact: contact.trim().into(),
+            capabilities: vec![LINK_CAPABILITY],
+            unknown_fields: UnknownFields::default(),
+        }
+    }
+
+    /// Returns whether this release can build circuits through the relay.
+    pub(crate) fn is_compatible(&self) -> bool {
+        self.capabilities.contains(&LINK_CAPABILITY)
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), DirectoryError> {
+        validate_text("nickname", &self.nickname, MAX_NICKNAME_LENGTH)?;
+        validate_text("contact", &self.contact, MAX_CONTACT_LENGTH)
+    }
+}
+
+/// Returns whether a terminal would interpret `character`, or reorder the text around it.
+pub fn is_control_character(character: char) -> bool {
+    character.is_control()
+        || matches!(character, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+fn validate_text(key: &'static str, text: &str, max_length: usize) -> Result<(), DirectoryError> {
+    let length = text.chars().count();
+    let cause = if length > max_length {
+        format!("has {length} characters, expected at most {max_length}")
+    } else if let Some(character) = text
+        .chars()
+        .find(|character| is_control_character(*character))
+    {
+        format!(
+            "contains the control character {}",
+            character.escape_default()
+        )
+    } else {
+        return Ok(());
+    };
+    Err(DirectoryError::InvalidSetting { key, cause })
+}
