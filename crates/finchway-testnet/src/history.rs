@@ -6,6 +6,7 @@
 
 mod disruption;
 mod exclusion;
+mod failover;
 mod integrity;
 mod paths;
 mod summary;
@@ -20,6 +21,7 @@ use serde::Serialize;
 
 use self::{
     disruption::Disruptions,
+    failover::FailoverReport,
     integrity::IntegrityReport,
     timing::{FaultTiming, LinkTiming},
     topology::Topology,
@@ -48,6 +50,7 @@ pub struct HistoryReport {
     pub integrity: IntegrityReport,
     #[serde(flatten)]
     pub faults: FaultTiming,
+    pub failover: FailoverReport,
     #[serde(flatten)]
     pub links: LinkTiming,
     /// For each workload that a fault hit, its records without the periods of disruption.
@@ -74,6 +77,7 @@ impl HistoryReport {
             disrupted_exchange_count: undisrupted_workloads.iter().map(count_excluded).sum(),
             integrity: IntegrityReport::new(&topology, records),
             faults: FaultTiming::new(&disruptions, &records.faults),
+            failover: FailoverReport::new(&disruptions, records),
             links: LinkTiming::new(&topology),
             undisrupted_workloads,
         })

@@ -41,11 +41,11 @@ pub struct Disruption<'a> {
     pub stream: &'a StreamRecord,
     /// No other path avoids the fault, because it is at the client or the far end.
     pub is_at_stream_end: bool,
-    /// Until this end left the circuit. `None` if the fault requires no teardown there.
+    /// Until the circuit was torn down at this end. `None` if the fault requires no teardown there.
     pub teardown_delay: Option<Duration>,
     /// At a client that left the circuit: when its application got data again, or the reset.
     pub recovery_time: Option<Duration>,
-    flow: Option<FlowName<'a>>,
+    pub flow: Option<FlowName<'a>>,
 }
 
 pub struct Disruptions<'a>(pub Vec<Disruption<'a>>);
@@ -59,6 +59,8 @@ struct Attachment<'a> {
     period: Range<Duration>,
     /// When the circuit gained its last hop.
     completion_time: Duration,
+    /// When the circuit was torn down at this end, which a move precedes.
+    teardown_time: Duration,
     /// The change that ended the stay, and all later ones.
     later_changes: &'a [Change],
     history_end_time: Duration,
@@ -148,6 +150,11 @@ impl Disruption<'_> {
             && (self.fault.kind != FaultKind::Pause || self.fault.machine_index.is_some())
     }
 
+    /// Returns the period from the fault to the recovery.
+    pub fn get_wait_period(&self) -> Range<Duration> {
+        self.fault.period.start..self.recovery_time.unwrap_or(get_effect_end(self.fault))
+    }
+
     fn get_period(&self) -> Range<Duration> {
         let end = if self.is_fatal() {
             NEVER
@@ -157,7 +164,7 @@ impl Disruption<'_> {
                 .unwrap_or_default()
                 .max(get_backoff_end(&self.fault.period))
         } else {
-            self.recovery_time.unwrap_or(get_effect_end(self.fault))
+            self.get_wait_period().end
         };
         self.fault.period.start..end + BACKLOG_TIME
     }
@@ -218,6 +225,9 @@ impl<'a> Attachment<'a> {
             path,
             period,
             completion_time: topology.find_completion_time(channel, stream.is_client)?,
+            teardown_time: topology
+                .get_teardown_time(channel, stream.is_client)
+                .unwrap_or(history_end_time),
             later_changes,
             history_end_time,
             faults,
@@ -298,7 +308,6 @@ impl<'a> Attachment<'a> {
             .collect()
     }
 
-    /// A later fault on the same circuit can swallow the teardown, so the delay counts from the last.
     fn measure_teardown(&self, fault: &FaultRecord, topology: &Topology) -> Option<Duration> {
         let breaks_circuit = match fault.kind {
             FaultKind::Terminate => false,
@@ -310,14 +319,19 @@ impl<'a> Attachment<'a> {
                 kind.ends_process() || fault.period.end >= fault.period.start + MAX_TEARDOWN_DELAY
             }
         };
-        let faults = self.faults.iter().map(|(_, fault)| fault);
-        let is_observer_stopped = faults.clone().any(|fault| {
-            fault.node == self.node && (fault.kind.ends_process() || fault.kind == FaultKind::Pause)
-        });
-        let start_times = faults
-            .map(|other| other.period.start)
-            .filter(|time| *time <= fault.period.start + MAX_TEARDOWN_DELAY);
-        let delay = self.period.end.saturating_sub(start_times.max()?);
+        let wait = fault.period.start
+            ..self
+                .teardown_time
+                .min(fault.period.start + MAX_TEARDOWN_DELAY);
+        let is_observer_stopped =
+            topology
+                .list_faults_on_path(&[self.node])
+                .iter()
+                .any(|(_, fault)| {
+                    fault.overlaps_period(&wait)
+                        && (fault.kind.ends_process() || fault.kind == FaultKind::Pause)
+                });
+        let delay = self.teardown_time.saturating_sub(fault.period.start);
         (breaks_circuit && !is_observer_stopped).then_some(delay)
     }
 

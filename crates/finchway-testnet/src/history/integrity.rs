@@ -18,6 +18,8 @@ pub struct IntegrityReport {
     pub verified_cell_count: u64,
     /// Resumes and moves at which the offsets of both ends were compared.
     pub verified_resume_count: u64,
+    /// Those of them that left a circuit before its teardown.
+    pub verified_move_count: u64,
     /// Violations of P1.
     #[serde(skip)]
     pub cell_violations: Vec<String>,
@@ -119,10 +121,7 @@ impl IntegrityReport {
     /// An attachment orders three changes: the client's request, the far end's attachment, and the
     /// client's receipt of the confirmation. A final change is not followed by any progress.
     fn compare_ends(&mut self, client: &[Change], far_end: &[Change]) -> Result<(), String> {
-        let get_epoch = |change: &Change| match change.kind {
-            StreamChange::Attached { epoch, .. } => Some(epoch),
-            _ => None,
-        };
+        check_epochs(client, far_end)?;
         for (index, request) in client.iter().enumerate() {
             let Some(epoch) = get_epoch(request) else {
                 continue;
@@ -140,6 +139,10 @@ impl IntegrityReport {
             {
                 check_causal_pair(attachment.offsets, confirmation.offsets)?;
                 self.verified_resume_count += u64::from(epoch > 0);
+                let is_move = client[..index]
+                    .last()
+                    .is_some_and(|change| change.kind != StreamChange::Detached);
+                self.verified_move_count += u64::from(is_move);
             }
         }
         for (own, peer) in [
@@ -158,6 +161,29 @@ impl IntegrityReport {
             }
         }
         Ok(())
+    }
+}
+
+fn get_epoch(change: &Change) -> Option<u32> {
+    match change.kind {
+        StreamChange::Attached { epoch, .. } => Some(epoch),
+        _ => None,
+    }
+}
+
+/// The far end may attach a stream only at rising epochs, and only the client assigns them.
+fn check_epochs(client: &[Change], far_end: &[Change]) -> Result<(), String> {
+    let epochs: Vec<_> = far_end.iter().filter_map(get_epoch).collect();
+    if !epochs.is_sorted_by(|earlier, later| earlier < later) {
+        return Err(format!("the far end attached it at the epochs {epochs:?}"));
+    }
+    // Only a final change shows that the client's records are complete.
+    let is_complete = client.last().is_some_and(Change::is_final);
+    match epochs.last() {
+        Some(&epoch) if is_complete && client.iter().filter_map(get_epoch).max() < Some(epoch) => {
+            Err(format!("the client did not assign epoch {epoch}"))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -12,7 +12,7 @@ use serde::Serialize;
 use super::{
     disruption::{Disruption, Disruptions, MAX_TEARDOWN_DELAY},
     summary::Answer,
-    topology::{ChannelEnd, Topology},
+    topology::{ChannelEnd, Topology, get_effect_end},
 };
 use crate::{
     fault::FaultRecord,
@@ -77,7 +77,11 @@ pub struct WorstCase {
 }
 
 impl WorstCase {
-    fn record_sample(&mut self, duration: Duration, describe_context: impl FnOnce() -> String) {
+    pub(super) fn record_sample(
+        &mut self,
+        duration: Duration,
+        describe_context: impl FnOnce() -> String,
+    ) {
         if to_milliseconds(duration) > self.max_ms {
             *self = Self {
                 max_ms: to_milliseconds(duration),
@@ -245,6 +249,17 @@ impl LinkTiming {
 /// A relay records a link's failure for both channels of a circuit. The neighbour on the intact
 /// link has received a teardown, which tells the two apart.
 fn is_false_teardown<'a>(topology: &Topology<'a>, end: ChannelEnd<'a>) -> bool {
+    if let Some(teardown) = end.record.teardown
+        && teardown.reason == TeardownReason::ProbeTimeout
+    {
+        // Two pauses in a row can hold one probe back for longer than either.
+        let path = topology.trace_path(end.record.name, end.record.is_outbound);
+        let mut faults = topology.list_faults_on_path(&path);
+        faults.retain(|(_, fault)| {
+            (fault.period.start..get_effect_end(fault) + TOLERATED_PAUSE).contains(&teardown.time)
+        });
+        return faults.len() <= 1 && faults.iter().all(|(_, fault)| is_tolerated_pause(fault));
+    }
     let is_link_failure = |reason| {
         matches!(
             reason,
@@ -277,8 +292,9 @@ fn is_false_teardown<'a>(topology: &Topology<'a>, end: ChannelEnd<'a>) -> bool {
             )
         });
     opposite_teardown.is_none_or(|opposite| is_link_failure(opposite.reason))
-        && faults.all(|fault| {
-            fault.kind == FaultKind::Pause
-                && fault.period.end - fault.period.start <= TOLERATED_PAUSE
-        })
+        && faults.all(is_tolerated_pause)
+}
+
+fn is_tolerated_pause(fault: &FaultRecord) -> bool {
+    fault.kind == FaultKind::Pause && fault.period.end - fault.period.start <= TOLERATED_PAUSE
 }

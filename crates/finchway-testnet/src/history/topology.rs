@@ -132,6 +132,16 @@ impl<'a> Topology<'a> {
         )
     }
 
+    pub fn get_teardown_time(&self, channel: ChannelName, is_outbound: bool) -> Option<Duration> {
+        Some(
+            self.channels
+                .get(&(channel, is_outbound))?
+                .record
+                .teardown?
+                .time,
+        )
+    }
+
     /// Returns the faults, at any time, of the nodes of `path` and of the links between them.
     pub fn list_faults_on_path(&self, path: &[&str]) -> Vec<(usize, &'a FaultRecord)> {
         let mut faults = Vec::new();
