@@ -248,8 +248,8 @@ impl LinkState {
         Ok(())
     }
 
-    pub fn record_heartbeat(&mut self, elapsed_ms: u32, now: Instant) {
-        self.peer.record_heartbeat(elapsed_ms, now);
+    pub fn record_heartbeat(&mut self, elapsed_micros: u32, now: Instant) {
+        self.peer.record_heartbeat(elapsed_micros, now);
     }
 
     pub fn send_pending_ack(&self) {

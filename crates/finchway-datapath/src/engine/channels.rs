@@ -57,7 +57,10 @@ impl Engine {
                 self.request_teardown((key, TeardownReason::Neighbor, Origin::Neighbor(report)));
             }
             Frame::Draining { report, .. } => self.handle_draining(key, report)?,
-            Frame::Heartbeat { .. } | Frame::AckRequest | Frame::Create { .. } => {
+            Frame::Heartbeat { .. }
+            | Frame::AckRequest
+            | Frame::Rate { .. }
+            | Frame::Create { .. } => {
                 unreachable!("the link handles these frames")
             }
         }

@@ -200,15 +200,16 @@ impl Engine {
         Ok(())
     }
 
-    fn handle_heartbeat(&mut self, key: LinkKey, elapsed_ms: u32) {
-        self.links[key].record_heartbeat(elapsed_ms, self.now);
-        self.measure_downlink_delay(key, Duration::from_millis(elapsed_ms.into()));
+    fn handle_heartbeat(&mut self, key: LinkKey, elapsed_micros: u32) {
+        self.links[key].record_heartbeat(elapsed_micros, self.now);
+        self.measure_downlink_delay(key, Duration::from_micros(elapsed_micros.into()));
     }
 
     fn handle_frames(&mut self, key: LinkKey, mut input: &[u8]) -> Result<(), ProtocolError> {
         while let Some(frame) = Frame::decode(&mut input)? {
             match frame {
-                Frame::Heartbeat { elapsed_ms } => self.handle_heartbeat(key, elapsed_ms),
+                Frame::Heartbeat { elapsed_micros } => self.handle_heartbeat(key, elapsed_micros),
+                Frame::Rate { .. } => {}
                 Frame::AckRequest => self.links[key].send_pending_ack(),
                 Frame::Create {
                     circuit_id,

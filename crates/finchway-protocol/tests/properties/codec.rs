@@ -38,7 +38,7 @@ fn generate_frame() -> impl Strategy<Value = Frame<'static>> {
         .prop_flat_map(|circuit_id| {
             let generate_report = || vec(any::<u8>(), 0..66).prop_map(SealedReport);
             prop_oneof![
-                any::<u32>().prop_map(|elapsed_ms| Frame::Heartbeat { elapsed_ms }),
+                any::<u32>().prop_map(|elapsed_micros| Frame::Heartbeat { elapsed_micros }),
                 (
                     select(Demand::VARIANTS),
                     generate_slice(select(&[512, 2048][..]))
@@ -233,7 +233,7 @@ fn only_a_complete_cell_with_the_same_header_is_similar() {
         (create_cell(3, Demand::Backlogged, &[2; 512]), 0, None),
         (create_cell(1, Demand::Low, &[2; 512]), 0, None),
         (create_cell(1, Demand::Backlogged, &[2; 2048]), 0, None),
-        (Frame::Heartbeat { elapsed_ms: 1 }, 0, None),
+        (Frame::Heartbeat { elapsed_micros: 1 }, 0, None),
     ] {
         let mut buffer = [0; MAX_FRAME_SIZE];
         let length = next_frame.encode(&mut buffer) - missing_bytes;

@@ -50,8 +50,20 @@ fn frames_match_their_vectors() {
         handshake: [0xab; _],
     };
     for (frame, vector) in [
-        (Frame::Heartbeat { elapsed_ms: 1250 }, "00e209"),
+        (
+            Frame::Heartbeat {
+                elapsed_micros: 1250,
+            },
+            "00e209",
+        ),
         (Frame::AckRequest, "09"),
+        (
+            Frame::Rate {
+                bytes_per_second: 1_250_000,
+                burst_bytes: 2048,
+            },
+            "0ad0a54c8010",
+        ),
         (
             Frame::Cell {
                 circuit_id,
