@@ -20,6 +20,8 @@ mod commands;
 mod downlink;
 mod far_streams;
 mod grants;
+#[cfg(any(test, feature = "testing"))]
+mod invariants;
 mod links;
 mod maintenance;
 mod multiplexing;

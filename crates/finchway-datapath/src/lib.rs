@@ -30,6 +30,7 @@ mod table;
 #[cfg(any(test, feature = "testing"))]
 pub mod testing;
 mod timer;
+pub mod tls_config;
 
 pub use circuit::multiplexer::MAX_STREAMS_PER_CIRCUIT;
 pub use command::{CircuitCommand, Command, CommandBatch, LinkCommand, NewStream, StreamCommand};

@@ -95,6 +95,11 @@ impl MemoryAccount {
         *charge = new_charge;
     }
 
+    #[cfg(any(test, feature = "testing"))]
+    pub fn get_own_charge(&self) -> Charge {
+        self.own
+    }
+
     /// `state_bytes` covers this worker's circuits, links and streams.
     pub fn synchronize_with(&mut self, budget: &MemoryBudget, state_bytes: usize) {
         let publish = |total: &AtomicUsize, own: usize, published: usize| {

@@ -1,6 +1,19 @@
-//! Support for tests and fuzz targets.
+//! Runs the engines of a small network against each other, in memory and in virtual time.
+//!
+//! A case is a sequence of bytes, which selects traffic, partial reads and writes, faults and a
+//! misbehaving peer's frames. Invariants are asserted after every event. At the end all faults stop,
+//! every stream must finish, and every table must become empty. See `journal/engine-simulation.md`.
 
-#[cfg(test)]
+mod application;
+mod case;
+mod choices;
+mod client;
 pub(crate) mod memory_socket;
+mod network;
+mod node;
+mod peer;
+#[cfg(test)]
+mod tests;
 
+pub use self::case::{run_case, run_seeded_case};
 pub use crate::{egress::WriteGate, ingress::receive_buffer::ReceiveBuffer};

@@ -2,7 +2,6 @@
 //!
 //! Bytes move only when a test calls [`Wire::deliver_bytes`]. Events are edge-triggered, so an
 //! engine that leaves bytes unread, or forgets a blocked write, stalls as it would on epoll.
-#![allow(dead_code)]
 
 use std::{
     collections::VecDeque,

@@ -1,0 +1,101 @@
+//! What must hold between any two events of an engine.
+
+use finchway_scheduler::priority::Backlog;
+
+use super::Engine;
+use crate::{
+    circuit::channel::{Channel, Role},
+    history::ChannelName,
+    memory::{Charge, MemoryAccount},
+    stream::registry::Location,
+    table::ChannelKey,
+};
+
+impl Engine {
+    pub(crate) fn check_invariants(&self) {
+        assert!(
+            self.outboxes[self.index].is_empty(),
+            "an event left commands for its own worker"
+        );
+        let mut total = MemoryAccount::default();
+        let mut channel_count = 0;
+        for (_, link) in self.links.iter() {
+            channel_count += link.collect_channels().len();
+        }
+        assert_eq!(
+            channel_count,
+            self.channels.len(),
+            "a link has a dangling channel key"
+        );
+        for (key, channel) in self.channels.iter() {
+            total.replace_charge(&mut Charge::default(), channel.charge);
+            self.check_channel(key, channel);
+        }
+        for (key, stream) in self.streams.iter() {
+            total.replace_charge(&mut Charge::default(), stream.charge);
+            let location = self.shared.streams.lock().locate_stream(stream.locator);
+            assert_eq!(
+                location,
+                Ok(Location {
+                    worker: self.index,
+                    key: Some(key)
+                })
+            );
+            if let Some(attachment) = &stream.attachment {
+                let Role::End(multiplexer) = &self.channels[attachment.channel].role else {
+                    panic!("a stream's circuit does not end here")
+                };
+                assert_eq!(multiplexer.streams.get(&attachment.id), Some(&key));
+                assert!(
+                    !stream.has_messages() || multiplexer.has_messages(),
+                    "a stream's messages are not scheduled"
+                );
+            }
+        }
+        assert_eq!(total.get_own_charge(), self.memory.get_own_charge());
+    }
+
+    /// Returns each channel's name, the bytes that it may send, and those that it has granted.
+    pub(crate) fn list_credit(&self) -> impl Iterator<Item = (ChannelName, usize, usize)> {
+        self.channels.iter().map(|(_, channel)| {
+            (
+                channel.name,
+                channel.credit.get_available(),
+                channel.window.get_outstanding_credit() as usize,
+            )
+        })
+    }
+
+    /// Returns the numbers of channels, streams and streams with waiting actions.
+    pub(crate) fn count_entries(&self) -> [usize; 3] {
+        [
+            self.channels.len(),
+            self.streams.len(),
+            self.waiting_actions.len(),
+        ]
+    }
+
+    fn check_channel(&self, key: ChannelKey, channel: &Channel) {
+        assert_eq!(
+            self.links[channel.link].find_channel(channel.get_circuit_id()),
+            Some(key)
+        );
+        assert_eq!(channel.charge.used, channel.queue.get_allocated_bytes());
+        assert!(
+            channel.get_backlog() != Backlog::Ready || self.scheduler.get_ready_flow_count() > 0,
+            "a channel's cells are not scheduled"
+        );
+        match &channel.role {
+            Role::End(multiplexer) => {
+                for &stream in multiplexer.streams.values() {
+                    assert!(
+                        self.streams.get(stream).is_some(),
+                        "a circuit has a dangling stream key"
+                    );
+                }
+            }
+            Role::Closed => panic!("a closed channel remains"),
+            Role::Requested | Role::Forwarding(_) => {}
+        }
+    }
+}
