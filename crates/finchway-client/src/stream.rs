@@ -71,6 +71,7 @@ impl StreamDriver {
                     StreamEvent::OpenFailed(reason) => self.handle_open_failure(reason)?,
                     StreamEvent::Detached { is_pinned, is_idle } => self.handle_detachment(is_pinned, is_idle),
                     StreamEvent::SustainedBulk => self.handle_sustained_bulk(),
+                    StreamEvent::LowRate => {}
                     StreamEvent::Closed(result) => return result.map_err(convert_reset_reason),
                 },
                 Some(result) = OptionFuture::from(self.next_lease.as_mut()) => match result {

@@ -4,3 +4,4 @@
 pub(crate) mod cell_queue;
 pub(crate) mod channel;
 pub(crate) mod multiplexer;
+pub(crate) mod send_queue;

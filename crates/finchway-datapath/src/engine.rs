@@ -13,6 +13,7 @@
 //! | `writes`, `padding` | What is written next |
 //! | `maintenance` | The timer and the memory limit |
 
+mod cell_packing;
 mod channels;
 mod circuit_setup;
 mod client_streams;

@@ -5,3 +5,4 @@ pub(crate) mod connection;
 pub(crate) mod far_end;
 pub(crate) mod registry;
 pub(crate) mod state;
+pub(crate) mod traffic;

@@ -17,7 +17,7 @@ use crate::{
     history::StreamChange,
     socket::Pacing,
     stream::{
-        client_end::{BulkDetector, ClientEnd, StreamEvent},
+        client_end::{ClientEnd, StreamEvent},
         connection::Connection,
         state::{Side, StreamState},
     },
@@ -124,7 +124,6 @@ impl Engine {
             rewound.expect("nothing is acknowledged before the stream opens");
         }
         client.is_awaiting_confirmation = true;
-        client.bulk = BulkDetector::default();
         let data_age = client
             .first_sent_at
             .map_or(Duration::ZERO, |sent_at| multiplexer.handshake_at - sent_at);

@@ -9,7 +9,7 @@ use finchway_scheduler::{DownlinkBudget, Invitation, priority::Source};
 
 use super::{Engine, IO_BUFFER_SIZE};
 use crate::{
-    socket::Pacing,
+    socket::{Pacing, SocketOption},
     stream::{
         connection::{Connection, ReadTotals},
         state::StreamState,
@@ -80,6 +80,10 @@ impl Engine {
                 Ok(growth) => totals.has_freed_space |= growth > 0,
                 Err(error) => connection.record_error(&error, now),
             }
+        }
+        // A peer without `TCP_NODELAY` holds its next small write until this data is acknowledged.
+        if !connection.is_readable && totals.has_freed_space {
+            let _ = connection.socket.set_option(SocketOption::QuickAck);
         }
         self.record_stream_arrival(key, totals.new_bytes);
         if totals.has_freed_space {

@@ -5,7 +5,7 @@ use std::{mem, sync::Arc};
 use finchway_protocol::{
     ProtocolError,
     frame::Demand,
-    message::{PayloadWriter, StreamId, StreamMessage},
+    message::{StreamId, StreamMessage},
     reason::ResetReason,
     stream::{ACKNOWLEDGEMENT_DELAY, ACKNOWLEDGEMENT_THRESHOLD, RESUME_WINDOW},
 };
@@ -148,6 +148,7 @@ impl Engine {
         multiplexer.streams.insert(id, key);
         let stream = &mut self.streams[key];
         let is_awaiting_resume_point = matches!(stream.side, Side::Client(_)) && stream.epoch > 0;
+        stream.traffic.record_attachment();
         stream.attachment = Some(Attachment {
             channel,
             id,
@@ -168,26 +169,13 @@ impl Engine {
         self.update_stream(key);
     }
 
-    /// Reports the data that the stream brings to `channel`. A long transfer stays one, so that it
-    /// does not compete with the backlog of the interactive streams that resume with it.
-    pub(super) fn record_initial_backlog(&mut self, key: StreamKey, channel: ChannelKey) {
-        let stream = &self.streams[key];
-        let byte_count = stream.sender.get_unsent_bytes();
-        let source = match stream.sent_demand {
-            Demand::Sustained if byte_count > 0 => Source::Declared(Demand::Sustained),
-            _ => Source::Local,
-        };
-        self.scheduler
-            .record_arrival(self.channels[channel].flow, byte_count, source, self.now);
-    }
-
     pub(super) fn detach_stream(&mut self, key: StreamKey) -> Option<Attachment> {
         let stream = &mut self.streams[key];
         let attachment = stream.attachment.take()?;
         stream.detached_since.get_or_insert(self.now);
         if let Some(multiplexer) = self.get_multiplexer(attachment.channel) {
             multiplexer.streams.remove(&attachment.id);
-            multiplexer.ready_streams.retain(|&ready| ready != key);
+            multiplexer.send_queue.remove_stream(key);
         }
         Some(attachment)
     }
@@ -219,12 +207,13 @@ impl Engine {
     ) -> Result<(), ProtocolError> {
         let stream = &mut *self.streams[key];
         match &mut stream.side {
-            Side::Client(client) => client.check_message(&message, demand, self.now)?,
+            Side::Client(client) => client.check_message(&message, self.now)?,
             Side::Far(far_end) => far_end.record_message(&message),
         }
         match message {
             StreamMessage::Data(data) => {
                 stream.receiver.handle_data(data)?;
+                stream.traffic.record_data(data.len(), demand, self.now);
                 if let Some(flow) = stream.connection.as_ref().and_then(Connection::get_flow) {
                     self.scheduler.record_arrival(
                         flow,
@@ -270,27 +259,6 @@ impl Engine {
         Ok(())
     }
 
-    pub(super) fn write_stream_messages(
-        &mut self,
-        key: StreamKey,
-        writer: &mut PayloadWriter<'_>,
-        demand: Demand,
-    ) {
-        let stream = &mut *self.streams[key];
-        let unsent_bytes = stream.sender.get_unsent_bytes();
-        stream.write_messages(writer, self.now);
-        let byte_count = unsent_bytes - stream.sender.get_unsent_bytes();
-        if byte_count > 0 {
-            stream.sent_demand = demand;
-        }
-        if let Side::Client(client) = &mut stream.side
-            && stream.sender.get_sent_offset() > 0
-        {
-            client.record_sent(byte_count, demand != Demand::Low, self.now);
-        }
-        self.update_stream(key);
-    }
-
     /// Acts on any change: reads the socket, then closes the stream or schedules its messages.
     pub(super) fn update_stream(&mut self, key: StreamKey) {
         if self.streams.get(key).is_none() {
@@ -325,8 +293,8 @@ impl Engine {
                 attachment.channel,
                 mem::replace(&mut attachment.is_ready, true),
             );
-            if !was_ready && let Some(multiplexer) = self.get_multiplexer(channel) {
-                multiplexer.ready_streams.push_back(key);
+            if !was_ready {
+                self.enqueue_stream(key, channel);
             }
             self.schedule_channel(channel);
         }
@@ -361,18 +329,10 @@ impl Engine {
         }
         stream.sender.release_idle_resources(now);
         stream.receiver.release_idle_resources();
-        match &mut stream.side {
-            Side::Client(client) => {
-                let multiplexer = stream
-                    .attachment
-                    .as_ref()
-                    .and_then(|attachment| self.channels[attachment.channel].get_multiplexer());
-                let update = client
-                    .detect_sustained_bulk(multiplexer.and_then(|end| end.last_sustained_at), now);
-                self.effects.extend(update.map(Effect::Stream));
-            }
-            Side::Far(far_end) => far_end.expire_reservation(stream.detached_since, now),
+        if let Side::Far(far_end) = &mut stream.side {
+            far_end.expire_reservation(stream.detached_since, now);
         }
+        self.report_stream_class(key);
         self.update_stream(key);
     }
 

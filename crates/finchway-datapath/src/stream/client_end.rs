@@ -1,26 +1,15 @@
 //! What only the client's end of a stream knows.
 
-use std::{
-    mem,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use finchway_protocol::{
     ProtocolError,
-    frame::Demand,
     identity::Identity,
     message::{StreamMessage, StreamToken, Target},
     reason::ResetReason,
 };
 
 use crate::stream::connection::Connection;
-
-/// A stream is sustained bulk once it has moved this much, for this long, in bulk cells.
-const SUSTAINED_BULK_BYTES: usize = 48 * 1024;
-const SUSTAINED_BULK_DURATION: Duration = Duration::from_millis(350);
-
-/// A gap of this length between bulk cells starts the count again.
-const BULK_GAP: Duration = Duration::from_millis(500);
 
 /// Well above the time in which a failed circuit carries nothing before its teardown.
 const IDLE_DURATION: Duration = Duration::from_secs(10);
@@ -36,9 +25,10 @@ pub enum StreamEvent {
     /// resume window. If `is_pinned`, it has opened or sent data, and only a circuit to the same
     /// far end will do. If `is_idle`, it has carried no data for a while.
     Detached { is_pinned: bool, is_idle: bool },
-    /// The stream has kept its circuit in the bulk class for half a second, or is active on a
-    /// circuit that carries a long transfer. Sent at most once per attachment.
+    /// The stream has carried more than a short transfer, and should not share its circuit.
     SustainedBulk,
+    /// The stream is active and low-rate, and other streams keep its circuit backlogged.
+    LowRate,
     /// The last event. After an error, dropping the handle resets the application's connection.
     Closed(Result<(), ResetReason>),
 }
@@ -64,34 +54,6 @@ pub(crate) struct ClientEnd {
     pub is_awaiting_confirmation: bool,
 
     pub attach_count: u32,
-    pub bulk: BulkDetector,
-}
-
-#[derive(Default)]
-pub(crate) struct BulkDetector {
-    new_bytes: usize,
-    total_bytes: usize,
-    /// When the current run of bulk cells was first and last observed.
-    run: Option<(Instant, Instant)>,
-    is_reported: bool,
-}
-
-impl BulkDetector {
-    /// Adds the new bytes to the current run, and returns whether they make it sustained bulk.
-    fn update_run(&mut self, now: Instant) -> bool {
-        let new_bytes = mem::take(&mut self.new_bytes);
-        if new_bytes == 0 {
-            return false;
-        }
-        let (started_at, earlier_bytes) = match self.run {
-            Some((started_at, seen_at)) if now - seen_at <= BULK_GAP => {
-                (started_at, self.total_bytes)
-            }
-            _ => (now, 0),
-        };
-        (self.run, self.total_bytes) = (Some((started_at, now)), earlier_bytes + new_bytes);
-        self.total_bytes >= SUSTAINED_BULK_BYTES && now - started_at >= SUSTAINED_BULK_DURATION
-    }
 }
 
 impl ClientEnd {
@@ -111,7 +73,6 @@ impl ClientEnd {
             last_data_at: now,
             is_awaiting_confirmation: false,
             attach_count: 0,
-            bulk: BulkDetector::default(),
         }
     }
 
@@ -156,7 +117,6 @@ impl ClientEnd {
     pub fn check_message(
         &mut self,
         message: &StreamMessage<'_>,
-        demand: Demand,
         now: Instant,
     ) -> Result<(), ProtocolError> {
         match (message, self.is_awaiting_confirmation) {
@@ -165,61 +125,18 @@ impl ClientEnd {
             (StreamMessage::Opened(_), false) | (_, true) => {
                 return Err(ProtocolError::Unexpected("this stream message"));
             }
-            (StreamMessage::Data(data), _) => {
-                self.last_data_at = now;
-                self.bulk.new_bytes += usize::from(demand != Demand::Low) * data.len();
-            }
+            (StreamMessage::Data(_), _) => self.last_data_at = now,
             _ => {}
         }
         Ok(())
     }
 
-    pub fn record_sent(&mut self, byte_count: usize, is_bulk: bool, now: Instant) {
+    pub fn record_sent(&mut self, now: Instant) {
         self.first_sent_at.get_or_insert(now);
-        if byte_count > 0 {
-            self.last_data_at = now;
-        }
-        self.bulk.new_bytes += usize::from(is_bulk) * byte_count;
-    }
-
-    /// Streams that share a slow circuit move too few bytes to stand out. So once a circuit carries a
-    /// long transfer, as it did at `circuit_sustained_at`, all its active streams are reported.
-    pub fn detect_sustained_bulk(
-        &mut self,
-        circuit_sustained_at: Option<Instant>,
-        now: Instant,
-    ) -> Option<StreamUpdate> {
-        let bulk = &mut self.bulk;
-        let shares_long_transfer = circuit_sustained_at.is_some_and(|time| now - time <= BULK_GAP)
-            && bulk
-                .run
-                .is_some_and(|(_, seen_at)| now - seen_at < IDLE_DURATION);
-        let is_bulk = bulk.update_run(now) || shares_long_transfer;
-        (is_bulk && !mem::replace(&mut bulk.is_reported, true))
-            .then(|| self.create_update(StreamEvent::SustainedBulk))
+        self.last_data_at = now;
     }
 
     pub fn is_pinned(&self) -> bool {
         self.has_opened() || self.first_sent_at.is_some()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_slow_stream_is_bulk_once_its_circuit_is_sustained_and_an_idle_one_is_not() {
-        for (byte_count, expected_event_count) in [(2000, 1), (0, 0)] {
-            let target = Target::new("example.org", 80);
-            let (token, now) = (StreamToken([0; 16]), Instant::now());
-            let mut client = ClientEnd::new(token, token, target, Vec::new(), now);
-            client.record_sent(byte_count, true, now);
-            assert!(client.detect_sustained_bulk(None, now).is_none());
-            let updates = [3, 4]
-                .map(|seconds| now + Duration::from_secs(seconds))
-                .map(|now| client.detect_sustained_bulk(Some(now), now));
-            assert_eq!(updates.iter().flatten().count(), expected_event_count);
-        }
     }
 }

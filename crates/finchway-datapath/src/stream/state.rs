@@ -6,7 +6,6 @@ use std::{
 };
 
 use finchway_protocol::{
-    frame::Demand,
     message::{Message, PayloadWriter, StreamId, StreamMessage, StreamToken},
     reason::ResetReason,
     stream::{DOWNLOAD_WINDOW, StreamReceiver, StreamSender, UPLOAD_WINDOW},
@@ -19,6 +18,7 @@ use crate::{
         client_end::ClientEnd,
         connection::{Connection, Failure, Request},
         far_end::FarEnd,
+        traffic::StreamTraffic,
     },
     table::ChannelKey,
 };
@@ -36,8 +36,7 @@ pub(crate) struct StreamState {
     pub side: Side,
     pub sender: StreamSender,
     pub receiver: StreamReceiver,
-    /// The demand of the cell that carried the stream's latest data.
-    pub sent_demand: Demand,
+    pub traffic: StreamTraffic,
     /// `None` while the far end is connecting.
     pub connection: Option<Connection>,
     pub attachment: Option<Attachment>,
@@ -93,7 +92,7 @@ impl StreamState {
             side,
             sender: StreamSender::new(send_window, now),
             receiver,
-            sent_demand: Demand::Low,
+            traffic: StreamTraffic::new(now),
             connection: None,
             attachment: None,
             detached_since: Some(now),

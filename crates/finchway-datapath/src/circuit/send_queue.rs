@@ -1,0 +1,72 @@
+//! The order in which the streams of one circuit fill its cells.
+
+use std::{collections::VecDeque, time::Instant};
+
+use finchway_protocol::{cell::CellSize, frame::Demand};
+
+use crate::table::StreamKey;
+
+/// On a fast circuit a stream's turn lasts several cells, about a millisecond, so that the other end
+/// needs one socket write for them.
+const MAX_TURN_BYTES: usize = 16 * 1024;
+const TURNS_PER_QUANTUM: usize = 200;
+
+/// Streams with something to send: least recent traffic first, and round robin among equals.
+#[derive(Default)]
+pub(crate) struct SendQueue {
+    /// Each stream after its recently sent bytes.
+    streams: VecDeque<(usize, StreamKey)>,
+    /// Cell bytes that the first stream has filled in its current turn.
+    turn_bytes: usize,
+    /// When a cell in either direction was last marked as backlogged.
+    backlogged_at: Option<Instant>,
+}
+
+impl SendQueue {
+    pub fn insert_stream(&mut self, key: StreamKey, recent_bytes: usize) {
+        let index = self
+            .streams
+            .partition_point(|&(other_bytes, _)| other_bytes <= recent_bytes);
+        self.streams.insert(index, (recent_bytes, key));
+    }
+
+    pub fn remove_stream(&mut self, key: StreamKey) {
+        self.streams.retain(|&(_, other_key)| other_key != key);
+    }
+
+    pub fn pop_stream(&mut self) -> Option<StreamKey> {
+        self.streams.pop_front().map(|(_, key)| key)
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = StreamKey> {
+        self.streams.iter().map(|&(_, key)| key)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.streams.is_empty()
+    }
+
+    /// Moves `stream` back to the front if it filled the last cell alone, its turn is not over, and
+    /// no stream has less recent traffic.
+    pub fn extend_turn(&mut self, stream: Option<StreamKey>, size: CellSize, quantum: usize) {
+        self.turn_bytes += size.to_bytes();
+        if let (Some(key), Some(&(least_bytes, _))) = (stream, self.streams.front())
+            && self.streams.back() == Some(&(least_bytes, key))
+            && self.turn_bytes < MAX_TURN_BYTES.min(quantum / TURNS_PER_QUANTUM)
+        {
+            self.streams.rotate_right(1);
+        } else {
+            self.turn_bytes = 0;
+        }
+    }
+
+    pub fn record_demand(&mut self, demand: Demand, now: Instant) {
+        if demand != Demand::Low {
+            self.backlogged_at = Some(now);
+        }
+    }
+
+    pub fn get_backlogged_time(&self) -> Option<Instant> {
+        self.backlogged_at
+    }
+}

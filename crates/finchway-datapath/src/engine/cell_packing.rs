@@ -1,0 +1,150 @@
+//! Packs the messages of a circuit's streams into cells, and reports the streams that should move.
+
+use std::time::Duration;
+
+use finchway_protocol::{
+    cell::CellSize,
+    frame::Demand,
+    message::{Message, PayloadWriter, StreamMessage},
+};
+use finchway_scheduler::priority::Source;
+
+use super::Engine;
+use crate::{
+    circuit::channel::{Channel, Role},
+    effect::Effect,
+    stream::state::Side,
+    table::{ChannelKey, StreamKey},
+};
+
+/// With a smaller quantum, or a longer wait for credit, a circuit would send fewer than about
+/// five large cells a second. It sends small ones, so that it still moves several times a second.
+const MIN_LARGE_CELL_QUANTUM: usize = CellSize::Large.to_bytes();
+const MAX_LARGE_CELL_CREDIT_WAIT: Duration = Duration::from_millis(1200);
+
+const SMALL_CELLS_PER_LARGE_CELL: usize = CellSize::Large.to_bytes() / CellSize::Small.to_bytes();
+
+impl Engine {
+    /// Adds a stream that has become ready to the send queue of `channel`.
+    pub(super) fn enqueue_stream(&mut self, key: StreamKey, channel: ChannelKey) {
+        let recent_bytes = self.streams[key].traffic.compute_recent_bytes(self.now);
+        if let Some(multiplexer) = self.get_multiplexer(channel) {
+            multiplexer.send_queue.insert_stream(key, recent_bytes);
+        }
+    }
+
+    /// Reports the data that the stream brings to `channel`. A long transfer stays one, so that it
+    /// does not compete with the backlog of the interactive streams that resume with it.
+    pub(super) fn record_initial_backlog(&mut self, key: StreamKey, channel: ChannelKey) {
+        let stream = &self.streams[key];
+        let source = match stream.traffic.get_demand() {
+            Demand::Low => Source::Local,
+            demand => Source::Declared(demand),
+        };
+        let (flow, byte_count) = (
+            self.channels[channel].flow,
+            stream.sender.get_unsent_bytes(),
+        );
+        self.scheduler
+            .record_arrival(flow, byte_count, source, self.now);
+    }
+
+    /// Tells the client if one of its streams would be better off on another circuit.
+    pub(super) fn report_stream_class(&mut self, key: StreamKey) {
+        let stream = &mut *self.streams[key];
+        if let (Side::Client(client), Some(attachment)) = (&stream.side, &stream.attachment)
+            && let Some(multiplexer) = self.channels[attachment.channel].get_multiplexer()
+            && let backlogged_at = multiplexer.send_queue.get_backlogged_time()
+            && let Some(event) = stream.traffic.poll_event(backlogged_at, self.now)
+        {
+            self.effects
+                .push_back(Effect::Stream(client.create_update(event)));
+        }
+    }
+
+    /// Fills the zeroed `cell` of `size` from the circuit's streams. Returns `None` if they had
+    /// nothing to send.
+    pub(super) fn fill_stream_cell(
+        &mut self,
+        key: ChannelKey,
+        cell: &mut [u8],
+        size: CellSize,
+        quantum: usize,
+    ) -> Option<()> {
+        let channel = &mut self.channels[key];
+        let mut writer = PayloadWriter::new(&mut cell[..channel.onion.get_payload_size(size)]);
+        let demand = self.scheduler.get_demand(channel.flow, self.now);
+        let multiplexer = channel.get_multiplexer()?;
+        multiplexer.last_used_at = self.now;
+        multiplexer.send_queue.record_demand(demand, self.now);
+        while let Some(&(id, reason)) = multiplexer.resets.front()
+            && writer.append_message(&Message::Stream(id, StreamMessage::Reset(reason)))
+        {
+            multiplexer.resets.pop_front();
+        }
+        let first_stream = multiplexer.send_queue.iter().next();
+        let stream_count = multiplexer.send_queue.iter().len();
+        for _ in 0..stream_count {
+            if writer.is_full() {
+                break;
+            }
+            if let Some(stream) = self
+                .get_multiplexer(key)
+                .and_then(|end| end.send_queue.pop_stream())
+            {
+                self.write_stream_messages(stream, &mut writer, demand);
+            }
+        }
+        self.get_multiplexer(key)?
+            .send_queue
+            .extend_turn(first_stream, size, quantum);
+        (writer.get_length() > 0).then_some(())
+    }
+
+    /// A large cell is chosen only if the same data would take as many bytes in small ones.
+    pub(super) fn select_cell_size(&self, channel: &Channel, quantum: usize) -> CellSize {
+        let Role::End(multiplexer) = &channel.role else {
+            return CellSize::Small;
+        };
+        let next_streams = multiplexer
+            .send_queue
+            .iter()
+            .take(SMALL_CELLS_PER_LARGE_CELL);
+        let sendable_bytes: usize = next_streams
+            .map(|key| self.streams[key].get_sendable_bytes())
+            .sum();
+        let small_payload_size = channel.onion.get_payload_size(CellSize::Small);
+        let is_large = sendable_bytes > (SMALL_CELLS_PER_LARGE_CELL - 1) * small_payload_size
+            && quantum >= MIN_LARGE_CELL_QUANTUM
+            && multiplexer.last_credit_wait <= MAX_LARGE_CELL_CREDIT_WAIT;
+        if is_large {
+            CellSize::Large
+        } else {
+            CellSize::Small
+        }
+    }
+
+    fn write_stream_messages(
+        &mut self,
+        key: StreamKey,
+        writer: &mut PayloadWriter<'_>,
+        demand: Demand,
+    ) {
+        let stream = &mut *self.streams[key];
+        let previous_unsent_bytes = stream.sender.get_unsent_bytes();
+        let previous_offset = stream.sender.get_sent_offset();
+        stream.write_messages(writer, self.now);
+        let unsent_bytes = stream.sender.get_unsent_bytes();
+        if let byte_count @ 1.. = previous_unsent_bytes - unsent_bytes {
+            stream
+                .traffic
+                .record_sent(byte_count, unsent_bytes, demand, self.now);
+        }
+        if let Side::Client(client) = &mut stream.side
+            && stream.sender.get_sent_offset() > previous_offset
+        {
+            client.record_sent(self.now);
+        }
+        self.update_stream(key);
+    }
+}

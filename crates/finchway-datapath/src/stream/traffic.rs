@@ -1,0 +1,215 @@
+//! A stream's recent traffic, which orders it within its circuit and decides whether it should move.
+
+use std::time::{Duration, Instant};
+
+use finchway_protocol::frame::Demand;
+use finchway_scheduler::priority::LOW_RATE_BYTES_PER_SECOND;
+
+use super::client_end::StreamEvent;
+
+/// The largest burst of a low-rate stream.
+const BURST_BYTES: usize = 16 * 1024;
+
+/// A run of this size and duration is sustained bulk. Most objects of a page finish earlier.
+const SUSTAINED_BYTES: usize = 3 * BURST_BYTES;
+const SUSTAINED_DURATION: Duration = Duration::from_millis(350);
+
+/// A longer gap between cells of a backlogged circuit ends a run.
+const MAX_RUN_GAP: Duration = Duration::from_millis(500);
+
+/// A stream is low-rate once its data spans this time without a run of over [`BURST_BYTES`].
+const MIN_LOW_RATE_DURATION: Duration = Duration::from_secs(2);
+
+/// A stream without data for this long is not worth a move.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) struct StreamTraffic {
+    /// Sent bytes, up to [`BURST_BYTES`]. They decrease at the low rate while nothing is unsent.
+    recent_bytes: usize,
+    /// When the latest send left nothing unsent, if it did.
+    drained_at: Option<Instant>,
+    /// What the stream declares on its next circuit, so that a move gains it no weight.
+    demand: Demand,
+    run: Option<Run>,
+    low_rate_since: Option<Instant>,
+    last_data_at: Instant,
+    last_event: Option<StreamEvent>,
+    /// `last_event` belongs to the current attachment.
+    is_reported: bool,
+}
+
+/// The stream's data, in either direction, in consecutive cells of a backlogged circuit.
+#[derive(Clone, Copy)]
+struct Run {
+    started_at: Instant,
+    updated_at: Instant,
+    byte_count: usize,
+}
+
+impl StreamTraffic {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            recent_bytes: 0,
+            drained_at: None,
+            demand: Demand::Low,
+            run: None,
+            low_rate_since: None,
+            last_data_at: now,
+            last_event: None,
+            is_reported: false,
+        }
+    }
+
+    pub fn record_attachment(&mut self) {
+        self.is_reported = false;
+    }
+
+    /// Records `byte_count` bytes of data that were received or sent in a cell of `demand`.
+    pub fn record_data(&mut self, byte_count: usize, demand: Demand, now: Instant) {
+        self.last_data_at = now;
+        self.low_rate_since.get_or_insert(now);
+        if demand == Demand::Low {
+            return;
+        }
+        let previous = self.get_current_run(now);
+        let run = self.run.insert(Run {
+            started_at: previous.map_or(now, |run| run.started_at),
+            updated_at: now,
+            byte_count: previous
+                .map_or(0, |run| run.byte_count)
+                .saturating_add(byte_count),
+        });
+        if run.byte_count > BURST_BYTES {
+            self.low_rate_since = None;
+        }
+    }
+
+    /// Like [`Self::record_data`], for a send that leaves `unsent_bytes`.
+    pub fn record_sent(
+        &mut self,
+        byte_count: usize,
+        unsent_bytes: usize,
+        demand: Demand,
+        now: Instant,
+    ) {
+        self.record_data(byte_count, demand, now);
+        self.recent_bytes = (self.compute_recent_bytes(now) + byte_count).min(BURST_BYTES);
+        self.drained_at = (unsent_bytes == 0).then_some(now);
+        self.demand = match self.low_rate_since {
+            Some(_) => Demand::Low,
+            None => demand,
+        };
+    }
+
+    /// Streams with a lower result are served first. All backlogged streams have the same.
+    pub fn compute_recent_bytes(&self, now: Instant) -> usize {
+        let idle_seconds = self
+            .drained_at
+            .map_or(0.0, |time| (now - time).as_secs_f64());
+        self.recent_bytes
+            .saturating_sub((idle_seconds * LOW_RATE_BYTES_PER_SECOND as f64) as usize)
+    }
+
+    pub fn get_demand(&self) -> Demand {
+        self.demand
+    }
+
+    /// Returns an event if the stream's class is new, or new to its attachment. Its circuit last
+    /// carried a backlogged cell at `circuit_backlogged_at`.
+    pub fn poll_event(
+        &mut self,
+        circuit_backlogged_at: Option<Instant>,
+        now: Instant,
+    ) -> Option<StreamEvent> {
+        // A stream that has moved beside other low-rate ones must leave them without delay.
+        let was_low_rate = self.last_event == Some(StreamEvent::LowRate);
+        let is_sustained = |run: Run| {
+            run.byte_count >= SUSTAINED_BYTES
+                && (was_low_rate || run.updated_at - run.started_at >= SUSTAINED_DURATION)
+        };
+        let event = if self.get_current_run(now).is_some_and(is_sustained) {
+            StreamEvent::SustainedBulk
+        } else if self.last_data_at - self.low_rate_since? >= MIN_LOW_RATE_DURATION
+            && now - self.last_data_at < IDLE_TIMEOUT
+            && now - circuit_backlogged_at? <= MAX_RUN_GAP
+        {
+            StreamEvent::LowRate
+        } else {
+            return None;
+        };
+        let is_new = self.last_event.replace(event) != Some(event) || !self.is_reported;
+        self.is_reported = true;
+        is_new.then_some(event)
+    }
+
+    fn get_current_run(&self, now: Instant) -> Option<Run> {
+        self.run.filter(|run| now - run.updated_at <= MAX_RUN_GAP)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const INTERVAL: Duration = Duration::from_millis(100);
+
+    /// Receives one of `byte_counts` per [`INTERVAL`] on a backlogged circuit, and returns each
+    /// event with the index at which it occurred.
+    fn collect_events(byte_counts: impl IntoIterator<Item = usize>) -> Vec<(usize, StreamEvent)> {
+        let mut now = Instant::now();
+        let mut traffic = StreamTraffic::new(now);
+        let receive_bytes = |(index, byte_count)| {
+            now += INTERVAL;
+            if byte_count > 0 {
+                traffic.record_data(byte_count, Demand::Backlogged, now);
+            }
+            Some((index, traffic.poll_event(Some(now), now)?))
+        };
+        byte_counts
+            .into_iter()
+            .enumerate()
+            .filter_map(receive_bytes)
+            .collect()
+    }
+
+    #[test]
+    fn a_download_is_reported_once() {
+        assert_eq!(
+            collect_events([20_000; 100]),
+            [(4, StreamEvent::SustainedBulk)]
+        );
+    }
+
+    #[test]
+    fn a_short_transfer_and_an_idle_stream_are_not_reported() {
+        for first_bytes in [200_000, 100] {
+            assert_eq!(
+                collect_events([first_bytes].into_iter().chain([0; 100])),
+                []
+            );
+        }
+    }
+
+    #[test]
+    fn a_chat_is_low_rate_until_its_first_large_burst() {
+        assert_eq!(
+            collect_events([100; 50].into_iter().chain([50_000])),
+            [(20, StreamEvent::LowRate), (50, StreamEvent::SustainedBulk)]
+        );
+    }
+
+    #[test]
+    fn a_slow_download_ranks_behind_a_chat() {
+        let mut now = Instant::now();
+        let [mut chat, mut download] = [(); 2].map(|()| StreamTraffic::new(now));
+        for _ in 0..100 {
+            now += INTERVAL;
+            chat.record_sent(2000, 0, Demand::Backlogged, now);
+            download.record_sent(500, 2000, Demand::Backlogged, now);
+        }
+        assert_eq!(
+            [chat, download].map(|traffic| traffic.compute_recent_bytes(now)),
+            [2000, BURST_BYTES]
+        );
+    }
+}
