@@ -96,7 +96,8 @@ impl Network {
         // Only differences matter, and `Instant` has no other constructor.
         let now = Instant::now();
         Self {
-            now,
+            // A far end that has just started refuses to repeat an open.
+            now: now + Duration::from_secs(60),
             nodes: settings.map(|settings| Node::new(settings, now)).collect(),
             wires: Vec::new(),
             link_wires: Vec::new(),
