@@ -5,30 +5,23 @@ use std::{collections::HashMap, io, net::SocketAddr, sync::Arc, time::Duration};
 use finchway_directory::{DirectoryError, PathSelector, PathSettings, Subscriber};
 use finchway_protocol::identity::IdentityKey;
 use finchway_storage::{DataDirectory, StorageError};
-use finchway_transport::{
-    DataPath,
-    listener::{accept_connection, bind_listener},
-    tls::Connector,
-};
+use finchway_transport::{DataPath, listener::bind_listener, tls::Connector};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::{
     net::{TcpListener, TcpStream},
-    time::{sleep, timeout},
+    time::sleep,
 };
 
 use crate::{
     ClientSettings, ClientStatus, EndpointAddress, EndpointError,
     circuits::{CircuitManager, Hop, IsolationKey},
     destination::Destination,
-    proxy::{self, OpenError, Request, RequestError},
+    proxy::{self, OpenError, Request},
     settings::index_endpoints,
     stream::StreamDriver,
     tasks::TaskGroup,
 };
-
-/// How long an application may take to send its proxy request.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Lets the resets of open streams leave at shutdown, so that their far ends do not hold the
 /// destinations' connections for the whole resume window.
@@ -116,7 +109,7 @@ impl Client {
             .tasks
             .spawn_task(client.0.clone().prefer_guard_caches());
         tracing::info!(
-            "serving SOCKS5 and HTTP CONNECT on port {}",
+            "serving SOCKS and HTTP on port {}",
             client.0.socks_address.port()
         );
         Ok(client)
@@ -154,9 +147,13 @@ impl Client {
             tasks,
             routing: Mutex::new(Routing { paths, endpoints }),
         });
-        proxy
-            .tasks
-            .spawn_task(proxy.clone().accept_connections(listener));
+        let handler = proxy.clone();
+        let serve_request = move |socket, request| handler.clone().serve_request(socket, request);
+        proxy.tasks.spawn_task(proxy::serve_proxy(
+            listener,
+            proxy.tasks.clone(),
+            serve_request,
+        ));
         Ok(Self(proxy))
     }
 
@@ -222,30 +219,7 @@ impl Drop for Client {
 }
 
 impl Proxy {
-    async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
-        loop {
-            let (socket, _) = accept_connection(&listener).await;
-            self.tasks.spawn_task(self.clone().serve_connection(socket));
-        }
-    }
-
-    async fn serve_connection(self: Arc<Self>, mut socket: TcpStream) {
-        // Replies are single small writes, which Nagle's algorithm would delay.
-        let _ = socket.set_nodelay(true);
-        let result = match timeout(REQUEST_TIMEOUT, proxy::read_request(&mut socket)).await {
-            Ok(Ok(request)) => self.serve_request(socket, request).await,
-            Ok(Err(RequestError::Rejected { reply })) => {
-                return proxy::reject_request(socket, &reply).await;
-            }
-            Ok(Err(RequestError::Io(error))) => Err(error),
-            Err(elapsed) => Err(elapsed.into()),
-        };
-        if let Err(error) = result {
-            tracing::debug!("a proxy connection failed: {error}");
-        }
-    }
-
-    async fn serve_request(&self, socket: TcpStream, request: Request) -> io::Result<()> {
+    async fn serve_request(self: Arc<Self>, socket: TcpStream, request: Request) -> io::Result<()> {
         let Request {
             protocol,
             credentials,
@@ -257,7 +231,8 @@ impl Proxy {
             tracing::warn!("a request names an endpoint that is not listed in `endpoints`");
             proxy::reject_request(
                 socket,
-                &protocol.encode_reply(Err(OpenError::HostUnreachable)),
+                &protocol
+                    .encode_failure(OpenError::HostUnreachable, "host not found in `endpoints`"),
             )
             .await;
             return Ok(());
@@ -266,7 +241,7 @@ impl Proxy {
             socket,
             target.clone(),
             early_data,
-            protocol.encode_reply(Ok(())),
+            protocol.encode_success(),
         )?;
         let driver = StreamDriver::new(
             self.manager.clone(),
@@ -283,7 +258,7 @@ impl Proxy {
             tracing::info!("a stream could not be opened or resumed: {error}");
         }
         if let Some(socket) = stream.abort().await {
-            proxy::reject_request(socket, &protocol.encode_reply(Err(error))).await;
+            proxy::reject_request(socket, &protocol.encode_failure(error, error)).await;
         }
         Ok(())
     }

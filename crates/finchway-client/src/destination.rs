@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, net::IpAddr};
 
-use finchway_protocol::message::{MAX_HOST_LENGTH, Target};
+use finchway_protocol::message::Target;
 
 use crate::circuits::Hop;
 
@@ -27,7 +27,7 @@ impl Destination {
             Some(name) => endpoints.get(&name).copied().map(Self::Endpoint),
             None => Some(Self::Server {
                 address: target.host.parse().ok(),
-                port: target.port,
+                port: target.port.max(1),
             }),
         }
     }
@@ -48,21 +48,6 @@ impl Destination {
     }
 }
 
-/// Returns the canonical form of a requested `host`, or `None` if it cannot name a host.
-pub fn parse_target(host: &[u8], port: u16) -> Option<Target> {
-    let host = str::from_utf8(host).ok()?;
-    let bracket_content = host
-        .strip_prefix('[')
-        .and_then(|host| host.strip_suffix(']'));
-    let host = match bracket_content.unwrap_or(host).parse::<IpAddr>() {
-        Ok(address) => address.to_canonical().to_string(),
-        Err(_) => host.to_ascii_lowercase(),
-    };
-    let is_valid = (1..=MAX_HOST_LENGTH).contains(&host.len())
-        && !host.contains(|character: char| character.is_control() || character.is_whitespace());
-    is_valid.then_some(Target::new(host, port))
-}
-
 /// Returns `host` in lowercase and without a trailing dot, if it ends in [`ENDPOINT_SUFFIX`].
 pub fn get_endpoint_name(host: &str) -> Option<String> {
     let name = host.trim_end_matches('.').to_ascii_lowercase();
@@ -74,28 +59,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn canonicalizes_hosts() {
-        let cases = [
-            ("Example.ORG", "example.org"),
-            ("[2001:DB8:0::1]", "2001:db8::1"),
-            ("::ffff:192.0.2.1", "192.0.2.1"),
-        ];
-        for (host, expected) in cases {
-            assert_eq!(parse_target(host.as_bytes(), 80).unwrap().host, expected);
-        }
-    }
-
-    #[test]
-    fn rejects_malformed_hosts() {
-        for host in [&b""[..], b"a b", b"a\0b", b"a\r\n", b"\xff", &[b'a'; 256]] {
-            assert!(parse_target(host, 80).is_none(), "{host:?}");
-        }
-    }
-
-    #[test]
     fn never_sends_an_unknown_endpoint_name_to_an_exit() {
         for host in ["typo.finch", "TYPO.Finch."] {
-            let target = parse_target(host.as_bytes(), 22).unwrap();
+            let target = Target::new(host, 22);
             assert!(Destination::from_target(&target, &HashMap::new()).is_none());
         }
     }

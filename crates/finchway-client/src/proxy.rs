@@ -1,28 +1,44 @@
-//! Reads an application's SOCKS5 or HTTP CONNECT request, and encodes the replies.
+//! The proxy for applications: SOCKS4, SOCKS4a, SOCKS5, HTTP CONNECT and plain HTTP on one port.
 
 mod http;
-mod socks;
+mod lookup;
+mod plain_http;
+mod server;
+mod socks4;
+mod socks5;
+mod target;
 #[cfg(test)]
 mod tests;
 
-use std::{io, time::Duration};
+use std::{fmt::Display, io, net::Ipv4Addr, time::Duration};
 
 use finchway_protocol::message::Target;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
+
+pub(crate) use self::server::serve_proxy;
+
+/// The SOCKS5 username that selects [`Protocol::Socks5WithCause`].
+pub const CONNECT_USERNAME: &str = "finchway-connect";
 
 /// How long a rejected application gets to read the reply and close its side.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Protocol {
+    Socks4,
     Socks5,
+    /// For `finchway connect`: the cause follows a failure reply as text.
+    Socks5WithCause,
     HttpConnect,
+    /// The stream starts with an HTTP request, and only a failure has a reply.
+    PlainHttp,
 }
 
 /// Whatever the application offered. Credentials only separate circuits; any value is accepted.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub enum Credentials {
     None,
+    Socks4(Vec<u8>),
     Socks5 {
         username: Vec<u8>,
         password: Vec<u8>,
@@ -43,6 +59,8 @@ pub struct Request {
 pub enum RequestError {
     #[error("the proxy request is invalid or unsupported")]
     Rejected { reply: Vec<u8> },
+    #[error("the request is for an HTTP server, not for a stream")]
+    PlainHttp { received: Vec<u8> },
     #[error("the proxy request is incomplete: {0}")]
     Io(#[from] io::Error),
 }
@@ -56,17 +74,30 @@ pub enum OpenError {
     NotPermitted,
     #[error("the host was not found or is unreachable")]
     HostUnreachable,
-    #[error("the destination refused the connection")]
+    #[error("connection refused by the destination")]
     ConnectionRefused,
     #[error("the connection to the destination timed out")]
     Timeout,
 }
 
 impl Protocol {
-    pub fn encode_reply(self, result: Result<(), OpenError>) -> Vec<u8> {
+    pub fn encode_success(self) -> Vec<u8> {
         match self {
-            Self::Socks5 => socks::encode_result(result),
-            Self::HttpConnect => http::encode_result(result),
+            Self::Socks4 => socks4::encode_success(Ipv4Addr::UNSPECIFIED),
+            Self::Socks5 | Self::Socks5WithCause => socks5::encode_result(Ok(())),
+            Self::HttpConnect => http::CONNECT_SUCCESS.into(),
+            Self::PlainHttp => Vec::new(),
+        }
+    }
+
+    pub fn encode_failure(self, kind: OpenError, cause: impl Display) -> Vec<u8> {
+        match self {
+            Self::Socks4 => socks4::REJECTION.into(),
+            Self::Socks5 => socks5::encode_result(Err(kind)),
+            Self::Socks5WithCause => {
+                [socks5::encode_result(Err(kind)), cause.to_string().into()].concat()
+            }
+            Self::HttpConnect | Self::PlainHttp => http::encode_failure(kind, &cause.to_string()),
         }
     }
 }
@@ -76,18 +107,18 @@ pub async fn read_request(
     socket: impl AsyncRead + AsyncWrite + Unpin,
 ) -> Result<Request, RequestError> {
     let mut socket = BufReader::with_capacity(1024, socket);
-    let (protocol, (credentials, target)) = match socket.fill_buf().await?.first() {
+    let (mut protocol, (credentials, target)) = match socket.fill_buf().await?.first() {
         Some(byte) if byte.is_ascii_alphabetic() => (
             Protocol::HttpConnect,
             http::read_request(&mut socket).await?,
         ),
-        Some(4) => {
-            return Err(RequestError::Rejected {
-                reply: socks::VERSION_4_REJECTION.to_vec(),
-            });
-        }
-        _ => (Protocol::Socks5, socks::read_request(&mut socket).await?),
+        Some(4) => (Protocol::Socks4, socks4::read_request(&mut socket).await?),
+        _ => (Protocol::Socks5, socks5::read_request(&mut socket).await?),
     };
+    if matches!(&credentials, Credentials::Socks5 { username, .. } if username == CONNECT_USERNAME.as_bytes())
+    {
+        protocol = Protocol::Socks5WithCause;
+    }
     Ok(Request {
         protocol,
         credentials,

@@ -1,7 +1,8 @@
 //! Serves `/metrics` and `/ready`.
 
-use std::{collections::VecDeque, convert::Infallible, future::ready, sync::Arc, time::Duration};
+use std::{convert::Infallible, future::ready, sync::Arc, time::Duration};
 
+use finchway_transport::{connection_slots::ConnectionSlots, listener::accept_connection};
 use hyper::{
     Method, Request, Response, StatusCode,
     body::Incoming,
@@ -13,8 +14,7 @@ use hyper_util::rt::TokioIo;
 use prometheus_client::{encoding::prometheus_text, registry::Registry};
 use tokio::{
     net::{TcpListener, TcpStream},
-    task::JoinHandle,
-    time::{sleep, timeout},
+    time::timeout,
 };
 
 use crate::Readiness;
@@ -27,29 +27,17 @@ const MAX_CONNECTIONS: usize = 8;
 /// A connection serves one request, and this covers reading it and writing the response.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// How long the oldest connection may continue once another needs its slot.
-const EVICTION_DELAY: Duration = Duration::from_millis(2);
-
-/// Without descriptors, `accept` fails at once for as long as a connection is waiting.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A scraper's request follows its connection at once.
+const MIN_EVICTION_AGE: Duration = Duration::from_millis(20);
 
 /// Beyond `MAX_CONNECTIONS` the oldest connection is closed, so silent ones lock no scraper out.
 pub async fn serve_metrics(listener: TcpListener, registry: Arc<Registry>, readiness: Readiness) {
-    let mut connections = VecDeque::<JoinHandle<()>>::new();
+    let mut slots = ConnectionSlots::new(MAX_CONNECTIONS, MIN_EVICTION_AGE);
     loop {
-        let Ok((socket, _)) = listener.accept().await else {
-            sleep(ACCEPT_RETRY_DELAY).await;
-            continue;
-        };
-        connections.retain(|task| !task.is_finished());
-        if connections.len() >= MAX_CONNECTIONS
-            && let Some(mut oldest) = connections.pop_front()
-            && timeout(EVICTION_DELAY, &mut oldest).await.is_err()
-        {
-            oldest.abort();
-        }
+        let (socket, _) = accept_connection(&listener).await;
+        let mut slot = slots.reserve_slot().await;
         let connection = serve_connection(socket, registry.clone(), readiness.clone());
-        connections.push_back(tokio::spawn(connection));
+        tokio::spawn(async move { slot.run_handshake(connection).await });
     }
 }
 

@@ -7,17 +7,17 @@ mod pool;
 mod rules;
 
 use finchway_protocol::reason::RefusalReason;
-use finchway_transport::DataPath;
+use finchway_transport::{
+    DataPath,
+    listener::{RESERVED_DESCRIPTORS, read_descriptor_limit},
+};
 use parking_lot::Mutex;
-use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
 pub use self::pool::{Holder, Lease, Pool};
 use self::rules::Resources;
 use crate::DaemonError;
 
-/// For listeners, event loops, files, the directory and the metrics and status servers.
-const RESERVED_DESCRIPTORS: usize = 48;
 const MIN_DESCRIPTOR_LIMIT: usize = 64;
 /// A typical relay has up to 7,000 links.
 const RECOMMENDED_DESCRIPTOR_LIMIT: usize = 16_384;
@@ -79,7 +79,7 @@ impl Admission {
         max_circuits: Option<usize>,
         testing_network: bool,
     ) -> Result<Self, DaemonError> {
-        let max_descriptors = read_descriptor_limit()? - RESERVED_DESCRIPTORS;
+        let max_descriptors = check_descriptor_limit()? - RESERVED_DESCRIPTORS;
         Ok(Self {
             data_path,
             max_circuits: Mutex::new(max_circuits),
@@ -216,12 +216,8 @@ impl Admission {
     }
 }
 
-fn read_descriptor_limit() -> Result<usize, DaemonError> {
-    /// Keeps percentages of the limit within 32 bits.
-    const MAX_USABLE_LIMIT: u64 = 1 << 24;
-
-    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let limit = limit.min(MAX_USABLE_LIMIT) as usize;
+fn check_descriptor_limit() -> Result<usize, DaemonError> {
+    let limit = read_descriptor_limit();
     if limit < MIN_DESCRIPTOR_LIMIT {
         return Err(DaemonError::DescriptorLimit {
             limit,

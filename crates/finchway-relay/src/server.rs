@@ -4,7 +4,6 @@ mod circuit;
 mod connection;
 mod stream;
 mod tasks;
-mod tls_backlog;
 mod tls_pacer;
 
 use std::{

@@ -2,6 +2,7 @@
 
 use std::{io, net::SocketAddr, time::Duration};
 
+use rustix::process::{Resource, getrlimit};
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 
@@ -12,6 +13,15 @@ const BACKLOG: u32 = 4096;
 
 /// Without descriptors, `accept` fails at once for as long as a connection is waiting.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// For listeners, event loops, files, the directory and the metrics and status servers.
+pub const RESERVED_DESCRIPTORS: usize = 48;
+
+/// Returns the process's limit, or less, so that percentages of it stay within 32 bits.
+pub fn read_descriptor_limit() -> usize {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    limit.min(1 << 24) as usize
+}
 
 /// Binds `address` with `SO_REUSEADDR`. `[::]` accepts IPv4 too, whatever the host's default.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {

@@ -9,22 +9,27 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use fast_socks5::{
-    AuthenticationMethod, ReplyError, Socks5Command, SocksError,
+    AuthenticationMethod, Socks5Command,
     client::{Config, Socks5Stream},
     util::target_addr::TargetAddr,
 };
+use finchway_client::proxy::CONNECT_USERNAME;
 use finchway_config::Address;
 use rustix::{
     event::{PollFd, PollFlags, poll},
     io::{Errno, retry_on_intr},
     net::sockopt::set_socket_linger,
 };
+use tokio::{io::AsyncReadExt, time::timeout};
 
 use crate::config::DEFAULT_SOCKS_LISTEN;
 
 const COPY_BUFFER_BYTES: usize = 256 << 10;
+
+const MAX_CAUSE_BYTES: u64 = 1024;
+const CAUSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Args)]
 pub struct ConnectArguments {
@@ -40,11 +45,9 @@ pub struct ConnectArguments {
 /// Copies both directions until both have ended. A reset in either is an error.
 pub fn run_connect(arguments: &ConnectArguments) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_io()
+        .enable_all()
         .build()?;
     let socket = runtime.block_on(open_stream(arguments))?;
-    // If this process dies first, the destination must not take a partial upload for a whole one.
-    set_socket_linger(&socket, Some(Duration::ZERO))?;
     for descriptor in [io::stdin().as_fd(), io::stdout().as_fd()] {
         // A pipe's default 64 KiB makes a transfer take 1.4 to 1.7 times as long; see
         // journal/interfaces.md. For anything but a pipe the call fails and changes nothing.
@@ -78,9 +81,12 @@ async fn open_stream(arguments: &ConnectArguments) -> Result<TcpStream> {
         .await
         .with_context(|| format!("cannot reach `finchway client` at {socks}"))?;
     socket.set_nodelay(true)?;
+    // If this process dies first, even before the reply, the destination must not take a partial
+    // upload for a whole one.
+    socket.set_zero_linger()?;
     // Unique credentials give this stream a circuit of its own.
     let credentials = AuthenticationMethod::Password {
-        username: "connect".to_owned(),
+        username: CONNECT_USERNAME.to_owned(),
         password: format!("{:032x}", rand::random::<u128>()),
     };
     let mut stream = Socks5Stream::use_stream(socket, Some(credentials), Config::default())
@@ -90,30 +96,26 @@ async fn open_stream(arguments: &ConnectArguments) -> Result<TcpStream> {
         Ok(address) => TargetAddr::Ip((address, *port).into()),
         Err(_) => TargetAddr::Domain(host.clone(), *port),
     };
-    let reply = stream.request(Socks5Command::TCPConnect, destination).await;
-    reply
-        .map_err(describe_reply)
-        .with_context(|| format!("cannot connect to {host} port {port}"))?;
+    if let Err(error) = stream.request(Socks5Command::TCPConnect, destination).await {
+        let cause = read_cause(stream.get_socket())
+            .await
+            .unwrap_or(error.to_string());
+        bail!("cannot connect to {host} port {port}: {cause}");
+    }
 
     let socket = stream.get_socket().into_std()?;
     socket.set_nonblocking(false)?;
     Ok(socket)
 }
 
-fn describe_reply(error: SocksError) -> anyhow::Error {
-    let SocksError::ReplyError(reply) = error else {
-        return error.into();
-    };
-    match reply {
-        ReplyError::GeneralFailure => anyhow!("no relay has capacity, or no path exists"),
-        ReplyError::ConnectionNotAllowed => {
-            anyhow!("rejected by the exit policy, or by the endpoint's authorized_clients")
-        }
-        ReplyError::HostUnreachable => anyhow!("host not found or unreachable"),
-        ReplyError::ConnectionRefused => anyhow!("connection refused"),
-        ReplyError::TtlExpired => anyhow!("timed out"),
-        other => other.into(),
-    }
+/// Reads the text that `finchway client` sends after a failure reply. Other proxies send none.
+async fn read_cause(socket: tokio::net::TcpStream) -> Option<String> {
+    let (mut input, mut cause) = (socket.take(MAX_CAUSE_BYTES), String::new());
+    let length = timeout(CAUSE_TIMEOUT, input.read_to_string(&mut cause))
+        .await
+        .ok()?
+        .ok()?;
+    (length > 0).then(|| cause.replace(char::is_control, ""))
 }
 
 fn describe_stream_failure(cause: impl Into<io::Error>) -> anyhow::Error {

@@ -1,17 +1,20 @@
 //! HTTP CONNECT (RFC 9110, section 9.3.6).
 
-use finchway_protocol::message::Target;
-use http::{StatusCode, uri::Authority};
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
+use std::net::IpAddr;
 
-use super::{Credentials, OpenError, RequestError};
-use crate::destination::parse_target;
+use finchway_protocol::message::{Target, TargetKind};
+use http::StatusCode;
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader};
 
-const MAX_HEAD_BYTES: u64 = 16 * 1024;
+use super::{Credentials, OpenError, RequestError, target::parse_target};
+
+pub const CONNECT_SUCCESS: &[u8] = b"HTTP/1.1 200 Connection established\r\n\r\n";
+
+const MAX_HEAD_BYTES: u64 = 64 * 1024;
 const MAX_HEADER_COUNT: usize = 100;
 
 pub async fn read_request(
-    socket: &mut (impl AsyncBufRead + Unpin),
+    socket: &mut BufReader<impl AsyncRead + Unpin>,
 ) -> Result<(Credentials, Target), RequestError> {
     let mut input = socket.take(MAX_HEAD_BYTES);
     let mut head = Vec::new();
@@ -20,6 +23,10 @@ pub async fn read_request(
             let message = format!("the request head does not end within {MAX_HEAD_BYTES} bytes");
             return Err(reject_with(StatusCode::BAD_REQUEST, &message));
         }
+    }
+    if !head.starts_with(b"CONNECT") {
+        head.extend(socket.buffer());
+        return Err(RequestError::PlainHttp { received: head });
     }
     parse_head(&head)
 }
@@ -33,11 +40,10 @@ fn parse_head(head: &[u8]) -> Result<(Credentials, Target), RequestError> {
             &format!("the request is malformed: {error}"),
         ));
     }
-    if request.method != Some("CONNECT") {
-        let message = "this proxy serves only HTTP CONNECT and SOCKS5; configure it as socks5h://";
-        return Err(reject_with(StatusCode::NOT_IMPLEMENTED, message));
-    }
-    let target = request.path.and_then(parse_authority);
+    let target = request
+        .path
+        .filter(|_| request.method == Some("CONNECT"))
+        .and_then(parse_authority);
     let target = target.ok_or_else(|| {
         reject_with(
             StatusCode::BAD_REQUEST,
@@ -54,22 +60,22 @@ fn parse_head(head: &[u8]) -> Result<(Credentials, Target), RequestError> {
     Ok((credentials, target))
 }
 
+/// The port is mandatory, so an IPv6 address without brackets, as Python sends it, is unambiguous.
 fn parse_authority(text: &str) -> Option<Target> {
-    let authority: Authority = text.parse().ok()?;
-    parse_target(authority.host().as_bytes(), authority.port_u16()?)
+    let (host, port) = text.rsplit_once(':')?;
+    let target = parse_target(host.as_bytes(), port.parse().ok()?, TargetKind::Connect)?;
+    let is_host = !host.contains([':', '/', '@']) || target.host.parse::<IpAddr>().is_ok();
+    is_host.then_some(target)
 }
 
-pub fn encode_result(result: Result<(), OpenError>) -> Vec<u8> {
-    let Err(error) = result else {
-        return b"HTTP/1.1 200 Connection established\r\n\r\n".to_vec();
-    };
-    let status = match error {
+pub fn encode_failure(kind: OpenError, cause: &str) -> Vec<u8> {
+    let status = match kind {
         OpenError::NoCircuit => StatusCode::SERVICE_UNAVAILABLE,
         OpenError::NotPermitted => StatusCode::FORBIDDEN,
         OpenError::HostUnreachable | OpenError::ConnectionRefused => StatusCode::BAD_GATEWAY,
         OpenError::Timeout => StatusCode::GATEWAY_TIMEOUT,
     };
-    encode_error(status, &error.to_string())
+    encode_error(status, cause)
 }
 
 fn reject_with(status: StatusCode, message: &str) -> RequestError {

@@ -49,9 +49,9 @@ async fn socks_prefers_credentials_and_accepts_empty_or_binary_ones() {
 async fn socks_rejects_unsupported_requests_with_their_reply_code() {
     let cases: [(&[u8], &[u8]); 6] = [
         (&[5, 1, 1], &[5, 0xff]),
-        (&[4, 1, 0, 80, 192, 0, 2, 1, 0], &[0, 0x5b]),
+        (&[4, 2, 0, 80, 192, 0, 2, 1, 0], &[0, 0x5b]),
         (&[5, 1, 0, 5, 3, 0, 1, 0, 0, 0, 0, 0, 0], &[5, 0, 5, 7]),
-        (&[5, 1, 0, 5, 0xf0, 0, 1, 0, 0, 0, 0, 0, 0], &[5, 0, 5, 7]),
+        (&[5, 1, 0, 5, 0xf2, 0, 1, 0, 0, 0, 0, 0, 0], &[5, 0, 5, 7]),
         (&[5, 1, 0, 5, 1, 0, 9], &[5, 0, 5, 8]),
         (&[5, 1, 0, 5, 1, 0, 3, 0, 0, 80], &[5, 0, 5, 4]),
     ];
@@ -68,6 +68,7 @@ async fn socks_rejects_unsupported_requests_with_their_reply_code() {
 async fn truncated_requests_are_never_accepted() {
     for input in [
         &b"\x05\x01\x02\x01\x01u\x01p\x05\x01\x00\x03\x01a\x00\x50"[..],
+        b"\x04\x01\x00\x50\0\0\0\x01user\0a\0",
         b"CONNECT a:80 HTTP/1.0\n\n",
     ] {
         assert!(submit_request(input).await.0.is_some());
@@ -94,9 +95,9 @@ async fn http_reads_target_credentials_and_early_data() {
 
 #[tokio::test]
 async fn http_rejects_invalid_requests_with_a_status() {
-    let oversized = format!("CONNECT a:1 HTTP/1.1\r\nX: {}\r\n\r\n", "x".repeat(20_000));
+    let oversized = format!("CONNECT a:1 HTTP/1.1\r\nX: {}\r\n\r\n", "x".repeat(70_000));
     let cases = [
-        ("GET http://example.org/ HTTP/1.1\r\n\r\n", "HTTP/1.1 501"),
+        ("CONNECT fd09::1 HTTP/1.1\r\n\r\n", "HTTP/1.1 400"),
         ("CONNECT example.org HTTP/1.1\r\n\r\n", "HTTP/1.1 400"),
         ("CONNECT example.org:65536 HTTP/1.1\r\n\r\n", "HTTP/1.1 400"),
         ("CONNECT\r\n\r\n", "HTTP/1.1 400"),
@@ -121,10 +122,36 @@ fn open_errors_have_the_documented_codes() {
         (OpenError::Timeout, 6, b"504"),
     ];
     for (error, socks_code, http_status) in cases {
-        assert_eq!(Protocol::Socks5.encode_reply(Err(error))[1], socks_code);
+        assert_eq!(Protocol::Socks5.encode_failure(error, "")[1], socks_code);
         assert_eq!(
-            &Protocol::HttpConnect.encode_reply(Err(error))[9..12],
+            &Protocol::HttpConnect.encode_failure(error, "")[9..12],
             http_status
         );
+    }
+}
+
+#[tokio::test]
+async fn http_reads_an_ipv6_address_without_brackets() {
+    let (request, _) = submit_request(b"CONNECT fd09::1:8080 HTTP/1.0\r\n\r\n").await;
+    assert_eq!(request.unwrap().target, Target::new("fd09::1", 8080));
+}
+
+#[tokio::test]
+async fn socks4_reads_addresses_names_and_the_user_id() {
+    for (input, host, credentials) in [
+        (
+            &b"\x04\x01\x00\x50\x7f\0\0\x01\0hello"[..],
+            "127.0.0.1",
+            Credentials::None,
+        ),
+        (
+            b"\x04\x01\x00\x50\0\0\0\x01u\0A.test\0hello",
+            "a.test",
+            Credentials::Socks4(b"u".into()),
+        ),
+    ] {
+        let request = submit_request(input).await.0.unwrap();
+        assert!(request.target == Target::new(host, 80) && request.credentials == credentials);
+        assert_eq!(request.early_data, b"hello");
     }
 }

@@ -5,7 +5,6 @@ mod own_networks;
 mod port_health;
 mod racing;
 mod resolver;
-mod socket_pair;
 
 use std::{
     net::{IpAddr, SocketAddr},
@@ -17,6 +16,7 @@ use finchway_protocol::{
     message::{Target, TargetKind},
     reason::ResetReason,
 };
+use finchway_transport::socket_pair::create_socket_pair;
 use ipnet::IpNet;
 use itertools::Itertools;
 use tokio::{io::AsyncWriteExt, net::TcpStream};
@@ -25,7 +25,7 @@ pub use self::{
     host::{ExitHost, ExitStatus},
     racing::race_attempts,
 };
-use self::{own_networks::to_host_network, resolver::LookupError, socket_pair::create_socket_pair};
+use self::{own_networks::to_host_network, resolver::LookupError};
 use crate::{DaemonError, RelaySettings};
 
 /// The exit role under one version of the settings.

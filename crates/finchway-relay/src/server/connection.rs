@@ -13,6 +13,7 @@ use std::{
 use finchway_protocol::{identity::IdentityKey, reason::RefusalReason};
 use finchway_transport::{
     connection_refusal::refuse_connection,
+    connection_slots::ConnectionSlots,
     listener::{accept_connection, bind_listener},
     tls::{Accepted, Acceptor},
 };
@@ -30,12 +31,17 @@ use tokio::{
 
 use super::{
     Hop, Server,
-    tls_backlog::TlsBacklog,
     tls_pacer::{charge_incoming_connection, charge_incoming_handshake},
 };
 use crate::{DaemonError, admission::Holder};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Each can make the TLS library buffer up to 64 KiB.
+const MAX_PENDING_HANDSHAKES: usize = 512;
+
+/// A handshake takes one round trip, so none of a burst of real peers is evicted.
+const MIN_EVICTION_AGE: Duration = Duration::from_millis(500);
 
 /// Removes duplicates, and `0.0.0.0` where the dual-stack `[::]` has the same port.
 pub fn remove_covered_addresses(addresses: &[SocketAddr]) -> Vec<SocketAddr> {
@@ -73,7 +79,10 @@ pub fn start_accepting(
 ) {
     let handshaker = Arc::new(Handshaker {
         acceptor: Acceptor::new(identity_key),
-        backlog: Mutex::new(TlsBacklog::new()),
+        backlog: Mutex::new(ConnectionSlots::new(
+            MAX_PENDING_HANDSHAKES,
+            MIN_EVICTION_AGE,
+        )),
     });
     for listener in listeners {
         let task = accept_connections(hop.clone(), listener, handshaker.clone());
@@ -123,7 +132,7 @@ fn reject_connection(server: &Server, socket: TcpStream, reason: RefusalReason) 
 struct Handshaker {
     acceptor: Acceptor,
     /// Connections wait for this lock in their order of arrival.
-    backlog: Mutex<TlsBacklog>,
+    backlog: Mutex<ConnectionSlots>,
 }
 
 impl Handshaker {
@@ -138,7 +147,7 @@ impl Handshaker {
             reject_connection(server, socket, reason);
             return Err(ErrorKind::ConnectionRefused.into());
         }
-        let slot = self.backlog.lock().await.reserve_slot().await;
+        let mut slot = self.backlog.lock().await.reserve_slot().await;
         let socket_copy = socket.as_fd().try_clone_to_owned()?.into();
         // Boxed, so that a connection has no memory for TLS until it has a slot.
         let mut handshake = Box::pin(self.acceptor.accept(socket));

@@ -8,6 +8,7 @@ mod connect;
 mod faults;
 mod many_machines;
 mod observability;
+mod proxies;
 mod signals;
 mod startup_errors;
 mod support;
