@@ -177,6 +177,7 @@ async fn run_flow(flow: Flow, recorder: &Recorder) -> Result<()> {
         recorder.get_exchange_period()
     };
     let stop_time = timeline.get_active_period(workload).end;
+    let transfer_start = timeline.get_transfer_start(workload, flow.index);
     let traffic = async {
         match workload.kind {
             WorkloadKind::Interactive => latency::run_interactive_flow(flow, period).await?,
@@ -194,10 +195,10 @@ async fn run_flow(flow: Flow, recorder: &Recorder) -> Result<()> {
             WorkloadKind::Video => session::run_video_flow(flow, period).await?,
             WorkloadKind::Cancel => interruption::run_cancel_flow(flow, period).await?,
             WorkloadKind::Reset => interruption::run_reset_flow(flow, period).await?,
-            WorkloadKind::Duplex => bulk::run_duplex(flow, period.start).await?,
-            WorkloadKind::Download => bulk::run_download(flow, period.start).await?,
-            WorkloadKind::Upload => bulk::run_upload(flow, period.start).await?,
-            WorkloadKind::Churn => bulk::run_churn(flow, period.start).await?,
+            WorkloadKind::Duplex => bulk::run_duplex(flow, transfer_start).await?,
+            WorkloadKind::Download => bulk::run_download(flow, transfer_start).await?,
+            WorkloadKind::Upload => bulk::run_upload(flow, transfer_start).await?,
+            WorkloadKind::Churn => bulk::run_churn(flow, transfer_start).await?,
         }
         Ok(())
     };

@@ -10,8 +10,8 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
 
 use crate::scenario::{
-    Bounds, CongestionControl, NodeGroup, NodeKind, Role, SCENARIO_VERSION, Scenario, Workload,
-    WorkloadKind,
+    Bounds, CongestionControl, NodeGroup, NodeKind, Phases, QueueKind, Role, SCENARIO_VERSION,
+    Scenario, Workload, WorkloadKind,
 };
 
 #[derive(Debug, clap::Args)]
@@ -34,10 +34,15 @@ pub fn draw_scenario(seed: u64) -> Scenario {
         kind,
         ..NodeGroup::default()
     };
-    let mut nodes = vec![
-        create_host(NodeKind::Authority),
-        create_host(NodeKind::Server),
-    ];
+    let mut nodes = vec![create_host(NodeKind::Authority)];
+    for suffix in ('a'..).take(rng.random_range(1..=3)) {
+        nodes.push(NodeGroup {
+            name: format!("server-{suffix}"),
+            labels: vec!["server".to_owned()],
+            delay: from_milliseconds(draw_log_uniform(rng, 1.0..101.0)),
+            ..create_host(NodeKind::Server)
+        });
+    }
     for role in Role::PATH {
         for suffix in ('a'..).take(rng.random_range(1..=3)) {
             let name = format!("{role}-{suffix}");
@@ -62,6 +67,14 @@ pub fn draw_scenario(seed: u64) -> Scenario {
         } else {
             CongestionControl::Bbr
         },
+        phases: Phases {
+            setup: from_milliseconds(3000),
+            bare: TimeSpan::default(),
+            idle: from_milliseconds(12_000),
+            warm_up: from_milliseconds(6000),
+            loaded: from_milliseconds(15_000),
+            ..Phases::default()
+        },
         nodes,
         workloads: draw_workloads(rng),
         ..Scenario::default()
@@ -71,9 +84,15 @@ pub fn draw_scenario(seed: u64) -> Scenario {
 fn draw_access_link(rng: &mut impl Rng, uplink_megabits: Range<f64>) -> NodeGroup {
     let to_rate = |megabits: u64| Rate::from_bits_per_second(megabits * 1_000_000);
     let uplink = draw_log_uniform(rng, uplink_megabits);
+    let downlink_factor = if rng.random() {
+        1
+    } else {
+        rng.random_range(2..=6)
+    };
     NodeGroup {
+        queue: [QueueKind::Fifo, QueueKind::FqCodel, QueueKind::Cake][rng.random_range(0..3)],
         uplink: Some(to_rate(uplink)),
-        downlink: Some(to_rate(uplink * rng.random_range(1..=6))),
+        downlink: Some(to_rate(uplink * downlink_factor)),
         fifo: from_milliseconds(draw_log_uniform(rng, 20.0..1000.0)),
         delay: from_milliseconds(draw_log_uniform(rng, 1.0..60.0)),
         jitter: from_milliseconds(draw_log_uniform(rng, 0.1..5.0)),
@@ -82,6 +101,7 @@ fn draw_access_link(rng: &mut impl Rng, uplink_megabits: Range<f64>) -> NodeGrou
 }
 
 fn draw_workloads(rng: &mut impl Rng) -> Vec<Workload> {
+    let late_start = from_milliseconds(rng.random_range(0..10_000));
     let mut draw_workload = |name: &str, kind, counts| Workload {
         name: name.to_owned(),
         kind,
@@ -97,6 +117,11 @@ fn draw_workloads(rng: &mut impl Rng) -> Vec<Workload> {
             ..draw_workload("typing", WorkloadKind::Interactive, 3.0..10.0)
         },
         draw_workload("download", WorkloadKind::Download, 2.0..200.0),
+        Workload {
+            start: Some(late_start),
+            start_spread: Some(from_milliseconds(1000)),
+            ..draw_workload("late-download", WorkloadKind::Download, 2.0..50.0)
+        },
         draw_workload("upload", WorkloadKind::Upload, 0.2..50.0),
         Workload {
             response_size: Bounds(Size(50_000), Size(2_000_000)),

@@ -49,6 +49,9 @@ pub struct WorkloadRecords {
     pub bytes_per_interval: Vec<u64>,
     /// The number of streams on which a byte differed from the seeded sequence.
     pub corrupt_stream_count: u64,
+    /// The exchanges of a link workload that a refusal completed.
+    #[serde(default)]
+    pub refusal_count: u64,
     /// The number of failed streams by error message.
     pub errors: BTreeMap<String, u64>,
     pub gaps: Vec<Gap>,

@@ -7,7 +7,7 @@ mod validation;
 mod workload;
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use finchway_config::{ConfigError, ConfigFile, Rate, TimeSpan};
@@ -47,6 +47,12 @@ pub struct Scenario {
     pub skip_history: bool,
     /// Bounds on report values, keyed by their dotted path in `report.json`.
     pub targets: BTreeMap<String, Target>,
+    /// The file, relative to this one, that supplies its cases and the top-level keys absent here.
+    #[serde(skip_serializing)]
+    pub extends: Option<PathBuf>,
+    /// Changes to the file of `extends`, as values by the dotted key that they replace.
+    #[serde(skip_serializing)]
+    pub set: toml::Table,
     /// Named variations, each a table of values by the dotted key that they replace.
     #[serde(skip_serializing)]
     pub cases: BTreeMap<String, toml::Table>,
@@ -61,19 +67,40 @@ impl Scenario {
     /// Applies `overrides`, each a case's name or `KEY=VALUE`, to `file` and validates the result.
     pub fn parse(file: &ConfigFile, overrides: &[String]) -> Result<Self, ConfigError> {
         let mut scenario: Self = file.parse()?;
-        if !overrides.is_empty() {
-            let mut root = toml::Value::Table(file.parse()?);
+        if !(overrides.is_empty() && scenario.set.is_empty() && scenario.extends.is_none()) {
+            let deserialize = |root: &toml::Value| {
+                Self::deserialize(root.clone()).map_err(|error| error.message().to_owned())
+            };
+            let mut root = toml::Value::Table(scenario.inherit_keys(file)?);
+            scenario = overrides::apply_assignments(&mut root, &scenario.set)
+                .and_then(|()| deserialize(&root))
+                .map_err(|cause| file.reject_key("set", cause))?;
             for text in overrides {
                 scenario = overrides::apply_override(&mut root, text)
-                    .and_then(|()| {
-                        Self::deserialize(root.clone()).map_err(|error| error.message().to_owned())
-                    })
+                    .and_then(|()| deserialize(&root))
                     .map_err(|cause| file.reject_key(&format!("override `{text}`"), cause))?;
             }
         }
         validation::validate_scenario(&scenario)
             .map_err(|(key, cause)| file.reject_key(&key, cause))?;
         Ok(scenario)
+    }
+
+    /// Returns the keys of `file`, from which this scenario was parsed, and those of `extends`.
+    fn inherit_keys(&self, file: &ConfigFile) -> Result<toml::Table, ConfigError> {
+        let Some(path) = &self.extends else {
+            return file.parse();
+        };
+        let base_file = ConfigFile::read(&file.resolve_path(path))?;
+        let mut base: Self = base_file.parse()?;
+        if base.extends.is_some() || !base.set.is_empty() {
+            return Err(file.reject_key("extends", "expected a file without `extends` or `set`"));
+        }
+        base.cases.extend(self.cases.clone());
+        let mut table: toml::Table = base_file.parse()?;
+        table.extend(file.parse::<toml::Table>()?);
+        table.insert("cases".to_owned(), base.cases.into());
+        Ok(table)
     }
 
     /// Returns the changes that occur before the loaded phase ends.

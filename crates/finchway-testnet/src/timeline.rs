@@ -49,6 +49,12 @@ impl Timeline {
                 .map_or(self.drain.end, |stop| self.resolve_offset(stop))
     }
 
+    /// Returns when flow `flow_index` of the bulk `workload` starts: evenly over its `start_spread`.
+    pub fn get_transfer_start(&self, workload: &Workload, flow_index: usize) -> Duration {
+        let spread = workload.start_spread.unwrap_or_default().as_duration();
+        self.get_active_period(workload).start + spread * flow_index as u32 / workload.count as u32
+    }
+
     /// Returns the part of the loaded phase in which the bulk `workload` is active and warmed up.
     pub fn get_measured_period(&self, workload: &Workload) -> Range<Duration> {
         let active_period = self.get_active_period(workload);

@@ -108,6 +108,7 @@ fn add_workload(total: &mut WorkloadRecords, addend: WorkloadRecords) {
         transfers,
         bytes_per_interval,
         corrupt_stream_count,
+        refusal_count,
         errors,
         gaps,
         connections,
@@ -120,6 +121,7 @@ fn add_workload(total: &mut WorkloadRecords, addend: WorkloadRecords) {
         *total_bytes += byte_count;
     }
     total.corrupt_stream_count += corrupt_stream_count;
+    total.refusal_count += refusal_count;
     for (message, count) in errors {
         *total.errors.entry(message).or_default() += count;
     }

@@ -124,6 +124,7 @@ pub async fn run_link_flow(mut flow: Flow, period: Range<Duration>) {
         let handshake = Box::pin(connector.connect_over(socket, identity, Service::Link));
         if let Err(error) = handshake.await {
             error.downcast::<ConnectionRefusal>()?;
+            flow.recorder.records.lock().refusal_count += 1;
         }
         flow.recorder
             .complete_exchange(exchange.index, start_time, clock.now());

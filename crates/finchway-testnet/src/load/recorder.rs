@@ -75,9 +75,10 @@ impl Recorder {
 
     pub fn start_transfer(&self, flow_index: usize) -> TransferMeter<'_> {
         let measured_period = self.timeline.get_measured_period(&self.workload);
+        let start_time = self.timeline.get_transfer_start(&self.workload, flow_index);
         TransferMeter {
             recorder: self,
-            gap_start_time: measured_period.start,
+            gap_start_time: start_time.clamp(measured_period.start, measured_period.end),
             measured_period,
             transfer: Transfer {
                 flow_index,

@@ -15,7 +15,7 @@ pub struct BulkReport {
     pub jain_index: f64,
     /// The longest time for which any flow's receiver got no byte.
     pub longest_gap_ms: f64,
-    /// From the workload's start until each flow's receiver got a byte.
+    /// From each flow's start until its receiver got a byte.
     pub first_byte_ms: Distribution,
 }
 
@@ -35,11 +35,14 @@ impl BulkReport {
             .iter()
             .map(|transfer| transfer.longest_gap)
             .chain(missing_flow_gap);
-        let start_time = timeline.get_active_period(workload).start;
         let first_byte_delays = transfers
             .iter()
-            .filter_map(|transfer| transfer.first_byte_time)
-            .map(|time| to_milliseconds(time.saturating_sub(start_time)))
+            .filter_map(|transfer| {
+                let start_time = timeline.get_transfer_start(workload, transfer.flow_index);
+                Some(to_milliseconds(
+                    transfer.first_byte_time?.saturating_sub(start_time),
+                ))
+            })
             .chain(std::iter::repeat(f64::INFINITY));
         Self {
             first_byte_ms: first_byte_delays.take(workload.count).collect(),

@@ -16,6 +16,8 @@ pub struct LatencyReport {
     #[serde(flatten)]
     pub completion: PhaseLatencies,
     pub first_byte: PhaseLatencies,
+    /// The exchanges of all phases that completed without a refusal.
+    pub accepted_count: u64,
 }
 
 #[derive(Debug, Serialize)]
@@ -72,7 +74,12 @@ impl LatencyReport {
                 added_p99_ms: subtract_idle(loaded_excess.p99, idle_excess.p99),
             }
         };
+        let completed = records
+            .exchanges
+            .iter()
+            .filter(|exchange| exchange.timing.is_some());
         Self {
+            accepted_count: completed.count() as u64 - records.refusal_count,
             completion: summarize_phases(get_completion_ms),
             first_byte: summarize_phases(get_first_byte_ms),
         }

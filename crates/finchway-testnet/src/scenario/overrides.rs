@@ -1,5 +1,6 @@
 //! Varies a scenario file through named cases and `KEY=VALUE` assignments.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -51,7 +52,13 @@ pub(super) fn apply_override(root: &mut Value, text: &str) -> Result<(), String>
         let names = Vec::from_iter(cases.keys());
         format!("expected KEY=VALUE or one of the cases {names:?}")
     })?;
-    case.iter()
+    apply_assignments(root, case)
+}
+
+/// Applies `assignments` in the order of their keys, so `*` precedes any name.
+pub(super) fn apply_assignments(root: &mut Value, assignments: &Table) -> Result<(), String> {
+    BTreeMap::from_iter(assignments)
+        .into_iter()
         .try_for_each(|(key, value)| assign_value(root, key, value))
 }
 
@@ -82,9 +89,7 @@ fn assign_value(parent: &mut Value, key: &str, value: &Value) -> Result<(), Stri
                 match value {
                     _ if !rest.is_empty() => assign_value(&mut elements[index], rest, value)?,
                     Value::String(text) if text == REMOVAL_VALUE => drop(elements.remove(index)),
-                    Value::Table(entries) => entries.iter().try_for_each(|(key, value)| {
-                        assign_value(&mut elements[index], key, value)
-                    })?,
+                    Value::Table(entries) => apply_assignments(&mut elements[index], entries)?,
                     _ => {
                         return Err(format!(
                             "expected a table or {REMOVAL_VALUE:?} for {first:?}"
