@@ -11,7 +11,7 @@ use std::{
 use finchway_protocol::frame::Demand;
 use finchway_scheduler::{
     SchedulerKind, Urgency,
-    priority::{Backlog, FlowId, Scheduler, Source},
+    priority::{Backlog, FlowClass, FlowId, Scheduler, Source},
 };
 use proptest::{
     collection::vec,
@@ -62,7 +62,9 @@ impl Uplink {
     fn enqueue_cells(&mut self, index: usize, cell_count: usize) {
         let socket = index * index % self.socket_count;
         let flow = self.flows.entry(index).or_insert_with(|| Flow {
-            id: self.scheduler.add_flow(socket, index),
+            id: self
+                .scheduler
+                .add_flow(socket, FlowClass::Destination, index),
             socket,
             queued_cell_count: 0,
             sent_cell_count: 0,
@@ -177,7 +179,7 @@ fn generate_rate() -> impl Strategy<Value = u64> {
 fn a_new_circuit_ranks_between_interactive_and_bulk_for_three_cells() {
     let now = Instant::now();
     let mut scheduler = Scheduler::new(SchedulerKind::Paced, now);
-    let id = scheduler.add_circuit_flow(0, ());
+    let id = scheduler.add_flow(0, FlowClass::Circuit, ());
     let urgencies = [(); 4].map(|()| {
         scheduler.record_arrival(id, CELL_SIZE, Source::Declared(Demand::Low), now);
         scheduler.mark_ready(id, now);
@@ -193,9 +195,12 @@ fn a_new_circuit_ranks_between_interactive_and_bulk_for_three_cells() {
 fn the_floor_promotes_a_download_and_no_padding() {
     let mut now = Instant::now();
     let mut scheduler = Scheduler::new(SchedulerKind::Paced, now);
-    let ids = [scheduler.add_padding_flow(0, ()), scheduler.add_flow(1, ())];
+    let ids = [
+        scheduler.add_flow(0, FlowClass::Padding, ()),
+        scheduler.add_flow(1, FlowClass::Destination, ()),
+    ];
     for id in ids {
-        scheduler.record_arrival(id, 0, Source::Declared(Demand::Sustained), now);
+        scheduler.record_arrival(id, 0, Source::Declared(Demand::MAX), now);
         scheduler.mark_ready(id, now);
     }
     now += Duration::from_secs(1);
@@ -210,12 +215,9 @@ fn a_resumed_backlog_overtakes_resumed_downloads() {
     let mut uplink = Uplink::new(SchedulerKind::Paced, 1_250_000, 3);
     for index in 1..=12 {
         uplink.enqueue_cells(index, ENDLESS_CELL_COUNT);
-        let (id, source) = (uplink.flows[&index].id, Source::Declared(Demand::Sustained));
+        let (id, source) = (uplink.flows[&index].id, Source::Declared(Demand::MAX));
         uplink.scheduler.record_arrival(id, 0, source, uplink.now);
-        assert_eq!(
-            uplink.scheduler.get_demand(id, uplink.now),
-            Demand::Sustained
-        );
+        assert_eq!(uplink.scheduler.get_demand(id, uplink.now), Demand::MAX);
     }
     // These cells take 82 ms of the uplink, and over a second at an equal share.
     uplink.enqueue_cells(0, 200);
@@ -251,7 +253,7 @@ fn a_low_rate_flow_that_becomes_a_download_leads_by_128_kib() {
 fn a_download_that_is_held_to_the_low_rate_is_backlogged() {
     let mut now = Instant::now();
     let mut scheduler = Scheduler::new(SchedulerKind::Paced, now);
-    let id = scheduler.add_flow(0, ());
+    let id = scheduler.add_flow(0, FlowClass::Destination, ());
     // The destination's window opens only as cells leave, and a cell is larger than its payload.
     scheduler.record_arrival(id, 6000, Source::Local, now);
     for _ in 0..500 {
@@ -292,7 +294,7 @@ fn control_frames_turn_bulk_only_above_a_tenth_of_the_uplink() {
     for (percent, expected_urgency) in [(9, Urgency::Interactive), (12, Urgency::Bulk)] {
         let mut now = Instant::now();
         let mut scheduler = Scheduler::new(SchedulerKind::Paced, now);
-        let id = scheduler.add_control_flow(0, ());
+        let id = scheduler.add_flow(0, FlowClass::Control, ());
         let byte_count = RATE as usize / 1000 * percent / 100;
         for _ in 0..5000 {
             now += Duration::from_millis(1);
@@ -312,7 +314,8 @@ fn refusals_on_many_links_are_interactive_for_a_quarter_of_the_uplink() {
 
     let mut now = Instant::now();
     let mut scheduler = Scheduler::new(SchedulerKind::Paced, now);
-    let flows = Vec::from_iter((0..100).map(|socket| scheduler.add_control_flow(socket, ())));
+    let flows =
+        Vec::from_iter((0..100).map(|socket| scheduler.add_flow(socket, FlowClass::Control, ())));
     let mut interactive_count = 0;
     for &id in flows.iter().cycle().take(100_000) {
         now += Duration::from_micros(1_000_000 / REFUSAL_RATE);

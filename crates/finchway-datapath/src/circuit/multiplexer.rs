@@ -43,7 +43,7 @@ impl Multiplexer {
         Self {
             is_released: false,
             streams: HashMap::default(),
-            send_queue: SendQueue::default(),
+            send_queue: SendQueue::new(now),
             resets: VecDeque::new(),
             next_stream_id: 0,
             far_end: None,

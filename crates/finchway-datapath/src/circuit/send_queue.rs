@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, time::Instant};
 
 use finchway_protocol::{cell::CellSize, frame::Demand};
+use finchway_scheduler::{TokenBucket, priority::LOW_RATE_CELL_BYTES_PER_SECOND};
 
 use crate::table::StreamKey;
 
@@ -11,8 +12,12 @@ use crate::table::StreamKey;
 const MAX_TURN_BYTES: usize = 16 * 1024;
 const TURNS_PER_QUANTUM: usize = 200;
 
+/// Beyond this rate and burst, small messages wait and share a cell, so that relays see a low rate.
+const PARTIAL_CELLS_PER_SECOND: f64 =
+    0.9 * LOW_RATE_CELL_BYTES_PER_SECOND as f64 / CellSize::Small.to_bytes() as f64;
+const PARTIAL_CELL_BURST_COUNT: f64 = 32.0;
+
 /// Streams with something to send: least recent traffic first, and round robin among equals.
-#[derive(Default)]
 pub(crate) struct SendQueue {
     /// Each stream after its recently sent bytes.
     streams: VecDeque<(usize, StreamKey)>,
@@ -20,9 +25,23 @@ pub(crate) struct SendQueue {
     turn_bytes: usize,
     /// When a cell in either direction was last marked as backlogged.
     backlogged_at: Option<Instant>,
+    partial_cells: TokenBucket,
 }
 
 impl SendQueue {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            streams: VecDeque::new(),
+            turn_bytes: 0,
+            backlogged_at: None,
+            partial_cells: TokenBucket::new(
+                PARTIAL_CELLS_PER_SECOND,
+                PARTIAL_CELL_BURST_COUNT,
+                now,
+            ),
+        }
+    }
+
     pub fn insert_stream(&mut self, key: StreamKey, recent_bytes: usize) {
         let index = self
             .streams
@@ -58,6 +77,15 @@ impl SendQueue {
         } else {
             self.turn_bytes = 0;
         }
+    }
+
+    pub fn record_partial_cell(&mut self, now: Instant) {
+        self.partial_cells.try_charge_tokens(1.0, now);
+    }
+
+    /// Returns when the next partly filled cell is permitted, if that is after `now`.
+    pub fn find_partial_cell_time(&self, now: Instant) -> Option<Instant> {
+        Some(self.partial_cells.compute_ready_time(1.0, now)).filter(|&time| time > now)
     }
 
     pub fn record_demand(&mut self, demand: Demand, now: Instant) {

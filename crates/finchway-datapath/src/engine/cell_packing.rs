@@ -1,6 +1,6 @@
 //! Packs the messages of a circuit's streams into cells, and reports the streams that should move.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use finchway_protocol::{
     cell::CellSize,
@@ -11,7 +11,10 @@ use finchway_scheduler::priority::Source;
 
 use super::Engine;
 use crate::{
-    circuit::channel::{Channel, Role},
+    circuit::{
+        channel::{Channel, Role},
+        send_queue::SendQueue,
+    },
     effect::Effect,
     stream::state::Side,
     table::{ChannelKey, StreamKey},
@@ -95,9 +98,11 @@ impl Engine {
                 self.write_stream_messages(stream, &mut writer, demand);
             }
         }
-        self.get_multiplexer(key)?
-            .send_queue
-            .extend_turn(first_stream, size, quantum);
+        let (now, queue) = (self.now, &mut self.get_multiplexer(key)?.send_queue);
+        queue.extend_turn(first_stream, size, quantum);
+        if !writer.is_full() {
+            queue.record_partial_cell(now);
+        }
         (writer.get_length() > 0).then_some(())
     }
 
@@ -106,13 +111,7 @@ impl Engine {
         let Role::End(multiplexer) = &channel.role else {
             return CellSize::Small;
         };
-        let next_streams = multiplexer
-            .send_queue
-            .iter()
-            .take(SMALL_CELLS_PER_LARGE_CELL);
-        let sendable_bytes: usize = next_streams
-            .map(|key| self.streams[key].get_sendable_bytes())
-            .sum();
+        let sendable_bytes = self.count_sendable_bytes(&multiplexer.send_queue);
         let small_payload_size = channel.onion.get_payload_size(CellSize::Small);
         let is_large = sendable_bytes > (SMALL_CELLS_PER_LARGE_CELL - 1) * small_payload_size
             && quantum >= MIN_LARGE_CELL_QUANTUM
@@ -122,6 +121,30 @@ impl Engine {
         } else {
             CellSize::Small
         }
+    }
+
+    /// Returns until when a partly filled cell waits for more messages, if it must.
+    ///
+    /// A peer's answer takes longer than the link's round trip, so no request waits for its own.
+    pub(super) fn compute_coalescing_deadline(&self, channel: &Channel) -> Option<Instant> {
+        let Role::End(multiplexer) = &channel.role else {
+            return None;
+        };
+        let queue = &multiplexer.send_queue;
+        let deadline = queue
+            .find_partial_cell_time(self.now)?
+            .min(multiplexer.last_used_at + self.gate.get_min_rtt(channel.socket_index));
+        let is_partial = channel.queue.peek_cell().is_none()
+            && self.count_sendable_bytes(queue) < channel.onion.get_payload_size(CellSize::Small);
+        (is_partial && deadline > self.now).then_some(deadline)
+    }
+
+    /// Counts the data of the first few streams of `queue`.
+    fn count_sendable_bytes(&self, queue: &SendQueue) -> usize {
+        let next_streams = queue.iter().take(SMALL_CELLS_PER_LARGE_CELL);
+        next_streams
+            .map(|key| self.streams[key].get_sendable_bytes())
+            .sum()
     }
 
     fn write_stream_messages(

@@ -87,7 +87,10 @@ impl Engine {
     pub(super) fn schedule_channel(&mut self, key: ChannelKey) {
         let channel = &self.channels[key];
         if channel.get_backlog() == Backlog::Ready {
-            self.scheduler.mark_ready(channel.flow, self.now);
+            match self.compute_coalescing_deadline(channel) {
+                Some(deadline) => self.scheduler.defer_flow(channel.flow, deadline),
+                None => self.scheduler.mark_ready(channel.flow, self.now),
+            }
         }
     }
 

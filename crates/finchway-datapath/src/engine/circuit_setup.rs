@@ -13,6 +13,7 @@ use finchway_protocol::{
     onion::{MAX_HOP_COUNT, Onion},
     reason::{ExtendFailure, RefusalReason, TeardownReason},
 };
+use finchway_scheduler::priority::FlowClass;
 
 use super::Engine;
 use crate::{
@@ -173,6 +174,10 @@ impl Engine {
         request: CreateRequest,
     ) -> Result<(), ProtocolError> {
         self.links[link_key].accept_circuit_id(circuit_id)?;
+        if request.position == 0 {
+            self.scheduler
+                .mark_client_socket(self.links[link_key].socket_index, self.now);
+        }
         if usize::from(request.position) >= MAX_HOP_COUNT {
             self.send_refusal(link_key, circuit_id, RefusalReason::Role);
             return Ok(());
@@ -243,9 +248,11 @@ impl Engine {
             link: link_key,
             socket_index: link.socket_index,
             name,
-            flow: self
-                .scheduler
-                .add_circuit_flow(link.socket_index, FlowOwner::Channel(key)),
+            flow: self.scheduler.add_flow(
+                link.socket_index,
+                FlowClass::Circuit,
+                FlowOwner::Channel(key),
+            ),
             is_inbound: !matches!(role, Role::Requested),
             role,
             onion: Onion::default(),

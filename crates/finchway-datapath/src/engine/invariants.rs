@@ -82,7 +82,7 @@ impl Engine {
         );
         assert_eq!(channel.charge.used, channel.queue.get_allocated_bytes());
         assert!(
-            channel.get_backlog() != Backlog::Ready || self.scheduler.get_ready_flow_count() > 0,
+            channel.get_backlog() != Backlog::Ready || self.scheduler.is_scheduled(channel.flow),
             "a channel's cells are not scheduled"
         );
         match &channel.role {

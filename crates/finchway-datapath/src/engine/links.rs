@@ -10,6 +10,7 @@ use finchway_protocol::{
     frame::{Demand, Frame},
     reason::TeardownReason,
 };
+use finchway_scheduler::priority::FlowClass;
 use finchway_scheduler::priority::Source;
 
 use super::Engine;
@@ -41,9 +42,9 @@ impl Engine {
         let socket_index =
             self.register_socket(&session.socket, SocketOwner::Link(key), Pacing::Paced)?;
 
-        let control_flow = self
-            .scheduler
-            .add_control_flow(socket_index, FlowOwner::Socket);
+        let control_flow =
+            self.scheduler
+                .add_flow(socket_index, FlowClass::Control, FlowOwner::Socket);
         self.links
             .insert(LinkState::new(session, socket_index, control_flow, now));
         // Frames may have arrived together with the end of the TLS handshake.

@@ -6,7 +6,7 @@ use finchway_protocol::{
     cell::CellSize,
     frame::{CircuitId, Demand, Frame},
 };
-use finchway_scheduler::priority::{Backlog, Source};
+use finchway_scheduler::priority::{Backlog, FlowClass, Source};
 
 use super::Engine;
 use crate::{egress::FlowOwner, link::Padding, table::LinkKey};
@@ -14,7 +14,7 @@ use crate::{egress::FlowOwner, link::Padding, table::LinkKey};
 /// No circuit has the identifier 0, so the peer discards this frame.
 const PADDING_FRAME: Frame<'static> = Frame::Cell {
     circuit_id: CircuitId(0),
-    demand: Demand::Sustained,
+    demand: Demand::MAX,
     cell: &[0; CellSize::Large.to_bytes()],
 };
 
@@ -25,15 +25,16 @@ impl Engine {
         };
         let flow = match &link.padding {
             Some(padding) => padding.flow,
-            None => self
-                .scheduler
-                .add_padding_flow(link.socket_index, FlowOwner::Padding),
+            None => {
+                self.scheduler
+                    .add_flow(link.socket_index, FlowClass::Padding, FlowOwner::Padding)
+            }
         };
         link.padding = Some(Padding {
             flow,
             until: self.now + duration,
         });
-        let source = Source::Declared(Demand::Sustained);
+        let source = Source::Declared(Demand::MAX);
         self.scheduler.record_arrival(flow, 0, source, self.now);
         self.scheduler.mark_ready(flow, self.now);
     }

@@ -138,7 +138,7 @@ impl Engine {
             if downlink.is_enforced()
                 && receive_buffer.is_limiting_peer(stream.sender.get_unsent_bytes())
             {
-                source = Source::Declared(Demand::Backlogged);
+                source = Source::Declared(Demand::NEW_BACKLOG);
             }
             self.gate.record_read(index, byte_count, self.now);
         }

@@ -3,6 +3,7 @@
 use std::io::IoSlice;
 
 use finchway_protocol::reason::ResetReason;
+use finchway_scheduler::priority::FlowClass;
 
 use super::Engine;
 use crate::{
@@ -27,8 +28,10 @@ impl Engine {
         });
         match registration {
             Ok(index) => {
-                let flow = (connection.pacing == Pacing::Paced)
-                    .then(|| self.scheduler.add_flow(index, FlowOwner::Socket));
+                let flow = (connection.pacing == Pacing::Paced).then(|| {
+                    self.scheduler
+                        .add_flow(index, FlowClass::Destination, FlowOwner::Socket)
+                });
                 connection.registration = Some((index, flow));
                 self.streams[key].connection = Some(connection);
                 true

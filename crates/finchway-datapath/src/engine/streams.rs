@@ -239,7 +239,7 @@ impl Engine {
                     self.scheduler.record_arrival(
                         flow,
                         0,
-                        Source::Declared(Demand::Backlogged),
+                        Source::Declared(Demand::NEW_BACKLOG),
                         self.now,
                     );
                 }

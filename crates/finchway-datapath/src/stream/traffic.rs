@@ -95,9 +95,14 @@ impl StreamTraffic {
         self.record_data(byte_count, demand, now);
         self.recent_bytes = (self.compute_recent_bytes(now) + byte_count).min(BURST_BYTES);
         self.drained_at = (unsent_bytes == 0).then_some(now);
-        self.demand = match self.low_rate_since {
-            Some(_) => Demand::Low,
-            None => demand,
+        self.demand = match (self.low_rate_since, self.run) {
+            // Other streams may have aged a shared circuit.
+            (None, Some(run)) => {
+                let age_seconds = (now - run.started_at).as_secs_f32() as u8;
+                demand.min(self.demand.max(Demand::Backlogged { age_seconds }))
+            }
+            _ if unsent_bytes > 0 => demand.min(self.demand),
+            _ => Demand::Low,
         };
     }
 
@@ -161,7 +166,7 @@ mod tests {
         let receive_bytes = |(index, byte_count)| {
             now += INTERVAL;
             if byte_count > 0 {
-                traffic.record_data(byte_count, Demand::Backlogged, now);
+                traffic.record_data(byte_count, Demand::NEW_BACKLOG, now);
             }
             Some((index, traffic.poll_event(Some(now), now)?))
         };
@@ -204,8 +209,8 @@ mod tests {
         let [mut chat, mut download] = [(); 2].map(|()| StreamTraffic::new(now));
         for _ in 0..100 {
             now += INTERVAL;
-            chat.record_sent(2000, 0, Demand::Backlogged, now);
-            download.record_sent(500, 2000, Demand::Backlogged, now);
+            chat.record_sent(2000, 0, Demand::NEW_BACKLOG, now);
+            download.record_sent(500, 2000, Demand::NEW_BACKLOG, now);
         }
         assert_eq!(
             [chat, download].map(|traffic| traffic.compute_recent_bytes(now)),

@@ -168,7 +168,7 @@ impl PeerLink {
         self.queue_cell(
             circuit_id,
             size,
-            choices.choose_value(Demand::VARIANTS),
+            choices.choose_value(&[Demand::Low, Demand::NEW_BACKLOG, Demand::MAX]),
             &messages,
         );
     }

@@ -40,7 +40,7 @@ fn generate_frame() -> impl Strategy<Value = Frame<'static>> {
             prop_oneof![
                 any::<u32>().prop_map(|elapsed_micros| Frame::Heartbeat { elapsed_micros }),
                 (
-                    select(Demand::VARIANTS),
+                    select(&[Demand::Low, Demand::NEW_BACKLOG, Demand::MAX][..]),
                     generate_slice(select(&[512, 2048][..]))
                 )
                     .prop_map(move |(demand, cell)| Frame::Cell {
@@ -222,17 +222,17 @@ fn only_a_complete_cell_with_the_same_header_is_similar() {
         demand,
         cell,
     };
-    let first_frame = create_cell(1, Demand::Backlogged, &[1; 512]);
+    let first_frame = create_cell(1, Demand::NEW_BACKLOG, &[1; 512]);
     for (next_frame, missing_bytes, expected_cell) in [
         (
-            create_cell(1, Demand::Backlogged, &[2; 512]),
+            create_cell(1, Demand::NEW_BACKLOG, &[2; 512]),
             0,
             Some(&[2; 512][..]),
         ),
-        (create_cell(1, Demand::Backlogged, &[2; 512]), 1, None),
-        (create_cell(3, Demand::Backlogged, &[2; 512]), 0, None),
+        (create_cell(1, Demand::NEW_BACKLOG, &[2; 512]), 1, None),
+        (create_cell(3, Demand::NEW_BACKLOG, &[2; 512]), 0, None),
         (create_cell(1, Demand::Low, &[2; 512]), 0, None),
-        (create_cell(1, Demand::Backlogged, &[2; 2048]), 0, None),
+        (create_cell(1, Demand::NEW_BACKLOG, &[2; 2048]), 0, None),
         (Frame::Heartbeat { elapsed_micros: 1 }, 0, None),
     ] {
         let mut buffer = [0; MAX_FRAME_SIZE];

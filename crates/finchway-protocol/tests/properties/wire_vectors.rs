@@ -67,7 +67,7 @@ fn frames_match_their_vectors() {
         (
             Frame::Cell {
                 circuit_id,
-                demand: Demand::Backlogged,
+                demand: Demand::NEW_BACKLOG,
                 cell: &[0xab; 512],
             },
             "01 ac02 01 8004 ab*512",

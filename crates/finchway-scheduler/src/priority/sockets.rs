@@ -3,16 +3,25 @@
 //! Bulk flows use start-time fair queueing. Each socket has its own virtual time, which is the
 //! global one minus an offset. Time that a socket spends blocked is added to its offset, so its
 //! flows keep their order and weights among themselves and gain no claim against other sockets.
+//! The offset also grows when a socket is served beyond the limit on its total weight.
 
 use std::collections::BTreeSet;
 
-use super::{FlowId, Micros};
+use super::{ESCALATED_RANK, FlowId, Micros, flow::QueueEntry, share::ClientShare};
 use crate::Urgency;
+
+/// Virtual time per byte at weight 1. It overflows after 29 years at 10 Gbit/s.
+const COST_PER_BYTE: u64 = 16;
+
+/// Returns the virtual time that `byte_count` bytes consume at `weight`.
+pub(super) fn compute_cost(byte_count: usize, weight: f32) -> u64 {
+    (byte_count as f32 * COST_PER_BYTE as f32 / weight) as u64
+}
 
 /// A lower rank is served first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Rank {
-    /// Low-rate flows, by the time at which their recent traffic is paid off.
+    /// Low-rate flows, least recent traffic first.
     Deadline(Micros),
     /// Overdue bulk flows, by the time of their promotion.
     Floor(Micros),
@@ -23,6 +32,10 @@ pub(super) enum Rank {
 }
 
 impl Rank {
+    pub fn is_low_rate(self) -> bool {
+        matches!(self, Self::Deadline(_)) && self != ESCALATED_RANK
+    }
+
     pub fn get_urgency(self) -> Urgency {
         match self {
             Self::Deadline(_) => Urgency::Interactive,
@@ -41,6 +54,8 @@ pub(super) struct SocketQueues {
     floor_sockets: BTreeSet<(Rank, usize)>,
     virtual_time: u64,
     flow_count: usize,
+    /// The sockets whose `total_weight` is positive.
+    backlogged_count: usize,
 }
 
 #[derive(Debug, Default)]
@@ -48,6 +63,11 @@ struct SocketQueue {
     /// Ranked in the socket's virtual time.
     flows: BTreeSet<(Rank, FlowId)>,
     virtual_offset: u64,
+    /// The start of the latest service beyond the weight limit. No flow starts before it.
+    min_start: u64,
+    /// The sum of the rounded weights of `flows`.
+    total_weight: u32,
+    client_share: Option<Box<ClientShare>>,
     blocked_urgency: Option<Urgency>,
     /// The socket's entry in `ready_sockets`.
     global_rank: Option<Rank>,
@@ -71,14 +91,47 @@ impl SocketQueues {
         }
     }
 
-    pub fn move_flow(&mut self, socket: usize, id: FlowId, from: Option<Rank>, to: Option<Rank>) {
-        let flows = &mut self.queues[socket].flows;
-        if let Some(rank) = from {
-            flows.remove(&(rank, id));
+    pub fn move_flow(
+        &mut self,
+        socket: usize,
+        id: FlowId,
+        from: Option<QueueEntry>,
+        to: Option<QueueEntry>,
+    ) {
+        let queue = &mut self.queues[socket];
+        self.backlogged_count -= usize::from(queue.total_weight > 0);
+        if let Some(entry) = from {
+            queue.flows.remove(&(entry.rank, id));
+            queue.total_weight -= (entry.weight + 0.5) as u32;
+            self.flow_count -= 1;
         }
-        self.flow_count = self.flow_count + usize::from(to.is_some()) - usize::from(from.is_some());
-        flows.extend(to.map(|rank| (rank, id)));
+        if let Some(entry) = to {
+            queue.flows.insert((entry.rank, id));
+            queue.total_weight += (entry.weight + 0.5) as u32;
+            self.flow_count += 1;
+        }
+        self.backlogged_count += usize::from(queue.total_weight > 0);
         self.update_global_rank(socket);
+    }
+
+    /// Delays the socket as if its flows together had at most `max_weight`, and returns the factor
+    /// by which that scales their weights. Call this before the served flow is moved.
+    pub fn record_bulk_service(
+        &mut self,
+        socket: usize,
+        start: u64,
+        byte_count: usize,
+        max_weight: f32,
+    ) -> f32 {
+        let queue = &mut self.queues[socket];
+        let total_weight = queue.total_weight as f32;
+        if total_weight <= max_weight {
+            return 1.0;
+        }
+        queue.min_start = start;
+        queue.virtual_offset +=
+            compute_cost(byte_count, max_weight) - compute_cost(byte_count, total_weight);
+        max_weight / total_weight
     }
 
     pub fn set_blocked(&mut self, socket: usize, urgency: Option<Urgency>) {
@@ -105,8 +158,16 @@ impl SocketQueues {
         }
     }
 
-    pub fn get_virtual_time(&self) -> u64 {
-        self.virtual_time
+    pub fn get_client_share(&mut self, socket: usize) -> &mut Option<Box<ClientShare>> {
+        &mut self.queues[socket].client_share
+    }
+
+    pub fn get_backlogged_count(&self) -> usize {
+        self.backlogged_count
+    }
+
+    pub fn get_served_bytes(&self) -> u64 {
+        self.virtual_time / COST_PER_BYTE
     }
 
     pub fn get_flow_count(&self) -> usize {
@@ -127,17 +188,19 @@ impl SocketQueues {
             .min()
     }
 
-    /// Returns the global virtual time on the socket's scale.
-    pub fn get_global_time(&self, socket: usize) -> u64 {
-        self.virtual_time - self.queues[socket].virtual_offset
+    /// Returns how far `start`, in the socket's virtual time, is ahead of the global one.
+    pub fn compute_lead(&self, socket: usize, start: u64) -> u64 {
+        (start + self.queues[socket].virtual_offset).saturating_sub(self.virtual_time)
     }
 
     /// Returns the virtual time at which a bulk flow that becomes ready on the socket starts.
     pub fn get_local_time(&self, socket: usize) -> u64 {
-        let global_time = self.get_global_time(socket);
-        let mut bulk_flows = self.queues[socket]
-            .flows
-            .range((Rank::VirtualTime(0), FlowId(0))..);
+        let queue = &self.queues[socket];
+        let global_time = self
+            .virtual_time
+            .saturating_sub(queue.virtual_offset)
+            .max(queue.min_start);
+        let mut bulk_flows = queue.flows.range((Rank::VirtualTime(0), FlowId(0))..);
         match bulk_flows.next() {
             Some(&(Rank::VirtualTime(start), _)) => start.min(global_time),
             _ => global_time,
@@ -178,17 +241,18 @@ impl SocketQueues {
     }
 }
 
-fn replace_entry(
-    sockets: &mut BTreeSet<(Rank, usize)>,
-    socket: usize,
-    rank: &mut Option<Rank>,
-    new_rank: Option<Rank>,
+/// Changes the `key` under which `index` is in `set`. `None` means absent.
+pub(super) fn replace_entry<K: Copy + Ord>(
+    set: &mut BTreeSet<(K, usize)>,
+    index: usize,
+    key: &mut Option<K>,
+    new_key: Option<K>,
 ) {
-    if *rank != new_rank {
-        if let Some(rank) = *rank {
-            sockets.remove(&(rank, socket));
+    if *key != new_key {
+        if let Some(key) = *key {
+            set.remove(&(key, index));
         }
-        sockets.extend(new_rank.map(|rank| (rank, socket)));
-        *rank = new_rank;
+        set.extend(new_key.map(|key| (key, index)));
+        *key = new_key;
     }
 }

@@ -18,7 +18,7 @@ use super::request::Request;
 use super::stream::Stream;
 use crate::network::{Host, Port};
 use crate::records::ProxyConnection;
-use crate::scenario::{Credentials, Workload};
+use crate::scenario::Credentials;
 
 /// One of a workload's `count` flows.
 #[derive(Clone)]
@@ -130,7 +130,7 @@ impl Flow {
     /// Registers all exchanges of `period` in advance, so that a slow or broken stream cannot
     /// reduce the number of samples.
     pub fn schedule_exchanges(&mut self, period: Range<Duration>) -> Vec<ScheduledExchange> {
-        let times = draw_schedule(&self.recorder.workload, period, &mut self.rng);
+        let times = draw_schedule(&self.recorder, period, &mut self.rng);
         let register_exchange = |time| ScheduledExchange {
             index: self.recorder.register_exchange(self.index, time),
             time,
@@ -141,10 +141,11 @@ impl Flow {
 
 /// Returns the start times of one flow's exchanges within `period`.
 pub fn draw_schedule(
-    workload: &Workload,
+    recorder: &Recorder,
     period: Range<Duration>,
     rng: &mut impl Rng,
 ) -> Vec<Duration> {
+    let workload = &recorder.workload;
     let spread = match workload.start_spread {
         Some(spread) => spread.as_duration(),
         None => workload.interval.sample(rng),
@@ -155,5 +156,6 @@ pub fn draw_schedule(
         times.push(time);
         time += workload.interval.sample(rng);
     }
+    times.retain(|time| !(workload.skip_warm_up && recorder.timeline.warm_up.contains(time)));
     times
 }

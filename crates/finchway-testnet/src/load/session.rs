@@ -92,7 +92,7 @@ pub async fn send_pushed_messages(
 fn draw_pushed_messages(request: &Request, recorder: &Recorder) -> Vec<(Duration, Request)> {
     let workload = &recorder.workload;
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(request.seed);
-    let times = draw_schedule(workload, recorder.get_exchange_period(), &mut rng);
+    let times = draw_schedule(recorder, recorder.get_exchange_period(), &mut rng);
     let draw_message = |time| {
         let message = Request {
             seed: rng.random(),

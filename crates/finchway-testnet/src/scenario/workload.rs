@@ -29,6 +29,8 @@ pub struct Workload {
     pub stop: Option<TimeSpan>,
     /// The time after a bulk workload starts in which it is not measured.
     pub warm_up: TimeSpan,
+    /// Schedules no exchange in the warm-up phase.
+    pub skip_warm_up: bool,
     pub request_size: Bounds<Size>,
     pub response_size: Bounds<Size>,
     /// The time between the starts of consecutive exchanges or fetches of one flow.
@@ -65,6 +67,7 @@ impl Default for Workload {
             start: None,
             stop: None,
             warm_up: TimeSpan::default(),
+            skip_warm_up: false,
             request_size: Bounds(Size(100), Size(500)),
             response_size: Bounds(Size(1000), Size(4000)),
             interval: Bounds(

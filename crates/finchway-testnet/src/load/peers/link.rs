@@ -99,7 +99,7 @@ impl Channel {
         output.push_frame(&Frame::Cell {
             circuit_id,
             demand: if self.end.is_bulk() {
-                Demand::Backlogged
+                Demand::NEW_BACKLOG
             } else {
                 Demand::Low
             },

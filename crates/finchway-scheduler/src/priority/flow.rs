@@ -1,0 +1,78 @@
+//! The scheduler's state for one flow.
+
+use finchway_protocol::{cell::CellSize, frame::Demand};
+
+use super::{
+    Micros, activity::Activity, decayed_count::DecayedCount, sockets::Rank, weight::FlowUsage,
+};
+
+/// Three small cells build a circuit and open its first stream.
+const SETUP_BYTES: usize = 3 * CellSize::Small.to_bytes();
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FlowClass {
+    /// One direction of a circuit. A new one has no recent traffic and would rank first, so a flood
+    /// of them would delay the open ones. Its first cells rank with the floor instead.
+    Circuit,
+    /// A link's handshakes, credit and teardowns, whose low-rate bound grows with the uplink.
+    Control,
+    /// The requests and uploads for one server.
+    Destination,
+    /// Only loads the uplink. It needs no progress, so the floor ignores it.
+    Padding,
+}
+
+#[derive(Debug)]
+pub(super) struct Flow<T> {
+    pub owner: T,
+    pub socket: usize,
+    pub class: FlowClass,
+    pub activity: Activity,
+    pub usage: FlowUsage,
+    pub decayed_count: DecayedCount,
+    /// The socket's virtual time at which the flow's last bulk service ended.
+    pub virtual_finish: u64,
+    pub served_at: Option<Micros>,
+    pub last_service_bytes: usize,
+    /// The bytes that still rank with the floor.
+    pub setup_bytes: usize,
+    /// Present while the flow is ready.
+    pub entry: Option<QueueEntry>,
+    /// When the flow becomes ready, or is promoted if it is ready.
+    pub timeout_at: Option<Micros>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct QueueEntry {
+    pub rank: Rank,
+    pub waiting_since: Micros,
+    /// Zero unless the flow was queued as bulk.
+    pub weight: f32,
+}
+
+impl<T> Flow<T> {
+    pub fn new(socket: usize, class: FlowClass, owner: T) -> Self {
+        Self {
+            owner,
+            socket,
+            class,
+            activity: Activity::default(),
+            usage: FlowUsage::default(),
+            decayed_count: DecayedCount::default(),
+            virtual_finish: 0,
+            served_at: None,
+            last_service_bytes: 0,
+            setup_bytes: usize::from(class == FlowClass::Circuit) * SETUP_BYTES,
+            entry: None,
+            timeout_at: None,
+        }
+    }
+
+    pub fn get_demand(&self, now: Micros) -> Demand {
+        if self.activity.is_backlogged(now) {
+            self.usage.get_demand()
+        } else {
+            Demand::Low
+        }
+    }
+}

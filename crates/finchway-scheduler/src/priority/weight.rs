@@ -1,0 +1,136 @@
+//! The weights of bulk flows. `journal/bulk-weights.md` explains the constants.
+//!
+//! The flow that has been backlogged longest has weight 1, and a younger one exponentially more.
+//! What a flow receives beyond the service of weight 1 is its *excess*. One limit on all weights
+//! holds the total excess to a share of the service, so the rest is divided equally.
+
+use finchway_protocol::frame::Demand;
+
+use super::{LOW_RATE_BYTES_PER_SECOND, Micros};
+
+/// Base 2. A new flow has this exponent beside a flow of [`MAX_AGE_SECONDS`].
+pub(super) const MAX_EXPONENT: f32 = 10.0;
+const MAX_AGE_SECONDS: f32 = Demand::MAX_AGE_SECONDS as f32;
+
+/// An empty queue halves a flow's age in this time.
+const AGE_HALF_LIFE_SECONDS: f32 = 2.0;
+
+/// Leaves every backlogged flow 45% of an equal share.
+const MAX_EXCESS_SHARE: f32 = 0.55;
+
+/// The bytes, in seconds of the uplink, by which traffic may run ahead of a share.
+pub(super) const SHARE_BURST_SECONDS: f32 = 2.0;
+
+/// The first bytes of a flow, or after a pause, have a higher limit, so that a small object passes
+/// large ones. The allowance grows at the low rate while the queue is empty.
+const INITIAL_BURST_BYTES: f32 = 64.0 * 1024.0;
+const MAX_BURST_BYTES: f32 = 256.0 * 1024.0;
+const BURST_EXPONENT: f32 = 5.0;
+
+/// Each byte that is served as low-rate permits one bulk byte at the highest weight, so a backlog
+/// from a stall or a surge clears even if an equal share is below the flow's rate. The count starts
+/// below zero, because the first flight of a download is low-rate too.
+const INITIAL_RECOVERY_BYTES: f32 = -32.0 * 1024.0;
+const MAX_RECOVERY_BYTES: f32 = 128.0 * 1024.0;
+
+/// The history of one flow, as far as it determines the flow's weight.
+#[derive(Debug)]
+pub(super) struct FlowUsage {
+    /// Recent time with a non-empty queue, as of `updated_at`.
+    age_seconds: f32,
+    burst_bytes: f32,
+    recovery_bytes: f32,
+    updated_at: Option<Micros>,
+}
+
+impl Default for FlowUsage {
+    fn default() -> Self {
+        Self {
+            age_seconds: 0.0,
+            burst_bytes: INITIAL_BURST_BYTES,
+            recovery_bytes: INITIAL_RECOVERY_BYTES,
+            updated_at: None,
+        }
+    }
+}
+
+impl FlowUsage {
+    /// `was_queued` says whether the queue has been non-empty since the previous call.
+    pub fn advance_time(&mut self, was_queued: bool, now: Micros) {
+        let seconds = take_elapsed_seconds(&mut self.updated_at, now);
+        if was_queued {
+            // The extra second keeps a download at weight 1 if its queue empties briefly.
+            self.age_seconds = (self.age_seconds + seconds).min(MAX_AGE_SECONDS + 1.0);
+        } else {
+            self.age_seconds *= (-seconds / AGE_HALF_LIFE_SECONDS).exp2();
+            self.burst_bytes = (self.burst_bytes + seconds * LOW_RATE_BYTES_PER_SECOND as f32)
+                .min(MAX_BURST_BYTES);
+        }
+    }
+
+    pub fn raise_age(&mut self, age_seconds: u8) {
+        self.age_seconds = self.age_seconds.max(age_seconds.into());
+    }
+
+    pub fn record_service(&mut self, byte_count: usize, is_bulk: bool) {
+        let byte_count = byte_count as f32;
+        if is_bulk {
+            self.burst_bytes = (self.burst_bytes - byte_count).max(0.0);
+            self.recovery_bytes = (self.recovery_bytes - byte_count).max(INITIAL_RECOVERY_BYTES);
+        } else {
+            self.recovery_bytes = (self.recovery_bytes + byte_count).min(MAX_RECOVERY_BYTES);
+        }
+    }
+
+    /// Returns the demand that the flow declares while it is backlogged.
+    pub fn get_demand(&self) -> Demand {
+        Demand::Backlogged {
+            age_seconds: self.age_seconds.min(MAX_AGE_SECONDS) as u8,
+        }
+    }
+}
+
+/// The state that the weights of all flows share.
+#[derive(Debug, Default)]
+pub(super) struct WeightLimit {
+    /// The highest age among recently served flows, less the time since that service.
+    max_age_seconds: f32,
+    /// The excess beyond its share, as a fraction of [`SHARE_BURST_SECONDS`].
+    fill_fraction: f32,
+    updated_at: Option<Micros>,
+}
+
+impl WeightLimit {
+    pub fn compute_weight(&self, usage: &FlowUsage) -> f32 {
+        if usage.recovery_bytes > 0.0 {
+            return MAX_EXPONENT.exp2();
+        }
+        let age_difference = self.max_age_seconds.min(MAX_AGE_SECONDS) - usage.age_seconds;
+        let burst_limit = (MAX_EXPONENT + BURST_EXPONENT) * (1.0 - self.fill_fraction);
+        let limit = burst_limit - BURST_EXPONENT * f32::from(usage.burst_bytes == 0.0);
+        (MAX_EXPONENT * age_difference / MAX_AGE_SECONDS)
+            .min(limit)
+            .max(0.0)
+            .exp2()
+    }
+
+    /// Records a bulk service at `weight` that takes `uplink_seconds`.
+    pub fn record_service(
+        &mut self,
+        usage: &FlowUsage,
+        weight: f32,
+        uplink_seconds: f32,
+        now: Micros,
+    ) {
+        let seconds = take_elapsed_seconds(&mut self.updated_at, now);
+        self.max_age_seconds = (self.max_age_seconds - seconds).max(usage.age_seconds);
+        let excess_share = 1.0 - 1.0 / weight.max(1.0);
+        let change = (excess_share - MAX_EXCESS_SHARE) * uplink_seconds / SHARE_BURST_SECONDS;
+        self.fill_fraction = (self.fill_fraction + change).clamp(0.0, 1.0);
+    }
+}
+
+/// Advances `updated_at` to `now`, and returns the difference.
+fn take_elapsed_seconds(updated_at: &mut Option<Micros>, now: Micros) -> f32 {
+    now.saturating_sub(updated_at.replace(now).unwrap_or(now)) as f32 / 1e6
+}
