@@ -8,7 +8,9 @@ use finchway_protocol::{
     frame::Demand,
     handshake::{HandshakeReply, HopKeys},
     identity::Identity,
-    message::{ControlMessage, OpenRequest, ResumePoint, StreamId, StreamToken, Target},
+    message::{
+        CircuitToken, ControlMessage, OpenRequest, ResumePoint, StreamId, StreamToken, Target,
+    },
     onion::{Onion, SealedReport},
     reason::{RefusalReason, ResetReason, TeardownReason},
 };
@@ -31,6 +33,10 @@ pub enum Command {
     CreateStream(NewStream),
     /// Tells the client of every accepted circuit that this node is about to shut down.
     AnnounceShutdown,
+    /// Resets a client's streams. Each closes once its far end has confirmed that.
+    ResetStreams,
+    /// Closes the streams that a far end keeps only while it has room.
+    CloseExpendableStreams,
     CountRefusal(RefusalReason),
     /// From another engine's [`Effect::Send`](crate::Effect::Send).
     Batch(CommandBatch),
@@ -56,6 +62,8 @@ pub enum CircuitCommand {
         reply: HandshakeReply,
     },
     SendMessage(ControlMessage),
+    /// Names another circuit of this client to the same far end, which then reports stalls over it.
+    SetStandby(Address),
     /// Lets the circuit close once it has been without a stream for a few seconds.
     Release,
     Close(TeardownReason),
@@ -129,6 +137,9 @@ pub(crate) enum WorkerCommand {
         id: StreamId,
         reason: ResetReason,
     },
+    /// A heartbeat is overdue on or behind the circuit's other channel.
+    Stall(ChannelKey),
+    Failover(ChannelKey, FailoverCommand),
     Stream(StreamToken, Box<StreamAction>),
     /// A stream moves to the engine of the channel that it attaches to.
     Transfer {
@@ -136,6 +147,24 @@ pub(crate) enum WorkerCommand {
         channel: ChannelKey,
         arrival: Arrival,
     },
+}
+
+/// What a circuit and its standby tell each other.
+pub(crate) enum FailoverCommand {
+    /// To a client's standby: the circuit that it stands by for.
+    Protect(CircuitToken, Address),
+    /// To a far end's standby.
+    RequestMove {
+        circuit: CircuitToken,
+        is_stalled: bool,
+    },
+    /// From a client's standby, which has received that request.
+    HandleMoveRequest {
+        is_stalled: bool,
+    },
+    /// To a client's standby, which answers `MarkSlow` if its round trip is shorter.
+    Compare(Duration),
+    MarkSlow,
 }
 
 /// Work that follows a stream from engine to engine.
@@ -152,5 +181,6 @@ pub(crate) enum StreamAction {
 /// What a stream does once it has reached the engine of its new channel.
 pub(crate) enum Arrival {
     SendOpen,
-    ConfirmOpen(StreamId, ResumePoint),
+    /// With the send offset of the open.
+    ConfirmOpen(StreamId, ResumePoint, u64),
 }

@@ -8,6 +8,7 @@ use finchway_protocol::{
 };
 
 use crate::{
+    circuit::monitor::CircuitHealth,
     command::CommandBatch,
     history::Event,
     socket::Socket,
@@ -54,6 +55,8 @@ pub enum CircuitUpdate {
     Draining {
         position: u8,
     },
+    /// Sent only at a client.
+    Health(CircuitHealth),
     /// The circuit now passes through this node. No update follows.
     Joined,
     /// Precedes the updates of the streams that the teardown detaches.

@@ -9,6 +9,7 @@
 //! | `circuit_setup`, `teardown` | The start and the end of a channel |
 //! | `multiplexing` | Streams into cells and back, where a circuit ends |
 //! | `streams`, `client_streams`, `far_streams` | A stream's life cycle; open and resume |
+//! | `failover` | Probe timers, and the requests between a circuit and its standby |
 //! | `stream_sockets`, `stream_reads` | A stream's socket |
 //! | `writes`, `padding` | What is written next |
 //! | `maintenance` | The timer and the memory limit |
@@ -19,6 +20,7 @@ mod circuit_setup;
 mod client_streams;
 mod commands;
 mod downlink;
+mod failover;
 mod far_streams;
 mod grants;
 #[cfg(any(test, feature = "testing"))]
@@ -36,10 +38,11 @@ mod teardown;
 mod writes;
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    cmp::Reverse,
+    collections::{BTreeSet, BinaryHeap, VecDeque},
     mem,
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use finchway_protocol::message::StreamToken;
@@ -86,6 +89,8 @@ pub struct Engine {
     index: usize,
     shared: Arc<Shared>,
     now: Instant,
+    /// The time for which the host has been suspended, and `now` has not advanced.
+    suspended_duration: Duration,
     rng: StdRng,
 
     sockets: SocketTable,
@@ -124,6 +129,7 @@ pub struct Engine {
     frame_buffer: Vec<u8>,
     write_buffer: Box<[u8]>,
 
+    probe_timers: BinaryHeap<Reverse<(Instant, ChannelKey)>>,
     timer: MaintenanceTimer,
     memory: MemoryAccount,
     statistics: Statistics,
@@ -140,6 +146,7 @@ impl Engine {
             index,
             shared: shared.clone(),
             now,
+            suspended_duration: Duration::ZERO,
             rng: StdRng::from_rng(&mut rng),
             sockets: SocketTable::default(),
             links: Table::new(),
@@ -168,6 +175,7 @@ impl Engine {
             read_buffer: vec![0; IO_BUFFER_SIZE].into(),
             frame_buffer: Vec::new(),
             write_buffer: vec![0; writes::WRITE_BUFFER_SIZE].into(),
+            probe_timers: BinaryHeap::new(),
             timer: MaintenanceTimer::new(now),
             memory: MemoryAccount::default(),
             statistics: Statistics::default(),
@@ -194,6 +202,7 @@ impl Engine {
         self.now = now;
         self.synchronize_memory();
         self.run_deferred_teardowns();
+        self.run_probe_timers();
         self.serve_request_queue();
         self.serve_grant_queue();
         self.finish_event();
@@ -219,6 +228,9 @@ impl Engine {
             return self.now;
         }
         let tick_at = self.schedule_tick();
+        let tick_at = self
+            .poll_probe_timeout()
+            .map_or(tick_at, |time| time.min(tick_at));
         self.get_write_timeout()
             .map_or(tick_at, |write_at| write_at.min(tick_at))
     }

@@ -32,7 +32,7 @@ pub mod testing;
 mod timer;
 pub mod tls_config;
 
-pub use circuit::multiplexer::MAX_STREAMS_PER_CIRCUIT;
+pub use circuit::{monitor::CircuitHealth, multiplexer::MAX_STREAMS_PER_CIRCUIT};
 pub use command::{CircuitCommand, Command, CommandBatch, LinkCommand, NewStream, StreamCommand};
 pub use effect::{CircuitUpdate, Effect};
 pub use egress::{PACKET_HEADER_BYTES, Uplink};

@@ -12,7 +12,7 @@ use std::{
 use finchway_protocol::{
     ProtocolError,
     frame::{CircuitId, Frame},
-    liveness::{HEARTBEAT_TIMEOUT, HeartbeatSender, PeerLiveness},
+    liveness::{HEARTBEAT_TIMEOUT, HeartbeatSender, PeerLiveness, compute_delay_allowance},
     reason::TeardownReason,
 };
 use finchway_scheduler::{OneWayDelay, priority::FlowId};
@@ -55,6 +55,7 @@ pub(crate) struct LinkState {
     partial_frame: Vec<u8>,
     heartbeats: HeartbeatSender,
     peer: PeerLiveness,
+    is_overdue: bool,
     last_written_at: Instant,
     last_used_at: Instant,
     /// The link is in the engine's list of readable links.
@@ -89,6 +90,7 @@ impl LinkState {
             partial_frame: Vec::new(),
             heartbeats: HeartbeatSender::new(now),
             peer: PeerLiveness::new(now),
+            is_overdue: false,
             last_written_at: now,
             last_used_at: now,
             is_readable: false,
@@ -287,9 +289,32 @@ impl LinkState {
         Ok(is_due)
     }
 
-    /// After a pause of this process, the peer's heartbeats may still be unread.
+    pub fn read_delay_allowance(&self) -> Duration {
+        compute_delay_allowance(
+            self.session
+                .socket
+                .read_tcp_info()
+                .unwrap_or_default()
+                .smoothed_rtt,
+        )
+    }
+
     fn is_peer_silent(&self, now: Instant) -> bool {
-        self.peer.has_timed_out(now) && self.session.socket.count_unread_bytes() == 0
+        self.has_passed(self.peer.get_deadline(), now)
+    }
+
+    /// After a pause of this process, the peer's heartbeats may still be unread.
+    fn has_passed(&self, deadline: Instant, now: Instant) -> bool {
+        now >= deadline
+            && self.session.socket.count_unread_bytes() == 0
+            && now >= deadline + self.read_delay_allowance()
+    }
+
+    /// Returns true once for each period in which the peer's heartbeat is overdue.
+    pub fn take_overdue_change(&mut self, now: Instant) -> bool {
+        let is_overdue =
+            !self.channels.is_empty() && self.has_passed(self.peer.get_overdue_time(), now);
+        !mem::replace(&mut self.is_overdue, is_overdue) && is_overdue
     }
 
     /// Returns whether the peer may have missed the teardown of the link's last circuits.

@@ -1,18 +1,22 @@
 //! What the engines of one node share with each other and with the control plane.
 
 use std::{
+    collections::HashMap,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use finchway_protocol::message::StreamToken;
+use finchway_protocol::{
+    message::{CircuitToken, StreamToken},
+    stream::DEFAULT_RESUME_TIMEOUT,
+};
 use finchway_scheduler::DownlinkBudget;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     egress::Uplink, memory::MemoryBudget, settings::EngineSettings, statistics::Statistics,
-    stream::registry::StreamRegistry,
+    stream::registry::StreamRegistry, table::Address,
 };
 
 pub struct Shared {
@@ -20,6 +24,9 @@ pub struct Shared {
     pub(crate) downlink: DownlinkBudget,
     pub(crate) memory: MemoryBudget,
     pub(crate) streams: Mutex<StreamRegistry>,
+    /// At a far end: the standby of each circuit whose move request is unused.
+    pub(crate) standbys: Mutex<HashMap<CircuitToken, Address>>,
+    resume_timeout: Mutex<Duration>,
     /// A copy for each worker, which it refreshes on its timer.
     pub(crate) statistics: Vec<Mutex<Statistics>>,
 }
@@ -64,6 +71,8 @@ impl Shared {
             downlink: DownlinkBudget::new(now),
             memory: MemoryBudget::new(settings.max_queue_memory),
             streams: Mutex::new(StreamRegistry::new(now)),
+            standbys: Mutex::default(),
+            resume_timeout: Mutex::new(DEFAULT_RESUME_TIMEOUT),
             statistics: (0..settings.worker_count)
                 .map(|_| Mutex::default())
                 .collect(),
@@ -83,12 +92,26 @@ impl Shared {
         Some(self.streams.lock().locate_stream(token).ok()?.worker)
     }
 
+    /// Valid only at a client, which does not remember closed streams.
+    pub fn has_streams(&self) -> bool {
+        !self.streams.lock().is_empty()
+    }
+
     pub fn get_uplink(&self) -> &Uplink {
         &self.uplink
     }
 
     pub fn set_memory_limit(&self, max_queue_memory: u64) {
         self.memory.set_limit(max_queue_memory);
+    }
+
+    /// Sets how long a far end keeps a detached stream.
+    pub fn set_resume_timeout(&self, resume_timeout: Duration) {
+        *self.resume_timeout.lock() = resume_timeout;
+    }
+
+    pub(crate) fn get_resume_timeout(&self) -> Duration {
+        *self.resume_timeout.lock()
     }
 
     pub fn get_load(&self) -> Load {

@@ -42,7 +42,7 @@ pub enum SocketOption {
     /// `SO_LINGER` with a timeout of zero.
     ResetOnClose(bool),
     UserTimeout(Duration),
-    /// Starts keepalive probes after this idle time.
+    /// Starts keepalive probes after this idle time, and repeats a lost one after a third of it.
     Keepalive(Duration),
     MaxSegmentSize(usize),
     /// `TCP_NOTSENT_LOWAT`.

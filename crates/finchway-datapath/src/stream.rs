@@ -1,5 +1,6 @@
 //! Streams: byte sequences between a client and a far end, which outlive their circuits.
 
+pub(crate) mod attachment;
 pub(crate) mod client_end;
 pub(crate) mod connection;
 pub(crate) mod far_end;

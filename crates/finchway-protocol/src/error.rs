@@ -17,7 +17,7 @@ pub enum ProtocolError {
     KeyExhausted,
     #[error("{byte_count} bytes exceed the remaining credit of {credit} bytes")]
     CreditExceeded { byte_count: u64, credit: u64 },
-    #[error("offset {offset} is outside the unacknowledged range {minimum}..={maximum}")]
+    #[error("offset {offset} is outside the range {minimum}..={maximum}")]
     OffsetOutOfRange {
         offset: u64,
         minimum: u64,

@@ -11,6 +11,7 @@ pub mod identity;
 pub mod liveness;
 pub mod message;
 pub mod onion;
+pub mod probe;
 pub mod random;
 pub mod reason;
 pub mod stream;

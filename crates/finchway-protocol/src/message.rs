@@ -26,6 +26,10 @@ pub struct StreamId(pub u32);
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StreamToken(pub [u8; 16]);
 
+/// The secret that names a circuit at both its ends.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CircuitToken(pub [u8; 16]);
+
 /// A destination. `host` is a DNS name or an IP address without brackets.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Target {
@@ -78,6 +82,44 @@ pub enum Message<'a> {
     Padding,
     Control(ControlMessage),
     Stream(StreamId, #[serde(borrow)] StreamMessage<'a>),
+    /// Asks for a [`Message::Receipt`].
+    Probe,
+    /// The sender has received `probe_count` probes, the last one `delay_micros` ago.
+    Receipt {
+        probe_count: u64,
+        delay_micros: u32,
+    },
+    /// Makes this circuit the standby of the named one, in place of any other.
+    Protect(CircuitToken),
+    /// The far end's one answer to [`Message::Protect`]: that circuit is stalled, or else slow.
+    MoveRequest {
+        circuit: CircuitToken,
+        is_stalled: bool,
+    },
+}
+
+/// What the messages of one cell amount to.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CellContent {
+    pub has_data: bool,
+    /// Its loss would delay an application.
+    pub needs_receipt: bool,
+    /// It holds more than a receipt.
+    pub may_be_answered: bool,
+}
+
+impl CellContent {
+    pub fn record_message(&mut self, message: &Message<'_>) {
+        use StreamMessage::{Data, End, Open, Opened, Reset};
+
+        self.has_data |= matches!(message, Message::Stream(_, Data(_)));
+        self.needs_receipt |= matches!(
+            message,
+            Message::Stream(_, Data(_) | End | Open(_) | Opened(_) | Reset(_))
+                | Message::Protect(_)
+        );
+        self.may_be_answered |= !matches!(message, Message::Receipt { .. });
+    }
 }
 
 /// A message that builds the circuit.
@@ -109,38 +151,45 @@ pub enum StreamMessage<'a> {
     Acknowledge {
         /// The sender may discard everything below this offset.
         offset: u64,
-        /// The sender may send this many more bytes.
-        credit: u32,
+        /// A higher [`ResumePoint::credit_limit`].
+        credit_limit: Option<u64>,
     },
-    /// Gives up credit that an idle stream does not use.
-    ReturnCredit(u32),
+    /// Gives up credit that an idle stream does not use, unless the receiver has raised
+    /// `credit_limit` meanwhile.
+    ReturnCredit {
+        credit_limit: u64,
+        byte_count: u32,
+    },
     /// Opens a stream, or attaches an open one to this circuit.
     Open(OpenRequest),
     Opened(ResumePoint),
     Reset(ResetReason),
+    /// Skips to this offset, which the receiver has reached through another circuit.
+    Seek(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenRequest {
     pub token: StreamToken,
-    /// Rises with each attempt, and fences the circuits of earlier ones. Only at 0 may data follow
-    /// before [`StreamMessage::Opened`].
+    /// Rises with each attempt, and fences the circuits of earlier ones.
     pub epoch: u32,
     pub resume_point: ResumePoint,
+    /// The offset of the data that follows. The far end is known to have received all below it.
+    pub send_offset: u64,
     /// Present until the client has seen [`StreamMessage::Opened`] once.
     pub target: Option<Target>,
-    /// Milliseconds from the first unconfirmed data to the completion of this circuit's last
-    /// handshake, or 0. A far end that has been running for less than this before that handshake
-    /// may have delivered the data and forgotten the token, so it does not connect.
-    pub data_age_ms: u32,
+    /// When the stream first sent data, or else this request, in milliseconds after the circuit's
+    /// last handshake. A far end whose memory of tokens begins later may have delivered that data
+    /// already, so it does not connect.
+    pub send_time_ms: i64,
 }
 
 /// Where a receiver expects its peer to continue on a new circuit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResumePoint {
     pub received_offset: u64,
-    /// Bytes that the peer may send from there; replaces all earlier credit.
-    pub credit: u32,
+    /// The peer may send the bytes below this offset. Replaces all earlier credit.
+    pub credit_limit: u64,
 }
 
 impl<'a> Message<'a> {
@@ -160,22 +209,40 @@ impl<'a> Message<'a> {
 pub struct PayloadWriter<'a> {
     payload: &'a mut [u8],
     length: usize,
+    /// Room that only a [`Message::Probe`] may take.
+    reserved_length: usize,
+    content: CellContent,
 }
 
 impl<'a> PayloadWriter<'a> {
     pub fn new(payload: &'a mut [u8]) -> Self {
-        Self { payload, length: 0 }
+        Self {
+            payload,
+            length: 0,
+            reserved_length: 0,
+            content: CellContent::default(),
+        }
+    }
+
+    /// Keeps room for a [`Message::Probe`] as the last message.
+    pub fn reserve_probe(&mut self) {
+        self.reserved_length = 1;
     }
 
     /// Appends `message` and returns true, or returns false if it does not fit.
     #[must_use]
     pub fn append_message(&mut self, message: &Message<'_>) -> bool {
-        let remainder = &mut self.payload[self.length..];
+        if matches!(message, Message::Probe) {
+            self.reserved_length = 0;
+        }
+        let room = self.get_room();
+        let remainder = &mut self.payload[self.length..][..room];
         let Ok(encoded) = postcard::to_slice(message, remainder) else {
             remainder.fill(0);
             return false;
         };
         self.length += encoded.len();
+        self.content.record_message(message);
         true
     }
 
@@ -184,16 +251,30 @@ impl<'a> PayloadWriter<'a> {
         let header = Message::Stream(stream_id, StreamMessage::Data(&[]));
         let header_size = postcard::serialized_size(&header).expect("a message serializes");
         // A length from 128 up takes a second byte.
-        (self.payload.len() - self.length).saturating_sub(header_size + 1)
+        self.get_room().saturating_sub(header_size + 1)
     }
 
     /// Returns whether the remaining room is too small to be worth a message.
     pub fn is_full(&self) -> bool {
-        self.payload.len() - self.length < 16
+        self.get_room() < 16
     }
 
     pub fn get_length(&self) -> usize {
         self.length
+    }
+
+    pub fn get_content(&self) -> CellContent {
+        self.content
+    }
+
+    fn get_room(&self) -> usize {
+        self.payload.len() - self.length - self.reserved_length
+    }
+}
+
+impl fmt::Debug for CircuitToken {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("CircuitToken(redacted)")
     }
 }
 

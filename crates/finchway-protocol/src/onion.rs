@@ -10,7 +10,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 use strum::VariantArray;
 
-use crate::{ProtocolError, cell::CellSize, handshake::HopKeys, reason::TeardownReason};
+use crate::{
+    ProtocolError, cell::CellSize, handshake::HopKeys, message::CircuitToken,
+    reason::TeardownReason,
+};
 
 pub const TAG_SIZE: usize = 16;
 
@@ -66,6 +69,11 @@ impl Onion {
 
     pub fn is_empty(&self) -> bool {
         self.layers.is_empty()
+    }
+
+    /// Returns the circuit's name at its last hop so far.
+    pub fn get_token(&self) -> Option<CircuitToken> {
+        self.layers.last().map(|layer| layer.token)
     }
 
     /// Returns how many bytes at the start of a cell hold messages for, or from, the last layer.
@@ -181,6 +189,7 @@ struct Layer {
     opening: DirectionKey,
     /// How many reports of each [`ReportKind`] this layer has sealed or opened.
     report_counts: [u8; 2],
+    token: CircuitToken,
 }
 
 impl Layer {
@@ -194,6 +203,10 @@ impl Layer {
             sealing: DirectionKey::new(sealing_key),
             opening: DirectionKey::new(opening_key),
             report_counts: [0; 2],
+            // The ciphers use only the first half of each key.
+            token: CircuitToken(std::array::from_fn(|index| {
+                sealing_key[16 + index] ^ opening_key[16 + index]
+            })),
         }
     }
 

@@ -1,8 +1,8 @@
 //! The two directions of a resumable stream. They outlive any circuit that carries them.
 //!
 //! The [`StreamSender`] keeps bytes until they are acknowledged. On a new circuit each
-//! [`StreamReceiver`] states its resume point and the peer's sender rewinds to it, so no byte is
-//! lost or repeated.
+//! sender rewinds to an offset that its peer is known to have reached, and the [`StreamReceiver`]
+//! discards what it already has, so no byte is lost or repeated.
 
 mod receiver;
 mod resend_buffer;
@@ -13,7 +13,13 @@ use std::{collections::VecDeque, time::Duration};
 pub use receiver::StreamReceiver;
 pub use sender::StreamSender;
 
-/// How long the far end keeps a detached stream, and the token of a closed one.
+/// How long the far end keeps a detached stream while it has room, unless it is configured otherwise.
+pub const DEFAULT_RESUME_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+
+/// The data that may follow an open of a later epoch than 0 before its confirmation.
+pub const MAX_UNCONFIRMED_BYTES: usize = 4 * 1024;
+
+/// How long the far end keeps any detached stream.
 pub const RESUME_WINDOW: Duration = Duration::from_secs(60);
 
 /// The initial window toward the far end, which also bounds optimistic data.

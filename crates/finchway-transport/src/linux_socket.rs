@@ -64,9 +64,11 @@ impl<T: AsFd + Debug + Send + Sync> SocketIo for LinuxSocket<T> {
                 socket.set_linger(is_enabled.then_some(Duration::ZERO))
             }
             SocketOption::UserTimeout(timeout) => socket.set_tcp_user_timeout(Some(timeout)),
-            SocketOption::Keepalive(idle_time) => {
-                socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(idle_time))
-            }
+            SocketOption::Keepalive(idle_time) => socket.set_tcp_keepalive(
+                &TcpKeepalive::new()
+                    .with_time(idle_time)
+                    .with_interval(idle_time / 3),
+            ),
             SocketOption::MaxSegmentSize(size) => set_integer(IPPROTO_TCP, libc::TCP_MAXSEG, size),
             SocketOption::UnsentLowWater(size) => {
                 set_integer(IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, size)

@@ -33,6 +33,8 @@ pub(crate) struct Channel {
     pub window: ReceiveWindow,
     pub charge: Charge,
     pub is_draining: bool,
+    /// When the stall notices from this link have been paid for, at one per interval.
+    pub notices_paid_at: Instant,
     /// How long the channel waited for its latest write.
     pub last_wait: Duration,
 

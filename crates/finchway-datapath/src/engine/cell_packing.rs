@@ -30,9 +30,12 @@ const SMALL_CELLS_PER_LARGE_CELL: usize = CellSize::Large.to_bytes() / CellSize:
 impl Engine {
     /// Adds a stream that has become ready to the send queue of `channel`.
     pub(super) fn enqueue_stream(&mut self, key: StreamKey, channel: ChannelKey) {
-        let recent_bytes = self.streams[key].traffic.compute_recent_bytes(self.now);
+        let now = self.now;
+        let recent_bytes = self.streams[key].traffic.compute_recent_bytes(now);
         if let Some(multiplexer) = self.get_multiplexer(channel) {
             multiplexer.send_queue.insert_stream(key, recent_bytes);
+            multiplexer.monitor.prober.expect_write(now);
+            self.update_monitor(channel);
         }
     }
 
@@ -80,6 +83,7 @@ impl Engine {
         let multiplexer = channel.get_multiplexer()?;
         multiplexer.last_used_at = self.now;
         multiplexer.send_queue.record_demand(demand, self.now);
+        multiplexer.monitor.start_cell(&mut writer, self.now);
         while let Some(&(id, reason)) = multiplexer.resets.front()
             && writer.append_message(&Message::Stream(id, StreamMessage::Reset(reason)))
         {
@@ -100,9 +104,10 @@ impl Engine {
         }
         let (now, queue) = (self.now, &mut self.get_multiplexer(key)?.send_queue);
         queue.extend_turn(first_stream, size, quantum);
-        if !writer.is_full() {
+        if !writer.is_full() && writer.get_content().has_data {
             queue.record_partial_cell(now);
         }
+        self.finish_cell(key, &mut writer, demand != Demand::Low);
         (writer.get_length() > 0).then_some(())
     }
 
@@ -155,7 +160,7 @@ impl Engine {
     ) {
         let stream = &mut *self.streams[key];
         let previous_unsent_bytes = stream.sender.get_unsent_bytes();
-        let previous_offset = stream.sender.get_sent_offset();
+        let previous_offset = stream.sender.get_next_offset();
         stream.write_messages(writer, self.now);
         let unsent_bytes = stream.sender.get_unsent_bytes();
         if let byte_count @ 1.. = previous_unsent_bytes - unsent_bytes {
@@ -164,9 +169,10 @@ impl Engine {
                 .record_sent(byte_count, unsent_bytes, demand, self.now);
         }
         if let Side::Client(client) = &mut stream.side
-            && stream.sender.get_sent_offset() > previous_offset
+            && stream.sender.get_next_offset() > previous_offset
         {
-            client.record_sent(self.now);
+            client.record_sent(self.now, self.suspended_duration);
+            self.mark_sent_data(key);
         }
         self.update_stream(key);
     }

@@ -56,6 +56,7 @@ impl Engine {
             Frame::Destroy { report, .. } => {
                 self.request_teardown((key, TeardownReason::Neighbor, Origin::Neighbor(report)));
             }
+            Frame::Stall { .. } => self.handle_stall_notice(key),
             Frame::Draining { report, .. } => self.handle_draining(key, report)?,
             Frame::Heartbeat { .. }
             | Frame::AckRequest
@@ -240,6 +241,7 @@ impl Engine {
                 let payload = channel.onion.open_cell(&mut cell)?;
                 self.handle_payload(key, payload, demand)?;
             }
+            self.update_monitor(key);
             return Ok(());
         };
         let mut batch = CellBatch::new(cells, true, self.now)?;

@@ -111,7 +111,11 @@ impl Engine {
         channel.onion.add_hop(keys);
         if let Some(multiplexer) = channel.get_multiplexer() {
             multiplexer.far_end = Some(identity);
-            multiplexer.handshake_at = self.now;
+            multiplexer.handshake_at = self.now + self.suspended_duration;
+            multiplexer
+                .monitor
+                .prober
+                .assume_round_trip(self.now - multiplexer.last_used_at);
         }
     }
 
@@ -157,6 +161,9 @@ impl Engine {
         };
         if let Some(multiplexer) = channel.get_multiplexer() {
             multiplexer.last_used_at = self.now;
+            if let ControlMessage::Extend { .. } = message {
+                multiplexer.input_filter.record_extend();
+            }
         }
         let mut cell = Cell::zeroed(CellSize::Small);
         let mut writer =
@@ -182,7 +189,7 @@ impl Engine {
             self.send_refusal(link_key, circuit_id, RefusalReason::Role);
             return Ok(());
         }
-        let role = Role::End(Box::new(Multiplexer::new(self.now)));
+        let role = Role::End(Box::new(Multiplexer::new(false, self.now)));
         let key = self.insert_channel(link_key, circuit_id, role);
         self.effects.push_back(Effect::CircuitRequested {
             link: link_key,
@@ -199,7 +206,7 @@ impl Engine {
     ) -> Result<(), ProtocolError> {
         self.check_requested(key)?;
         let channel = &mut self.channels[key];
-        channel.role = Role::End(Box::new(Multiplexer::new(self.now)));
+        channel.role = Role::End(Box::new(Multiplexer::new(true, self.now)));
         self.history.record_event(|| Event::Created {
             channel: channel.name,
             direction: Direction::Received,
@@ -261,6 +268,7 @@ impl Engine {
             window: ReceiveWindow::new(CIRCUIT_WINDOW, self.now),
             charge: Default::default(),
             is_draining: false,
+            notices_paid_at: self.now,
             last_wait: Default::default(),
             digests: Default::default(),
             permit: None,
@@ -273,7 +281,7 @@ impl Engine {
         if let Role::End(multiplexer) =
             mem::replace(&mut channel.role, Role::Forwarding(other_channel))
         {
-            self.detach_all_streams(&multiplexer, None);
+            self.detach_all_streams(key, &multiplexer, None);
         }
         self.report_circuit(key, CircuitUpdate::Joined);
         Some(name)

@@ -1,10 +1,15 @@
 //! The client's side of opening and resuming a stream.
 
-use std::{mem, time::Duration};
+use std::{
+    mem,
+    time::{Duration, Instant},
+};
 
 use finchway_protocol::{
     ProtocolError,
+    liveness::HEARTBEAT_TIMEOUT,
     message::{OpenRequest, ResumePoint, StreamId, StreamMessage, StreamToken},
+    reason::{ResetReason, TeardownReason},
     stream::UPLOAD_WINDOW,
 };
 use rand::RngExt;
@@ -12,13 +17,13 @@ use rand::RngExt;
 use super::Engine;
 use crate::{
     circuit::{channel::Channel, multiplexer::MAX_STREAMS_PER_CIRCUIT},
-    command::{Arrival, NewStream},
+    command::{Arrival, NewStream, WorkerCommand},
     effect::Effect,
     history::StreamChange,
     socket::Pacing,
     stream::{
         client_end::{ClientEnd, StreamEvent},
-        connection::Connection,
+        connection::{Connection, Failure},
         state::{Side, StreamState},
     },
     table::{Address, ChannelKey, StreamKey},
@@ -43,6 +48,7 @@ impl Engine {
         let mut stream = StreamState::new(locator, Side::Client(Box::new(end)), self.now);
         stream.connection = Some(Connection::new(socket, Pacing::Unpaced, self.now));
         stream.sender.push_data(&early_data);
+        stream.sender.hold_end(true);
         self.insert_stream(stream);
     }
 
@@ -57,7 +63,84 @@ impl Engine {
             && attach_count > client.attach_count
         {
             client.attach_count = attach_count;
+            self.prepare_move(key);
             self.transfer_stream(key, circuit, Arrival::SendOpen);
+        }
+    }
+
+    /// Takes the total time for which the host has been suspended, which `now` does not include.
+    pub fn handle_suspend(&mut self, suspended_duration: Duration, now: Instant) {
+        let increase = suspended_duration.saturating_sub(self.suspended_duration);
+        (self.now, self.suspended_duration) = (now, self.suspended_duration + increase);
+        // The peers have closed these links, but their resets found nobody.
+        if increase > HEARTBEAT_TIMEOUT {
+            for key in self.links.collect_key_slice(0, 1) {
+                self.close_link(key, TeardownReason::LinkTimeout);
+            }
+            self.finish_event();
+        }
+    }
+
+    pub(super) fn reset_streams(&mut self) {
+        for key in self.streams.collect_key_slice(0, 1) {
+            if let Some(connection) = &mut self.streams[key].connection {
+                connection.failure = Some((Failure::Aborted, self.now));
+            }
+            self.update_stream(key);
+        }
+    }
+
+    /// Relates the data sent so far to the circuit's probes, so that a move need not repeat it.
+    pub(super) fn mark_sent_data(&mut self, key: StreamKey) {
+        let stream = &mut *self.streams[key];
+        if let (Side::Client(client), Some(attachment)) = (&mut stream.side, &mut stream.attachment)
+            && let Some(multiplexer) = self.channels[attachment.channel].get_multiplexer()
+        {
+            let prober = &multiplexer.monitor.prober;
+            // A receipt does not show that the far end has accepted the open.
+            if !client.is_awaiting_confirmation
+                && let Some(offset) =
+                    attachment.take_received_offset(prober.get_answered_probe_count())
+            {
+                client.confirmed_offset = client.confirmed_offset.max(offset);
+            }
+            attachment.add_mark(
+                prober.get_next_probe_number(),
+                stream.sender.get_next_offset(),
+            );
+        }
+    }
+
+    pub(super) fn reset_attachments(&mut self, attachments: Vec<(Address, StreamId)>) {
+        for (Address { worker, key }, id) in attachments {
+            let reason = ResetReason::ConnectionReset;
+            self.send_command(worker, WorkerCommand::Reset { key, id, reason });
+        }
+    }
+
+    fn prepare_move(&mut self, key: StreamKey) {
+        self.mark_sent_data(key);
+        let stream = &mut *self.streams[key];
+        let (Side::Client(client), Some(attachment)) = (&mut stream.side, &stream.attachment)
+        else {
+            return;
+        };
+        client.earlier_attachments.push((
+            Address {
+                worker: self.index,
+                key: attachment.channel,
+            },
+            attachment.id,
+        ));
+        if client.has_opened()
+            && let Some(multiplexer) = self.channels[attachment.channel].get_multiplexer()
+        {
+            if multiplexer.departed_streams.len() >= MAX_STREAMS_PER_CIRCUIT {
+                multiplexer.departed_streams.clear();
+            }
+            multiplexer
+                .departed_streams
+                .insert(attachment.id, (key, attachment.input_offset));
         }
     }
 
@@ -74,13 +157,16 @@ impl Engine {
         ) else {
             return Err(ProtocolError::Unexpected("a confirmation from the client"));
         };
-        let is_resume = mem::take(&mut attachment.is_awaiting_resume_point);
+        let is_resume = stream.epoch > 0;
         let channel = attachment.channel;
-        if is_resume {
-            stream.sender.rewind_to(resume_point)?;
-        }
+        stream.sender.confirm_move(resume_point)?;
+        client.confirmed_offset = resume_point.received_offset;
+        let mut earlier_attachments = mem::take(&mut client.earlier_attachments);
+        // Before the first confirmation, one of them may have led to another exit.
+        earlier_attachments.retain(|_| !client.has_opened());
         if let Some((_, success_reply)) = client.request.take() {
             connection.write_reply(&success_reply, self.now);
+            stream.sender.hold_end(stream.sender.has_held_end());
         }
         self.effects
             .push_back(Effect::Stream(client.create_update(StreamEvent::Opened)));
@@ -90,11 +176,14 @@ impl Engine {
             self.statistics.resume_count += 1;
             self.record_initial_backlog(key, channel);
         }
+        self.reset_attachments(earlier_attachments);
         Ok(())
     }
 
     pub(super) fn send_open(&mut self, key: StreamKey, channel: ChannelKey) {
         let stream = &mut *self.streams[key];
+        let has_failed = stream.has_failed();
+        stream.postpone_reset(self.now);
         let Side::Client(client) = &mut stream.side else {
             return;
         };
@@ -112,34 +201,55 @@ impl Engine {
                 .push_back(Effect::Stream(client.report_detached(self.now)));
         };
 
+        let mut send_offset = 0;
         if client.far_end == multiplexer.far_end {
             stream.epoch += 1;
+            send_offset = stream.sender.start_move(client.confirmed_offset);
+        } else if has_failed {
+            return self.close_stream(key, Err(ResetReason::ConnectionReset));
         } else {
             (client.far_end, client.token, stream.epoch) =
                 (multiplexer.far_end, StreamToken(self.rng.random()), 0);
             let rewound = stream.sender.rewind_to(ResumePoint {
                 received_offset: 0,
-                credit: UPLOAD_WINDOW,
+                credit_limit: UPLOAD_WINDOW.into(),
             });
             rewound.expect("nothing is acknowledged before the stream opens");
         }
         client.is_awaiting_confirmation = true;
-        let data_age = client
+        let sent_at = client
             .first_sent_at
-            .map_or(Duration::ZERO, |sent_at| multiplexer.handshake_at - sent_at);
+            .unwrap_or(self.now + self.suspended_duration);
+        let target = client
+            .request
+            .as_ref()
+            .filter(|_| !has_failed)
+            .map(|(target, _)| target.clone());
+        let resume_point = stream.receiver.take_resume_point();
         let request = OpenRequest {
             token: client.token,
             epoch: stream.epoch,
-            resume_point: stream.receiver.take_resume_point(),
-            target: client.request.as_ref().map(|(target, _)| target.clone()),
-            data_age_ms: if client.has_opened() {
-                0
-            } else {
-                data_age.as_micros().div_ceil(1000) as u32
-            },
+            resume_point,
+            send_offset,
+            send_time_ms: target
+                .as_ref()
+                .map_or(0, |_| subtract_times(sent_at, multiplexer.handshake_at)),
+            target,
         };
         let id = StreamId(multiplexer.next_stream_id);
         multiplexer.next_stream_id += 1;
-        self.attach_stream(key, channel, id, StreamMessage::Open(request));
+        multiplexer.input_filter.record_open();
+        self.attach_stream(
+            key,
+            channel,
+            id,
+            StreamMessage::Open(request),
+            resume_point.received_offset,
+        );
     }
+}
+
+/// Returns milliseconds, rounded down.
+fn subtract_times(time: Instant, origin: Instant) -> i64 {
+    (time - origin).as_millis() as i64 - (origin - time).as_micros().div_ceil(1000) as i64
 }

@@ -31,6 +31,8 @@ impl Engine {
             }
             Command::CreateStream(request) => self.create_client_stream(request),
             Command::AnnounceShutdown => self.announce_shutdown(),
+            Command::ResetStreams => self.reset_streams(),
+            Command::CloseExpendableStreams => self.close_expendable_streams(),
             Command::CountRefusal(reason) => self.count_refusal(reason),
             Command::Batch(CommandBatch(commands)) => self.outboxes[self.index].extend(commands),
         }
@@ -56,6 +58,8 @@ impl Engine {
                 report,
             } => self.request_teardown((key, reason, Origin::OtherChannel(report))),
             WorkerCommand::Draining { key, report } => self.send_draining(key, Some(report)),
+            WorkerCommand::Failover(key, command) => self.run_failover_command(key, command),
+            WorkerCommand::Stall(key) => self.send_stall_notice(key),
             WorkerCommand::Reset { key, id, reason } => self.send_reset(key, id, reason),
             WorkerCommand::Stream(token, action) => self.route_stream_action(token, *action),
             WorkerCommand::Transfer {
@@ -86,6 +90,7 @@ impl Engine {
                 self.join_outbound_channel(key, inbound, reply)
             }
             CircuitCommand::SendMessage(message) => self.send_control_message(key, message),
+            CircuitCommand::SetStandby(standby) => self.set_standby(key, standby),
             CircuitCommand::Release => match self.get_multiplexer(key) {
                 Some(multiplexer) => multiplexer.is_released = true,
                 None => self.tear_down_circuit(key, TeardownReason::Finished),

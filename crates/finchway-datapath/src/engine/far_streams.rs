@@ -4,12 +4,14 @@ use std::time::{Duration, Instant};
 
 use finchway_protocol::{
     ProtocolError,
+    frame::Demand,
     message::{MAX_HOST_LENGTH, OpenRequest, ResumePoint, StreamId, StreamMessage, Target},
     reason::ResetReason,
 };
 
 use super::Engine;
 use crate::{
+    circuit::multiplexer::EarlyInput,
     command::{Arrival, StreamAction, WorkerCommand},
     effect::CircuitUpdate,
     memory::Permit,
@@ -49,9 +51,13 @@ impl Engine {
         mut request: OpenRequest,
         handshake_at: Instant,
     ) -> Result<(), ProtocolError> {
-        let data_age = Duration::from_millis(request.data_age_ms.into());
+        let distance = Duration::from_millis(request.send_time_ms.unsigned_abs());
+        let sent_at = match request.send_time_ms {
+            ..0 => handshake_at.checked_sub(distance),
+            0.. => handshake_at.checked_add(distance),
+        };
         if let Some(target) = request.target.take()
-            && let Some(unused_before) = handshake_at.checked_sub(data_age)
+            && let Some(sent_at) = sent_at
         {
             if target.host.len() > MAX_HOST_LENGTH {
                 return Err(ProtocolError::LimitExceeded {
@@ -63,11 +69,18 @@ impl Engine {
                 .shared
                 .streams
                 .lock()
-                .claim_token(request.token, self.index, unused_before)
+                .claim_token(request.token, self.index, sent_at, self.now)
             {
                 self.create_far_stream(channel, id, &request, target);
                 return Ok(());
             }
+        }
+        if request.epoch > 0
+            && let Some(multiplexer) = self.get_multiplexer(channel)
+        {
+            multiplexer
+                .arriving_streams
+                .insert(id, EarlyInput::default());
         }
         let circuit = self.to_address(channel);
         let token = request.token;
@@ -93,7 +106,7 @@ impl Engine {
         let key = self
             .insert_stream(stream)
             .expect("the stream has no socket to register");
-        self.confirm_attachment(key, channel, id, request.resume_point);
+        self.confirm_attachment(key, channel, id, request.resume_point, request.send_offset);
         self.report_circuit(
             channel,
             CircuitUpdate::StreamRequested {
@@ -118,13 +131,13 @@ impl Engine {
                 return self.transfer_stream(
                     key,
                     circuit,
-                    Arrival::ConfirmOpen(id, request.resume_point),
+                    Arrival::ConfirmOpen(id, request.resume_point, request.send_offset),
                 );
             }
             // The request was delayed on a circuit that the client has left.
             Ok(_) => ResetReason::UnknownToken,
             // A first attempt has delivered nothing, so the client may try another circuit.
-            Err(_) if request.epoch == 0 => ResetReason::Overloaded,
+            Err(_) if request.epoch == 0 => ResetReason::Busy,
             Err(reason) => reason,
         };
         self.send_command(
@@ -144,17 +157,36 @@ impl Engine {
         channel: ChannelKey,
         id: StreamId,
         resume_point: ResumePoint,
+        send_offset: u64,
     ) {
         let Some(multiplexer) = self.get_multiplexer(channel) else {
             return;
         };
+        let early_input = multiplexer.arriving_streams.remove(&id).unwrap_or_default();
         let vacancy = multiplexer.check_vacancy(id);
         let stream = &mut self.streams[key];
         if let Err(error) = vacancy.and_then(|()| stream.sender.rewind_to(resume_point)) {
             return self.reject_circuit_input(channel, error);
         }
         stream.detached_since = None;
+        stream.postpone_reset(self.now);
         let confirmation = StreamMessage::Opened(stream.receiver.take_resume_point());
-        self.attach_stream(key, channel, id, confirmation);
+        self.attach_stream(key, channel, id, confirmation, send_offset);
+        for message in early_input.iter_messages() {
+            if self.streams[key].attachment.is_some()
+                && let Err(error) = self.handle_stream_message(key, message, Demand::Low)
+            {
+                self.reject_circuit_input(channel, error);
+            }
+            self.deliver_updated_streams();
+        }
+    }
+
+    pub(super) fn close_expendable_streams(&mut self) {
+        for key in self.streams.collect_key_slice(0, 1) {
+            if self.streams[key].is_expendable(self.now) {
+                self.fail_stream(key, ResetReason::ResumeTimeout);
+            }
+        }
     }
 }

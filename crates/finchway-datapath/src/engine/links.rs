@@ -24,8 +24,9 @@ use crate::{
     timer::TICK,
 };
 
-/// Closes the link to a peer that sends heartbeats and does not read.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Closes the link to a peer that sends heartbeats and does not read. A working line with seconds
+/// of queue can need a minute for a few retransmissions.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(90);
 
 impl Engine {
     /// Takes over a `socket` whose TLS handshake is complete.
@@ -150,6 +151,14 @@ impl Engine {
 
     /// Sends a heartbeat if one is due, and closes the link if it is dead or unused.
     pub(super) fn maintain_link(&mut self, key: LinkKey) {
+        if self.links[key].take_overdue_change(self.now) {
+            for channel in self.links[key].collect_channels() {
+                // A circuit that ends here has this link's timeout.
+                if self.get_multiplexer(channel).is_none() {
+                    self.handle_stall_notice(channel);
+                }
+            }
+        }
         match self.links[key].run_timers(self.now) {
             Ok(false) => {}
             Ok(true) => {
@@ -177,9 +186,7 @@ impl Engine {
         }
         plaintext.clear();
         self.frame_buffer = plaintext;
-        while let Some(stream) = self.updated_streams.pop() {
-            self.deliver_stream_data(stream);
-        }
+        self.deliver_updated_streams();
         self.finish_event();
         self.enforce_memory_limit();
     }

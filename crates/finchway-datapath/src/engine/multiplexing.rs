@@ -2,8 +2,9 @@
 
 use finchway_protocol::{
     ProtocolError,
+    cell::CellSize,
     frame::Demand,
-    message::{Message, StreamId, StreamMessage},
+    message::{CellContent, Message, StreamId, StreamMessage},
     reason::ResetReason,
 };
 
@@ -18,37 +19,132 @@ impl Engine {
     pub(super) fn handle_payload(
         &mut self,
         key: ChannelKey,
-        mut payload: &[u8],
+        payload: &[u8],
         demand: Demand,
     ) -> Result<(), ProtocolError> {
-        let (is_inbound, now) = (self.channels[key].is_inbound, self.now);
-        while let Some(message) = Message::decode(&mut payload)?
-            && let Some(multiplexer) = self.get_multiplexer(key)
+        let (mut remainder, mut used_length, mut content) = (payload, 0, CellContent::default());
+        while let Some(message) = Message::decode(&mut remainder)? {
+            used_length = payload.len() - remainder.len();
+            content.record_message(&message);
+            self.handle_message(key, message, content, demand)?;
+        }
+        let channel = &mut self.channels[key];
+        let (is_client, small_length) = (
+            !channel.is_inbound,
+            channel.onion.get_payload_size(CellSize::Small),
+        );
+        let Some(multiplexer) = channel.get_multiplexer() else {
+            return Ok(());
+        };
+        if is_client {
+            let is_large = payload.len() > small_length;
+            if used_length <= usize::from(is_large) * 3 * small_length {
+                return Err(ProtocolError::Unexpected(
+                    "a cell that its content does not need",
+                ));
+            }
+            multiplexer.input_filter.check_cell(
+                content,
+                self.now + self.suspended_duration - multiplexer.handshake_at,
+            )?;
+        }
+        multiplexer.send_queue.record_demand(demand, self.now);
+        multiplexer
+            .monitor
+            .prober
+            .record_cell(content, demand != Demand::Low, self.now);
+        if content.needs_receipt
+            && let Some(standby) = multiplexer.monitor.take_used_standby()
         {
-            multiplexer.send_queue.record_demand(demand, now);
-            match message {
-                Message::Padding => {}
-                Message::Control(message) => {
-                    self.report_circuit(key, CircuitUpdate::Message(message))
+            self.set_standby(key, standby);
+        }
+        Ok(())
+    }
+
+    fn handle_message(
+        &mut self,
+        key: ChannelKey,
+        message: Message<'_>,
+        content: CellContent,
+        demand: Demand,
+    ) -> Result<(), ProtocolError> {
+        let (is_client, now) = (!self.channels[key].is_inbound, self.now);
+        let Some(multiplexer) = self.get_multiplexer(key) else {
+            return Ok(());
+        };
+        match message {
+            Message::Control(message) => {
+                if is_client {
+                    multiplexer.input_filter.check_control_message()?;
                 }
-                Message::Stream(id, StreamMessage::Open(request)) if is_inbound => {
-                    multiplexer.check_vacancy(id)?;
-                    let handshake_at = multiplexer.handshake_at;
-                    self.handle_open(key, id, request, handshake_at)?;
-                }
-                // A message for an unknown stream crossed its close or its move, and is ignored.
-                Message::Stream(id, message) => {
-                    if let Some(&stream) = multiplexer.streams.get(&id) {
-                        self.handle_stream_message(stream, message, demand)?;
-                    }
+                self.report_circuit(key, CircuitUpdate::Message(message));
+            }
+            Message::Stream(_, StreamMessage::Data([])) => {
+                return Err(ProtocolError::Unexpected("empty data"));
+            }
+            Message::Stream(id, StreamMessage::Open(request)) if !is_client => {
+                multiplexer.check_vacancy(id)?;
+                let handshake_at = multiplexer.handshake_at;
+                self.handle_open(key, id, request, handshake_at)?;
+            }
+            Message::Stream(id, message) => {
+                if let Some(&stream) = multiplexer.streams.get(&id) {
+                    self.handle_stream_message(stream, message, demand)?;
+                } else if let Some(input) = multiplexer.arriving_streams.get_mut(&id) {
+                    input.push_message(&message)?;
+                } else if is_client {
+                    self.absorb_message(key, id, &message, demand)?;
                 }
             }
+            Message::Probe => multiplexer.monitor.prober.handle_probe(content, now),
+            Message::Receipt {
+                probe_count,
+                delay_micros,
+            } => self.handle_receipt(key, probe_count, delay_micros)?,
+            Message::Protect(token) if !is_client => self.handle_protect(key, token),
+            Message::MoveRequest {
+                circuit,
+                is_stalled,
+            } if is_client => self.handle_move_request(key, circuit, is_stalled),
+            _ => {
+                return Err(ProtocolError::Unexpected(
+                    "a message in the wrong direction",
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a message that has crossed the move or the close of a client's stream.
+    fn absorb_message(
+        &mut self,
+        key: ChannelKey,
+        id: StreamId,
+        message: &StreamMessage<'_>,
+        demand: Demand,
+    ) -> Result<(), ProtocolError> {
+        let multiplexer = self.channels[key]
+            .get_multiplexer()
+            .filter(|multiplexer| id.0 < multiplexer.next_stream_id)
+            .ok_or(ProtocolError::Unexpected("a message for an unknown stream"))?;
+        if let StreamMessage::Data(data) = message {
+            multiplexer.input_filter.absorb_data(data.len())?;
+        }
+        if let Some((stream_key, offset)) = multiplexer.departed_streams.get_mut(&id)
+            && let Some(stream) = self.streams.get_mut(*stream_key)
+        {
+            let (stream_key, byte_count) = (
+                *stream_key,
+                stream.receiver.handle_message(offset, message)?,
+            );
+            self.record_stream_input(stream_key, byte_count, demand);
         }
         Ok(())
     }
 
     pub(super) fn send_reset(&mut self, key: ChannelKey, id: StreamId, reason: ResetReason) {
         if let Some(multiplexer) = self.get_multiplexer(key) {
+            multiplexer.arriving_streams.remove(&id);
             multiplexer.resets.push_back((id, reason));
             self.schedule_channel(key);
         }

@@ -7,7 +7,7 @@ use finchway_protocol::{
     frame::Demand,
     message::{StreamId, StreamMessage},
     reason::ResetReason,
-    stream::{ACKNOWLEDGEMENT_DELAY, ACKNOWLEDGEMENT_THRESHOLD, RESUME_WINDOW},
+    stream::{ACKNOWLEDGEMENT_DELAY, ACKNOWLEDGEMENT_THRESHOLD},
 };
 use finchway_scheduler::priority::Source;
 
@@ -19,9 +19,10 @@ use crate::{
     history::StreamChange,
     memory::{Charge, Permit},
     stream::{
+        attachment::Attachment,
         client_end::StreamEvent,
         connection::Connection,
-        state::{Attachment, Side, StreamState},
+        state::{Side, StreamState},
     },
     table::{Address, ChannelKey, StreamKey},
 };
@@ -52,6 +53,10 @@ impl Engine {
             self.send_reset(attachment.channel, attachment.id, reason);
         }
         self.deregister_connection(key);
+        if let Side::Client(client) = &mut self.streams[key].side {
+            let attachments = mem::take(&mut client.earlier_attachments);
+            self.reset_attachments(attachments);
+        }
         let stream = &mut *self.streams[key];
         if let (Side::Client(client), Some(connection)) = (&mut stream.side, &mut stream.connection)
         {
@@ -128,8 +133,8 @@ impl Engine {
     ) {
         match arrival {
             Arrival::SendOpen => self.send_open(key, channel),
-            Arrival::ConfirmOpen(id, resume_point) => {
-                self.confirm_attachment(key, channel, id, resume_point)
+            Arrival::ConfirmOpen(id, resume_point, send_offset) => {
+                self.confirm_attachment(key, channel, id, resume_point, send_offset)
             }
         }
     }
@@ -141,29 +146,23 @@ impl Engine {
         channel: ChannelKey,
         id: StreamId,
         first_message: StreamMessage<'static>,
+        input_offset: u64,
     ) {
         let multiplexer = self
             .get_multiplexer(channel)
             .expect("the circuit ends here");
         multiplexer.streams.insert(id, key);
         let stream = &mut self.streams[key];
-        let is_awaiting_resume_point = matches!(stream.side, Side::Client(_)) && stream.epoch > 0;
+        let is_resume_request = matches!(stream.side, Side::Client(_)) && stream.epoch > 0;
         stream.traffic.record_attachment();
-        stream.attachment = Some(Attachment {
-            channel,
-            id,
-            first_message: Some(first_message),
-            is_awaiting_resume_point,
-            is_reset: false,
-            is_ready: false,
-        });
+        stream.attachment = Some(Attachment::new(channel, id, first_message, input_offset));
         let change = StreamChange::Attached {
             channel: self.channels[channel].name,
             epoch: stream.epoch,
         };
         stream.record_change(&mut self.history, change);
-        // A resume request is a single cell, and must not wait as bulk behind its own backlog.
-        if !is_awaiting_resume_point {
+        // A resume request has only a few cells, and must not wait as bulk behind its own backlog.
+        if !is_resume_request {
             self.record_initial_backlog(key, channel);
         }
         self.update_stream(key);
@@ -173,7 +172,16 @@ impl Engine {
         let stream = &mut self.streams[key];
         let attachment = stream.attachment.take()?;
         stream.detached_since.get_or_insert(self.now);
+        let credit = stream
+            .receiver
+            .get_credit_limit()
+            .saturating_sub(attachment.input_offset);
+        let has_ended = stream.receiver.is_ended()
+            && attachment.input_offset == stream.receiver.get_received_offset();
         if let Some(multiplexer) = self.get_multiplexer(attachment.channel) {
+            if !has_ended {
+                multiplexer.input_filter.record_departure(credit);
+            }
             multiplexer.streams.remove(&attachment.id);
             multiplexer.send_queue.remove_stream(key);
         }
@@ -183,10 +191,14 @@ impl Engine {
     /// Detaches the streams of a circuit that no longer ends here.
     pub(super) fn detach_all_streams(
         &mut self,
+        channel: ChannelKey,
         multiplexer: &Multiplexer,
         permit: Option<Arc<Permit>>,
     ) {
-        for &key in multiplexer.streams.values() {
+        self.forget_standby(channel, multiplexer.monitor.get_protected_token());
+        let mut keys: Vec<_> = multiplexer.streams.values().copied().collect();
+        keys.sort_unstable();
+        for key in keys {
             self.detach_stream(key);
             let stream = &mut self.streams[key];
             stream.record_change(&mut self.history, StreamChange::Detached);
@@ -210,28 +222,28 @@ impl Engine {
             Side::Client(client) => client.check_message(&message, self.now)?,
             Side::Far(far_end) => far_end.record_message(&message),
         }
+        let mut byte_count = 0;
         match message {
-            StreamMessage::Data(data) => {
-                stream.receiver.handle_data(data)?;
-                stream.traffic.record_data(data.len(), demand, self.now);
-                if let Some(flow) = stream.connection.as_ref().and_then(Connection::get_flow) {
-                    self.scheduler.record_arrival(
-                        flow,
-                        data.len(),
-                        Source::Declared(demand),
-                        self.now,
-                    );
-                }
+            StreamMessage::Data(_) | StreamMessage::End | StreamMessage::Seek(_) => {
+                let attachment = stream
+                    .attachment
+                    .as_mut()
+                    .expect("the multiplexer has the stream");
+                byte_count = stream
+                    .receiver
+                    .handle_message(&mut attachment.input_offset, &message)?;
             }
-            StreamMessage::End => stream.receiver.handle_end()?,
-            StreamMessage::Acknowledge { offset, credit } => {
+            StreamMessage::Acknowledge {
+                offset,
+                credit_limit,
+            } => {
                 if offset > stream.sender.get_acknowledged_offset() {
                     stream.last_progress_at = self.now;
                 }
                 let was_blocked = stream.is_blocked_on_credit();
-                stream.sender.handle_acknowledgement(offset, credit)?;
+                stream.sender.handle_acknowledgement(offset, credit_limit)?;
                 // While the stream waited for this credit, its circuit looked idle.
-                if credit > 0
+                if credit_limit.is_some()
                     && was_blocked
                     && let Some(attachment) = &stream.attachment
                 {
@@ -244,19 +256,46 @@ impl Engine {
                     );
                 }
             }
-            StreamMessage::ReturnCredit(byte_count) => {
-                stream.receiver.handle_returned_credit(byte_count)?
-            }
+            StreamMessage::ReturnCredit {
+                credit_limit,
+                byte_count,
+            } => stream
+                .receiver
+                .handle_returned_credit(credit_limit, byte_count)?,
             StreamMessage::Open(_) => {
                 return Err(ProtocolError::Unexpected("an open from the far end"));
             }
             StreamMessage::Opened(resume_point) => self.handle_opened(key, resume_point)?,
             StreamMessage::Reset(reason) => self.handle_reset(key, reason),
         }
+        self.record_stream_input(key, byte_count, demand);
+        Ok(())
+    }
+
+    /// Has the stream updated once the current link is read. A message brought `byte_count` new bytes.
+    pub(super) fn record_stream_input(
+        &mut self,
+        key: StreamKey,
+        byte_count: usize,
+        demand: Demand,
+    ) {
+        let stream = &mut *self.streams[key];
+        if byte_count > 0 {
+            stream.traffic.record_data(byte_count, demand, self.now);
+            if let Some(flow) = stream.connection.as_ref().and_then(Connection::get_flow) {
+                self.scheduler
+                    .record_arrival(flow, byte_count, Source::Declared(demand), self.now);
+            }
+        }
         if self.updated_streams.last() != Some(&key) {
             self.updated_streams.push(key);
         }
-        Ok(())
+    }
+
+    pub(super) fn deliver_updated_streams(&mut self) {
+        while let Some(key) = self.updated_streams.pop() {
+            self.deliver_stream_data(key);
+        }
     }
 
     /// Acts on any change: reads the socket, then closes the stream or schedules its messages.
@@ -266,6 +305,7 @@ impl Engine {
         }
         self.read_stream_data(key);
         let stream = &mut *self.streams[key];
+        stream.release_held_end(self.now);
         if stream.is_finished() {
             return self.close_stream(key, Ok(()));
         }
@@ -273,9 +313,8 @@ impl Engine {
             if !stream.needs_reset_confirmation() {
                 return self.close_stream(key, Err(reason));
             }
-            self.request_reset(key, reason);
+            stream.request_reset(reason, self.now);
         }
-        let stream = &mut *self.streams[key];
         let charge = Charge {
             used: stream.sender.get_allocated_bytes()
                 + stream.receiver.get_allocated_bytes()
@@ -303,10 +342,7 @@ impl Engine {
     /// Runs the stream's timers and releases its unused memory.
     pub(super) fn maintain_stream(&mut self, key: StreamKey) {
         let (now, stream) = (self.now, &mut *self.streams[key]);
-        if stream
-            .detached_since
-            .is_some_and(|since| now - since >= RESUME_WINDOW)
-        {
+        if stream.has_expired(|| self.shared.get_resume_timeout(), now) {
             return self.fail_stream(key, ResetReason::ResumeTimeout);
         }
         match stream.receiver.get_unacknowledged_bytes() {
@@ -320,11 +356,8 @@ impl Engine {
         if stream.sender.get_buffered_bytes() + stream.receiver.get_undelivered_bytes() == 0 {
             stream.last_progress_at = now;
         }
+        stream.update_keepalive(now);
         if let Some(connection) = &mut stream.connection {
-            // Not earlier, or the answer to a probe would reset a stream that still has data to deliver.
-            if stream.sender.is_finished() {
-                connection.enable_keepalive();
-            }
             connection.trim_receive_buffer();
         }
         stream.sender.release_idle_resources(now);
@@ -336,22 +369,11 @@ impl Engine {
         self.update_stream(key);
     }
 
-    /// Sends a reset once per attachment. The stream resumes as usual until the far end confirms it.
-    fn request_reset(&mut self, key: StreamKey, reason: ResetReason) {
-        let stream = &mut *self.streams[key];
-        if let Some(attachment) = &mut stream.attachment
-            && attachment.is_open()
-        {
-            attachment.is_reset = true;
-            stream.detached_since.get_or_insert(self.now);
-            let (channel, id) = (attachment.channel, attachment.id);
-            self.send_reset(channel, id, reason);
-        }
-    }
-
     fn handle_reset(&mut self, key: StreamKey, reason: ResetReason) {
         if let Some(attachment) = self.detach_stream(key)
-            && let Side::Far(_) = self.streams[key].side
+            && !attachment.is_reset
+            && (reason == ResetReason::ConnectionReset
+                || matches!(self.streams[key].side, Side::Far(_)))
         {
             self.send_reset(attachment.channel, attachment.id, reason);
         }

@@ -18,11 +18,14 @@ use crate::{
     command::WorkerCommand,
     effect::CircuitUpdate,
     history::Event,
-    table::{Address, ChannelKey},
+    table::{Address, ChannelKey, LinkKey},
 };
 
 /// A circuit carries one announcement, which is lost if it overtakes this hop's handshake reply.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(1);
+
+/// Every hop sees a stall notice, so a circuit carries two in each direction and then one per interval.
+const STALL_NOTICE_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(super) type Teardown = (ChannelKey, TeardownReason, Origin);
 
@@ -144,7 +147,7 @@ impl Engine {
         self.report_circuit(key, CircuitUpdate::Closed(report));
         if let Role::End(multiplexer) = role {
             let permit = self.channels[key].permit.take();
-            self.detach_all_streams(&multiplexer, permit.map(Arc::new));
+            self.detach_all_streams(key, &multiplexer, permit.map(Arc::new));
         }
     }
 
@@ -202,6 +205,36 @@ impl Engine {
         }
     }
 
+    /// Passes a notice on to the end of the circuit, which tears it down unless a probe is answered.
+    pub(super) fn handle_stall_notice(&mut self, key: ChannelKey) {
+        let channel = &mut self.channels[key];
+        if channel.notices_paid_at > self.now + STALL_NOTICE_INTERVAL {
+            return;
+        }
+        channel.notices_paid_at = channel.notices_paid_at.max(self.now) + STALL_NOTICE_INTERVAL;
+        match &mut channel.role {
+            &mut Role::Forwarding(other) => {
+                self.send_command(other.worker, WorkerCommand::Stall(other.key))
+            }
+            Role::End(multiplexer) => multiplexer.monitor.handle_stall_notice(self.now),
+            Role::Requested | Role::Closed => {}
+        }
+        self.update_monitor(key);
+    }
+
+    pub(super) fn send_stall_notice(&mut self, key: ChannelKey) {
+        if let Some(channel) = self.channels.get(key) {
+            let circuit_id = channel.get_circuit_id();
+            self.send_paced_frame(channel.link, &Frame::Stall { circuit_id });
+        }
+    }
+
+    fn send_paced_frame(&mut self, link: LinkKey, frame: &Frame<'_>) {
+        let needs_write = !self.links[link].has_control_bytes();
+        let delay = self.teardowns.schedule_frame(needs_write, self.now);
+        self.send_control_frame_within(link, frame, delay);
+    }
+
     /// Toward the exit a teardown carries no cause.
     fn send_destroy(
         &mut self,
@@ -223,9 +256,7 @@ impl Engine {
             report: report.flatten().unwrap_or_default(),
         };
         let link = channel.link;
-        let needs_write = !self.links[link].has_control_bytes();
-        let delay = self.teardowns.schedule_frame(needs_write, self.now);
-        self.send_control_frame_within(link, &frame, delay);
+        self.send_paced_frame(link, &frame);
     }
 }
 

@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 use finchway_protocol::{
     ProtocolError,
     identity::Identity,
-    message::{StreamMessage, StreamToken, Target},
+    message::{StreamId, StreamMessage, StreamToken, Target},
     reason::ResetReason,
 };
 
-use crate::stream::connection::Connection;
+use crate::{stream::connection::Connection, table::Address};
 
 /// Well above the time in which a failed circuit carries nothing before its teardown.
 const IDLE_DURATION: Duration = Duration::from_secs(10);
@@ -21,8 +21,8 @@ pub enum StreamEvent {
     /// The far end did not connect, and no byte has reached the destination. The stream is
     /// detached: attach it to any circuit, or call [`Stream::abort`].
     OpenFailed(ResetReason),
-    /// The circuit is gone, or the attachment was not possible. Attach the stream again within the
-    /// resume window. If `is_pinned`, it has opened or sent data, and only a circuit to the same
+    /// The circuit is gone, or the attachment was not possible. Attach the stream again, or abort
+    /// it. If `is_pinned`, it has opened or sent data, and only a circuit to the same
     /// far end will do. If `is_idle`, it has carried no data for a while.
     Detached { is_pinned: bool, is_idle: bool },
     /// The stream has carried more than a short transfer, and should not share its circuit.
@@ -48,11 +48,15 @@ pub(crate) struct ClientEnd {
     pub far_end: Option<Identity>,
     /// Present until the stream first opens.
     pub request: Option<(Target, Vec<u8>)>,
+    /// Includes the time for which the host had been suspended.
     pub first_sent_at: Option<Instant>,
+    /// The far end is known to have received everything below this offset.
+    pub confirmed_offset: u64,
     /// When data was last sent or received, or else when the stream was created.
     last_data_at: Instant,
     pub is_awaiting_confirmation: bool,
-
+    /// Where a far end may still have the stream attached, until the next confirmation.
+    pub earlier_attachments: Vec<(Address, StreamId)>,
     pub attach_count: u32,
 }
 
@@ -70,8 +74,10 @@ impl ClientEnd {
             far_end: None,
             request: Some((target, success_reply)),
             first_sent_at: None,
+            confirmed_offset: 0,
             last_data_at: now,
             is_awaiting_confirmation: false,
+            earlier_attachments: Vec::new(),
             attach_count: 0,
         }
     }
@@ -131,8 +137,8 @@ impl ClientEnd {
         Ok(())
     }
 
-    pub fn record_sent(&mut self, now: Instant) {
-        self.first_sent_at.get_or_insert(now);
+    pub fn record_sent(&mut self, now: Instant, suspended_duration: Duration) {
+        self.first_sent_at.get_or_insert(now + suspended_duration);
         self.last_data_at = now;
     }
 

@@ -13,9 +13,8 @@ use crate::{
     socket::{Pacing, Socket, SocketOption, allow_would_block},
 };
 
-/// A peer that has closed its socket looks like one that has closed only its sending direction. If
-/// the stream then stays silent, only a keepalive probe shows that the peer is gone.
-const HALF_CLOSED_KEEPALIVE: Duration = Duration::from_secs(30);
+/// Below the 60 s after which some firewalls forget an idle connection.
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
 
 /// A download begins with one of a stream's first requests: a TLS handshake precedes it with one or two.
 /// A stream that sends more bytes than those requests have is an upload.
@@ -52,6 +51,8 @@ pub(crate) enum Failure {
     Local,
     /// The socket failed after its peer had closed it, so its unread bytes are complete.
     LocalAfterEnd,
+    /// This node is shutting down, and discards unsent data.
+    Aborted,
     /// The other end of the stream has failed, or cannot be reached.
     Remote(ResetReason),
 }
@@ -122,7 +123,7 @@ impl Connection {
         self.has_keepalive = self.has_keepalive
             || self
                 .socket
-                .set_option(SocketOption::Keepalive(HALF_CLOSED_KEEPALIVE))
+                .set_option(SocketOption::Keepalive(KEEPALIVE_IDLE_TIME))
                 .is_ok();
     }
 

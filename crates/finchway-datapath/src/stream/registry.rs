@@ -15,6 +15,9 @@ const MAX_CLOSED_TOKENS: usize = 50_000;
 /// A client starts its resume window at the teardown, which can be long after the close here.
 const TOKEN_LIFETIME: Duration = RESUME_WINDOW.saturating_mul(2);
 
+/// The rest of [`TOKEN_LIFETIME`] covers the drift between the client's clock and this one.
+const MAX_OPEN_AGE: Duration = Duration::from_secs(100);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Location {
     pub worker: usize,
@@ -62,8 +65,11 @@ impl StreamRegistry {
         token: StreamToken,
         worker: usize,
         unused_before: Instant,
+        now: Instant,
     ) -> bool {
-        let is_unused = unused_before >= self.complete_since && !self.entries.contains_key(&token);
+        let is_unused = unused_before >= self.complete_since
+            && now - unused_before < MAX_OPEN_AGE
+            && !self.entries.contains_key(&token);
         if is_unused {
             self.record_transfer(token, worker);
         }
@@ -105,6 +111,10 @@ impl StreamRegistry {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     pub fn remove_token(&mut self, token: StreamToken) {
         self.entries.remove(&token);
     }
@@ -140,15 +150,16 @@ mod tests {
             }
             assert_eq!(registry.entries.len(), MAX_CLOSED_TOKENS);
             assert_eq!(
-                registry.claim_token(tokens[0], 0, started_at),
+                registry.claim_token(tokens[0], 0, started_at, closed_at),
                 is_old_claim_accepted
             );
 
             let later = closed_at + TOKEN_LIFETIME;
-            assert!(registry.claim_token(StreamToken([9; 16]), 0, later));
-            assert!(!registry.claim_token(tokens[1], 0, later));
+            assert!(registry.claim_token(StreamToken([9; 16]), 0, later, later));
+            assert!(!registry.claim_token(tokens[1], 0, later, later));
             registry.remove_expired_tokens(later);
-            assert!(registry.claim_token(tokens[1], 0, later));
+            assert!(!registry.claim_token(tokens[1], 0, closed_at, later));
+            assert!(registry.claim_token(tokens[1], 0, later, later));
         }
     }
 }

@@ -6,25 +6,32 @@ use std::{
 };
 
 use finchway_protocol::{
-    message::{Message, PayloadWriter, StreamId, StreamMessage, StreamToken},
+    message::{Message, PayloadWriter, StreamMessage, StreamToken},
     reason::ResetReason,
-    stream::{DOWNLOAD_WINDOW, StreamReceiver, StreamSender, UPLOAD_WINDOW},
+    stream::{
+        ACKNOWLEDGEMENT_THRESHOLD, DOWNLOAD_WINDOW, RESUME_WINDOW, StreamReceiver, StreamSender,
+        UPLOAD_WINDOW,
+    },
 };
 
 use crate::{
     history::{Event, History, StreamChange, StreamOffsets, derive_stream_name},
     memory::Charge,
+    socket::Pacing,
     stream::{
+        attachment::Attachment,
         client_end::ClientEnd,
         connection::{Connection, Failure, Request},
         far_end::FarEnd,
         traffic::StreamTraffic,
     },
-    table::ChannelKey,
 };
 
 /// How long data that preceded a failure may wait to be passed on before the reset follows.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A client looks for its application's socket once the stream has not moved for this long.
+const BLOCKED_STREAM_DELAY: Duration = Duration::from_secs(20);
 
 /// An application with this many unread bytes in a failed stream is taken to be blocked in a write.
 const BLOCKED_WRITER_BYTES: usize = 24 * 1024;
@@ -44,6 +51,8 @@ pub(crate) struct StreamState {
     pub detached_since: Option<Instant>,
     /// The other end has reset the stream, or cannot be reached any more.
     pub has_lost_peer: bool,
+    /// Sent on each attachment until the peer answers it.
+    pending_reset: Option<ResetReason>,
     /// When a byte last left one of the buffers.
     pub last_progress_at: Instant,
     pub last_acknowledged_at: Instant,
@@ -54,26 +63,6 @@ pub(crate) struct StreamState {
 pub(crate) enum Side {
     Client(Box<ClientEnd>),
     Far(FarEnd),
-}
-
-pub(crate) struct Attachment {
-    pub channel: ChannelKey,
-    pub id: StreamId,
-    /// The open or its confirmation, until it is sent.
-    pub first_message: Option<StreamMessage<'static>>,
-    /// The client does not know yet where to resume.
-    pub is_awaiting_resume_point: bool,
-    /// The client has sent its reset on this circuit.
-    pub is_reset: bool,
-    /// The stream is in its multiplexer's `ready_streams`.
-    pub is_ready: bool,
-}
-
-impl Attachment {
-    /// Returns whether messages other than `first_message` may be sent.
-    pub fn is_open(&self) -> bool {
-        self.first_message.is_none() && !self.is_awaiting_resume_point && !self.is_reset
-    }
 }
 
 impl StreamState {
@@ -97,6 +86,7 @@ impl StreamState {
             attachment: None,
             detached_since: Some(now),
             has_lost_peer: false,
+            pending_reset: None,
             last_progress_at: now,
             last_acknowledged_at: now,
             is_acknowledgement_due: false,
@@ -129,9 +119,9 @@ impl StreamState {
 
     /// Returns the data that the next cell could carry.
     pub fn get_sendable_bytes(&self) -> usize {
-        match &self.attachment {
-            Some(attachment) if attachment.is_awaiting_resume_point => 0,
-            _ => self.sender.get_sendable_bytes(),
+        match self.pending_reset {
+            Some(_) => 0,
+            None => self.sender.get_sendable_bytes(),
         }
     }
 
@@ -139,10 +129,13 @@ impl StreamState {
         let (Some(attachment), Some(_)) = (&self.attachment, &self.connection) else {
             return false;
         };
-        let has_acknowledgement =
-            self.is_acknowledgement_due || self.receiver.is_acknowledgement_due();
+        let has_acknowledgement = self.is_confirmed()
+            && (self.is_acknowledgement_due || self.receiver.is_acknowledgement_due());
         attachment.first_message.is_some()
-            || (attachment.is_open() && (has_acknowledgement || self.sender.has_messages()))
+            || (attachment.is_open()
+                && (has_acknowledgement
+                    || self.sender.has_messages()
+                    || self.pending_reset.is_some()))
     }
 
     pub fn write_messages(&mut self, writer: &mut PayloadWriter<'_>, now: Instant) {
@@ -157,7 +150,15 @@ impl StreamState {
         if !attachment.is_open() {
             return;
         }
-        if mem::take(&mut self.is_acknowledgement_due) || self.receiver.has_unreported_progress() {
+        if let Some(reason) = self.pending_reset {
+            attachment.is_reset =
+                writer.append_message(&Message::Stream(id, StreamMessage::Reset(reason)));
+            return;
+        }
+        if self.is_confirmed()
+            && (mem::take(&mut self.is_acknowledgement_due)
+                || self.receiver.has_unreported_progress())
+        {
             // The far end acknowledges only what the destination's TCP has acknowledged, and the
             // client nothing that it can no longer deliver.
             let unconfirmed_bytes = match self.side {
@@ -172,13 +173,76 @@ impl StreamState {
         self.sender.write_messages(id, writer, now);
     }
 
-    /// Returns whether a lost reset would leave the destination's connection open. A far end needs
-    /// no confirmation, because a client that misses a reset resumes and gets it then.
+    fn is_confirmed(&self) -> bool {
+        !matches!(&self.side, Side::Client(client) if client.is_awaiting_confirmation)
+    }
+
+    /// Returns whether a fault could still lose the reset, or the data before it.
     pub fn needs_reset_confirmation(&self) -> bool {
         let has_ended = self.sender.is_finished() && self.receiver.is_ended();
-        matches!(&self.side, Side::Client(client) if client.is_pinned())
-            && !self.has_lost_peer
-            && !has_ended
+        let has_peer = !matches!(&self.side, Side::Client(client) if client.far_end.is_none());
+        has_peer && !self.has_lost_peer && !has_ended
+    }
+
+    pub fn request_reset(&mut self, reason: ResetReason, now: Instant) {
+        self.pending_reset = Some(reason);
+        self.detached_since.get_or_insert(now);
+    }
+
+    /// After a rewind, the data that preceded a failure goes before the reset again.
+    pub fn postpone_reset(&mut self, now: Instant) {
+        (self.pending_reset, self.last_progress_at) = (None, now);
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.connection.as_ref().is_some_and(Connection::has_failed)
+    }
+
+    /// Returns whether the stream has been detached for as long as a far end keeps any.
+    pub fn is_expendable(&self, now: Instant) -> bool {
+        self.detached_since
+            .is_some_and(|since| now - since >= RESUME_WINDOW)
+    }
+
+    /// A client's control plane times its own streams, since only it knows whether it is online.
+    pub fn has_expired(&self, get_resume_timeout: impl FnOnce() -> Duration, now: Instant) -> bool {
+        let (Side::Far(_), Some(since)) = (&self.side, self.detached_since) else {
+            return self.has_failed() && self.is_expendable(now);
+        };
+        let is_exit = self
+            .connection
+            .as_ref()
+            .is_some_and(|connection| connection.pacing == Pacing::Paced);
+        let held_bytes = self.sender.get_buffered_bytes() + self.receiver.get_undelivered_bytes();
+        let is_transfer = is_exit && held_bytes as u64 >= ACKNOWLEDGEMENT_THRESHOLD;
+        now - since >= get_resume_timeout() || (is_transfer && self.is_expendable(now))
+    }
+
+    /// An end of file before the success reply may come from an application that was killed before
+    /// it could send its data. Its kernel then answers the reply with a reset.
+    pub fn release_held_end(&mut self, now: Instant) {
+        if self.sender.has_held_end()
+            && matches!(&self.side, Side::Client(client) if client.has_opened())
+            && let Some(connection) = &mut self.connection
+            && connection.read_unconfirmed_bytes() <= self.receiver.get_delivered_offset()
+        {
+            if let Some(error) = connection.socket.take_error() {
+                connection.record_error(&error, now);
+            }
+            self.sender.hold_end(connection.has_failed());
+        }
+    }
+
+    /// A far end keeps firewalls open and notices a lost server. An application may be suspended, so
+    /// a client probes only one that may have closed its socket, which looks like a half-close.
+    pub fn update_keepalive(&mut self, now: Instant) {
+        let is_blocked = self.sender.get_buffered_bytes() > 0
+            && now - self.last_progress_at >= BLOCKED_STREAM_DELAY;
+        if (matches!(self.side, Side::Far(_)) || self.sender.is_finished() || is_blocked)
+            && let Some(connection) = &mut self.connection
+        {
+            connection.enable_keepalive();
+        }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -188,21 +252,27 @@ impl StreamState {
     }
 
     /// Returns the reason if the stream has failed, and has passed on the data that preceded the
-    /// failure or run out of time for it. Complete data gets more time for as long as it moves.
+    /// failure or run out of time for it. A reply or a complete request gets time for as long as it moves.
     pub fn find_flushed_failure(&self, now: Instant) -> Option<ResetReason> {
         let connection = self.connection.as_ref()?;
         let (failure, failed_at) = connection.failure?;
-        let has_timed_out = |has_complete_data: bool| {
-            now - failed_at >= FLUSH_TIMEOUT
-                && (!has_complete_data || now - self.last_progress_at >= FLUSH_TIMEOUT)
-        };
+        let stalled_duration = now - self.last_progress_at;
         let Failure::Remote(reason) = failure else {
             let is_sent = connection.is_read_finished
                 && self.sender.get_unsent_bytes() == 0
                 && !self.sender.has_messages();
-            return (is_sent || has_timed_out(failure == Failure::LocalAfterEnd))
+            let has_timed_out = match (failure, &self.side) {
+                (Failure::Aborted, _) => true,
+                (Failure::Local, Side::Client(_)) => now - failed_at >= FLUSH_TIMEOUT,
+                _ => stalled_duration >= RESUME_WINDOW,
+            };
+            // An application that leaves before its reply expects nothing to be delivered.
+            let is_unopened = matches!(&self.side, Side::Client(client) if !client.has_opened());
+            return (is_sent || has_timed_out || is_unopened)
                 .then_some(ResetReason::ConnectionReset);
         };
+        let has_timed_out = now - failed_at >= FLUSH_TIMEOUT
+            && (!self.receiver.is_ended() || stalled_duration >= FLUSH_TIMEOUT);
         let is_delivered =
             self.receiver.get_undelivered_bytes() == 0 && connection.read_unconfirmed_bytes() == 0;
         // The client has acknowledged its undelivered data, so it waits for the application without
@@ -211,8 +281,7 @@ impl StreamState {
             Side::Client(_) => connection.socket.count_unread_bytes() >= BLOCKED_WRITER_BYTES,
             Side::Far(_) => true,
         };
-        (is_delivered || (has_timed_out(self.receiver.is_ended()) && may_discard()))
-            .then_some(reason)
+        (is_delivered || (has_timed_out && may_discard())).then_some(reason)
     }
 
     /// Returns whether the stream has no credit, and more data than it has read.

@@ -13,8 +13,8 @@ use super::{
     network::{CLIENT, ENDPOINT, EXIT, Network, PEER, create_extend_message, create_hop_keys},
 };
 use crate::{
-    Address, CircuitCommand, CircuitUpdate, Command, Effect, NewStream, StreamCommand, StreamEvent,
-    StreamUpdate,
+    Address, CircuitCommand, CircuitHealth, CircuitUpdate, Command, Effect, NewStream,
+    StreamCommand, StreamEvent, StreamUpdate,
 };
 
 #[derive(Default)]
@@ -40,6 +40,7 @@ pub(super) struct ClientStream {
     pub is_reset: bool,
     pub needs_circuit: bool,
     attach_count: u32,
+    pub circuit: Option<Address>,
     pub last_event: Option<StreamEvent>,
 }
 
@@ -65,6 +66,7 @@ impl Client {
             is_reset: false,
             needs_circuit: true,
             attach_count: 0,
+            circuit: None,
             last_event: None,
         });
         let request = NewStream {
@@ -134,6 +136,11 @@ impl Client {
                 attach_count: stream.attach_count,
             };
             network.nodes[CLIENT].post_to_stream(stream.locator, command);
+            let address = *stream.circuit.insert(circuits[index].address);
+            let standby = circuits[(index + 1) % circuits.len()].address;
+            if standby != address {
+                network.nodes[CLIENT].post_to_circuit(address, CircuitCommand::SetStandby(standby));
+            }
         }
     }
 
@@ -146,7 +153,12 @@ impl Client {
             return;
         };
         let (circuit, node) = (&mut self.circuits[index], &mut network.nodes[CLIENT]);
-        if let CircuitUpdate::Message(ControlMessage::Extended(_)) = update
+        if let CircuitUpdate::Health(health) = update {
+            for stream in &mut self.streams {
+                stream.needs_circuit |=
+                    stream.circuit == Some(address) && health != CircuitHealth::Responsive;
+            }
+        } else if let CircuitUpdate::Message(ControlMessage::Extended(_)) = update
             && let Some(&hop) = circuit.path.get(circuit.hop_count)
         {
             let keys = create_hop_keys(circuit.hop_count as u8);

@@ -31,6 +31,7 @@ pub(super) struct Worker {
 impl Node {
     pub fn new(settings: EngineSettings, now: Instant) -> Self {
         let (shared, engines) = Engine::create_all(&settings, now);
+        shared.set_resume_timeout(finchway_protocol::stream::RESUME_WINDOW);
         let workers = engines.into_iter().map(|engine| Worker {
             engine,
             inbox: VecDeque::new(),

@@ -6,11 +6,12 @@ use finchway_protocol::{
     cell::{Cell, CellSize},
     frame::{CircuitId, CircuitPurpose, CreateRequest, Demand, Frame, MAX_FRAME_SIZE},
     message::{
-        ControlMessage, Message, OpenRequest, PayloadWriter, ResumePoint, StreamId, StreamMessage,
-        StreamToken, Target,
+        CircuitToken, ControlMessage, Message, OpenRequest, PayloadWriter, ResumePoint, StreamId,
+        StreamMessage, StreamToken, Target,
     },
     onion::{Onion, REPORT_SIZE, SealedReport},
     reason::{RefusalReason, ResetReason},
+    stream::UPLOAD_WINDOW,
 };
 use strum::VariantArray;
 
@@ -207,19 +208,34 @@ fn choose_message(choices: &mut Choices<'_>) -> Message<'static> {
     } else {
         0
     } as u64;
-    let credit = choices.choose_size(32) as _;
+    let credit_limit = choices.choose_size(64) as u64;
     let resume_point = ResumePoint {
         received_offset: offset,
-        credit,
+        credit_limit,
     };
-    let message = match choices.choose_index(14) {
+    let message = match choices.choose_index(18) {
         0 => return Message::Control(create_extend_message(choices.choose_index(PEER + 1))),
         1 => return Message::Control(ControlMessage::Extended(create_handshake().1)),
         2 | 3 => StreamMessage::Opened(resume_point),
         4 | 5 => StreamMessage::Data(&[7; 2048][..choices.choose_size(11)]),
         6 => StreamMessage::End,
-        7 | 8 => StreamMessage::Acknowledge { offset, credit },
-        9 => StreamMessage::ReturnCredit(credit),
+        7 | 8 => StreamMessage::Acknowledge {
+            offset,
+            credit_limit: Some(credit_limit),
+        },
+        9 => StreamMessage::ReturnCredit {
+            credit_limit: UPLOAD_WINDOW.into(),
+            byte_count: credit_limit as u32,
+        },
+        14 => StreamMessage::Seek(offset),
+        15 => return Message::Probe,
+        16 => {
+            return Message::Receipt {
+                probe_count: choices.choose_size(2) as u64,
+                delay_micros: credit_limit as u32,
+            };
+        }
+        17 => return Message::Protect(CircuitToken([choices.choose_size(4) as u8; 16])),
         10 => StreamMessage::Reset(choices.choose_value(&[
             ResetReason::Completed,
             ResetReason::ConnectionReset,
@@ -232,7 +248,8 @@ fn choose_message(choices: &mut Choices<'_>) -> Message<'static> {
             target: create_open(resume_point)
                 .target
                 .filter(|_| !choices.choose_one_in(4)),
-            data_age_ms: choices.choose_value(&[0, 0, 0, 1, u32::MAX]),
+            send_offset: choices.choose_value(&[0, 0, 0, 1, u64::MAX]),
+            send_time_ms: choices.choose_value(&[0, 0, 0, -1, i64::MIN, i64::MAX]),
             ..create_open(resume_point)
         }),
     };
@@ -246,6 +263,7 @@ pub(super) fn create_open(resume_point: ResumePoint) -> OpenRequest {
         epoch: 0,
         resume_point,
         target: Some(Target::new("server", u16::MAX)),
-        data_age_ms: 0,
+        send_offset: 0,
+        send_time_ms: 0,
     }
 }

@@ -34,7 +34,7 @@ fn cells_after_an_invalid_open_close_only_their_circuit() {
 
     let open = create_open(ResumePoint {
         received_offset: 1,
-        credit: 0,
+        credit_limit: 0,
     });
     for messages in [
         &[Message::Stream(StreamId(0), StreamMessage::Open(open))][..],

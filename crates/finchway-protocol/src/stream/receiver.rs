@@ -60,22 +60,58 @@ impl StreamReceiver {
         self.acknowledges_on_receipt = true;
     }
 
-    pub fn handle_data(&mut self, data: &[u8]) -> Result<(), ProtocolError> {
-        self.check_open()?;
-        self.window.record_received(data.len())?;
-        self.buffer.extend(data);
-        self.received_offset += data.len() as u64;
+    /// Takes `Data`, `End` or `Seek` from a circuit that has reached `offset`, and advances that.
+    /// Returns the count of new bytes. Other messages have no effect.
+    pub fn handle_message(
+        &mut self,
+        offset: &mut u64,
+        message: &StreamMessage<'_>,
+    ) -> Result<usize, ProtocolError> {
+        let mut new_byte_count = 0;
+        match *message {
+            StreamMessage::Data(data) => {
+                new_byte_count = self.handle_data(*offset, data)?;
+                *offset += data.len() as u64;
+            }
+            StreamMessage::End => {
+                self.handle_end(*offset)?;
+                *offset += 1;
+            }
+            StreamMessage::Seek(target) if target > *offset => *offset = target,
+            StreamMessage::Seek(_) => return Err(ProtocolError::Unexpected("a backward seek")),
+            _ => {}
+        }
+        Ok(new_byte_count)
+    }
+
+    fn handle_data(&mut self, offset: u64, data: &[u8]) -> Result<usize, ProtocolError> {
+        let end_offset = self.check_offset(offset)?;
+        let new_data = &data[(end_offset - offset).min(data.len() as u64) as usize..];
+        if self.is_ended && !new_data.is_empty() {
+            return Err(ProtocolError::Unexpected("data after the end of a stream"));
+        }
+        self.window.record_received(new_data.len())?;
+        self.buffer.extend(new_data);
+        self.received_offset += new_data.len() as u64;
+        Ok(new_data.len())
+    }
+
+    fn handle_end(&mut self, offset: u64) -> Result<(), ProtocolError> {
+        if self.check_offset(offset)? != offset {
+            return Err(ProtocolError::Unexpected("an end before received data"));
+        }
+        (self.is_ended, self.received_offset) = (true, offset + 1);
         Ok(())
     }
 
-    pub fn handle_end(&mut self) -> Result<(), ProtocolError> {
-        self.check_open()?;
-        self.is_ended = true;
-        self.received_offset += 1;
-        Ok(())
-    }
-
-    pub fn handle_returned_credit(&mut self, byte_count: u32) -> Result<(), ProtocolError> {
+    pub fn handle_returned_credit(
+        &mut self,
+        credit_limit: u64,
+        byte_count: u32,
+    ) -> Result<(), ProtocolError> {
+        if credit_limit != self.get_credit_limit() {
+            return Ok(());
+        }
         self.window.record_returned(byte_count)
     }
 
@@ -128,9 +164,15 @@ impl StreamReceiver {
             .get_acknowledgeable_offset()
             .saturating_sub(unconfirmed_bytes)
             .max(self.max_acknowledged_offset);
-        let credit = self.unsent_credit;
-        let has_news = offset > self.acknowledged_offset || credit > 0;
-        let message = Message::Stream(id, StreamMessage::Acknowledge { offset, credit });
+        let credit_limit = (self.unsent_credit > 0).then(|| self.get_credit_limit());
+        let has_news = offset > self.acknowledged_offset || credit_limit.is_some();
+        let message = Message::Stream(
+            id,
+            StreamMessage::Acknowledge {
+                offset,
+                credit_limit,
+            },
+        );
         if !has_news || writer.append_message(&message) {
             self.acknowledged_offset = offset;
             self.max_acknowledged_offset = offset;
@@ -148,7 +190,7 @@ impl StreamReceiver {
         self.unsent_credit = 0;
         ResumePoint {
             received_offset: self.received_offset,
-            credit: self.window.get_outstanding_credit(),
+            credit_limit: self.get_credit_limit(),
         }
     }
 
@@ -198,12 +240,21 @@ impl StreamReceiver {
         self.delivered_offset + u64::from(self.acknowledges_on_receipt) * self.buffer.len() as u64
     }
 
-    fn check_open(&self) -> Result<(), ProtocolError> {
-        if self.is_ended {
-            return Err(ProtocolError::Unexpected(
-                "a message after the end of a stream",
-            ));
+    pub fn get_credit_limit(&self) -> u64 {
+        self.received_offset - u64::from(self.is_ended)
+            + u64::from(self.window.get_outstanding_credit())
+    }
+
+    /// Returns the offset after the last received byte, if `offset` leaves no gap to it.
+    fn check_offset(&self, offset: u64) -> Result<u64, ProtocolError> {
+        let maximum = self.received_offset - u64::from(self.is_ended);
+        if offset > maximum {
+            return Err(ProtocolError::OffsetOutOfRange {
+                offset,
+                minimum: 0,
+                maximum,
+            });
         }
-        Ok(())
+        Ok(maximum)
     }
 }

@@ -1,9 +1,9 @@
 use std::time::Instant;
 
-use super::resend_buffer::ResendBuffer;
+use super::{MAX_UNCONFIRMED_BYTES, resend_buffer::ResendBuffer};
 use crate::{
     ProtocolError,
-    credit::{MAX_WINDOW, SendCredit},
+    credit::{IDLE_TIMEOUT, MAX_WINDOW},
     message::{Message, PayloadWriter, ResumePoint, StreamId, StreamMessage},
 };
 
@@ -17,7 +17,14 @@ pub struct StreamSender {
     /// The highest `next_offset` on any circuit.
     sent_offset: u64,
     is_ended: bool,
-    credit: SendCredit,
+    is_end_held: bool,
+    /// `next_offset` has jumped, and the peer does not know yet.
+    needs_seek: bool,
+    /// Bounds the data of a move until the peer confirms it.
+    unconfirmed_limit: Option<u64>,
+    initial_window: u32,
+    credit_limit: u64,
+    last_sent_at: Instant,
     credit_to_return: u32,
 }
 
@@ -29,7 +36,12 @@ impl StreamSender {
             next_offset: 0,
             sent_offset: 0,
             is_ended: false,
-            credit: SendCredit::new(initial_window, now),
+            is_end_held: false,
+            needs_seek: false,
+            unconfirmed_limit: None,
+            initial_window,
+            credit_limit: initial_window.into(),
+            last_sent_at: now,
             credit_to_return: 0,
         }
     }
@@ -43,6 +55,15 @@ impl StreamSender {
         self.is_ended = true;
     }
 
+    /// While `is_held`, the end of the stream is not sent.
+    pub fn hold_end(&mut self, is_held: bool) {
+        self.is_end_held = is_held;
+    }
+
+    pub fn has_held_end(&self) -> bool {
+        self.is_ended && self.is_end_held
+    }
+
     /// Returns whether [`Self::write_messages`] would write to an empty payload.
     pub fn has_messages(&self) -> bool {
         self.get_sendable_bytes() > 0 || self.is_end_due() || self.credit_to_return > 0
@@ -50,7 +71,17 @@ impl StreamSender {
 
     /// Appends as much as fits `writer` and the credit.
     pub fn write_messages(&mut self, id: StreamId, writer: &mut PayloadWriter<'_>, now: Instant) {
-        let return_credit = StreamMessage::ReturnCredit(self.credit_to_return);
+        if self.needs_seek {
+            let seek = Message::Stream(id, StreamMessage::Seek(self.next_offset));
+            if !self.has_messages() || !writer.append_message(&seek) {
+                return;
+            }
+            self.needs_seek = false;
+        }
+        let return_credit = StreamMessage::ReturnCredit {
+            credit_limit: self.credit_limit + u64::from(self.credit_to_return),
+            byte_count: self.credit_to_return,
+        };
         if self.credit_to_return > 0 && writer.append_message(&Message::Stream(id, return_credit)) {
             self.credit_to_return = 0;
         }
@@ -60,7 +91,7 @@ impl StreamSender {
             let is_appended =
                 writer.append_message(&Message::Stream(id, StreamMessage::Data(data)));
             assert!(is_appended, "data within the capacity fits");
-            self.credit.record_sent(data.len(), now);
+            self.last_sent_at = now;
             self.next_offset += data.len() as u64;
         }
         if self.is_end_due() && writer.append_message(&Message::Stream(id, StreamMessage::End)) {
@@ -69,31 +100,59 @@ impl StreamSender {
         self.sent_offset = self.sent_offset.max(self.next_offset);
     }
 
+    /// `offset` may lie ahead of this circuit's data, since the peer also reads the previous circuit.
     pub fn handle_acknowledgement(
         &mut self,
         offset: u64,
-        credit: u32,
+        credit_limit: Option<u64>,
     ) -> Result<(), ProtocolError> {
-        self.check_offset(offset, self.next_offset)?;
+        self.check_offset(offset)?;
+        self.skip_to(offset);
         self.buffer.release_before(offset);
         self.acknowledged_offset = offset;
-        self.credit.add_grant(credit);
+        if let Some(credit_limit) = credit_limit {
+            self.set_credit_limit(credit_limit);
+        }
         Ok(())
     }
 
     /// Continues on a new circuit from the peer's `resume_point`.
     pub fn rewind_to(&mut self, resume_point: ResumePoint) -> Result<(), ProtocolError> {
-        self.check_offset(resume_point.received_offset, self.sent_offset)?;
-        self.next_offset = resume_point.received_offset;
-        self.credit.set_available(resume_point.credit);
-        self.credit_to_return = 0;
+        self.check_offset(resume_point.received_offset)?;
+        self.start_move(resume_point.received_offset);
+        self.confirm_move(resume_point)
+    }
+
+    /// Continues on a new circuit before the peer has stated its resume point. The peer must have
+    /// reached `received_offset`. Returns the offset of the data that follows.
+    pub fn start_move(&mut self, received_offset: u64) -> u64 {
+        self.next_offset = received_offset.max(self.acknowledged_offset);
+        self.unconfirmed_limit = Some(self.next_offset + MAX_UNCONFIRMED_BYTES as u64);
+        (self.needs_seek, self.credit_to_return) = (false, 0);
+        self.next_offset
+    }
+
+    pub fn confirm_move(&mut self, resume_point: ResumePoint) -> Result<(), ProtocolError> {
+        self.check_offset(resume_point.received_offset)?;
+        self.skip_to(resume_point.received_offset);
+        self.set_credit_limit(resume_point.credit_limit);
+        self.unconfirmed_limit = None;
         Ok(())
     }
 
     /// Schedules the return of idle credit.
     pub fn release_idle_resources(&mut self, now: Instant) {
-        if self.get_unsent_bytes() == 0 && self.credit_to_return == 0 {
-            self.credit_to_return = self.credit.take_idle_credit(now).unwrap_or(0);
+        if self.get_unsent_bytes() == 0
+            && self.credit_to_return == 0
+            && self.unconfirmed_limit.is_none()
+            && !self.is_ended
+            && now - self.last_sent_at >= IDLE_TIMEOUT
+        {
+            let surplus = self
+                .credit_limit
+                .saturating_sub(self.next_offset + u64::from(self.initial_window));
+            self.credit_to_return = surplus.min(MAX_WINDOW.into()) as u32;
+            self.credit_limit -= u64::from(self.credit_to_return);
         }
     }
 
@@ -105,7 +164,12 @@ impl StreamSender {
 
     /// Returns the unsent bytes that the credit covers.
     pub fn get_sendable_bytes(&self) -> usize {
-        self.get_unsent_bytes().min(self.credit.get_available())
+        let limit = self
+            .credit_limit
+            .min(self.unconfirmed_limit.unwrap_or(u64::MAX));
+        limit
+            .min(self.buffer.get_end_offset())
+            .saturating_sub(self.next_offset) as usize
     }
 
     /// Returns the bytes that are unsent or unacknowledged.
@@ -125,6 +189,10 @@ impl StreamSender {
         self.buffer.get_allocated_bytes()
     }
 
+    pub fn get_next_offset(&self) -> u64 {
+        self.next_offset
+    }
+
     pub fn get_sent_offset(&self) -> u64 {
         self.sent_offset
     }
@@ -139,11 +207,20 @@ impl StreamSender {
     }
 
     fn is_end_due(&self) -> bool {
-        self.is_ended && self.next_offset == self.buffer.get_end_offset()
+        self.is_ended && !self.is_end_held && self.next_offset == self.buffer.get_end_offset()
     }
 
-    fn check_offset(&self, offset: u64, maximum: u64) -> Result<(), ProtocolError> {
-        let minimum = self.acknowledged_offset;
+    fn skip_to(&mut self, offset: u64) {
+        self.needs_seek |= offset > self.next_offset;
+        self.next_offset = self.next_offset.max(offset);
+    }
+
+    fn set_credit_limit(&mut self, credit_limit: u64) {
+        (self.credit_limit, self.credit_to_return) = (credit_limit, 0);
+    }
+
+    fn check_offset(&self, offset: u64) -> Result<(), ProtocolError> {
+        let (minimum, maximum) = (self.acknowledged_offset, self.sent_offset);
         if (minimum..=maximum).contains(&offset) {
             return Ok(());
         }

@@ -109,19 +109,19 @@ fn generate_control_message() -> impl Strategy<Value = ControlMessage> {
 }
 
 prop_compose! {
-    fn generate_resume_point()(received_offset: u64, credit: u32) -> ResumePoint {
-        ResumePoint { received_offset, credit }
+    fn generate_resume_point()(received_offset: u64, credit_limit: u64) -> ResumePoint {
+        ResumePoint { received_offset, credit_limit }
     }
 }
 
 prop_compose! {
     fn generate_open_request()(
-        (token, epoch, data_age_ms, port) in any::<([u8; 16], u32, u32, u16)>(),
+        (token, epoch, send_offset, send_time_ms, port) in any::<([u8; 16], u32, u64, i64, u16)>(),
         resume_point in generate_resume_point(),
         host_length in proptest::option::of(prop_oneof![0..MAX_HOST_LENGTH, Just(MAX_HOST_LENGTH)]),
     ) -> OpenRequest {
         let target = host_length.map(|length| Target::new("a".repeat(length), port));
-        OpenRequest { token: StreamToken(token), epoch, resume_point, target, data_age_ms }
+        OpenRequest { token: StreamToken(token), epoch, resume_point, send_offset, target, send_time_ms }
     }
 }
 
@@ -129,9 +129,15 @@ fn generate_message() -> impl Strategy<Value = Message<'static>> {
     let stream_message = prop_oneof![
         generate_slice(0..400usize).prop_map(StreamMessage::Data),
         Just(StreamMessage::End),
-        any::<(u64, u32)>()
-            .prop_map(|(offset, credit)| StreamMessage::Acknowledge { offset, credit }),
-        any::<u32>().prop_map(StreamMessage::ReturnCredit),
+        any::<(u64, Option<u64>)>().prop_map(|(offset, credit_limit)| StreamMessage::Acknowledge {
+            offset,
+            credit_limit
+        }),
+        any::<(u64, u32)>().prop_map(|(credit_limit, byte_count)| StreamMessage::ReturnCredit {
+            credit_limit,
+            byte_count
+        }),
+        any::<u64>().prop_map(StreamMessage::Seek),
         generate_open_request().prop_map(StreamMessage::Open),
         generate_resume_point().prop_map(StreamMessage::Opened),
         Just(StreamMessage::Reset(ResetReason::UnknownToken)),

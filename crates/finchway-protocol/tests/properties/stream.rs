@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    mem,
     time::{Duration, Instant},
 };
 
@@ -37,6 +38,11 @@ enum Operation {
     Idle,
     /// Loses all cells in flight and attaches the stream to a new circuit.
     Resume,
+    /// Like `Resume`, but the old circuit's data may still arrive.
+    MoveReceiver,
+    ReceiveOldData,
+    /// The sender continues from this many bytes before the received offset, without a resume point.
+    MoveSender(u64),
 }
 
 /// One direction of a stream, with the payloads that are in flight either way.
@@ -47,6 +53,9 @@ struct Model {
     receiver: StreamReceiver,
     data_payloads: VecDeque<Vec<u8>>,
     acknowledgement_payloads: VecDeque<Vec<u8>>,
+    /// The offset of the first of `data_payloads`.
+    input_offset: u64,
+    old_circuit: (u64, VecDeque<Vec<u8>>),
     pushed_byte_count: usize,
     is_end_pushed: bool,
     delivered_byte_count: usize,
@@ -71,6 +80,8 @@ impl Model {
             receiver: StreamReceiver::new(WINDOW, now),
             data_payloads: VecDeque::new(),
             acknowledgement_payloads: VecDeque::new(),
+            input_offset: 0,
+            old_circuit: Default::default(),
             pushed_byte_count: 0,
             is_end_pushed: false,
             delivered_byte_count: 0,
@@ -126,9 +137,34 @@ impl Model {
             Operation::Resume => {
                 self.data_payloads.clear();
                 self.acknowledgement_payloads.clear();
+                self.input_offset = self.receiver.get_received_offset();
                 self.sender
                     .rewind_to(self.receiver.take_resume_point())
                     .unwrap();
+            }
+            Operation::MoveReceiver => {
+                self.old_circuit = (self.input_offset, mem::take(&mut self.data_payloads));
+                self.apply_operation(&Operation::Resume);
+            }
+            Operation::ReceiveOldData => {
+                let (offset, payloads) = &mut self.old_circuit;
+                for message in decode_payload(&payloads.pop_front().unwrap_or_default()) {
+                    if let Message::Stream(_, message) = message {
+                        self.receiver.handle_message(offset, &message).unwrap();
+                    }
+                }
+            }
+            Operation::MoveSender(overlap) => {
+                let known_offset = self.receiver.get_received_offset().saturating_sub(overlap);
+                self.input_offset = self.sender.start_move(known_offset);
+                let confirmation = StreamMessage::Opened(self.receiver.take_resume_point());
+                let mut payload = vec![0; 32];
+                assert!(
+                    PayloadWriter::new(&mut payload)
+                        .append_message(&Message::Stream(STREAM_ID, confirmation))
+                );
+                self.data_payloads.clear();
+                self.acknowledgement_payloads = [payload].into();
             }
         }
         self.check_invariants();
@@ -149,13 +185,21 @@ impl Model {
                 panic!("unexpected {message:?}");
             };
             let result = match message {
-                StreamMessage::Data(data) => self.receiver.handle_data(data),
-                StreamMessage::End => self.receiver.handle_end(),
-                StreamMessage::ReturnCredit(count) => self.receiver.handle_returned_credit(count),
-                StreamMessage::Acknowledge { offset, credit } => {
-                    self.sender.handle_acknowledgement(offset, credit)
-                }
-                _ => panic!("unexpected {message:?}"),
+                StreamMessage::ReturnCredit {
+                    credit_limit,
+                    byte_count,
+                } => self
+                    .receiver
+                    .handle_returned_credit(credit_limit, byte_count),
+                StreamMessage::Acknowledge {
+                    offset,
+                    credit_limit,
+                } => self.sender.handle_acknowledgement(offset, credit_limit),
+                StreamMessage::Opened(resume_point) => self.sender.confirm_move(resume_point),
+                _ => self
+                    .receiver
+                    .handle_message(&mut self.input_offset, &message)
+                    .map(drop),
             };
             result.expect("a correct peer causes no protocol error");
         }
@@ -234,6 +278,9 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
         25 => Just(Operation::ReceiveAcknowledgement),
         8 => Just(Operation::Idle),
         8 => Just(Operation::Resume),
+        8 => Just(Operation::MoveReceiver),
+        15 => Just(Operation::ReceiveOldData),
+        8 => (0..6000u64).prop_map(Operation::MoveSender),
     ]
 }
 
@@ -254,8 +301,11 @@ proptest! {
         model.apply_operation(&Operation::Idle);
         prop_assert_eq!(model.sender.get_buffered_bytes(), 0);
         prop_assert_eq!(model.sender.get_allocated_bytes() + model.receiver.get_allocated_bytes(), 0);
-        prop_assert!(model.receiver.handle_data(b"late").is_err());
-        prop_assert!(model.receiver.handle_end().is_err());
+        let mut end_offset = model.pushed_byte_count as u64;
+        let mut handle_message = |message| model.receiver.handle_message(&mut end_offset, &message);
+        prop_assert!(handle_message(StreamMessage::Data(b"late")).is_err());
+        prop_assert_eq!(handle_message(StreamMessage::End), Ok(0), "a repeated end is discarded");
+        prop_assert!(handle_message(StreamMessage::End).is_err());
     }
 
     #[test]
@@ -268,11 +318,14 @@ proptest! {
         let sender = &mut model.sender;
         let below = sender.get_acknowledged_offset().checked_sub(distance);
         for received_offset in below.into_iter().chain([sender.get_sent_offset() + distance]) {
-            let resume_point = ResumePoint { received_offset, credit: WINDOW };
-            prop_assert!(sender.handle_acknowledgement(received_offset, 0).is_err());
+            let resume_point = ResumePoint { received_offset, credit_limit: 0 };
+            prop_assert!(sender.handle_acknowledgement(received_offset, None).is_err());
             prop_assert!(sender.rewind_to(resume_point).is_err());
         }
-        prop_assert!(model.receiver.handle_data(&[0; WINDOW as usize + 1]).is_err());
+        let offset = model.receiver.get_received_offset();
+        for (mut offset, data) in [(offset, &[0; WINDOW as usize + 1][..]), (offset + distance, b"gap")] {
+            prop_assert!(model.receiver.handle_message(&mut offset, &StreamMessage::Data(data)).is_err());
+        }
     }
 }
 

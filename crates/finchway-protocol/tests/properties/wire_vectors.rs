@@ -8,8 +8,8 @@ use finchway_protocol::{
     frame::{CircuitId, CircuitPurpose, CreateRequest, Demand, Frame},
     identity::Identity,
     message::{
-        ControlMessage, HopAddress, Message, OpenRequest, PayloadWriter, ResumePoint, StreamId,
-        StreamMessage, StreamToken, Target,
+        CircuitToken, ControlMessage, HopAddress, Message, OpenRequest, PayloadWriter, ResumePoint,
+        StreamId, StreamMessage, StreamToken, Target,
     },
     onion::{ReportKind, SealedReport},
     reason::{ExtendFailure, RefusalReason, ResetReason, TeardownReason},
@@ -57,6 +57,7 @@ fn frames_match_their_vectors() {
             "00e209",
         ),
         (Frame::AckRequest, "09"),
+        (Frame::Stall { circuit_id }, "0b ac02"),
         (
             Frame::Rate {
                 bytes_per_second: 1_250_000,
@@ -167,29 +168,40 @@ fn control_messages_match_their_vectors() {
 
 #[test]
 fn stream_messages_match_their_vectors() {
-    let (offset, credit) = (1 << 35, 65_536);
+    let (offset, credit_limit) = (1 << 35, 65_536);
     let resume_point = ResumePoint {
         received_offset: offset,
-        credit,
+        credit_limit,
     };
     let request = OpenRequest {
         token: StreamToken([0xcd; 16]),
         epoch: 3,
         resume_point,
         target: Some(Target::new("a.b", 443)),
-        data_age_ms: 9,
+        send_offset: 5,
+        send_time_ms: -5,
     };
     for (message, vector) in [
         (StreamMessage::Data(b"abc"), "02 07 00 03 616263"),
         (StreamMessage::End, "02 07 01"),
         (
-            StreamMessage::Acknowledge { offset, credit },
-            "02 07 02 80*5 01 808004",
+            StreamMessage::Acknowledge {
+                offset,
+                credit_limit: Some(credit_limit),
+            },
+            "02 07 02 80*5 01 01 808004",
         ),
-        (StreamMessage::ReturnCredit(credit), "02 07 03 808004"),
+        (
+            StreamMessage::ReturnCredit {
+                credit_limit,
+                byte_count: 9,
+            },
+            "02 07 03 808004 09",
+        ),
+        (StreamMessage::Seek(offset), "02 07 07 80*5 01"),
         (
             StreamMessage::Open(request),
-            "02 07 04 cd*16 03 80*5 01 808004 01 03 612e62 bb03 00 09",
+            "02 07 04 cd*16 03 80*5 01 808004 05 01 03 612e62 bb03 00 09",
         ),
         (
             StreamMessage::Opened(resume_point),
@@ -199,6 +211,27 @@ fn stream_messages_match_their_vectors() {
     ] {
         check_message(Message::Stream(StreamId(7), message), vector);
     }
+}
+
+#[test]
+fn failover_messages_match_their_vectors() {
+    let circuit = CircuitToken([0xcd; 16]);
+    check_message(Message::Probe, "03");
+    check_message(
+        Message::Receipt {
+            probe_count: 7,
+            delay_micros: 300,
+        },
+        "04 07 ac02",
+    );
+    check_message(Message::Protect(circuit), "05 cd*16");
+    check_message(
+        Message::MoveRequest {
+            circuit,
+            is_stalled: true,
+        },
+        "06 cd*16 01",
+    );
 }
 
 #[test]

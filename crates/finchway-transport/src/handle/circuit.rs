@@ -1,6 +1,6 @@
 use std::{collections::BTreeMap, sync::Arc};
 
-use finchway_datapath::{Address, CircuitCommand, Command, MAX_STREAMS_PER_CIRCUIT};
+use finchway_datapath::{Address, CircuitCommand, CircuitHealth, Command, MAX_STREAMS_PER_CIRCUIT};
 use finchway_protocol::{
     frame::CircuitPurpose,
     handshake::{HandshakeError, HandshakeReply, HopKeys, Initiator, OnionPublicKey},
@@ -51,6 +51,7 @@ pub struct Circuit {
 #[derive(Clone, Copy, Default)]
 struct CircuitState {
     draining_position: Option<u8>,
+    health: CircuitHealth,
     teardown: Option<Report>,
 }
 
@@ -192,6 +193,32 @@ impl Circuit {
         state.ok()?.draining_position
     }
 
+    /// Lets the far end report over `standby`, another circuit to it, that this one has stalled, and
+    /// compares the two when this one slows down. A standby serves the latest circuit that named it.
+    pub fn set_standby(&self, standby: &Self) {
+        self.post_command(CircuitCommand::SetStandby(standby.address));
+    }
+
+    pub fn get_health(&self) -> CircuitHealth {
+        self.state.borrow().health
+    }
+
+    /// Returns the health once `predicate` holds for it. Never returns after the teardown.
+    pub async fn wait_for_health(
+        &self,
+        predicate: impl Fn(CircuitHealth) -> bool,
+    ) -> CircuitHealth {
+        let mut state = self.state.clone();
+        let health = state
+            .wait_for(|state| state.teardown.is_none() && predicate(state.health))
+            .await
+            .map(|state| state.health);
+        match health {
+            Ok(health) => health,
+            Err(_) => std::future::pending().await,
+        }
+    }
+
     /// Returns the teardown, if any. It is set before the circuit's streams report their detachment.
     pub fn get_teardown(&self) -> Option<Report> {
         self.state.borrow().teardown
@@ -245,6 +272,10 @@ impl CircuitNotifier {
     pub fn report_draining(&self, position: u8) {
         self.state
             .send_modify(|state| state.draining_position = Some(position));
+    }
+
+    pub fn report_health(&self, health: CircuitHealth) {
+        self.state.send_modify(|state| state.health = health);
     }
 
     pub fn report_teardown(&self, report: Report) {

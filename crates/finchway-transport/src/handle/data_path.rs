@@ -6,7 +6,7 @@ use std::{
         atomic::{AtomicUsize, Ordering},
     },
     thread,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use finchway_datapath::{Command, DataPathStatus, Engine, EngineSettings, Load, Uplink};
@@ -157,6 +157,30 @@ impl DataPath {
         self.0
             .inboxes
             .post_to_all_workers(|| Request::Command(Command::AnnounceShutdown));
+    }
+
+    /// Resets all of a client's streams, and returns once their far ends have confirmed that. Until
+    /// then the caller keeps the streams attached.
+    pub async fn reset_streams(&self) {
+        const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+        let inboxes = &self.0.inboxes;
+        inboxes.post_to_all_workers(|| Request::Command(Command::ResetStreams));
+        while inboxes.shared.has_streams() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Sets how long a far end keeps a detached stream.
+    pub fn set_resume_timeout(&self, resume_timeout: Duration) {
+        self.0.inboxes.shared.set_resume_timeout(resume_timeout);
+    }
+
+    /// Frees the descriptors of the streams that have been detached for over a minute.
+    pub fn close_expendable_streams(&self) {
+        self.0
+            .inboxes
+            .post_to_all_workers(|| Request::Command(Command::CloseExpendableStreams));
     }
 
     /// Counts a refused connection or stream as one refused circuit.

@@ -185,9 +185,13 @@ async fn application_reset_reaches_the_destination_across_a_fault_or_move() {
             result.unwrap().unwrap_err().kind(),
             ErrorKind::ConnectionReset
         );
-        assert_eq!(stream.receive_event().await, StreamEvent::Opened);
+        let mut event = stream.receive_event().await;
+        // The confirmation comes only if the reset was too late to travel with the open.
+        if event == StreamEvent::Opened && !is_fault {
+            event = stream.receive_event().await;
+        }
         assert_eq!(
-            stream.receive_event().await,
+            event,
             StreamEvent::Closed(Err(ResetReason::ConnectionReset))
         );
     }

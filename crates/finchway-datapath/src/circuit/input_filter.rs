@@ -1,0 +1,87 @@
+//! Bounds the cells that a far end can send to a client without delivering anything.
+//!
+//! Every hop sees the number, size and timing of cells, so free ones would let an exit mark a
+//! circuit for a guard.
+
+use std::time::Duration;
+
+use finchway_protocol::{ProtocolError, message::CellContent};
+
+/// A receipt, two acknowledgements, credit and a probe.
+const ANSWERS_PER_CELL: u32 = 5;
+
+/// The confirmation, the end, a repeated acknowledgement, returned credit and two resets.
+const ANSWERS_PER_OPEN: u32 = 6;
+
+/// A far end also probes after a stall notice, which it gets less often than this.
+const UNREQUESTED_PROBE_INTERVAL: Duration = Duration::from_secs(25);
+
+/// The least that data for a departed stream costs, and the room that this rounding needs.
+const MIN_ABSORBED_BYTES: u64 = 128;
+const ABSORPTION_MARGIN_BYTES: u64 = 32 * 1024;
+
+#[derive(Default)]
+pub(crate) struct InputFilter {
+    unanswered_extend_count: u32,
+    permitted_answer_count: u64,
+    answer_count: u64,
+    /// The credit that streams had left when they moved away or closed.
+    absorbable_bytes: u64,
+}
+
+impl InputFilter {
+    pub fn record_extend(&mut self) {
+        self.unanswered_extend_count += 1;
+        self.permitted_answer_count += 1;
+    }
+
+    pub fn record_open(&mut self) {
+        self.permitted_answer_count += u64::from(ANSWERS_PER_OPEN);
+    }
+
+    pub fn record_sent_cell(&mut self, content: CellContent) {
+        self.permitted_answer_count +=
+            u64::from(ANSWERS_PER_CELL * u32::from(content.may_be_answered));
+    }
+
+    /// A stream has left the circuit, and the far end may still send `credit` bytes for it.
+    pub fn record_departure(&mut self, credit: u64) {
+        self.absorbable_bytes += credit + ABSORPTION_MARGIN_BYTES;
+    }
+
+    pub fn check_control_message(&mut self) -> Result<(), ProtocolError> {
+        self.unanswered_extend_count = self
+            .unanswered_extend_count
+            .checked_sub(1)
+            .ok_or(ProtocolError::Unexpected("an answer without a request"))?;
+        Ok(())
+    }
+
+    pub fn absorb_data(&mut self, byte_count: usize) -> Result<(), ProtocolError> {
+        let (byte_count, credit) = (
+            MIN_ABSORBED_BYTES.max(byte_count as u64),
+            self.absorbable_bytes,
+        );
+        self.absorbable_bytes = credit
+            .checked_sub(byte_count)
+            .ok_or(ProtocolError::CreditExceeded { byte_count, credit })?;
+        Ok(())
+    }
+
+    pub fn check_cell(
+        &mut self,
+        content: CellContent,
+        circuit_age: Duration,
+    ) -> Result<(), ProtocolError> {
+        self.answer_count += u64::from(!content.has_data);
+        let limit = self.permitted_answer_count
+            + circuit_age.as_secs() / UNREQUESTED_PROBE_INTERVAL.as_secs();
+        if self.answer_count > limit {
+            return Err(ProtocolError::LimitExceeded {
+                name: "cells without data",
+                limit: limit as usize,
+            });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,229 @@
+//! Runs the probes of circuits that end here, and passes their findings between a circuit and its standby.
+
+use std::{cmp::Reverse, time::Instant};
+
+use finchway_protocol::{
+    ProtocolError,
+    message::{CircuitToken, PayloadWriter},
+    reason::TeardownReason,
+};
+
+use super::Engine;
+use crate::{
+    circuit::monitor::{Finding, Monitor},
+    command::{FailoverCommand, WorkerCommand},
+    effect::CircuitUpdate,
+    table::{Address, ChannelKey},
+};
+
+impl Engine {
+    pub(super) fn set_standby(&mut self, key: ChannelKey, standby: Address) {
+        if let Some(token) = self.get_circuit_token(key)
+            && let Some(monitor) = self.get_monitor(key)
+        {
+            monitor.set_standby(standby);
+            self.send_failover_command(
+                standby,
+                FailoverCommand::Protect(token, self.to_address(key)),
+            );
+        }
+    }
+
+    pub(super) fn run_failover_command(&mut self, key: ChannelKey, command: FailoverCommand) {
+        let now = self.now;
+        let Some(monitor) = self.get_monitor(key) else {
+            return;
+        };
+        match command {
+            FailoverCommand::Protect(token, primary) => {
+                _ = monitor.protect_circuit(token, Some(primary), now)
+            }
+            FailoverCommand::RequestMove {
+                circuit,
+                is_stalled,
+            } => monitor.request_move(circuit, is_stalled),
+            FailoverCommand::HandleMoveRequest { is_stalled } => {
+                monitor.handle_move_request(is_stalled, now)
+            }
+            FailoverCommand::Compare(round_trip) => monitor.start_comparison(round_trip, now),
+            FailoverCommand::MarkSlow => monitor.mark_slow(now),
+        }
+        self.update_monitor(key);
+    }
+
+    pub(super) fn handle_protect(&mut self, key: ChannelKey, token: CircuitToken) {
+        let (address, now) = (self.to_address(key), self.now);
+        if let Some(monitor) = self.get_monitor(key) {
+            let previous = monitor.protect_circuit(token, None, now);
+            self.forget_standby(key, previous);
+            self.shared.standbys.lock().insert(token, address);
+        }
+    }
+
+    /// Ends the service of `key` as the standby of `token`.
+    pub(super) fn forget_standby(&mut self, key: ChannelKey, token: Option<CircuitToken>) {
+        if let Some(token) = token {
+            let mut standbys = self.shared.standbys.lock();
+            if standbys.get(&token) == Some(&self.to_address(key)) {
+                standbys.remove(&token);
+            }
+        }
+    }
+
+    pub(super) fn handle_move_request(
+        &mut self,
+        key: ChannelKey,
+        token: CircuitToken,
+        is_stalled: bool,
+    ) {
+        if let Some(primary) = self
+            .get_monitor(key)
+            .and_then(|monitor| monitor.take_protected_circuit(token))
+        {
+            self.send_failover_command(primary, FailoverCommand::HandleMoveRequest { is_stalled });
+        }
+    }
+
+    pub(super) fn handle_receipt(
+        &mut self,
+        key: ChannelKey,
+        probe_count: u64,
+        delay_micros: u32,
+    ) -> Result<(), ProtocolError> {
+        let now = self.now;
+        let Some(monitor) = self.get_monitor(key) else {
+            return Ok(());
+        };
+        match (
+            monitor.handle_receipt(probe_count, delay_micros, now)?,
+            monitor.get_standby(),
+        ) {
+            (Some(Finding::Slowdown(limit)), Some(standby)) => {
+                self.send_failover_command(standby, FailoverCommand::Compare(limit))
+            }
+            (Some(Finding::Slowdown(_)), None) => self.request_move(key, false),
+            (Some(Finding::FasterThan(primary)), _) => {
+                self.send_failover_command(primary, FailoverCommand::MarkSlow)
+            }
+            (None, _) => {}
+        }
+        Ok(())
+    }
+
+    /// Appends the probe, if any, to a cell that [`Monitor::start_cell`] began.
+    pub(super) fn finish_cell(
+        &mut self,
+        key: ChannelKey,
+        writer: &mut PayloadWriter<'_>,
+        is_backlogged: bool,
+    ) {
+        let now = self.now;
+        if let Some(multiplexer) = self.get_multiplexer(key) {
+            multiplexer
+                .monitor
+                .prober
+                .finish_cell(writer, is_backlogged, now);
+            multiplexer
+                .input_filter
+                .record_sent_cell(writer.get_content());
+            self.update_monitor(key);
+        }
+    }
+
+    /// Acts on any change of the circuit's monitor.
+    pub(super) fn update_monitor(&mut self, key: ChannelKey) {
+        let Some(monitor) = self.get_monitor(key) else {
+            return;
+        };
+        let (has_messages, health, time) = (
+            monitor.has_messages(),
+            monitor.take_health_change(),
+            monitor.arm_timer(),
+        );
+        if has_messages {
+            self.schedule_channel(key);
+        }
+        if let Some(health) = health {
+            self.report_circuit(key, CircuitUpdate::Health(health));
+        }
+        if let Some(time) = time {
+            self.probe_timers.push(Reverse((time, key)));
+        }
+    }
+
+    /// Most timers are overtaken by a receipt or an answer. Replacing those first saves a wake-up.
+    pub(super) fn poll_probe_timeout(&mut self) -> Option<Instant> {
+        loop {
+            let &Reverse((time, key)) = self.probe_timers.peek()?;
+            let due_at = self
+                .get_monitor(key)
+                .and_then(|monitor| monitor.poll_timeout());
+            if due_at.is_some_and(|due_at| due_at <= time) {
+                return Some(time);
+            }
+            self.run_next_probe_timer();
+        }
+    }
+
+    pub(super) fn run_probe_timers(&mut self) {
+        while self
+            .poll_probe_timeout()
+            .is_some_and(|time| time <= self.now)
+        {
+            self.run_next_probe_timer();
+        }
+    }
+
+    fn run_next_probe_timer(&mut self) {
+        let (Some(Reverse((time, key))), now) = (self.probe_timers.pop(), self.now) else {
+            return;
+        };
+        let Some(monitor) = self.get_monitor(key) else {
+            return;
+        };
+        monitor.disarm_timer(time);
+        if monitor.poll_timeout().is_some_and(|due_at| due_at <= now) {
+            let is_dead = monitor.handle_timeout(now);
+            if let Some(teardown_at) = monitor.prober.get_teardown_time() {
+                self.request_move(key, true);
+                let link = &self.links[self.channels[key].link];
+                if is_dead && now >= teardown_at + link.read_delay_allowance() {
+                    self.tear_down_circuit(key, TeardownReason::ProbeTimeout);
+                }
+            }
+        }
+        self.update_monitor(key);
+    }
+
+    /// Does nothing at a client, or if the standby's one request is used up.
+    fn request_move(&mut self, key: ChannelKey, is_stalled: bool) {
+        let Some(circuit) = self.get_circuit_token(key) else {
+            return;
+        };
+        let standby = self.shared.standbys.lock().remove(&circuit);
+        if let Some(standby) = standby {
+            self.send_failover_command(
+                standby,
+                FailoverCommand::RequestMove {
+                    circuit,
+                    is_stalled,
+                },
+            );
+        }
+    }
+
+    fn send_failover_command(&mut self, circuit: Address, command: FailoverCommand) {
+        self.send_command(
+            circuit.worker,
+            WorkerCommand::Failover(circuit.key, command),
+        );
+    }
+
+    fn get_circuit_token(&self, key: ChannelKey) -> Option<CircuitToken> {
+        self.channels.get(key)?.onion.get_token()
+    }
+
+    pub(super) fn get_monitor(&mut self, key: ChannelKey) -> Option<&mut Monitor> {
+        Some(&mut self.get_multiplexer(key)?.monitor)
+    }
+}

@@ -1,0 +1,65 @@
+//! One stay of a stream on a circuit.
+
+use std::collections::VecDeque;
+
+use finchway_protocol::message::{StreamId, StreamMessage};
+
+use crate::table::ChannelKey;
+
+/// With more probes in flight, a move resends some data that has arrived.
+const MAX_UNANSWERED_MARKS: usize = 4;
+
+pub(crate) struct Attachment {
+    pub channel: ChannelKey,
+    pub id: StreamId,
+    /// The open or its confirmation, until it is sent.
+    pub first_message: Option<StreamMessage<'static>>,
+    /// The offset of the next data that this circuit delivers.
+    pub input_offset: u64,
+    /// This end has sent its reset on this circuit.
+    pub is_reset: bool,
+    /// The stream is in its multiplexer's send queue.
+    pub is_ready: bool,
+    /// A receipt for the probe of that number shows that the peer has reached that offset.
+    marks: VecDeque<(u64, u64)>,
+}
+
+impl Attachment {
+    pub fn new(
+        channel: ChannelKey,
+        id: StreamId,
+        first_message: StreamMessage<'static>,
+        input_offset: u64,
+    ) -> Self {
+        Self {
+            channel,
+            id,
+            first_message: Some(first_message),
+            input_offset,
+            is_reset: false,
+            is_ready: false,
+            marks: VecDeque::new(),
+        }
+    }
+
+    /// Returns whether messages other than `first_message` may be sent.
+    pub fn is_open(&self) -> bool {
+        self.first_message.is_none() && !self.is_reset
+    }
+
+    /// Records that the data below `offset` precedes the probe `probe_number`.
+    pub fn add_mark(&mut self, probe_number: u64, offset: u64) {
+        let is_full = self.marks.len() == MAX_UNANSWERED_MARKS;
+        self.marks
+            .pop_back_if(|mark| is_full || mark.0 == probe_number);
+        self.marks.push_back((probe_number, offset));
+    }
+
+    /// Removes the marks of answered probes, and returns the highest of their offsets.
+    pub fn take_received_offset(&mut self, answered_probe_count: u64) -> Option<u64> {
+        let mark_count = self
+            .marks
+            .partition_point(|mark| mark.0 <= answered_probe_count);
+        Some(self.marks.drain(..mark_count).next_back()?.1)
+    }
+}

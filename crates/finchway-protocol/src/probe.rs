@@ -1,0 +1,301 @@
+//! End-to-end probes, and the decision that a circuit has stalled.
+//!
+//! A low-rate cell carries a probe, and its sender times the receipt. A receipt for each burst of
+//! bulk cells would cost several percent of them, so there the receiver probes when the cells stop.
+//! See `journal/failover.md`.
+
+mod round_trip;
+mod slowdown;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::VecDeque,
+    mem,
+    time::{Duration, Instant},
+};
+
+use self::round_trip::RoundTrip;
+pub use self::slowdown::{SlowdownAction, SlowdownDetector};
+use crate::{
+    ProtocolError,
+    message::{CellContent, Message, PayloadWriter},
+};
+
+/// How long a receipt waits for an answer to share a cell with.
+const RECEIPT_DELAY: Duration = Duration::from_millis(25);
+
+/// The shortest gap in bulk cells after which the receiver probes.
+const MIN_BULK_GAP: Duration = Duration::from_millis(100);
+
+/// Every circuit moves once a second, so a longer gap was a fault and predicts nothing.
+const MAX_BULK_GAP: Duration = Duration::from_secs(1);
+const BULK_GAP_TIME_CONSTANT: Duration = Duration::from_secs(4);
+
+/// Tolerates a pause of 2 s, and ends within 5 s of a fault whose stall notice took 2 s to arrive.
+const TEARDOWN_TIMEOUT: Duration = Duration::from_millis(2800);
+
+/// On a path with a longer probe timeout, the teardown also waits for several loss recoveries.
+const SLOW_PATH_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Further probes are sent without being timed.
+const MAX_TIMED_PROBES: usize = 16;
+
+/// One end's probes and receipts on one circuit.
+///
+/// For each cell that it sends, the caller brackets the other messages with [`Self::start_cell`] and
+/// [`Self::finish_cell`]. For each that it receives, it passes on the probe and the receipt, and then
+/// calls [`Self::record_cell`]. It calls [`Self::handle_timeout`] at [`Self::poll_timeout`].
+pub struct Prober {
+    round_trip: RoundTrip,
+    sent_probe_count: u64,
+    answered_probe_count: u64,
+    /// The number and the send time of unanswered probes, always with the latest.
+    timed_probes: VecDeque<(u64, Instant)>,
+    /// Since when a cell has been waiting to be written. A failed link may accept none.
+    blocked_since: Option<Instant>,
+    is_probe_due: bool,
+    /// The last cell sent was bulk, so the peer notices if no more arrive.
+    is_sending_bulk: bool,
+
+    received_probe_count: u64,
+    /// When the first and the last probe without a receipt arrived.
+    unanswered_arrivals: Option<(Instant, Instant)>,
+    is_receipt_due: bool,
+    last_input_at: Instant,
+    is_receiving_bulk: bool,
+    /// The longest recent gap between bulk cells.
+    bulk_gap: Duration,
+    last_bulk_at: Option<Instant>,
+
+    is_stalled: bool,
+    /// Stalls since the last receipt that came in time.
+    stall_count: u8,
+}
+
+impl Prober {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            round_trip: RoundTrip::default(),
+            sent_probe_count: 0,
+            answered_probe_count: 0,
+            timed_probes: VecDeque::new(),
+            blocked_since: None,
+            is_probe_due: false,
+            is_sending_bulk: false,
+            received_probe_count: 0,
+            unanswered_arrivals: None,
+            is_receipt_due: false,
+            last_input_at: now,
+            is_receiving_bulk: false,
+            bulk_gap: Duration::ZERO,
+            last_bulk_at: None,
+            is_stalled: false,
+            stall_count: 0,
+        }
+    }
+
+    /// Sets the round trip that is assumed until the first receipt.
+    pub fn assume_round_trip(&mut self, round_trip: Duration) {
+        self.round_trip = RoundTrip::from_assumption(round_trip);
+    }
+
+    pub fn get_round_trip(&self) -> Duration {
+        self.round_trip.get_mean()
+    }
+
+    /// A stall ends with the next receipt. Other cells show only that one direction works.
+    pub fn is_stalled(&self) -> bool {
+        self.is_stalled
+    }
+
+    /// Returns the number of the probe whose receipt will cover the cell that is being written.
+    pub fn get_next_probe_number(&self) -> u64 {
+        self.sent_probe_count + 1
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        self.sent_probe_count + self.received_probe_count > 0
+    }
+
+    pub fn get_answered_probe_count(&self) -> u64 {
+        self.answered_probe_count
+    }
+
+    /// Returns whether a cell must be sent even if it has no other content.
+    pub fn has_messages(&self) -> bool {
+        self.is_probe_due || self.is_receipt_due
+    }
+
+    /// Records that other messages wait for a cell.
+    pub fn expect_write(&mut self, now: Instant) {
+        if !self.is_sending_bulk {
+            self.blocked_since.get_or_insert(now);
+        }
+    }
+
+    /// Sends a probe, unless one is unanswered.
+    pub fn request_probe(&mut self, now: Instant) {
+        if self.timed_probes.is_empty() {
+            self.is_probe_due = true;
+            self.blocked_since.get_or_insert(now);
+        }
+    }
+
+    pub fn declare_stall(&mut self, now: Instant) {
+        let is_new = !mem::replace(&mut self.is_stalled, true);
+        self.stall_count = self.stall_count.saturating_add(is_new.into());
+        self.request_probe(now);
+    }
+
+    pub fn start_cell(&mut self, writer: &mut PayloadWriter<'_>, now: Instant) {
+        writer.reserve_probe();
+        if let Some((_, arrived_at)) = self.unanswered_arrivals
+            && writer.append_message(&Message::Receipt {
+                probe_count: self.received_probe_count,
+                delay_micros: (now - arrived_at)
+                    .as_micros()
+                    .try_into()
+                    .unwrap_or(u32::MAX),
+            })
+        {
+            (self.unanswered_arrivals, self.is_receipt_due) = (None, false);
+        }
+    }
+
+    /// `is_backlogged` says that the cell declares more than a low rate.
+    pub fn finish_cell(
+        &mut self,
+        writer: &mut PayloadWriter<'_>,
+        is_backlogged: bool,
+        now: Instant,
+    ) {
+        let content = writer.get_content();
+        let is_bulk = content.has_data && is_backlogged;
+        let needs_probe = mem::take(&mut self.is_probe_due)
+            || (content.needs_receipt && !(is_bulk && self.is_sending_bulk));
+        self.blocked_since = None;
+        if needs_probe && writer.append_message(&Message::Probe) {
+            self.sent_probe_count += 1;
+            let is_full = self.timed_probes.len() == MAX_TIMED_PROBES;
+            self.timed_probes
+                .pop_back_if(|&mut (_, sent_at)| is_full || sent_at == now);
+            self.timed_probes.push_back((self.sent_probe_count, now));
+        }
+        if writer.get_length() > 0 {
+            self.is_sending_bulk = is_bulk;
+        }
+        if is_bulk {
+            self.last_bulk_at = Some(now);
+        }
+    }
+
+    /// `content` is that of the messages before the probe.
+    pub fn handle_probe(&mut self, content: CellContent, now: Instant) {
+        self.received_probe_count += 1;
+        self.unanswered_arrivals.get_or_insert((now, now)).1 = now;
+        self.is_receipt_due |= !content.needs_receipt;
+    }
+
+    /// Returns the probe's round trip, if it was timed and had no bulk cells to wait behind.
+    pub fn handle_receipt(
+        &mut self,
+        probe_count: u64,
+        delay_micros: u32,
+        now: Instant,
+    ) -> Result<Option<Duration>, ProtocolError> {
+        if probe_count <= self.answered_probe_count || probe_count > self.sent_probe_count {
+            return Err(ProtocolError::Unexpected("a receipt without a probe"));
+        }
+        (self.answered_probe_count, self.is_stalled) = (probe_count, false);
+        let answered_count = self
+            .timed_probes
+            .partition_point(|&(number, _)| number <= probe_count);
+        let last_answered = self.timed_probes.drain(..answered_count).next_back();
+        let Some((_, sent_at)) = last_answered.filter(|&(number, _)| number == probe_count) else {
+            return Ok(None);
+        };
+        let delay = Duration::from_micros(delay_micros.into()).min(RECEIPT_DELAY);
+        let sample = (now - sent_at).saturating_sub(delay);
+        let is_timely = sample <= self.round_trip.compute_timeout();
+        let is_near_bulk = self
+            .last_bulk_at
+            .is_some_and(|time| sent_at - time < MAX_BULK_GAP);
+        // One stall is a fault, and must not slow the detection of the next. Two show a slower path.
+        if is_timely || self.stall_count >= 2 {
+            self.round_trip.record_sample(sample);
+        }
+        if is_timely {
+            self.stall_count = 0;
+        }
+        Ok((!is_near_bulk).then_some(sample))
+    }
+
+    pub fn record_cell(&mut self, content: CellContent, is_backlogged: bool, now: Instant) {
+        let gap = now - mem::replace(&mut self.last_input_at, now);
+        let was_bulk = mem::replace(
+            &mut self.is_receiving_bulk,
+            content.has_data && is_backlogged,
+        );
+        if self.is_receiving_bulk {
+            self.last_bulk_at = Some(now);
+            if was_bulk && !gap.is_zero() && gap < MAX_BULK_GAP {
+                let decay = 1.0 - gap.div_duration_f32(BULK_GAP_TIME_CONSTANT);
+                self.bulk_gap = self.bulk_gap.mul_f32(decay).max(gap);
+            }
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        [
+            self.get_receipt_time(),
+            self.get_gap_time(),
+            self.get_stall_time(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        let is_due = |time: Option<Instant>| time.is_some_and(|time| time <= now);
+        self.is_receipt_due |= is_due(self.get_receipt_time());
+        if is_due(self.get_gap_time()) {
+            self.request_probe(now);
+        }
+        if is_due(self.get_stall_time()) {
+            self.declare_stall(now);
+        }
+    }
+
+    /// Returns when a stalled circuit counts as dead.
+    pub fn get_teardown_time(&self) -> Option<Instant> {
+        let silent_since = self.get_silence_start().filter(|_| self.is_stalled)?;
+        let excess = self
+            .round_trip
+            .compute_timeout()
+            .saturating_sub(SLOW_PATH_TIMEOUT);
+        Some(silent_since + TEARDOWN_TIMEOUT + 3 * excess)
+    }
+
+    fn get_receipt_time(&self) -> Option<Instant> {
+        let (arrived_at, _) = self.unanswered_arrivals.filter(|_| !self.is_receipt_due)?;
+        Some(arrived_at + RECEIPT_DELAY)
+    }
+
+    fn get_gap_time(&self) -> Option<Instant> {
+        (self.is_receiving_bulk && self.get_silence_start().is_none())
+            .then(|| self.last_input_at + self.bulk_gap.max(MIN_BULK_GAP))
+    }
+
+    fn get_stall_time(&self) -> Option<Instant> {
+        let silent_since = self.get_silence_start().filter(|_| !self.is_stalled)?;
+        Some(silent_since + self.round_trip.compute_timeout() + RECEIPT_DELAY)
+    }
+
+    /// Any cell restarts the wait, because the receipt may be queued behind it.
+    fn get_silence_start(&self) -> Option<Instant> {
+        let oldest_probe = self.timed_probes.front().map(|&(_, sent_at)| sent_at);
+        Some(oldest_probe.or(self.blocked_since)?.max(self.last_input_at))
+    }
+}

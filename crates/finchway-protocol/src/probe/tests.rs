@@ -1,0 +1,172 @@
+use super::*;
+use crate::message::{StreamId, StreamMessage};
+
+/// Two probers and the cells between them, in steps of a millisecond.
+struct Path {
+    ends: [Prober; 2],
+    /// Each with its arrival time, its receiver, and whether it is bulk.
+    cells: VecDeque<(Instant, usize, [u8; 64], bool)>,
+    now: Instant,
+    /// `None` while the path drops every cell.
+    delay_ms: Option<u64>,
+    cell_count: usize,
+}
+
+impl Path {
+    /// Returns a path whose ends have both measured its round trip of 80 ms.
+    fn new() -> Self {
+        let now = Instant::now();
+        let mut path = Self {
+            ends: [(); 2].map(|()| Prober::new(now)),
+            cells: VecDeque::new(),
+            now,
+            delay_ms: Some(40),
+            cell_count: 0,
+        };
+        for sender in [0, 1] {
+            path.send_cell(sender, Some(false));
+            assert_eq!(path.find_stall(200), None);
+        }
+        path.cell_count = 0;
+        path
+    }
+
+    /// `data` is `None` for a cell without data, and otherwise says whether it is bulk.
+    fn send_cell(&mut self, sender: usize, data: Option<bool>) {
+        let (mut payload, is_bulk) = ([0; 64], data == Some(true));
+        let mut writer = PayloadWriter::new(&mut payload);
+        self.ends[sender].start_cell(&mut writer, self.now);
+        assert!(
+            data.is_none()
+                || writer.append_message(&Message::Stream(StreamId(0), StreamMessage::Data(b"x")))
+        );
+        self.ends[sender].finish_cell(&mut writer, is_bulk, self.now);
+        self.cell_count += 1;
+        if let Some(delay) = self.delay_ms.map(Duration::from_millis) {
+            self.cells
+                .push_back((self.now + delay, 1 - sender, payload, is_bulk));
+        }
+    }
+
+    fn receive_cell(&mut self, receiver: usize, mut payload: &[u8], is_bulk: bool) {
+        let (prober, mut content) = (&mut self.ends[receiver], CellContent::default());
+        while let Some(message) = Message::decode(&mut payload).unwrap() {
+            match message {
+                Message::Probe => prober.handle_probe(content, self.now),
+                Message::Receipt {
+                    probe_count,
+                    delay_micros,
+                } => {
+                    _ = prober
+                        .handle_receipt(probe_count, delay_micros, self.now)
+                        .unwrap()
+                }
+                _ => content.record_message(&message),
+            }
+        }
+        prober.record_cell(content, is_bulk, self.now);
+    }
+
+    /// Runs for `duration_ms`, and returns the end that stalled first and the millisecond.
+    fn find_stall(&mut self, duration_ms: u64) -> Option<(usize, u64)> {
+        let mut first_stall = None;
+        for elapsed_ms in 1..=duration_ms {
+            self.now += Duration::from_millis(1);
+            while let Some((_, receiver, payload, is_bulk)) =
+                self.cells.pop_front_if(|cell| cell.0 <= self.now)
+            {
+                self.receive_cell(receiver, &payload, is_bulk);
+            }
+            for index in [0, 1] {
+                self.ends[index].handle_timeout(self.now);
+                if self.ends[index].has_messages() {
+                    self.send_cell(index, None);
+                }
+                if self.ends[index].is_stalled() {
+                    first_stall.get_or_insert((index, elapsed_ms));
+                }
+            }
+        }
+        first_stall
+    }
+}
+
+#[test]
+fn sender_of_a_low_rate_cell_notices_its_loss() {
+    for sender in [0, 1] {
+        let mut path = Path::new();
+        path.delay_ms = None;
+        let sent_at = path.now;
+        path.send_cell(sender, Some(false));
+        assert_eq!(path.find_stall(1000), Some((sender, 155)));
+        assert_eq!(
+            path.ends[sender].get_teardown_time(),
+            Some(sent_at + TEARDOWN_TIMEOUT)
+        );
+    }
+}
+
+#[test]
+fn cell_that_cannot_be_written_is_a_stall() {
+    let Path {
+        ends: [mut prober, _],
+        now,
+        ..
+    } = Path::new();
+    prober.expect_write(now);
+    prober.handle_timeout(prober.poll_timeout().unwrap());
+    assert!(prober.is_stalled());
+}
+
+#[test]
+fn bulk_needs_one_receipt_and_its_receiver_notices_a_loss_but_not_its_end() {
+    for (delay_ms, expected_stall) in [(None, Some((1, 245))), (Some(40), None)] {
+        let mut path = Path::new();
+        for _ in 0..100 {
+            path.send_cell(0, Some(true));
+            assert_eq!(path.find_stall(50), None);
+        }
+        assert_eq!(path.cell_count, 101);
+        path.delay_ms = delay_ms;
+        assert_eq!(path.find_stall(1000), expected_stall);
+    }
+}
+
+#[test]
+fn timeout_adapts_to_a_slower_path_but_not_to_one_pause() {
+    let mut path = Path::new();
+    path.delay_ms = Some(1000);
+    let stalls = [(); 8].map(|()| {
+        path.send_cell(0, Some(false));
+        path.find_stall(3000)
+    });
+    assert_eq!(stalls[..2], [Some((0, 155)); 2]);
+    assert_eq!(stalls[3..], [None; 5]);
+}
+
+#[test]
+fn receipt_without_a_probe_is_a_violation() {
+    let Path {
+        ends: [mut prober, _],
+        now,
+        ..
+    } = Path::new();
+    for probe_count in 0..3 {
+        assert!(prober.handle_receipt(probe_count, 0, now).is_err());
+    }
+}
+
+#[test]
+fn one_late_sample_starts_probes_and_a_second_is_reported() {
+    use SlowdownAction::{Probe, Report};
+
+    let now = Instant::now();
+    let mut detector = SlowdownDetector::new(now);
+    let actions = [80, 115, 130, 85, 140, 80]
+        .map(|sample_ms| detector.record_sample(Duration::from_millis(sample_ms), now));
+    let report = Report(Duration::from_millis(110));
+    assert_eq!(
+        actions,
+        [None, None, Some(Probe), Some(Probe), Some(report), None]
+    );
+}
