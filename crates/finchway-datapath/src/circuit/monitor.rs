@@ -220,7 +220,9 @@ impl Monitor {
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         let teardown_at = self.prober.get_teardown_time();
-        let check_at = teardown_at.map(|_| self.checked_at + STALL_CHECK_INTERVAL);
+        let check_at = teardown_at
+            .filter(|&time| self.is_client || self.is_suspect || time > self.checked_at)
+            .map(|_| self.checked_at + STALL_CHECK_INTERVAL);
         let teardown_at = teardown_at.filter(|&time| time > self.checked_at);
         [
             self.prober.poll_timeout(),

@@ -84,10 +84,11 @@ fn create_open(network: &Network, id: u32, host: &str) -> Message<'static> {
         epoch: 0,
         resume_point: ResumePoint {
             received_offset: 0,
-            credit: 0,
+            credit_limit: 0,
         },
         target: Some(Target::new(host, network.echo_address.port())),
-        data_age_ms: 0,
+        send_offset: 0,
+        send_time_ms: 0,
     };
     Message::Stream(StreamId(id), StreamMessage::Open(request))
 }
@@ -162,11 +163,20 @@ async fn a_message_that_is_invalid_in_its_state_closes_only_its_circuit() {
                 open(),
                 wrap(StreamMessage::Acknowledge {
                     offset: 1,
-                    credit: 0,
+                    credit_limit: None,
                 }),
             ],
         ),
-        (2, vec![open(), wrap(StreamMessage::ReturnCredit(u32::MAX))]),
+        (
+            2,
+            vec![
+                open(),
+                wrap(StreamMessage::ReturnCredit {
+                    credit_limit: finchway_protocol::stream::UPLOAD_WINDOW.into(),
+                    byte_count: u32::MAX,
+                }),
+            ],
+        ),
     ] {
         let (mut link, mut onion) = open_raw_link(&network, position).await;
         link.queue_messages(CIRCUIT_ID, &mut onion, CellSize::Small, &messages);

@@ -189,10 +189,11 @@ fn queue_download(
         epoch: 0,
         resume_point: ResumePoint {
             received_offset: 0,
-            credit: MAX_WINDOW,
+            credit_limit: MAX_WINDOW.into(),
         },
         target: Some(Target::new(server.ip().to_string(), server.port())),
-        data_age_ms: 0,
+        send_offset: 0,
+        send_time_ms: 0,
     });
     let request = encode_download_request(0);
     let messages =

@@ -116,6 +116,8 @@ pub struct ClientEnd {
     /// Decides when acknowledgements are due, as in a real client.
     receiver: StreamReceiver,
     is_acknowledgement_due: bool,
+    probe_count: u64,
+    is_receipt_due: bool,
     acknowledge_at: Option<Instant>,
     progress: watch::Sender<Progress>,
     failure: Option<oneshot::Sender<anyhow::Error>>,
@@ -141,6 +143,8 @@ impl ClientEnd {
             will_fail,
             receiver: StreamReceiver::new(DOWNLOAD_WINDOW, Instant::now()),
             is_acknowledgement_due: false,
+            probe_count: 0,
+            is_receipt_due: false,
             acknowledge_at: None,
             progress: progress_sender,
             failure: Some(failure_sender),
@@ -173,7 +177,9 @@ impl ClientEnd {
     }
 
     fn record_verified(&mut self, data: &[u8], now: Instant) -> Result<()> {
-        self.receiver.handle_data(data)?;
+        let mut offset = self.receiver.get_received_offset();
+        self.receiver
+            .handle_message(&mut offset, &StreamMessage::Data(data))?;
         self.acknowledge_at
             .get_or_insert(now + ACKNOWLEDGEMENT_DELAY);
         self.receiver.record_delivered(data.len(), usize::MAX, now);
@@ -261,7 +267,9 @@ impl CircuitEnd {
         let client = self.client.as_ref();
         !self.outgoing.is_empty()
             || client.is_some_and(|client| {
-                client.next_message.is_some() || client.is_acknowledgement_due
+                client.next_message.is_some()
+                    || client.is_acknowledgement_due
+                    || client.is_receipt_due
             })
     }
 
@@ -316,8 +324,23 @@ impl CircuitEnd {
                 ) => client
                     .progress
                     .send_modify(|progress| progress.is_open = true),
-                (Message::Stream(_, StreamMessage::ReturnCredit(byte_count)), Some(client)) => {
-                    client.receiver.handle_returned_credit(byte_count)?;
+                (
+                    Message::Stream(
+                        _,
+                        StreamMessage::ReturnCredit {
+                            credit_limit,
+                            byte_count,
+                        },
+                    ),
+                    Some(client),
+                ) => {
+                    client
+                        .receiver
+                        .handle_returned_credit(credit_limit, byte_count)?;
+                }
+                (Message::Probe, Some(client)) => {
+                    client.probe_count += 1;
+                    client.is_receipt_due = true;
                 }
                 (Message::Stream(_, StreamMessage::Acknowledge { .. }), _) => {}
                 (message, _) => bail!("the relay answered {message:?}"),
@@ -342,6 +365,11 @@ impl CircuitEnd {
         let mut writer = PayloadWriter::new(&mut cell[..size.to_bytes() - CELL_OVERHEAD]);
         if let Some(client) = &mut self.client {
             (client.is_acknowledgement_due, client.acknowledge_at) = (false, None);
+            let receipt = Message::Receipt {
+                probe_count: client.probe_count,
+                delay_micros: 0,
+            };
+            client.is_receipt_due = client.is_receipt_due && !writer.append_message(&receipt);
             client
                 .receiver
                 .write_acknowledgement(STREAM_ID, 0, &mut writer);
@@ -407,13 +435,14 @@ pub fn create_open(destination: SocketAddr) -> Message<'static> {
         epoch: 0,
         resume_point: ResumePoint {
             received_offset: 0,
-            credit: DOWNLOAD_WINDOW,
+            credit_limit: DOWNLOAD_WINDOW.into(),
         },
         target: Some(Target::new(
             destination.ip().to_string(),
             destination.port(),
         )),
-        data_age_ms: 0,
+        send_offset: 0,
+        send_time_ms: 0,
     };
     Message::Stream(STREAM_ID, StreamMessage::Open(request))
 }
