@@ -45,6 +45,8 @@ pub enum Command {
 pub enum LinkCommand {
     /// Sends padding, with the priority of a long download, for this long.
     SendPadding(Duration),
+    /// Closes the link once it has had no circuit for this long.
+    SetIdleTimeout(Duration),
     Close,
 }
 

@@ -38,7 +38,7 @@ pub use effect::{CircuitUpdate, Effect};
 pub use egress::{PACKET_HEADER_BYTES, Uplink};
 pub use engine::Engine;
 pub use ingress::receive_buffer::prepare_destination_socket;
-pub use memory::{CIRCUIT_STATE_BYTES, LINK_STATE_BYTES, Permit, STREAM_STATE_BYTES};
+pub use memory::{CIRCUIT_STATE_BYTES, LINK_STATE_BYTES, Permit, Reservation, STREAM_STATE_BYTES};
 pub use settings::EngineSettings;
 pub use shared::{DataPathStatus, Load, Shared};
 pub use socket::{Pacing, Readiness, Socket, SocketIo, SocketOption};

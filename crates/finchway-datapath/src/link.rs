@@ -25,11 +25,8 @@ use crate::{
     table::ChannelKey,
 };
 
-/// The initiator closes a link after this long without a circuit, and the acceptor a minute later.
-const UNUSED_TIMEOUT: Duration = Duration::from_secs(120);
-
-/// A later request could cross the initiator's close of the unused link.
-const MAX_REUSE_DELAY: Duration = UNUSED_TIMEOUT.saturating_sub(Duration::from_secs(5));
+/// How long a link stays open without a circuit, unless the control plane sets another time.
+const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Queued control frames may take the first limit plus the second for each circuit. A peer that
 /// causes more is not reading our answers.
@@ -45,6 +42,7 @@ pub(crate) struct LinkState {
     pub control_flow: FlowId,
     pub padding: Option<Padding>,
     pub input_delay: OneWayDelay,
+    pub idle_timeout: Duration,
     session: TlsSession,
     channels: HashMap<CircuitId, ChannelKey>,
     peak_channel_count: usize,
@@ -80,6 +78,7 @@ impl LinkState {
             socket_index,
             control_flow,
             padding: None,
+            idle_timeout: DEFAULT_IDLE_TIMEOUT,
             input_delay: OneWayDelay::default(),
             channels: HashMap::default(),
             peak_channel_count: 0,
@@ -99,11 +98,7 @@ impl LinkState {
     }
 
     /// Returns `None` if the link must not carry another circuit.
-    pub fn allocate_circuit_id(&mut self, now: Instant) -> Option<CircuitId> {
-        let is_unused = self.channels.is_empty() && now - self.last_written_at >= MAX_REUSE_DELAY;
-        if is_unused && !self.session.is_initiator() {
-            return None;
-        }
+    pub fn allocate_circuit_id(&mut self) -> Option<CircuitId> {
         let next_circuit_id = self.next_circuit_id.checked_add(2)?;
         Some(CircuitId(mem::replace(
             &mut self.next_circuit_id,
@@ -262,12 +257,7 @@ impl LinkState {
     /// Returns whether a heartbeat now needs a write, or why the link must close.
     pub fn run_timers(&mut self, now: Instant) -> Result<bool, TeardownReason> {
         if self.channels.is_empty() {
-            let factor = if self.session.is_initiator() {
-                1.0
-            } else {
-                1.5
-            };
-            if now - self.last_used_at >= UNUSED_TIMEOUT.mul_f32(factor) {
+            if now - self.last_used_at >= self.idle_timeout {
                 return Err(TeardownReason::Finished);
             }
             if self.has_undelivered_teardowns(now) {

@@ -30,7 +30,18 @@ const MIN_STANDING_QUEUE_LIMIT: usize = 24 << 20;
 const GROWTH_DIVISOR: usize = 4;
 
 /// A value that the data path drops when the link, circuit or stream that it was given for closes.
-pub type Permit = Box<dyn Send + Sync>;
+pub type Permit = Box<dyn Reservation>;
+
+pub trait Reservation: Send + Sync {
+    /// Called once, when a circuit has carried more than a standby may. An error tears it down.
+    fn activate(&mut self) -> Result<(), finchway_protocol::reason::RefusalReason> {
+        Ok(())
+    }
+}
+
+impl Reservation for () {}
+
+impl<T: Send + Sync> Reservation for std::sync::Arc<T> {}
 
 /// The totals of all workers.
 pub(crate) struct MemoryBudget {

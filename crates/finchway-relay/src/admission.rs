@@ -6,7 +6,12 @@
 mod pool;
 mod rules;
 
-use finchway_protocol::reason::RefusalReason;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use finchway_protocol::{
+    frame::{CircuitPurpose, CreateRequest},
+    reason::{RefusalReason, ResetReason},
+};
 use finchway_transport::{
     DataPath,
     listener::{RESERVED_DESCRIPTORS, read_descriptor_limit},
@@ -16,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::pool::{Holder, Lease, Pool};
 use self::rules::Resources;
-use crate::DaemonError;
+use crate::{DaemonError, position};
 
 const MIN_DESCRIPTOR_LIMIT: usize = 64;
 /// A typical relay has up to 7,000 links.
@@ -33,6 +38,12 @@ const MAX_HANDSHAKE_BACKLOG: usize = 1280;
 
 /// Resume attempts beyond one per stream, for racing builds and for streams that have just closed.
 const SPARE_RESUME_ATTEMPTS: usize = 128;
+
+/// A moving stream's old circuit still counts at its far end, which the client cannot replace.
+const FAR_END_ACTIVATION_FACTOR: usize = 2;
+
+/// Above this share of a limit on descriptors, idle links close early.
+const SCARCITY_PERCENT: usize = 80;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct AdmissionStatus {
@@ -59,6 +70,28 @@ pub struct CircuitLeases {
     pub resume_attempt: Option<Lease>,
 }
 
+pub struct StreamLeases {
+    /// The stream's share of the uplink, and its descriptor.
+    pub lasting: [Lease; 2],
+    /// Until it is connected, a stream may have two DNS queries or connection attempts in progress.
+    pub connecting: [Lease; 2],
+}
+
+/// What one link holds.
+pub struct LinkLeases {
+    _descriptor: Lease,
+    _incoming_connection: Option<Lease>,
+}
+
+impl From<Lease> for LinkLeases {
+    fn from(descriptor: Lease) -> Self {
+        Self {
+            _descriptor: descriptor,
+            _incoming_connection: None,
+        }
+    }
+}
+
 pub struct Admission {
     data_path: DataPath,
     max_circuits: Mutex<Option<usize>>,
@@ -70,6 +103,10 @@ pub struct Admission {
     handshakes: Pool,
     resume_attempts: Pool,
     descriptors: Pool,
+    incoming_connections: Pool,
+    streams: Pool,
+    connecting_streams: Pool,
+    serves_streams: AtomicBool,
 }
 
 impl Admission {
@@ -90,12 +127,20 @@ impl Admission {
             handshakes: Pool::default(),
             resume_attempts: Pool::default(),
             descriptors: Pool::default(),
+            incoming_connections: Pool::default(),
+            streams: Pool::default(),
+            connecting_streams: Pool::default(),
+            serves_streams: AtomicBool::new(true),
         })
     }
 
     /// Circuits above a lowered limit stay open.
     pub fn set_max_circuits(&self, max_circuits: Option<usize>) {
         *self.max_circuits.lock() = max_circuits;
+    }
+
+    pub fn set_serves_streams(&self, serves_streams: bool) {
+        self.serves_streams.store(serves_streams, Relaxed);
     }
 
     pub fn set_tested_bound(&self, bound: UplinkBound) {
@@ -113,20 +158,80 @@ impl Admission {
         }
     }
 
-    pub fn admit_circuit(&self, holder: Option<Holder>) -> Result<CircuitLeases, RefusalReason> {
+    /// `peer` is the other end of the link on which `request` has arrived.
+    pub fn admit_circuit(
+        &self,
+        request: &CreateRequest,
+        peer: Holder,
+    ) -> Result<CircuitLeases, RefusalReason> {
         let resources = self.get_resources();
         if let Some(reason) = resources.find_overload() {
             return Err(reason);
         }
-        let acquire_from = |pool: &Pool, (capacity, reason)| {
-            pool.acquire_lease(holder, capacity, usize::MAX)
-                .map_err(|shortage| shortage.to_reason(reason))
+        // Only a guard can tell clients apart. Limiting a relay's share would refuse all the
+        // clients behind that relay, and a greedy client would come through another one.
+        let holder = (request.position == position::GUARD).then_some(peer);
+        let (capacity, reason) = resources.compute_circuit_capacity();
+        let circuit = if request.purpose == CircuitPurpose::Standby {
+            self.circuits.acquire_tenth(holder, capacity)
+        } else if request.position >= position::EXIT && self.is_full_of_streams(&resources) {
+            return Err(RefusalReason::Streams);
+        } else {
+            self.circuits.acquire_lease(holder, capacity, capacity)
         };
-        let backlog_limit = (MAX_HANDSHAKE_BACKLOG, RefusalReason::HandshakeBacklog);
+        let acquire_handshake = || {
+            self.handshakes
+                .acquire_lease(holder, MAX_HANDSHAKE_BACKLOG, usize::MAX)
+        };
         Ok(CircuitLeases {
-            circuit: acquire_from(&self.circuits, resources.compute_circuit_capacity())?,
-            handshake: acquire_from(&self.handshakes, backlog_limit)?,
+            circuit: circuit.map_err(|shortage| shortage.to_reason(reason))?,
+            // The backlog drains within a second, so a client at its share is refused only momentarily.
+            handshake: acquire_handshake().map_err(|_| RefusalReason::HandshakeBacklog)?,
             resume_attempt: None,
+        })
+    }
+
+    /// Counts the standby with `lease` as a whole circuit.
+    pub fn activate_standby(&self, lease: &mut Lease, position: u8) -> Result<(), RefusalReason> {
+        let (capacity, reason) = self.get_resources().compute_circuit_capacity();
+        let factor = if position >= position::EXIT {
+            FAR_END_ACTIVATION_FACTOR
+        } else {
+            1
+        };
+        lease
+            .grow_to_unit(capacity.saturating_mul(factor))
+            .map_err(|shortage| shortage.to_reason(reason))
+    }
+
+    pub fn admit_stream(&self, circuit: Holder) -> Result<StreamLeases, ResetReason> {
+        let capacity = self
+            .get_resources()
+            .compute_flow_capacity()
+            .unwrap_or(usize::MAX);
+        let share = self
+            .streams
+            .acquire_lease(Some(circuit), capacity, capacity)
+            .map_err(|shortage| {
+                self.data_path
+                    .count_refusal(shortage.to_reason(RefusalReason::Streams));
+                ResetReason::Overloaded
+            })?;
+        let acquire_leases = || {
+            Some(StreamLeases {
+                lasting: [share, self.admit_destination(circuit)?],
+                connecting: [
+                    self.admit_destination(circuit)?,
+                    self.connecting_streams
+                        .acquire_lease(None, capacity, capacity)
+                        .ok()?,
+                ],
+            })
+        };
+        acquire_leases().ok_or_else(|| match self.connecting_streams.get_used_count() {
+            // Each will give one descriptor back, and a new stream needs two.
+            2.. => ResetReason::Busy,
+            _ => ResetReason::Overloaded,
         })
     }
 
@@ -149,12 +254,37 @@ impl Admission {
     }
 
     /// Takes a descriptor for a connection from `address`.
-    pub fn admit_connection(&self, address: Holder) -> Result<Lease, RefusalReason> {
-        let (capacity, reason) = self.get_resources().compute_incoming_capacity();
-        let holder = self.get_holder(address);
-        self.descriptors
-            .acquire_lease(holder, capacity, MAX_CONNECTIONS_PER_ADDRESS)
-            .map_err(|shortage| shortage.to_reason(reason))
+    pub fn admit_connection(&self, address: Holder) -> Result<LinkLeases, RefusalReason> {
+        let (resources, holder) = (self.get_resources(), self.get_holder(address));
+        let acquire_from = |pool: &Pool, (capacity, reason)| {
+            pool.acquire_lease(holder, capacity, MAX_CONNECTIONS_PER_ADDRESS)
+                .map_err(|shortage| shortage.to_reason(reason))
+        };
+        let incoming_limit = (
+            resources.compute_max_incoming_count(),
+            RefusalReason::Descriptors,
+        );
+        Ok(LinkLeases {
+            _descriptor: acquire_from(&self.descriptors, resources.compute_incoming_capacity())?,
+            _incoming_connection: Some(acquire_from(&self.incoming_connections, incoming_limit)?),
+        })
+    }
+
+    /// Returns whether a new connection or stream may soon find no descriptor.
+    pub fn are_descriptors_scarce(&self) -> bool {
+        let resources = self.get_resources();
+        let is_near = |count, limit: usize| count >= limit * SCARCITY_PERCENT / 100;
+        is_near(
+            resources.descriptor_count,
+            resources.compute_stream_capacity().0,
+        ) || is_near(
+            self.incoming_connections.get_used_count(),
+            resources.compute_max_incoming_count(),
+        )
+    }
+
+    pub fn get_incoming_count(&self) -> usize {
+        self.incoming_connections.get_used_count()
     }
 
     /// Takes a descriptor for a connection to a listed relay.
@@ -178,9 +308,10 @@ impl Admission {
         self.circuits.get_used_count()
     }
 
-    /// Returns the uplink rate, in bytes per second, that the open circuits need if all of them wake.
+    /// Returns the uplink rate, in bytes per second, that the circuits and streams need if all of them wake.
     pub fn compute_required_rate(&self) -> u64 {
-        self.get_circuit_count() as u64 * rules::UPLINK_RATE_PER_CIRCUIT
+        self.get_circuit_count().max(self.streams.get_used_count()) as u64
+            * rules::UPLINK_RATE_PER_CIRCUIT
     }
 
     pub fn get_status(&self) -> AdmissionStatus {
@@ -190,13 +321,22 @@ impl Admission {
         let refusal_reason = resources
             .find_overload()
             .or((resources.circuit_count >= circuit_capacity).then_some(reason))
-            .or((resources.descriptor_count >= incoming_capacity).then_some(incoming_reason));
+            .or((resources.descriptor_count >= incoming_capacity).then_some(incoming_reason))
+            .or(self
+                .is_full_of_streams(&resources)
+                .then_some(RefusalReason::Streams));
         AdmissionStatus {
             circuit_capacity,
             refusal_reason,
             descriptor_count: resources.descriptor_count,
             max_descriptors: self.max_descriptors,
         }
+    }
+
+    fn is_full_of_streams(&self, resources: &Resources) -> bool {
+        resources
+            .compute_flow_capacity()
+            .is_some_and(|capacity| self.streams.get_used_count() >= capacity)
     }
 
     fn get_resources(&self) -> Resources {
@@ -209,6 +349,8 @@ impl Admission {
         Resources {
             load,
             circuit_count: self.get_circuit_count(),
+            open_circuit_count: self.circuits.get_lease_count(),
+            serves_streams: self.serves_streams.load(Relaxed),
             descriptor_count: self.descriptors.get_used_count(),
             max_descriptors: self.max_descriptors,
             max_circuits: *self.max_circuits.lock(),

@@ -1,6 +1,7 @@
 //! The endpoint daemon: a fourth hop that ends streams beside one service.
 
 mod authorization;
+mod stream_owners;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
@@ -16,19 +17,22 @@ use finchway_protocol::{
 };
 use finchway_storage::DataDirectory;
 use finchway_transport::{
-    Circuit, CircuitEvent, DataPathSettings, DataPathStatus, Pacing, PendingStream,
-    tls::{Accepted, Service},
+    Circuit, CircuitEvent, DataPathSettings, DataPathStatus, Pacing, PendingStream, tls::Accepted,
 };
 use futures_util::TryFutureExt;
 use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout_at};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout_at},
+};
 
 pub use self::authorization::AuthorizedClients;
+use self::stream_owners::StreamOwners;
 use crate::{
     AdmissionStatus, DaemonError,
-    admission::{Holder, Lease},
+    admission::{Holder, LinkLeases},
     position,
     server::{
         Hop, HopOwner, Peer, Server, add_link, bind_listeners, connect_destination, open_stream,
@@ -82,6 +86,8 @@ struct EndpointState {
     identity: Identity,
     onion_key: OnionKey,
     settings: RwLock<EndpointSettings>,
+    reloaded: Notify,
+    stream_owners: StreamOwners,
 }
 
 impl Endpoint {
@@ -103,6 +109,8 @@ impl Endpoint {
             identity: identity_key.get_identity(),
             onion_key: OnionKey::from_identity_key(&identity_key),
             settings: RwLock::new(settings),
+            reloaded: Notify::new(),
+            stream_owners: StreamOwners::default(),
         });
         start_accepting(&state, listeners, &identity_key);
         Ok(Self(HopOwner(state)))
@@ -120,13 +128,20 @@ impl Endpoint {
         }
     }
 
-    /// Applies `settings` to new streams. `listen` and `testing_network` need a restart.
+    /// Applies `settings` to new streams, and resets those of removed clients.
+    ///
+    /// `listen` and `testing_network` need a restart.
     pub fn reload(&self, settings: EndpointSettings) -> Result<(), DaemonError> {
         settings.validate()?;
         self.0
             .server
             .reload_limits(&settings.data_path, settings.max_circuits);
-        *self.0.settings.write() = settings;
+        let mut current_settings = self.0.settings.write();
+        *current_settings = settings;
+        self.0
+            .stream_owners
+            .abort_unauthorized_streams(&current_settings.authorized_clients);
+        self.0.reloaded.notify_waiters();
         Ok(())
     }
 
@@ -145,14 +160,26 @@ impl EndpointState {
             .allows_client(client)
     }
 
-    fn forward_stream(&self, stream: PendingStream, circuit: Holder) {
+    fn forward_stream(&self, stream: PendingStream, circuit: Holder, client: Option<Identity>) {
+        // Registered before the check, so that a concurrent reload cannot miss the stream.
+        let registration = self.stream_owners.register_stream(&stream, client);
+        if !self.is_authorized(client.as_ref()) {
+            return stream.reject(ResetReason::NotPermitted);
+        }
         let connect =
             connect_destination(self.settings.read().forward).map_err(|reason| match reason {
                 // No other exit would help.
                 ResetReason::EgressFailed => ResetReason::HostUnreachable,
                 reason => reason,
             });
-        open_stream(&self.server, stream, circuit, Pacing::Unpaced, connect);
+        open_stream(
+            &self.server,
+            stream,
+            circuit,
+            Pacing::Unpaced,
+            registration,
+            connect,
+        );
     }
 }
 
@@ -161,21 +188,19 @@ impl Hop for EndpointState {
         &self.server
     }
 
-    async fn serve_connection(
+    async fn serve_link(
         self: Arc<Self>,
         connection: Accepted,
         holder: Holder,
-        descriptor: Lease,
+        descriptor: LinkLeases,
     ) {
         let peer = Peer {
             identity: connection.peer_identity,
             holder,
         };
-        if connection.service == Service::Link {
-            add_link(&self, connection.stream, peer, descriptor)
-                .await
-                .ok();
-        }
+        add_link(&self, connection.stream, peer, descriptor)
+            .await
+            .ok();
     }
 
     fn authorize_circuit(&self, _: &Peer, request: &CreateRequest) -> Result<(), RefusalReason> {
@@ -204,11 +229,17 @@ impl Hop for EndpointState {
 
     async fn serve_circuit(self: Arc<Self>, circuit: Circuit, _: u8, transcript_hash: [u8; 32]) {
         let holder = Holder::create_unique();
-        let deadline = Instant::now() + AUTHORIZATION_TIMEOUT;
+        let mut deadline = Instant::now() + AUTHORIZATION_TIMEOUT;
         let mut client = None;
         loop {
             let event = if self.is_authorized(client.as_ref()) {
-                circuit.receive_event().await.ok()
+                tokio::select! {
+                    event = circuit.receive_event() => event.ok(),
+                    () = self.reloaded.notified() => {
+                        deadline = Instant::now() + AUTHORIZATION_TIMEOUT;
+                        continue;
+                    }
+                }
             } else {
                 timeout_at(deadline, circuit.receive_event())
                     .await
@@ -228,13 +259,8 @@ impl Hop for EndpointState {
                 {
                     client = Some(identity);
                 }
-                Some(CircuitEvent::StreamRequested(stream))
-                    if self.is_authorized(client.as_ref()) =>
-                {
-                    self.forward_stream(stream, holder);
-                }
                 Some(CircuitEvent::StreamRequested(stream)) => {
-                    stream.reject(ResetReason::NotPermitted)
+                    self.forward_stream(stream, holder, client)
                 }
                 Some(CircuitEvent::Message(_)) | None => return circuit.close(),
             }

@@ -80,6 +80,7 @@ impl Relay {
             testing_network,
             registry,
         )?;
+        server.admission.set_serves_streams(settings.roles.exit);
         let uplink = Arc::new(SharedUplink::new(server.data_path.clone()));
         let publisher = Publisher::start(
             settings.directory.clone(),
@@ -152,6 +153,10 @@ impl Relay {
         state
             .quota
             .set_limit(settings.monthly_quota, settings.quota_start_day);
+        state
+            .server
+            .admission
+            .set_serves_streams(settings.roles.exit);
         *state.exit.write() = exit;
         *state.settings.write() = settings;
         Ok(())

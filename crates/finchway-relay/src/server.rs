@@ -2,12 +2,14 @@
 
 mod circuit;
 mod connection;
+mod idle_link;
 mod stream;
 mod tasks;
 mod tls_pacer;
 
 use std::{
     collections::VecDeque,
+    net::IpAddr,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -18,6 +20,7 @@ use std::{
 use finchway_protocol::{
     frame::CreateRequest,
     handshake::{HandshakeError, HandshakeReply, HopKeys},
+    identity::Identity,
     reason::RefusalReason,
 };
 use finchway_transport::{Circuit, DataPath, DataPathSettings, tls::Accepted};
@@ -37,7 +40,7 @@ pub use self::{
 };
 use crate::{
     AdmissionStatus, DaemonError,
-    admission::{Admission, Holder, Lease, UplinkBound},
+    admission::{Admission, Holder, LinkLeases, UplinkBound},
 };
 
 /// How long a daemon waits for its circuits to move and its streams to finish.
@@ -49,13 +52,26 @@ const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub trait Hop: Send + Sync + 'static {
     fn get_server(&self) -> &Server;
 
-    /// Handles an incoming connection after its TLS handshake. `address` is its source network.
-    fn serve_connection(
+    /// Handles an incoming link after its TLS handshake. `address` is its source network.
+    fn serve_link(
         self: Arc<Self>,
         connection: Accepted,
         address: Holder,
-        descriptor: Lease,
+        descriptor: LinkLeases,
     ) -> impl Future<Output = ()> + Send;
+
+    fn is_listed_relay(&self, _identity: &Identity) -> bool {
+        false
+    }
+
+    fn is_authority_address(&self, _address: IpAddr) -> bool {
+        false
+    }
+
+    /// Handles a connection for the directory, which a full node still accepts from an authority.
+    fn serve_directory(self: Arc<Self>, _connection: Accepted) -> impl Future<Output = ()> + Send {
+        async {}
+    }
 
     /// Decides whether `peer` may make `request`, whatever the load. Runs on the data-path thread.
     fn authorize_circuit(&self, peer: &Peer, request: &CreateRequest) -> Result<(), RefusalReason>;
@@ -80,6 +96,7 @@ pub struct Server {
     pub tasks: Tasks,
     /// Notified when [`Self::compute_required_rate`] may have risen.
     pub demand_increased: Notify,
+    descriptors_scarce: Notify,
     tls_pacer: TlsPacer,
     pending_handshakes: Mutex<VecDeque<PendingHandshake>>,
     is_shutting_down: AtomicBool,
@@ -98,6 +115,7 @@ impl Server {
             admission: Admission::new(data_path.clone(), max_circuits, testing_network)?,
             tasks: Tasks::start(settings.worker_threads).map_err(DaemonError::Workers)?,
             demand_increased: Notify::new(),
+            descriptors_scarce: Notify::new(),
             tls_pacer: TlsPacer::new(),
             pending_handshakes: Mutex::default(),
             is_shutting_down: AtomicBool::new(false),
@@ -127,6 +145,13 @@ impl Server {
         self.demand_increased.notify_one();
         let holder = self.admission.get_holder(address);
         self.tls_pacer.wait_for_turn(holder, get_bound).await
+    }
+
+    /// Shortens the idle timeouts of the links if their descriptors may soon be needed.
+    pub fn check_descriptors(&self) {
+        if self.admission.are_descriptors_scarce() {
+            self.descriptors_scarce.notify_waiters();
+        }
     }
 
     pub fn is_shutting_down(&self) -> bool {

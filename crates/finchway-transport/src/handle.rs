@@ -18,4 +18,4 @@ pub(crate) use circuit::CircuitNotifier;
 pub use circuit::{BuildError, Circuit, CircuitEvent};
 pub use data_path::{DataPath, DataPathSettings};
 pub use link::{CircuitAcceptor, Link};
-pub use stream::{PendingStream, Stream};
+pub use stream::{PendingStream, Stream, StreamAborter};

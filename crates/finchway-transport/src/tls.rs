@@ -61,6 +61,17 @@ impl Connector {
     }
 }
 
+/// Returns whether the ClientHello that waits in `socket` asks for `service`, without reading it.
+pub async fn is_service_requested(socket: &TcpStream, service: Service) -> io::Result<bool> {
+    let (mut bytes, mut acceptor) = (vec![0; 4096], rustls::server::Acceptor::default());
+    let length = socket.peek(&mut bytes).await?;
+    acceptor.read_tls(&mut &bytes[..length])?;
+    Ok(acceptor.accept().ok().flatten().is_some_and(|accepted| {
+        let mut names = accepted.client_hello().alpn().into_iter().flatten();
+        names.any(|name| Service::from_protocol_name(name) == Some(service))
+    }))
+}
+
 /// An incoming connection whose handshake is complete.
 #[derive(Debug)]
 pub struct Accepted {

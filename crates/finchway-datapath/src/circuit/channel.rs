@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 use finchway_protocol::{
     cell::CellSize,
     credit::{CIRCUIT_WINDOW, ReceiveWindow, SendCredit},
-    frame::CircuitId,
+    frame::{CircuitId, STANDBY_ALLOWANCE_BYTES},
     onion::{Onion, SealedReport},
+    reason::RefusalReason,
 };
 use finchway_scheduler::priority::{Backlog, FlowId};
 
@@ -40,6 +41,8 @@ pub(crate) struct Channel {
 
     pub digests: CellDigests,
     pub permit: Option<Permit>,
+    /// Cell bytes in both directions.
+    pub carried_bytes: usize,
 }
 
 pub(crate) enum Role {
@@ -73,6 +76,18 @@ impl Channel {
         match &mut self.role {
             Role::End(multiplexer) => Some(multiplexer),
             _ => None,
+        }
+    }
+
+    /// Activates the permit once the circuit has carried more than a standby may.
+    pub fn record_carried(&mut self, byte_count: usize) -> Result<(), RefusalReason> {
+        let was_active = self.carried_bytes > STANDBY_ALLOWANCE_BYTES;
+        self.carried_bytes = self.carried_bytes.saturating_add(byte_count);
+        match &mut self.permit {
+            Some(permit) if !was_active && self.carried_bytes > STANDBY_ALLOWANCE_BYTES => {
+                permit.activate()
+            }
+            _ => Ok(()),
         }
     }
 

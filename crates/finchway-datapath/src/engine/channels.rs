@@ -180,6 +180,7 @@ impl Engine {
                 },
             );
         }
+        self.admit_traffic(key, length);
         length
     }
 
@@ -229,6 +230,10 @@ impl Engine {
                 cell,
             );
         }
+        if !self.admit_traffic(key, byte_count) {
+            return Ok(());
+        }
+        let channel = &mut self.channels[key];
         let Role::Forwarding(Address { worker, key }) = channel.role else {
             // Stream windows are backed by memory, so the end of a circuit always drains it.
             let next_wait = (demand != Demand::Low).then_some(Duration::ZERO);

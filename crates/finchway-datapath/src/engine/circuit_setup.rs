@@ -49,10 +49,7 @@ impl Engine {
     }
 
     fn send_create(&mut self, link_key: LinkKey, request: CreateRequest) -> Option<ChannelKey> {
-        let circuit_id = self
-            .links
-            .get_mut(link_key)?
-            .allocate_circuit_id(self.now)?;
+        let circuit_id = self.links.get_mut(link_key)?.allocate_circuit_id()?;
         let key = self.insert_channel(link_key, circuit_id, Role::Requested);
         self.links[link_key].record_admitted_channel();
         let channel = self.channels[key].name;
@@ -96,6 +93,16 @@ impl Engine {
             self.send_refusal(channel.link, channel.get_circuit_id(), reason);
             self.tear_down_refused_channel(key);
         }
+    }
+
+    /// Returns false if the circuit was a standby for whose traffic the node has no room.
+    pub(super) fn admit_traffic(&mut self, key: ChannelKey, byte_count: usize) -> bool {
+        let Err(reason) = self.channels[key].record_carried(byte_count) else {
+            return true;
+        };
+        self.count_refusal(reason);
+        self.tear_down_circuit(key, TeardownReason::ActivationRefused);
+        false
     }
 
     pub(super) fn count_refusal(&mut self, reason: RefusalReason) {
@@ -272,6 +279,7 @@ impl Engine {
             last_wait: Default::default(),
             digests: Default::default(),
             permit: None,
+            carried_bytes: 0,
         })
     }
 

@@ -22,6 +22,11 @@ impl Engine {
             Command::Link(key, LinkCommand::SendPadding(duration)) => {
                 self.send_padding(key, duration)
             }
+            Command::Link(key, LinkCommand::SetIdleTimeout(timeout)) => {
+                if let Some(link) = self.links.get_mut(key) {
+                    link.idle_timeout = timeout;
+                }
+            }
             Command::Link(key, LinkCommand::Close) => {
                 self.close_link(key, TeardownReason::LinkClosed)
             }

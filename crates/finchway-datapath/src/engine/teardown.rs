@@ -193,6 +193,7 @@ impl Engine {
     /// A circuit carries one announcement; the client leaves it after the first.
     pub(super) fn send_draining(&mut self, key: ChannelKey, later_report: Option<SealedReport>) {
         if let Some(channel) = self.channels.get_mut(key)
+            && !channel.is_draining
             && let Some(report) = seal_report(
                 &mut channel.onion,
                 ReportKind::Draining,
@@ -200,6 +201,7 @@ impl Engine {
                 later_report,
             )
         {
+            channel.is_draining = true;
             let (link, circuit_id) = (channel.link, channel.get_circuit_id());
             self.send_control_frame(link, &Frame::Draining { circuit_id, report });
         }

@@ -10,6 +10,7 @@ use std::{
 };
 
 use finchway_protocol::reason::RefusalReason;
+use finchway_transport::Reservation;
 use ipnet::IpNet;
 use parking_lot::Mutex;
 
@@ -17,6 +18,8 @@ use parking_lot::Mutex;
 ///
 /// The rule needs no count of competitors and never takes a unit back; see `journal/admission.md`.
 const SHARE_FACTOR: usize = 7;
+
+const UNIT_WEIGHT: usize = 10;
 
 /// Who a unit is charged to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -63,14 +66,16 @@ pub struct Pool(Arc<Mutex<Usage>>);
 
 #[derive(Default)]
 struct Usage {
-    total: usize,
+    lease_count: usize,
+    total_weight: usize,
     by_holder: HashMap<Holder, usize>,
 }
 
-/// One unit of a [`Pool`], which is free again when this is dropped.
+/// One unit of a [`Pool`], or a tenth of one, which is free again when this is dropped.
 pub struct Lease {
     usage: Arc<Mutex<Usage>>,
     holder: Option<Holder>,
+    weight: usize,
 }
 
 impl Pool {
@@ -81,47 +86,102 @@ impl Pool {
         capacity: usize,
         max_per_holder: usize,
     ) -> Result<Lease, Shortage> {
+        self.acquire_weight(holder, UNIT_WEIGHT, capacity, max_per_holder)
+    }
+
+    pub fn acquire_tenth(
+        &self,
+        holder: Option<Holder>,
+        capacity: usize,
+    ) -> Result<Lease, Shortage> {
+        self.acquire_weight(holder, UNIT_WEIGHT / 10, capacity, capacity)
+    }
+
+    /// Returns the used units, rounded up.
+    pub fn get_used_count(&self) -> usize {
+        self.0.lock().total_weight.div_ceil(UNIT_WEIGHT)
+    }
+
+    pub fn get_lease_count(&self) -> usize {
+        self.0.lock().lease_count
+    }
+
+    fn acquire_weight(
+        &self,
+        holder: Option<Holder>,
+        weight: usize,
+        capacity: usize,
+        max_per_holder: usize,
+    ) -> Result<Lease, Shortage> {
         let mut usage = self.0.lock();
-        let free_count = capacity
-            .checked_sub(usage.total + 1)
-            .ok_or(Shortage::Capacity)?;
+        usage.add_weight(holder, weight, capacity, max_per_holder)?;
+        usage.lease_count += 1;
+        Ok(Lease {
+            usage: self.0.clone(),
+            holder,
+            weight,
+        })
+    }
+}
+
+impl Usage {
+    fn add_weight(
+        &mut self,
+        holder: Option<Holder>,
+        weight: usize,
+        capacity: usize,
+        max_per_holder: usize,
+    ) -> Result<(), Shortage> {
+        let free_weight = capacity
+            .saturating_mul(UNIT_WEIGHT)
+            .checked_sub(self.total_weight + weight);
+        let free_weight = free_weight.ok_or(Shortage::Capacity)?;
         if let Some(holder) = holder {
-            let share = free_count
+            let max_weight = max_per_holder.saturating_mul(UNIT_WEIGHT);
+            let share = free_weight
                 .saturating_mul(SHARE_FACTOR)
-                .clamp(1, max_per_holder);
-            let total = usage.total;
-            let held_count = usage.by_holder.entry(holder).or_default();
-            if *held_count >= share {
-                let is_dominant = 2 * *held_count > total || *held_count >= max_per_holder;
+                .min(max_weight)
+                .max(UNIT_WEIGHT);
+            let held_weight = self.by_holder.entry(holder).or_default();
+            if *held_weight + weight > share {
+                let is_dominant =
+                    2 * *held_weight > self.total_weight || *held_weight >= max_weight;
                 return Err(if is_dominant {
                     Shortage::Share
                 } else {
                     Shortage::Capacity
                 });
             }
-            *held_count += 1;
+            *held_weight += weight;
         }
-        usage.total += 1;
-        Ok(Lease {
-            usage: self.0.clone(),
-            holder,
-        })
-    }
-
-    pub fn get_used_count(&self) -> usize {
-        self.0.lock().total
+        self.total_weight += weight;
+        Ok(())
     }
 }
+
+impl Lease {
+    /// Makes a tenth a whole unit, under the rules for a new lease.
+    pub fn grow_to_unit(&mut self, capacity: usize) -> Result<(), Shortage> {
+        self.usage
+            .lock()
+            .add_weight(self.holder, UNIT_WEIGHT - self.weight, capacity, capacity)?;
+        self.weight = UNIT_WEIGHT;
+        Ok(())
+    }
+}
+
+impl Reservation for Lease {}
 
 impl Drop for Lease {
     fn drop(&mut self) {
         let mut usage = self.usage.lock();
-        usage.total -= 1;
+        usage.lease_count -= 1;
+        usage.total_weight -= self.weight;
         if let Some(holder) = self.holder
             && let Entry::Occupied(entry) = usage
                 .by_holder
                 .entry(holder)
-                .and_modify(|count| *count -= 1)
+                .and_modify(|weight| *weight -= self.weight)
             && *entry.get() == 0
         {
             entry.remove();
@@ -147,6 +207,26 @@ mod tests {
         drop(leases);
         assert_eq!(pool.get_used_count(), 0);
         assert!(pool.0.lock().by_holder.is_empty());
+    }
+
+    #[test]
+    fn shares_become_equal_as_leases_end() {
+        let (pool, holders) = (
+            Pool::default(),
+            [(); 3].map(|()| Some(Holder::create_unique())),
+        );
+        let mut leases = holders.map(|holder| acquire_all(&pool, holder, 1000));
+        for index in (0..3).cycle().take(3000) {
+            leases[index].pop();
+            for (holder, leases) in holders.into_iter().zip(&mut leases) {
+                leases.extend(acquire_all(&pool, holder, 1000));
+            }
+        }
+        let counts = leases.each_ref().map(Vec::len);
+        assert!(
+            counts.iter().all(|count| (305..=333).contains(count)),
+            "{counts:?}"
+        );
     }
 
     #[test]

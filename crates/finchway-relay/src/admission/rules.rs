@@ -23,6 +23,9 @@ const CIRCUIT_MEMORY_PERCENT: u64 = 85;
 /// The rest is for links to next hops, so that connected clients can still build and resume.
 const INCOMING_LINK_PERCENT: usize = 85;
 
+/// Incoming connections thus cannot take all the descriptors that streams may use.
+const FAR_END_INCOMING_PERCENT: usize = 50;
+
 /// Below the limits for circuits, or detached streams could prevent their own resumption.
 const STREAM_DESCRIPTOR_PERCENT: usize = 75;
 const STREAM_MEMORY_PERCENT: u64 = 80;
@@ -31,10 +34,14 @@ const STREAM_MEMORY_PERCENT: u64 = 80;
 #[derive(Clone, Copy, Debug)]
 pub struct Resources {
     pub load: Load,
+    /// A standby counts as a tenth here, and in full in `open_circuit_count`.
     pub circuit_count: usize,
+    pub open_circuit_count: usize,
     pub max_circuits: Option<usize>,
     pub descriptor_count: usize,
     pub max_descriptors: usize,
+    /// The node is an exit or an endpoint.
+    pub serves_streams: bool,
 }
 
 impl Resources {
@@ -42,13 +49,11 @@ impl Resources {
     pub fn compute_circuit_capacity(&self) -> (usize, RefusalReason) {
         let socket_bytes = self.descriptor_count as u64 * LINK_STATE_BYTES;
         let available_bytes = self.compute_available_memory(CIRCUIT_MEMORY_PERCENT, socket_bytes);
-        let by_memory = (available_bytes / CIRCUIT_STATE_BYTES) as usize;
-        let by_uplink = self
-            .load
-            .uplink_capacity
-            .map(|rate| (rate / UPLINK_RATE_PER_CIRCUIT) as usize);
+        let uncounted_circuits = self.open_circuit_count.saturating_sub(self.circuit_count);
+        let by_memory =
+            ((available_bytes / CIRCUIT_STATE_BYTES) as usize).saturating_sub(uncounted_circuits);
         [
-            (by_uplink, RefusalReason::Bandwidth),
+            (self.compute_flow_capacity(), RefusalReason::Bandwidth),
             (self.max_circuits, RefusalReason::MaxCircuits),
         ]
         .into_iter()
@@ -59,6 +64,13 @@ impl Resources {
                 _ => lowest,
             },
         )
+    }
+
+    /// Returns for how many circuits, and how many streams, the uplink has room, if that is known.
+    pub fn compute_flow_capacity(&self) -> Option<usize> {
+        self.load
+            .uplink_capacity
+            .map(|rate| (rate / UPLINK_RATE_PER_CIRCUIT) as usize)
     }
 
     /// Returns the reason, other than their number, for which circuits must be refused.
@@ -91,9 +103,19 @@ impl Resources {
         (capacity * INCOMING_LINK_PERCENT / 100, reason)
     }
 
+    /// Returns how many connections that peers have opened the node may hold.
+    pub fn compute_max_incoming_count(&self) -> usize {
+        let percent = if self.serves_streams {
+            FAR_END_INCOMING_PERCENT
+        } else {
+            100
+        };
+        self.max_descriptors * percent / 100
+    }
+
     /// As [`Self::compute_link_capacity`], for a connection to a destination.
     pub fn compute_stream_capacity(&self) -> (usize, RefusalReason) {
-        let circuit_bytes = self.circuit_count as u64 * CIRCUIT_STATE_BYTES;
+        let circuit_bytes = self.open_circuit_count as u64 * CIRCUIT_STATE_BYTES;
         let available_bytes = self.compute_available_memory(STREAM_MEMORY_PERCENT, circuit_bytes);
         compute_socket_capacity(
             available_bytes,
@@ -132,6 +154,8 @@ mod tests {
             stream_count: 0,
         },
         circuit_count: 0,
+        open_circuit_count: 0,
+        serves_streams: true,
         max_circuits: None,
         descriptor_count: 0,
         max_descriptors: 20_000,
@@ -168,6 +192,7 @@ mod tests {
     fn the_defaults_fit_a_busy_exit() {
         let mut resources = Resources {
             circuit_count: 26_000,
+            open_circuit_count: 26_000,
             descriptor_count: 14_000,
             ..IDLE
         };
@@ -224,6 +249,7 @@ mod tests {
         for max_queue_memory in [8 << 20, 512 << 20] {
             let mut resources = Resources {
                 circuit_count: 100,
+                open_circuit_count: 100,
                 ..IDLE
             };
             resources.load.max_queue_memory = max_queue_memory;

@@ -178,7 +178,14 @@ impl RelayState {
         }
         let (target, listed_addresses) = (stream.target.clone(), self.get_listed_addresses());
         let connect = async move { exit.open_target(&target, &listed_addresses).await };
-        open_stream(&self.server, stream, circuit, Pacing::Paced, connect);
+        open_stream(
+            &self.server,
+            stream,
+            circuit,
+            Pacing::Paced,
+            Box::new(()),
+            connect,
+        );
     }
 
     /// Returns this relay's addresses as the authorities see them, which NAT hides from the host.

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use super::{link_table::NextHop, state::RelayState};
 use crate::{
-    admission::{Holder, Lease},
+    admission::{Holder, LinkLeases},
     server::{Peer, add_link, charge_outgoing_handshake},
 };
 
@@ -30,7 +30,7 @@ impl RelayState {
         stream: TlsStream,
         identity: Option<Identity>,
         address: Holder,
-        descriptor: Lease,
+        descriptor: LinkLeases,
     ) {
         // The clients of a testing network share one address, and each has one link.
         let is_testing_network = self.settings.read().directory.testing_network;
@@ -78,6 +78,7 @@ impl RelayState {
         address: SocketAddr,
         circuit: Holder,
     ) -> Result<Link, ExtendFailure> {
+        self.server.check_descriptors();
         let admission = &self.server.admission;
         let (identity, connector, descriptor) = match next_hop {
             NextHop::Relay(identity) => {
@@ -91,7 +92,7 @@ impl RelayState {
                 admission.admit_destination(circuit),
             ),
         };
-        let descriptor = descriptor.ok_or(ExtendFailure::Unreachable)?;
+        let descriptor = descriptor.ok_or(ExtendFailure::Unreachable)?.into();
         charge_outgoing_handshake(self.server.data_path.get_uplink());
         let connect = connector.connect(address, identity, Service::Link);
         let stream = timeout(CONNECT_TIMEOUT, connect)

@@ -1,6 +1,6 @@
 //! The state that a relay's tasks share, and its rules for who may use it in which position.
 
-use std::{sync::Arc, time::Instant};
+use std::{net::IpAddr, sync::Arc, time::Instant};
 
 use finchway_directory::{Publisher, RelayRecord};
 use finchway_protocol::{
@@ -11,7 +11,7 @@ use finchway_protocol::{
 };
 use finchway_transport::{
     Circuit,
-    tls::{Accepted, Connector, Service},
+    tls::{Accepted, Connector},
 };
 use parking_lot::RwLock;
 
@@ -24,7 +24,7 @@ use super::{
     uplink::SharedUplink,
 };
 use crate::{
-    admission::{Holder, Lease},
+    admission::{Holder, LinkLeases},
     position,
     server::{Hop, Peer, Server},
 };
@@ -101,24 +101,37 @@ impl Hop for RelayState {
         &self.server
     }
 
-    async fn serve_connection(
+    async fn serve_link(
         self: Arc<Self>,
         connection: Accepted,
         address: Holder,
-        descriptor: Lease,
+        descriptor: LinkLeases,
     ) {
-        let Accepted {
-            stream,
-            service,
-            peer_identity,
-        } = connection;
-        match service {
-            Service::Link => {
-                self.accept_link(stream, peer_identity, address, descriptor)
-                    .await
-            }
-            Service::Directory if self.quota.get_level() == QuotaLevel::Exhausted => {}
-            Service::Directory => self.publisher.serve_connection(stream, peer_identity).await,
+        self.accept_link(
+            connection.stream,
+            connection.peer_identity,
+            address,
+            descriptor,
+        )
+        .await;
+    }
+
+    fn is_listed_relay(&self, identity: &Identity) -> bool {
+        self.known_relays.get_relay(identity).is_some()
+    }
+
+    fn is_authority_address(&self, address: IpAddr) -> bool {
+        let authorities = self.publisher.get_authority_addresses();
+        authorities
+            .iter()
+            .any(|authority| authority.ip() == address.to_canonical())
+    }
+
+    async fn serve_directory(self: Arc<Self>, connection: Accepted) {
+        if self.quota.get_level() != QuotaLevel::Exhausted {
+            self.publisher
+                .serve_connection(connection.stream, connection.peer_identity)
+                .await;
         }
     }
 

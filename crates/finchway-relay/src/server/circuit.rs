@@ -13,12 +13,17 @@ use finchway_protocol::{
     message::ControlMessage,
     reason::{RefusalReason, ResetReason},
 };
-use finchway_transport::{Circuit, CircuitAcceptor, CircuitEvent, Link, Permit, tls::TlsStream};
+use finchway_transport::{
+    Circuit, CircuitAcceptor, CircuitEvent, Link, Permit, Reservation, tls::TlsStream,
+};
 use tokio::time::{Instant, timeout_at};
 
-use super::Hop;
+use super::{
+    Hop,
+    idle_link::{adjust_idle_timeout, enable_keepalive},
+};
 use crate::{
-    admission::{Holder, Lease},
+    admission::{Holder, Lease, LinkLeases},
     position,
 };
 
@@ -46,24 +51,31 @@ pub async fn add_link(
     hop: &Arc<impl Hop>,
     stream: TlsStream,
     peer: Peer,
-    descriptor: Lease,
+    descriptor: LinkLeases,
 ) -> io::Result<Link> {
+    enable_keepalive(&stream)?;
+    let identity = peer.identity;
     let acceptor = LinkAcceptor {
         hop: Arc::downgrade(hop),
         peer,
         _descriptor: descriptor,
     };
-    hop.get_server()
+    let server = hop.get_server();
+    let link = server
         .data_path
         .add_link(stream, Some(Box::new(acceptor)))
-        .await
+        .await?;
+    server
+        .tasks
+        .spawn_control(adjust_idle_timeout(hop.clone(), link.clone(), identity));
+    Ok(link)
 }
 
 struct LinkAcceptor<H> {
     /// Weak, because the hop owns the data path that owns this value.
     hop: Weak<H>,
     peer: Peer,
-    _descriptor: Lease,
+    _descriptor: LinkLeases,
 }
 
 impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
@@ -74,11 +86,8 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
     ) -> Result<Permit, RefusalReason> {
         let hop = self.hop.upgrade().ok_or(RefusalReason::ShuttingDown)?;
         hop.authorize_circuit(&self.peer, &request)?;
-        // Only a guard can tell clients apart. Limiting a relay's share would refuse all the
-        // clients behind that relay, and a greedy client would come through another one.
-        let holder = (request.position == position::GUARD).then_some(self.peer.holder);
         let server = hop.get_server();
-        let leases = match server.admission.admit_circuit(holder) {
+        let leases = match server.admission.admit_circuit(&request, self.peer.holder) {
             Err(reason)
                 if request.purpose == CircuitPurpose::Resume
                     && request.position >= position::EXIT =>
@@ -86,6 +95,14 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
                 server.admission.admit_resume_attempt().ok_or(reason)?
             }
             result => result?,
+        };
+        let permit: Permit = match request.purpose {
+            CircuitPurpose::Standby => Box::new(StandbyPermit {
+                hop: self.hop.clone(),
+                lease: leases.circuit,
+                position: request.position,
+            }),
+            _ => Box::new(leases.circuit),
         };
         let mut queue = server.pending_handshakes.lock();
         let starts_batch = queue.len().is_multiple_of(MAX_BATCH_SIZE);
@@ -101,7 +118,22 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
                 .tasks
                 .spawn_handshake(complete_handshakes(hop.clone()));
         }
-        Ok(Box::new(leases.circuit))
+        Ok(permit)
+    }
+}
+
+struct StandbyPermit<H> {
+    hop: Weak<H>,
+    lease: Lease,
+    position: u8,
+}
+
+impl<H: Hop> Reservation for StandbyPermit<H> {
+    fn activate(&mut self) -> Result<(), RefusalReason> {
+        let hop = self.hop.upgrade().ok_or(RefusalReason::ShuttingDown)?;
+        hop.get_server()
+            .admission
+            .activate_standby(&mut self.lease, self.position)
     }
 }
 

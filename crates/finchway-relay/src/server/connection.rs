@@ -1,13 +1,14 @@
 //! Listens, and takes incoming connections through their TLS handshake.
 
 use std::{
+    collections::VecDeque,
     future::poll_fn,
     io::{self, ErrorKind},
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     os::fd::AsFd,
     sync::Arc,
     task::Poll,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use finchway_protocol::{identity::IdentityKey, reason::RefusalReason};
@@ -15,7 +16,7 @@ use finchway_transport::{
     connection_refusal::refuse_connection,
     connection_slots::ConnectionSlots,
     listener::{accept_connection, bind_listener},
-    tls::{Accepted, Acceptor},
+    tls::{Accepted, Acceptor, Service, is_service_requested},
 };
 use itertools::Itertools;
 use rustix::{
@@ -25,7 +26,7 @@ use rustix::{
 use tokio::{
     io::Interest,
     net::{TcpListener, TcpStream},
-    sync::Mutex,
+    sync::{Mutex, OwnedSemaphorePermit, Semaphore, oneshot},
     time::timeout,
 };
 
@@ -33,9 +34,16 @@ use super::{
     Hop, Server,
     tls_pacer::{charge_incoming_connection, charge_incoming_handshake},
 };
-use crate::{DaemonError, admission::Holder};
+use crate::{
+    DaemonError,
+    admission::{Holder, LinkLeases},
+};
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Allows for a client behind a FIFO of several seconds. A node that needs the room evicts sooner.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A part of the reserved descriptors, with which a full relay still passes reachability tests.
+const MAX_AUTHORITY_CONNECTIONS: usize = 4;
 
 /// Each can make the TLS library buffer up to 64 KiB.
 const MAX_PENDING_HANDSHAKES: usize = 512;
@@ -97,27 +105,88 @@ async fn accept_connections(
     handshaker: Arc<Handshaker>,
 ) {
     let server = hop.get_server();
+    let mut handshakes = UnfinishedHandshakes::default();
+    let authority_slots = Arc::new(Semaphore::new(MAX_AUTHORITY_CONNECTIONS));
     loop {
-        let (socket, address) = accept_connection(&listener).await;
+        let (socket, peer_address) = accept_connection(&listener).await;
         charge_incoming_connection(server.data_path.get_uplink());
-        let address = Holder::from_address(address.ip());
-        let descriptor = match server.admission.admit_connection(address) {
-            Ok(descriptor) => descriptor,
-            Err(reason) => {
-                reject_connection(server, socket, reason);
+        server.check_descriptors();
+        let address = Holder::from_address(peer_address.ip());
+        let mut admission = server.admission.admit_connection(address);
+        if admission
+            .as_ref()
+            .is_err_and(|&reason| reason != RefusalReason::PeerShare)
+            && handshakes.evict_oldest().await
+        {
+            admission = server.admission.admit_connection(address);
+        }
+        let (hop, handshaker) = (hop.clone(), handshaker.clone());
+        let mut reason = match admission {
+            Ok(leases) => {
+                let eviction = handshakes.add_handshake();
+                server.tasks.spawn_handshake(
+                    handshaker.serve_admitted(hop, socket, address, leases, eviction),
+                );
                 continue;
             }
+            Err(reason) => reason,
         };
-        let (hop, handshaker) = (hop.clone(), handshaker.clone());
-        server.tasks.spawn_handshake(async move {
-            let handshake = handshaker.accept_tls(hop.get_server(), socket, address);
-            if let Ok(Ok(connection)) = timeout(HANDSHAKE_TIMEOUT, handshake).await {
-                let task = hop
-                    .clone()
-                    .serve_connection(connection, address, descriptor);
-                hop.get_server().tasks.spawn_control(task);
-            }
-        });
+        if 2 * handshakes.get_count() > server.admission.get_incoming_count() {
+            // Those will soon have finished, or else can be evicted.
+            reason = RefusalReason::ConnectionRate;
+        }
+        if hop.is_authority_address(peer_address.ip())
+            && let Ok(slot) = authority_slots.clone().try_acquire_owned()
+        {
+            server
+                .tasks
+                .spawn_control(handshaker.serve_authority(hop, socket, reason, slot));
+        } else {
+            reject_connection(server, socket, reason);
+        }
+    }
+}
+
+/// Asks a handshake to end. Dropping the received sender confirms that its descriptor is free.
+type Eviction = oneshot::Receiver<oneshot::Sender<()>>;
+
+/// A listener's admitted connections that have not completed TLS, oldest first.
+#[derive(Default)]
+struct UnfinishedHandshakes {
+    evictions: VecDeque<(Instant, oneshot::Sender<oneshot::Sender<()>>)>,
+    /// Each handshake holds a clone.
+    counter: Arc<()>,
+}
+
+impl UnfinishedHandshakes {
+    fn add_handshake(&mut self) -> (Eviction, Arc<()>) {
+        self.remove_finished();
+        let (sender, eviction) = oneshot::channel();
+        self.evictions.push_back((Instant::now(), sender));
+        (eviction, self.counter.clone())
+    }
+
+    fn get_count(&self) -> usize {
+        Arc::strong_count(&self.counter) - 1
+    }
+
+    /// Returns false if no handshake is old enough.
+    async fn evict_oldest(&mut self) -> bool {
+        self.remove_finished();
+        let oldest = self
+            .evictions
+            .pop_front_if(|(started_at, _)| started_at.elapsed() >= MIN_EVICTION_AGE);
+        let (sender, confirmation) = oneshot::channel();
+        oldest.is_some_and(|(_, eviction)| eviction.send(sender).is_ok())
+            && confirmation.await.is_err()
+    }
+
+    fn remove_finished(&mut self) {
+        while self
+            .evictions
+            .pop_front_if(|(_, eviction)| eviction.is_closed())
+            .is_some()
+        {}
     }
 }
 
@@ -136,6 +205,55 @@ struct Handshaker {
 }
 
 impl Handshaker {
+    async fn serve_admitted(
+        self: Arc<Self>,
+        hop: Arc<impl Hop>,
+        socket: TcpStream,
+        address: Holder,
+        leases: LinkLeases,
+        (eviction, _counter): (Eviction, Arc<()>),
+    ) {
+        let server = hop.get_server();
+        let result = tokio::select! {
+            result = timeout(HANDSHAKE_TIMEOUT, self.accept_tls(server, socket, address)) => result,
+            Ok(_confirmation) = eviction => return drop(leases),
+        };
+        let (Ok(Ok(connection)), hop) = (result, hop.clone()) else {
+            return;
+        };
+        server.tasks.spawn_control(async move {
+            match connection.service {
+                Service::Link => hop.serve_link(connection, address, leases).await,
+                Service::Directory => Box::pin(hop.serve_directory(connection)).await,
+            }
+        });
+    }
+
+    /// Refuses anything but the directory, since a client may share an authority's address.
+    async fn serve_authority(
+        self: Arc<Self>,
+        hop: Arc<impl Hop>,
+        socket: TcpStream,
+        reason: RefusalReason,
+        _slot: OwnedSemaphorePermit,
+    ) {
+        let is_for_directory = async {
+            wait_for_client_hello(&socket).await?;
+            is_service_requested(&socket, Service::Directory).await
+        };
+        if !matches!(
+            timeout(MIN_EVICTION_AGE, is_for_directory).await,
+            Ok(Ok(true))
+        ) {
+            reject_connection(hop.get_server(), socket, reason);
+        } else if let Ok(Ok(connection)) =
+            timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket)).await
+            && connection.service == Service::Directory
+        {
+            hop.serve_directory(connection).await;
+        }
+    }
+
     async fn accept_tls(
         &self,
         server: &Server,

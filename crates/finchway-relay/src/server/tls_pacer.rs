@@ -8,6 +8,7 @@ use std::{
 };
 
 use finchway_protocol::reason::RefusalReason;
+use finchway_scheduler::TokenBucket;
 use finchway_transport::{PACKET_HEADER_BYTES, Uplink, tcp_info::read_tcp_info};
 use tokio::{
     sync::Mutex,
@@ -48,9 +49,9 @@ const TURNOVER_RATE: u64 = 4;
 
 pub struct TlsPacer {
     waiting_handshakes: Pool,
-    /// When the started handshakes will have used up their share of the uplink. Handshakes wait
-    /// for this lock in their order of arrival.
-    idle_at: Mutex<Instant>,
+    /// Counts seconds of the handshakes' share of the uplink. They wait for this lock in their
+    /// order of arrival.
+    budget: Mutex<TokenBucket>,
     /// Refusals since the latest handshake started, and between the two latest ones.
     refusal_count: AtomicUsize,
     previous_refusal_count: AtomicUsize,
@@ -60,7 +61,11 @@ impl TlsPacer {
     pub fn new() -> Self {
         Self {
             waiting_handshakes: Pool::default(),
-            idle_at: Mutex::new(Instant::now()),
+            budget: Mutex::new(TokenBucket::new(
+                1.0,
+                MAX_PACING_ADVANCE.as_secs_f64(),
+                Instant::now().into_std(),
+            )),
             refusal_count: AtomicUsize::new(0),
             previous_refusal_count: AtomicUsize::new(0),
         }
@@ -94,19 +99,23 @@ impl TlsPacer {
         let _lease = self
             .waiting_handshakes
             .acquire_lease(holder, max_backlog, usize::MAX)
-            .map_err(|shortage| shortage.to_reason(RefusalReason::Bandwidth))?;
+            .map_err(|shortage| shortage.to_reason(RefusalReason::ConnectionRate))?;
         let reserve_interval = async {
-            let mut idle_at = self.idle_at.lock().await;
-            if *idle_at > Instant::now() + MAX_PACING_ADVANCE {
-                sleep_until(*idle_at - MAX_PACING_ADVANCE).await;
+            let mut budget = self.budget.lock().await;
+            let now = Instant::now().into_std();
+            if budget.get_tokens(now) < 0.0 {
+                sleep_until(budget.compute_ready_time(0.0, now).into()).await;
             }
             let (UplinkBound::Capacity(rate) | UplinkBound::AtLeast(rate)) = get_bound();
             let refusal_count = self.refusal_count.swap(0, Relaxed);
             self.previous_refusal_count.store(refusal_count, Relaxed);
-            *idle_at = (*idle_at).max(Instant::now()) + compute_interval(rate, refusal_count);
+            budget.charge_tokens(
+                compute_interval(rate, refusal_count).as_secs_f64(),
+                Instant::now().into_std(),
+            );
         };
         let result = timeout(WAIT_TIMEOUT, reserve_interval).await;
-        result.map_err(|_| RefusalReason::Bandwidth)
+        result.map_err(|_| RefusalReason::ConnectionRate)
     }
 }
 
@@ -161,7 +170,7 @@ mod tests {
         for (result, delay) in tasks.join_all().await {
             match result {
                 Ok(()) => served_delays.push(delay),
-                Err(RefusalReason::Bandwidth) => refused_delays.push(delay),
+                Err(RefusalReason::ConnectionRate) => refused_delays.push(delay),
                 Err(reason) => panic!("unexpected reason {reason}"),
             }
         }
@@ -171,8 +180,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_burst_is_spread_over_a_second_and_the_excess_is_refused_at_once() {
         let (served_delays, refused_delays) = run_burst(|_| UplinkBound::Capacity(1_250_000)).await;
-        // Two start within `MAX_PACING_ADVANCE`, and 250 wait.
-        let expected_delays = [0, 0].into_iter().chain((4..=1000).step_by(4));
+        // Two start within `MAX_PACING_ADVANCE`, and 250 wait. The timer rounds up by 1 ms.
+        let expected_delays = [0, 0].into_iter().chain((5..=1001).step_by(4));
         assert_eq!(served_delays, Vec::from_iter(expected_delays));
         assert_eq!(refused_delays, [0; 2248]);
     }

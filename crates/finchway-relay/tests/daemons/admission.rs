@@ -5,14 +5,14 @@ use std::time::Duration;
 use finchway_protocol::{
     frame::{CircuitId, CircuitPurpose, CreateRequest, Frame},
     handshake::Initiator,
-    reason::{ExtendFailure, RefusalReason, ResetReason},
+    reason::{ExtendFailure, RefusalReason, ResetReason, TeardownReason},
 };
 use finchway_relay::RelaySettings;
 use finchway_transport::{
     Circuit,
     tls::{Connector, Service},
 };
-use tokio::{task::JoinSet, time::timeout};
+use tokio::{io::AsyncWriteExt, task::JoinSet, time::timeout};
 
 use crate::support::{
     Network, extend_circuit, get_failure, open_raw_link, run_with_timeout, wait_until,
@@ -100,6 +100,11 @@ async fn a_connection_past_the_limit_is_refused_with_a_reason() {
         }
     };
     assert_eq!(error.to_string(), "the node refused the connection: memory");
+    // The authority has this address too, and must still be able to test the relay.
+    Connector::new(None)
+        .connect(address, identity, Service::Directory)
+        .await
+        .unwrap();
 }
 
 #[tokio::test]
@@ -208,4 +213,75 @@ async fn tls_handshakes_beyond_the_delivered_rate_cause_an_uplink_test() {
     }
     let find_padding = link.find_frame(|frame| frame.get_circuit_id().filter(|id| id.0 == 0));
     run_with_timeout(find_padding).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_standby_counts_a_tenth_until_it_carries_traffic() {
+    let mut network = Network::start().await;
+    network.relays[1].reload_with(|settings| settings.max_circuits = Some(3));
+    let [guard, later_hops @ ..] = network.relays.each_ref().map(|relay| relay.get_record());
+    let (link, purpose) = (network.connect_to_guard().await, CircuitPurpose::Standby);
+    let mut standbys = Vec::new();
+    for _ in 0..20 {
+        let mut circuit = link
+            .build_circuit(guard.identity, &guard.onion_key, purpose)
+            .await
+            .unwrap();
+        for hop in &later_hops {
+            circuit
+                .extend_to(hop.addresses[0], hop.identity, &hop.onion_key, purpose)
+                .await
+                .unwrap();
+        }
+        standbys.push(circuit);
+    }
+    let open_stream = async |index: usize| {
+        network
+            .client
+            .open_stream(&standbys[index], network.echo_address)
+            .await
+            .unwrap()
+    };
+    let (mut admitted_stream, mut refused_stream) = (open_stream(0).await, open_stream(1).await);
+    admitted_stream.check_echo(100_000).await;
+    refused_stream.check_echo(100).await;
+    refused_stream
+        .application
+        .write_all(&[0; 20_000])
+        .await
+        .unwrap();
+    let report = run_with_timeout(standbys[1].wait_closed()).await;
+    assert_eq!(
+        (report.position, report.reason),
+        (Some(1), TeardownReason::ActivationRefused)
+    );
+    admitted_stream.check_echo(100_000).await;
+}
+
+#[tokio::test]
+async fn the_uplink_limits_the_streams_of_an_exit() {
+    let mut network = Network::start().await;
+    network.relays[2].reload_with(|settings| settings.data_path.bandwidth_rate = Some(50 * 3584));
+    let (mut circuits, mut streams) = (Vec::new(), Vec::new());
+    while streams.len() < 50 {
+        let circuit = network.build_circuit(3).await;
+        let reason = loop {
+            match network
+                .client
+                .open_stream(&circuit, network.echo_address)
+                .await
+            {
+                Ok(stream) if streams.len() < 50 => streams.push(stream),
+                result => break result.err(),
+            }
+        };
+        assert_eq!(reason, Some(ResetReason::Overloaded));
+        circuits.push(circuit);
+    }
+    assert!(circuits.len() > 1, "one circuit has taken every stream");
+    let (_, failure) = build_until_refused(&network, 3).await;
+    assert_eq!(failure, ExtendFailure::Refused(RefusalReason::Streams));
+    let circuit = network.build_resume_circuit().await;
+    streams[0].attach_to(&circuit).await.unwrap();
+    streams[0].check_echo(5000).await;
 }

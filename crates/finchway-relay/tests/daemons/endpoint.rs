@@ -12,7 +12,7 @@ use finchway_protocol::{
 };
 use finchway_relay::{AuthorizedClients, DEFAULT_SHUTDOWN_TIMEOUT, Endpoint, EndpointSettings};
 use finchway_storage::DataDirectory;
-use finchway_transport::Circuit;
+use finchway_transport::{Circuit, StreamEvent};
 use prometheus_client::registry::Registry;
 
 use crate::support::{
@@ -190,4 +190,44 @@ async fn the_exit_checks_the_address_and_identity_of_an_endpoint() {
     fixture.network.relays[2].reload_with(|settings| settings.exit_policy = ExitPolicy::default());
     let result = extend_circuit(&mut circuit, &fixture.record).await;
     assert_eq!(get_failure(result), ExtendFailure::NotPermitted);
+}
+
+#[tokio::test]
+async fn a_removed_client_loses_its_attached_and_detached_streams() {
+    let (fixture, other_key) = (Fixture::start().await, IdentityKey::generate());
+    let authorize_keys = |keys: &[&IdentityKey]| {
+        let authorized_clients =
+            AuthorizedClients::Listed(keys.iter().map(|key| key.get_identity()).collect());
+        fixture
+            .endpoint
+            .reload(EndpointSettings {
+                authorized_clients,
+                ..fixture.settings.clone()
+            })
+            .unwrap();
+    };
+    let open_stream = async |key| {
+        let circuit = fixture.build_authenticated_circuit(key).await;
+        let mut stream = fixture.open_stream(&circuit).await.unwrap();
+        stream.check_echo(100).await;
+        (circuit, stream)
+    };
+    authorize_keys(&[&fixture.client_key, &other_key]);
+    let (_circuit, mut attached_stream) = open_stream(&fixture.client_key).await;
+    let (lost_circuit, mut detached_stream) = open_stream(&fixture.client_key).await;
+    let (_circuit, mut other_stream) = open_stream(&other_key).await;
+    lost_circuit.close();
+
+    authorize_keys(&[&other_key]);
+    let (anonymous_circuit, _) = fixture.build_circuit(&fixture.client_key).await;
+    detached_stream
+        .attach_to(&anonymous_circuit)
+        .await
+        .unwrap_err();
+    let event = run_with_timeout(attached_stream.handle.receive_event()).await;
+    assert_eq!(
+        event,
+        StreamEvent::Closed(Err(ResetReason::ConnectionReset))
+    );
+    other_stream.check_echo(100).await;
 }

@@ -27,7 +27,7 @@ pub trait CircuitAcceptor: Send {
 }
 
 /// A TLS connection to a neighbour. Dropping the handle leaves it open; it closes by itself after
-/// two to three minutes without a circuit.
+/// its idle timeout without a circuit.
 #[derive(Clone)]
 pub struct Link {
     pub(crate) inboxes: Arc<Inboxes>,
@@ -84,6 +84,11 @@ impl Link {
     /// Sends padding, with the priority of a long download, until `duration` after the latest call.
     pub fn send_padding(&self, duration: Duration) {
         self.post_command(LinkCommand::SendPadding(duration));
+    }
+
+    /// Replaces the default of two minutes. The time counts from the link's last circuit.
+    pub fn set_idle_timeout(&self, timeout: Duration) {
+        self.post_command(LinkCommand::SetIdleTimeout(timeout));
     }
 
     pub fn is_closed(&self) -> bool {

@@ -157,6 +157,13 @@ impl PendingStream {
         Ok(())
     }
 
+    pub fn create_aborter(&self) -> StreamAborter {
+        StreamAborter {
+            inboxes: self.inboxes.clone(),
+            token: self.token,
+        }
+    }
+
     /// `reason` must satisfy [`ResetReason::is_open_failure`].
     pub fn reject(mut self, reason: ResetReason) {
         debug_assert!(reason.is_open_failure());
@@ -170,5 +177,20 @@ impl Drop for PendingStream {
             self.inboxes
                 .post_to_stream(self.token, StreamCommand::Close(reason));
         }
+    }
+}
+
+/// Lets the far end's control plane reset a stream, whether it is pending, attached or detached.
+pub struct StreamAborter {
+    inboxes: Arc<Inboxes>,
+    token: StreamToken,
+}
+
+impl StreamAborter {
+    pub fn abort_stream(&self) {
+        self.inboxes.post_to_stream(
+            self.token,
+            StreamCommand::Close(ResetReason::ConnectionReset),
+        );
     }
 }
