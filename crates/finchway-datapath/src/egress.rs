@@ -1,8 +1,8 @@
-//! Decides how many bytes a socket may receive and when: layers 1 to 3 of the write path.
+//! Decides how many bytes a socket may receive and when.
 
+mod delay_meter;
 mod kist;
 mod local_destination;
-mod probing;
 mod socket;
 pub(crate) mod teardown_pacer;
 #[cfg(test)]
@@ -15,19 +15,21 @@ use std::{
     time::{Duration, Instant},
 };
 
+use delay_meter::DelayMeter;
 pub use finchway_scheduler::Blocked;
 use finchway_scheduler::{SchedulerKind, Urgency};
 use kist::KistRounds;
-use probing::Probing;
 use socket::GatedSocket;
-use uplink::QueueState;
 pub use uplink::Uplink;
 
 use crate::{prefetch::prefetch_value, socket::Socket, table::ChannelKey};
 
-/// Ethernet, IPv4 and TCP headers with timestamps. The estimator measures the link in the same
+/// Ethernet, IPv4 and TCP headers with timestamps. The controller measures the link in the same
 /// unit, so another encapsulation changes only the reported rate.
 pub const PACKET_HEADER_BYTES: usize = 66;
+
+/// Ticks continue for this long after a write last waited for a rate limit.
+const TICK_HOLD_DURATION: Duration = Duration::from_millis(10);
 
 /// What a scheduler flow takes its bytes from.
 #[derive(Clone, Copy)]
@@ -47,12 +49,13 @@ pub(crate) enum FlowOwner {
 pub struct WriteGate {
     uplink: Arc<Uplink>,
     sockets: Vec<Option<GatedSocket>>,
-    probing: Probing,
+    meter: DelayMeter,
+    /// Whether the write that is being prepared will be timed.
+    is_write_timed: bool,
+    ticks_until: Instant,
     /// Of the writes to local destinations while the uplink had a queue, those that were delayed
     /// too, minus those that were not. They are paced while this is positive.
     local_queue_score: i32,
-    /// The result of the latest [`Uplink::update_estimate`].
-    queue: QueueState,
     kist_rounds: KistRounds,
 }
 
@@ -61,13 +64,10 @@ impl WriteGate {
         Self {
             uplink,
             sockets: Vec::new(),
-            probing: Probing::new(now),
+            meter: DelayMeter::default(),
+            is_write_timed: false,
+            ticks_until: now,
             local_queue_score: 0,
-            queue: QueueState {
-                shared_delay: Some(Duration::ZERO),
-                queue_delay: Duration::ZERO,
-                is_queued: false,
-            },
             kist_rounds: KistRounds::new(now),
         }
     }
@@ -87,12 +87,35 @@ impl WriteGate {
 
     pub fn remove_socket(&mut self, index: usize) {
         self.sockets[index] = None;
-        self.probing.remove_socket(index);
+        self.meter.remove_socket(index);
+    }
+
+    /// Sets or removes the limit on bulk that the peer has announced, in bytes per second.
+    #[allow(dead_code)]
+    pub fn set_peer_rate(&mut self, index: usize, rate: Option<u64>, now: Instant) {
+        get_socket(&mut self.sockets, index)
+            .window
+            .set_peer_rate(rate, now);
+    }
+
+    /// Reports the queueing delay of a frame from the peer. The link's ACKs share it.
+    #[allow(dead_code)]
+    pub fn set_input_delay(&mut self, index: usize, delay: Duration, now: Instant) {
+        get_socket(&mut self.sockets, index)
+            .input_delay
+            .record_sample(delay, now);
+    }
+
+    /// Returns whether the worker should wake once per tick, and not for every event.
+    pub fn is_ticking(&self, now: Instant) -> bool {
+        self.uplink.kind == SchedulerKind::Paced && now < self.ticks_until
     }
 
     /// Returns the size of the next write, or the time at which to ask again.
-    pub fn check_pacer(&self, urgency: Urgency, now: Instant) -> Result<usize, Instant> {
-        self.uplink.pacer.check_write(urgency, now)
+    pub fn check_pacer(&mut self, urgency: Urgency, now: Instant) -> Result<usize, Instant> {
+        self.uplink
+            .check_write(urgency, now)
+            .inspect_err(|_| self.ticks_until = now + TICK_HOLD_DURATION)
     }
 
     /// Returns the number of bytes, at least one, that the socket may receive.
@@ -112,37 +135,46 @@ impl WriteGate {
         }
     }
 
+    /// Announces a link's next write, and returns whether it must ask for an immediate ACK. TCP may
+    /// delay the ACK of a single segment by up to 200 ms, which would hide any shorter queue.
+    pub fn request_ack(&mut self, index: usize, byte_count: usize) -> bool {
+        self.is_write_timed = self.uplink.claim_sample(byte_count);
+        self.is_write_timed
+            && byte_count <= get_socket(&mut self.sockets, index).window.get_sample().mss
+    }
+
     /// Accounts for `byte_count` bytes that a link's socket has just accepted.
-    pub fn record_write(
-        &mut self,
-        index: usize,
-        byte_count: usize,
-        urgency: Urgency,
-        now: Instant,
-    ) {
-        let wire_bytes = self.record_socket_write(index, byte_count, urgency, now);
-        self.probe_write(index, byte_count, urgency, now);
-        self.uplink.pacer.charge_write(wire_bytes, now);
+    pub fn record_write(&mut self, index: usize, byte_count: usize, now: Instant) {
+        let wire_bytes = self.record_socket_write(index, byte_count, now);
+        let start = self.uplink.charge_write(wire_bytes, now);
+        if std::mem::take(&mut self.is_write_timed) && byte_count > 1 {
+            let socket = get_socket(&mut self.sockets, index);
+            self.meter
+                .time_write(index, socket, byte_count, start, &self.uplink);
+        }
     }
 
     /// Charges the ACKs for `byte_count` received bytes.
     pub fn record_read(&mut self, index: usize, byte_count: usize, now: Instant) {
         let socket = get_socket(&mut self.sockets, index);
-        let ack_count = socket.acks.record_read(byte_count, socket.sample.mss, now);
-        self.uplink
-            .pacer
-            .charge_unpaced_traffic(ack_count * PACKET_HEADER_BYTES, now);
+        let ack_count = socket
+            .acks
+            .record_read(byte_count, socket.window.get_sample().mss, now);
+        if ack_count > 0 {
+            self.uplink
+                .charge_external_bytes(ack_count * PACKET_HEADER_BYTES, now);
+        }
     }
 
-    /// Polls the probes that are due. Call it once per event loop iteration.
+    /// Polls the timed writes that are due. Call it once per event loop iteration.
     pub fn handle_timeouts(&mut self, now: Instant) {
         self.kist_rounds.finish_iteration();
-        self.poll_due_probes(now);
+        self.meter.poll_writes(&mut self.sockets, &self.uplink, now);
     }
 
     pub fn get_next_timeout(&self) -> Option<Instant> {
-        self.probing
-            .next_poll_at
+        self.meter
+            .get_next_timeout()
             .or(self.kist_rounds.get_open_round())
     }
 
@@ -151,13 +183,14 @@ impl WriteGate {
         self.sockets[index]
             .as_ref()
             .expect(UNKNOWN_INDEX)
-            .sample
+            .window
+            .get_sample()
             .min_rtt
     }
 
     /// Returns the queueing delay in the round trips of all sockets, whatever its cause.
     pub fn get_queue_delay(&self) -> Duration {
-        self.queue.queue_delay
+        self.meter.delay
     }
 
     /// Returns the uplink's rate in bytes per second.
@@ -170,17 +203,18 @@ impl WriteGate {
     pub fn get_kernel_unsent_bytes(&mut self, now: Instant) -> u64 {
         let mut unsent_bytes = 0;
         for socket in self.sockets.iter_mut().flatten() {
-            if socket.sample.unsent_bytes > 0
-                || socket.bytes_since_sample > socket.sample.compute_free_window_bytes()
+            let sample = socket.window.get_sample();
+            if sample.unsent_bytes > 0
+                || socket.window.get_written_bytes() > sample.compute_free_window_bytes()
             {
-                socket.refresh_sample(&self.uplink, self.queue.shared_delay, now);
-                unsent_bytes += socket.sample.unsent_bytes as u64;
+                socket.refresh_sample(&self.uplink, now);
+                unsent_bytes += socket.window.get_sample().unsent_bytes as u64;
             }
         }
         unsent_bytes
     }
 
-    /// Reads `TCP_INFO` only when the previous grant is too small for a worthwhile write.
+    /// Reads `TCP_INFO` only when half of the previous grant is used.
     fn check_paced_socket(
         &mut self,
         index: usize,
@@ -188,44 +222,45 @@ impl WriteGate {
         now: Instant,
     ) -> Result<usize, Blocked> {
         let socket = get_socket(&mut self.sockets, index);
-        let sufficient_bytes = socket
-            .bytes_since_sample
-            .clamp(1, self.uplink.pacer.get_batch_bytes());
-        if socket.limit.get_granted_bytes(urgency, now) < sufficient_bytes
+        let allowed_bytes = socket
+            .window
+            .check_peer_rate(urgency, now)
+            .map_err(|retry_at| {
+                self.ticks_until = now + TICK_HOLD_DURATION;
+                Blocked {
+                    retry_at,
+                    wait_for_writable: false,
+                }
+            })?;
+        if socket.window.compute_granted_bytes(urgency, now) <= socket.window.get_written_bytes()
             || socket.selector.is_sample_due(now)
         {
-            socket.refresh_sample(&self.uplink, self.queue.shared_delay, now);
+            socket.refresh_sample(&self.uplink, now);
         }
-        match socket.limit.get_granted_bytes(urgency, now) {
-            0 => Err(socket.limit.schedule_retry(&socket.sample, now)),
-            granted_bytes => Ok(granted_bytes),
+        match socket.window.compute_granted_bytes(urgency, now) {
+            0 => Err(socket.window.schedule_retry(now)),
+            granted_bytes => Ok(granted_bytes.min(allowed_bytes)),
         }
     }
 
     fn check_kist_socket(&mut self, index: usize, now: Instant) -> Option<usize> {
         let round_start = self.kist_rounds.join_round(now)?;
         let socket = get_socket(&mut self.sockets, index);
-        if socket.limit.get_sample_age(now) > now - round_start {
-            socket.refresh_sample(&self.uplink, None, now);
+        if socket.window.get_sample_time() < round_start {
+            socket.refresh_sample(&self.uplink, now);
         }
-        let limit_bytes = socket.sample.compute_kist_limit();
-        (limit_bytes > socket.bytes_since_sample).then(|| limit_bytes - socket.bytes_since_sample)
+        let limit_bytes = socket.window.get_sample().compute_kist_limit();
+        Some(limit_bytes.saturating_sub(socket.window.get_written_bytes()))
+            .filter(|byte_count| *byte_count > 0)
     }
 
     /// Returns `byte_count` with its packet headers, less that of an ACK which has been charged.
-    fn record_socket_write(
-        &mut self,
-        index: usize,
-        byte_count: usize,
-        urgency: Urgency,
-        now: Instant,
-    ) -> usize {
-        self.report_write(urgency, now);
+    fn record_socket_write(&mut self, index: usize, byte_count: usize, now: Instant) -> usize {
         let socket = get_socket(&mut self.sockets, index);
-        socket.record_write(byte_count, urgency);
-        let packet_count = byte_count.div_ceil(socket.sample.mss);
-        let header_count = packet_count.saturating_sub(socket.acks.record_write(now));
-        byte_count + header_count * PACKET_HEADER_BYTES
+        let wire_bytes =
+            byte_count + byte_count.div_ceil(socket.window.get_sample().mss) * PACKET_HEADER_BYTES;
+        socket.window.record_write(byte_count, wire_bytes, now);
+        wire_bytes.saturating_sub(socket.acks.record_write(now) * PACKET_HEADER_BYTES)
     }
 }
 

@@ -16,7 +16,7 @@ use estimator::DownlinkEstimator;
 use parking_lot::Mutex;
 pub use queue_detector::{DownlinkQueueDetector, OneWayDelay, QueueSample};
 
-use crate::{Pacer, Urgency};
+use crate::{TokenBucket, Urgency};
 
 /// The share of a link's rate that is left for TCP payload beside packet headers and ACKs.
 const PAYLOAD_SHARE: f64 = 0.9;
@@ -81,7 +81,7 @@ impl InvitedBytes {
 
 #[derive(Debug)]
 pub struct DownlinkBudget {
-    bucket: Pacer,
+    bucket: Mutex<TokenBucket>,
     is_enforced: AtomicBool,
     step_bytes: AtomicUsize,
     arrived_bytes: AtomicU64,
@@ -92,7 +92,7 @@ pub struct DownlinkBudget {
 impl DownlinkBudget {
     pub fn new(now: Instant) -> Self {
         Self {
-            bucket: Pacer::new(0, now),
+            bucket: Mutex::new(TokenBucket::new(0 as f64, 0.0, now)),
             is_enforced: AtomicBool::new(false),
             step_bytes: AtomicUsize::new(0),
             arrived_bytes: AtomicU64::new(0),
@@ -116,7 +116,7 @@ impl DownlinkBudget {
         let rate = estimator.compute_budget_rate(now);
         self.is_enforced.store(rate.is_some(), Relaxed);
         let rate = rate.unwrap_or(uplink_rate);
-        self.bucket.set_rate(rate as u64, now);
+        self.bucket.lock().set_rate(rate, 0.002 * rate, now);
         let step_bytes = rate.min(uplink_rate) * STEP_DURATION.as_secs_f64();
         self.step_bytes.store(step_bytes as usize, Relaxed);
     }
@@ -127,7 +127,7 @@ impl DownlinkBudget {
 
     /// Returns the link rate that the budget corresponds to, with packet headers.
     pub fn get_link_rate(&self) -> u64 {
-        (self.bucket.get_rate() as f64 / PAYLOAD_SHARE) as u64
+        (self.bucket.lock().get_rate() / PAYLOAD_SHARE) as u64
     }
 
     /// Returns the size of an invitation whose burst causes no noticeable queue.
@@ -165,14 +165,14 @@ impl DownlinkBudget {
     fn charge_bytes(&self, byte_count: usize, max_debt: Duration, now: Instant) {
         if self.is_enforced() {
             let byte_count = byte_count.min(self.compute_room(max_debt, now));
-            self.bucket.charge_write(byte_count, now);
+            self.bucket.lock().charge_tokens(byte_count as f64, now);
         }
     }
 
     /// Returns the bytes whose charge would raise the debt to `max_debt`.
     fn compute_room(&self, max_debt: Duration, now: Instant) -> usize {
-        let debt_bytes = self.bucket.compute_overdraft_bytes(now) as usize;
-        let max_bytes = max_debt.as_secs_f64() * self.bucket.get_rate() as f64;
+        let debt_bytes = -self.bucket.lock().get_tokens(now) as usize;
+        let max_bytes = max_debt.as_secs_f64() * self.bucket.lock().get_rate();
         (max_bytes as usize).saturating_sub(debt_bytes)
     }
 }

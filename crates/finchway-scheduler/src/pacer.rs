@@ -1,175 +1,121 @@
-//! Layer 3: one token bucket over all sockets, shared by all workers without a lock.
+//! One token bucket over all sockets of all workers.
 
-use std::{
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
-use crate::Urgency;
+use crate::{TokenBucket, Urgency};
 
-/// Unused time that the bucket retains. It exceeds the event loop's timer resolution of 1 ms, so
-/// that a late wake-up loses no throughput.
-const BUCKET_DEPTH: Duration = Duration::from_millis(2);
-/// Transmission time of one bulk write, and so the longest that it delays an interactive cell.
-const BATCH_DURATION: Duration = Duration::from_micros(600);
-/// More than one segment, so that the peer acknowledges the write without delay.
+/// While writes wait for a rate limit, a worker wakes once per tick and not for every packet.
+pub const TICK: Duration = Duration::from_micros(1500);
+/// Unused time that a bucket retains: one tick, and one late wake-up.
+pub(crate) const BUCKET_DEPTH: Duration = Duration::from_micros(2500);
+/// One large cell. It exceeds a segment, so the peer acknowledges it without delay.
 pub(crate) const MIN_BATCH_BYTES: usize = 2048;
-/// Larger writes save no further CPU time.
-const MAX_BATCH_BYTES: usize = 128 * 1024;
-/// Urgent writes may run ahead of the rate by this time plus [`OVERDRAFT_BYTES`].
-const OVERDRAFT_DURATION: Duration = Duration::from_millis(3);
-/// Covers a few writes. More would only move a surge from the ordered queues into the uplink's FIFO.
-const OVERDRAFT_BYTES: usize = 16 * 1024;
-/// Older unpaced traffic has left the uplink, or has started a drain.
-const MAX_DEFERRED_NANOS: u64 = 50_000_000;
-const NANOS_PER_SECOND: u64 = 1_000_000_000;
+/// Urgent writes may run ahead of the rate by the bucket's depth plus these bytes. More would only
+/// move a surge from the ordered queues into the uplink's FIFO.
+const OVERDRAFT_BYTES: f64 = 16.0 * 1024.0;
+/// A shaper passes shorter bursts at any rate, so they must not raise the estimate.
+const MIN_LIMITED_DURATION: Duration = Duration::from_millis(10);
 
-/// A token bucket in virtual-scheduling form: its state is the time at which all bytes charged so
-/// far will have left at the current rate.
+/// Counts bytes as the line does, with packet headers. Rates are in bytes per second.
 #[derive(Debug)]
 pub struct Pacer {
-    epoch: Instant,
-    idle_at_nanos: AtomicU64,
-    rate: AtomicU64,
-    depth_nanos: AtomicU64,
-    /// The cost of unpaced traffic that later writes still have to pay.
-    deferred_nanos: AtomicU64,
-    charged_bytes: AtomicU64,
+    bucket: TokenBucket,
+    /// Unpaced traffic that later writes still have to pay for.
+    deferred_bytes: f64,
+    charged_bytes: u64,
+    /// When a token last went unused, other than through a late wake-up.
+    idle_at: Instant,
+    has_waiting_write: bool,
 }
 
 impl Pacer {
-    /// Creates a pacer with `rate` in bytes per second.
     pub fn new(rate: u64, now: Instant) -> Self {
         Self {
-            epoch: now,
-            idle_at_nanos: AtomicU64::new(0),
-            rate: AtomicU64::new(rate.max(1)),
-            depth_nanos: AtomicU64::new(BUCKET_DEPTH.as_nanos() as u64),
-            deferred_nanos: AtomicU64::new(0),
-            charged_bytes: AtomicU64::new(0),
+            bucket: TokenBucket::new(rate as f64, compute_depth(rate as f64), now),
+            deferred_bytes: 0.0,
+            charged_bytes: 0,
+            idle_at: now,
+            has_waiting_write: false,
         }
     }
 
-    pub fn get_rate(&self) -> u64 {
-        self.rate.load(Relaxed)
-    }
-
-    /// Changes the rate. The overdraft keeps its size in bytes.
-    pub fn set_rate(&self, rate: u64, now: Instant) {
-        let rate = rate.max(1);
-        let ratio = self.rate.swap(rate, Relaxed) as f64 / rate as f64;
-        let debt_nanos = self.compute_debt_nanos(now);
-        let change_nanos = ((debt_nanos as f64 * ratio) as u64).wrapping_sub(debt_nanos);
-        self.idle_at_nanos.fetch_add(change_nanos, Relaxed);
-    }
-
-    /// Deepens the bucket by `margin`, for a process whose wake-ups are late.
-    pub fn set_scheduling_margin(&self, margin: Duration) {
-        self.depth_nanos
-            .store((BUCKET_DEPTH + margin).as_nanos() as u64, Relaxed);
+    pub fn set_rate(&mut self, rate: u64, now: Instant) {
+        self.bucket
+            .set_rate(rate as f64, compute_depth(rate as f64), now);
     }
 
     /// Returns the total of all charges.
     pub fn get_charged_bytes(&self) -> u64 {
-        self.charged_bytes.load(Relaxed)
+        self.charged_bytes
     }
 
-    /// Returns the size of one write at the current rate.
-    pub fn get_batch_bytes(&self) -> usize {
-        ((self.get_rate() as f64 * BATCH_DURATION.as_secs_f64()) as usize)
-            .clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES)
-    }
-
-    /// Returns the charged bytes that are ahead of the rate.
-    pub fn compute_overdraft_bytes(&self, now: Instant) -> u64 {
-        let debt = Duration::from_nanos(self.compute_debt_nanos(now));
-        (debt.as_secs_f64() * self.get_rate() as f64) as u64
-    }
-
-    /// Returns whether the bucket is empty.
-    pub fn is_exhausted(&self, now: Instant) -> bool {
-        self.compute_debt_nanos(now) > 0
+    /// Returns whether traffic has used the whole rate up to the charge at `now`.
+    pub fn is_limiting(&self, now: Instant) -> bool {
+        now - self.idle_at >= MIN_LIMITED_DURATION
     }
 
     /// Returns the size of the next write, or the time at which to ask again.
-    pub fn check_write(&self, urgency: Urgency, now: Instant) -> Result<usize, Instant> {
-        let (idle_at_nanos, now_nanos) =
-            (self.idle_at_nanos.load(Relaxed), self.convert_to_nanos(now));
-        let ready_at_nanos = idle_at_nanos.saturating_sub(self.compute_overdraft_nanos(urgency));
-        if ready_at_nanos <= now_nanos {
-            return Ok(self.get_batch_bytes());
-        }
-        Err(self.epoch + Duration::from_nanos(ready_at_nanos))
+    pub fn check_write(&mut self, urgency: Urgency, now: Instant) -> Result<usize, Instant> {
+        let result = check_bucket(&self.bucket, self.compute_overdraft(urgency), now);
+        self.has_waiting_write |= result.is_err();
+        result
     }
 
-    /// Charges a completed write of `wire_bytes`, including packet headers.
-    pub fn charge_write(&self, wire_bytes: usize, now: Instant) {
-        let cost_nanos = self.compute_transmission_nanos(wire_bytes);
-        self.charge(wire_bytes, cost_nanos, now);
-        self.idle_at_nanos
-            .fetch_add(self.take_deferred_nanos(cost_nanos), Relaxed);
+    pub fn charge_write(&mut self, wire_bytes: usize, now: Instant) {
+        self.count_bytes(wire_bytes, now);
+        let repaid_bytes = self.deferred_bytes.min(wire_bytes as f64);
+        self.deferred_bytes -= repaid_bytes;
+        self.bucket
+            .charge_tokens(wire_bytes as f64 + repaid_bytes, now);
     }
 
     /// Charges ACKs and retransmissions. The kernel sends them unasked, so their debt is bounded:
-    /// a fast download must not block the control frames that keep its link alive. Later writes pay
-    /// the rest, each at most doubling its cost.
-    pub fn charge_unpaced_traffic(&self, wire_bytes: usize, now: Instant) {
-        let debt_nanos = self.compute_debt_nanos(now);
-        let free_nanos =
-            (self.compute_overdraft_nanos(Urgency::Floor) * 3 / 4).saturating_sub(debt_nanos);
-        let cost_nanos = self.compute_transmission_nanos(wire_bytes);
-        self.charge(wire_bytes, cost_nanos.min(free_nanos), now);
-        if cost_nanos > free_nanos {
-            self.deferred_nanos
-                .fetch_add(cost_nanos - free_nanos, Relaxed);
-            self.deferred_nanos.fetch_min(MAX_DEFERRED_NANOS, Relaxed);
+    /// a fast download must not block the progress floor or heartbeats. Later writes pay the rest,
+    /// each at most doubling its cost.
+    pub fn charge_unpaced_traffic(&mut self, wire_bytes: usize, now: Instant) {
+        self.count_bytes(wire_bytes, now);
+        let free_bytes = self.bucket.get_tokens(now) + self.compute_overdraft(Urgency::Floor) / 2.0;
+        let paid_bytes = free_bytes.clamp(0.0, wire_bytes as f64);
+        self.bucket.charge_tokens(paid_bytes, now);
+        self.deferred_bytes = (self.deferred_bytes + wire_bytes as f64 - paid_bytes)
+            .min(self.compute_overdraft(Urgency::Interactive));
+    }
+
+    fn count_bytes(&mut self, wire_bytes: usize, now: Instant) {
+        self.charged_bytes += wire_bytes as u64;
+        if !std::mem::take(&mut self.has_waiting_write)
+            && self.bucket.get_tokens(now) >= compute_depth(self.bucket.get_rate())
+        {
+            (self.idle_at, self.deferred_bytes) = (now, 0.0);
         }
     }
 
-    fn charge(&self, wire_bytes: usize, cost_nanos: u64, now: Instant) {
-        self.charged_bytes.fetch_add(wire_bytes as u64, Relaxed);
-        let earliest_nanos = self
-            .convert_to_nanos(now)
-            .saturating_sub(self.depth_nanos.load(Relaxed));
-        let idle_since_nanos = self.idle_at_nanos.fetch_max(earliest_nanos, Relaxed);
-        self.idle_at_nanos.fetch_add(cost_nanos, Relaxed);
-        // The uplink has used its idle time for the unpaced traffic.
-        self.take_deferred_nanos(earliest_nanos.saturating_sub(idle_since_nanos));
-    }
-
-    /// Removes up to `max_nanos` of the deferred cost, and returns the removed part.
-    fn take_deferred_nanos(&self, max_nanos: u64) -> u64 {
-        let subtract = |nanos: u64| (nanos > 0).then(|| nanos.saturating_sub(max_nanos));
-        self.deferred_nanos
-            .fetch_update(Relaxed, Relaxed, subtract)
-            .map_or(0, |nanos| nanos.min(max_nanos))
-    }
-
-    /// Unpaced traffic, the floor and interactive writes may overdraw by increasing amounts, so
-    /// none of them can block a later one.
-    fn compute_overdraft_nanos(&self, urgency: Urgency) -> u64 {
-        let max_nanos =
-            OVERDRAFT_DURATION.as_nanos() as u64 + self.compute_transmission_nanos(OVERDRAFT_BYTES);
+    /// Each urgency may overdraw more than the one below it, which therefore cannot block it.
+    fn compute_overdraft(&self, urgency: Urgency) -> f64 {
+        let max_bytes = compute_depth(self.bucket.get_rate()) + OVERDRAFT_BYTES;
         match urgency {
-            Urgency::Bulk => 0,
-            Urgency::Floor => max_nanos / 3,
-            Urgency::Interactive => max_nanos,
+            Urgency::Bulk => 0.0,
+            Urgency::Floor => max_bytes / 3.0,
+            Urgency::Interactive => max_bytes,
         }
     }
+}
 
-    fn compute_debt_nanos(&self, now: Instant) -> u64 {
-        self.idle_at_nanos
-            .load(Relaxed)
-            .saturating_sub(self.convert_to_nanos(now))
-    }
+pub(crate) fn compute_depth(rate: f64) -> f64 {
+    rate * BUCKET_DEPTH.as_secs_f64()
+}
 
-    fn compute_transmission_nanos(&self, byte_count: usize) -> u64 {
-        byte_count as u64 * NANOS_PER_SECOND / self.get_rate()
+/// Returns the size of a write that takes all tokens of `bucket`, or when its debt will be within `overdraft`.
+pub(crate) fn check_bucket(
+    bucket: &TokenBucket,
+    overdraft: f64,
+    now: Instant,
+) -> Result<usize, Instant> {
+    let available_bytes = bucket.get_tokens(now) + overdraft;
+    if available_bytes < 0.0 {
+        return Err(bucket.compute_ready_time(-overdraft, now));
     }
-
-    fn convert_to_nanos(&self, time: Instant) -> u64 {
-        (time - self.epoch).as_nanos() as u64
-    }
+    Ok((available_bytes.min(compute_depth(bucket.get_rate())) as usize).max(MIN_BATCH_BYTES))
 }
 
 #[cfg(test)]
@@ -177,8 +123,9 @@ mod tests {
     use super::*;
 
     const RATE: u64 = 5_000_000;
+    const SECOND: Duration = Duration::from_secs(1);
 
-    fn write_until_refused(pacer: &Pacer, urgency: Urgency, now: Instant) -> usize {
+    fn write_until_refused(pacer: &mut Pacer, urgency: Urgency, now: Instant) -> usize {
         let mut written_bytes = 0;
         while pacer.check_write(urgency, now).is_ok() {
             pacer.charge_write(500, now);
@@ -188,73 +135,59 @@ mod tests {
     }
 
     #[test]
-    fn late_wakeups_still_reach_the_rate() {
+    fn writes_once_per_tick_reach_the_rate() {
         let start = Instant::now();
-        let pacer = Pacer::new(RATE, start);
-        let mut now = start;
-        while now < start + Duration::from_secs(1) {
-            write_until_refused(&pacer, Urgency::Bulk, now);
-            now = pacer.check_write(Urgency::Bulk, now).unwrap_err() + Duration::from_micros(1500);
+        let (mut pacer, mut now) = (Pacer::new(RATE, start), start);
+        while now < start + SECOND {
+            now += TICK;
+            write_until_refused(&mut pacer, Urgency::Bulk, now);
         }
         assert!(pacer.get_charged_bytes().abs_diff(RATE) < RATE / 100);
     }
 
     #[test]
-    fn idle_time_and_overdraft_give_bounded_bursts() {
+    fn pacer_is_limiting_after_a_late_wakeup_but_not_after_idle_time() {
         let start = Instant::now();
-        let pacer = Pacer::new(RATE, start);
-        let now = start + Duration::from_secs(60);
-        assert_eq!(write_until_refused(&pacer, Urgency::Bulk, now), 10_500);
-        assert_eq!(write_until_refused(&pacer, Urgency::Floor, now), 10_000);
-        assert_eq!(
-            write_until_refused(&pacer, Urgency::Interactive, now),
-            21_000
-        );
+        let mut pacer = Pacer::new(RATE, start);
+        write_until_refused(&mut pacer, Urgency::Bulk, start);
+        for (now, expected) in [(start + SECOND, true), (start + 2 * SECOND, false)] {
+            pacer.charge_write(500, now);
+            assert_eq!(pacer.is_limiting(now), expected);
+        }
     }
 
     #[test]
-    fn overdraft_at_a_low_rate_does_not_block_interactive_writes_at_a_higher_rate() {
-        let now = Instant::now();
-        let pacer = Pacer::new(RATE / 10, now);
-        pacer.charge_write(15_000, now);
-        pacer.set_rate(RATE, now);
-        assert_eq!(pacer.compute_overdraft_bytes(now), 15_000);
-        assert!(pacer.check_write(Urgency::Interactive, now).is_ok());
+    fn idle_time_and_overdraft_give_bounded_bursts() {
+        let start = Instant::now();
+        let mut pacer = Pacer::new(RATE, start);
+        let bursts = [Urgency::Bulk, Urgency::Floor, Urgency::Interactive]
+            .map(|urgency| write_until_refused(&mut pacer, urgency, start + SECOND));
+        assert_eq!(bursts, [13_000, 9500, 19_000]);
     }
 
     #[test]
     fn acks_count_while_the_floor_overdraws_the_bucket() {
         let start = Instant::now();
-        let pacer = Pacer::new(RATE, start);
+        let mut pacer = Pacer::new(RATE, start);
         for elapsed_ms in 0..1000 {
             let now = start + Duration::from_millis(elapsed_ms);
-            write_until_refused(&pacer, Urgency::Floor, now);
+            write_until_refused(&mut pacer, Urgency::Floor, now);
             pacer.charge_unpaced_traffic(500, now);
         }
         assert!(pacer.get_charged_bytes().abs_diff(RATE) < RATE / 100);
     }
 
     #[test]
-    fn idle_time_pays_for_unpaced_traffic() {
-        let start = Instant::now();
-        let now = start + Duration::from_secs(1);
-        let overdrafts = [0, 1 << 20].map(|unpaced_bytes| {
-            let pacer = Pacer::new(RATE, start);
-            pacer.charge_unpaced_traffic(unpaced_bytes, start);
-            pacer.charge_write(10_000, now);
-            pacer.compute_overdraft_bytes(now)
-        });
-        assert_eq!(overdrafts[0], overdrafts[1]);
-    }
-
-    #[test]
-    fn acks_never_block_interactive_writes() {
+    fn acks_block_only_bulk_and_idle_time_pays_for_them() {
         let now = Instant::now();
-        let pacer = Pacer::new(RATE, now);
-        for _ in 0..100_000 {
-            pacer.charge_unpaced_traffic(66, now);
-        }
-        assert!(pacer.check_write(Urgency::Bulk, now).is_err());
-        assert!(pacer.check_write(Urgency::Interactive, now).is_ok());
+        let mut pacer = Pacer::new(RATE, now);
+        pacer.charge_unpaced_traffic(1 << 30, now);
+        assert!(pacer.check_write(Urgency::Floor, now).is_ok());
+        assert_eq!(
+            write_until_refused(&mut pacer, Urgency::Bulk, now + SECOND),
+            13_000
+        );
+        pacer.charge_unpaced_traffic(1 << 30, now + 2 * SECOND);
+        assert!(pacer.check_write(Urgency::Bulk, now + 2 * SECOND).is_err());
     }
 }

@@ -43,7 +43,7 @@ fn fill_socket(gate: &mut WriteGate, socket: &LinuxSocket) -> usize {
                 let Ok(byte_count) = socket.write(&[bytes]) else {
                     return total_bytes;
                 };
-                gate.record_write(0, byte_count, Urgency::Bulk, Instant::now());
+                gate.record_write(0, byte_count, Instant::now());
                 total_bytes += byte_count;
             }
             Err(blocked) if blocked.wait_for_writable => return total_bytes,

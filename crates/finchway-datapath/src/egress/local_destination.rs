@@ -12,7 +12,7 @@ use super::{WriteGate, get_socket};
 /// A destination with a shorter RTT is on this host or its LAN.
 const MAX_LOCAL_RTT: Duration = Duration::from_millis(1);
 /// Bounds of [`WriteGate::local_queue_score`]. Pacing starts sooner than it ends, because the end of a
-/// queue reaches local sockets a round trip before the estimator.
+/// queue reaches local sockets a round trip before the rate controller.
 const MIN_LOCAL_QUEUE_SCORE: i32 = -64;
 const MAX_LOCAL_QUEUE_SCORE: i32 = 1024;
 
@@ -24,7 +24,7 @@ impl WriteGate {
             && !self.uplink.has_ceiling()
     }
 
-    /// Like [`record_write`](Self::record_write). A destination carries no probes: its `min_rtt`
+    /// Like [`record_write`](Self::record_write). A destination's writes are not timed: its `min_rtt`
     /// includes any queue in which it was connected. A local one counts only if it shares the queue.
     pub fn record_destination_write(
         &mut self,
@@ -33,10 +33,13 @@ impl WriteGate {
         urgency: Urgency,
         now: Instant,
     ) {
-        let wire_bytes = self.record_socket_write(index, byte_count, urgency, now);
-        let rtt = get_socket(&mut self.sockets, index).sample.smoothed_rtt;
+        let wire_bytes = self.record_socket_write(index, byte_count, now);
+        let rtt = get_socket(&mut self.sockets, index)
+            .window
+            .get_sample()
+            .smoothed_rtt;
         // The RTT of an interactive socket measures delayed ACKs.
-        if self.queue.is_queued
+        if self.get_queue_delay() > 4 * MAX_LOCAL_RTT
             && self.get_min_rtt(index) < MAX_LOCAL_RTT
             && urgency != Urgency::Interactive
         {
@@ -44,7 +47,7 @@ impl WriteGate {
             self.local_queue_score = score.clamp(MIN_LOCAL_QUEUE_SCORE, MAX_LOCAL_QUEUE_SCORE);
         }
         if !self.bypasses_uplink(index) {
-            self.uplink.pacer.charge_write(wire_bytes, now);
+            self.uplink.charge_write(wire_bytes, now);
         }
     }
 }

@@ -7,23 +7,23 @@ use std::{
 };
 
 use finchway_scheduler::{
-    AckPredictor, CongestionControl, CongestionControlSelector, InFlightCap, SchedulerKind,
-    TcpSample, TimeoutRecovery, UNSENT_LOW_WATER_BYTES, Urgency, WriteLimit,
+    AckPredictor, CongestionControl, CongestionControlSelector, SchedulerKind, SocketWindow, TICK,
+    TimeoutRecovery, UNSENT_LOW_WATER_BYTES, WindowedMinimum,
 };
 
 use super::Uplink;
 use crate::socket::{Socket, SocketOption};
 
 const MAX_RETRANSMISSION_AGE: Duration = Duration::from_secs(1);
+/// Covers several heartbeats of a busy link.
+const INPUT_DELAY_WINDOW: Duration = Duration::from_millis(20);
 
 #[derive(Debug)]
 pub(super) struct GatedSocket {
-    pub stream: Socket,
-    pub sample: TcpSample,
-    pub bytes_since_sample: usize,
-    pub limit: WriteLimit,
+    stream: Socket,
+    pub window: SocketWindow,
     pub acks: AckPredictor,
-    cap: InFlightCap,
+    pub input_delay: WindowedMinimum<Duration>,
     timeout_recovery: TimeoutRecovery,
     pub selector: CongestionControlSelector,
 }
@@ -31,12 +31,10 @@ pub(super) struct GatedSocket {
 impl GatedSocket {
     pub fn new(stream: Socket, kind: SchedulerKind, now: Instant) -> io::Result<Self> {
         let socket = Self {
-            sample: stream.read_tcp_info()?,
+            window: SocketWindow::new(stream.read_tcp_info()?, now),
             stream,
-            bytes_since_sample: 0,
-            limit: WriteLimit::new(now),
             acks: AckPredictor::default(),
-            cap: InFlightCap::new(now),
+            input_delay: WindowedMinimum::new(INPUT_DELAY_WINDOW, now),
             timeout_recovery: TimeoutRecovery::default(),
             selector: CongestionControlSelector::default(),
         };
@@ -54,22 +52,18 @@ impl GatedSocket {
         Ok(socket)
     }
 
-    /// Reads `TCP_INFO` and renews the grants. Without a `shared_delay` there is no in-flight cap.
-    pub fn refresh_sample(
-        &mut self,
-        uplink: &Uplink,
-        shared_delay: Option<Duration>,
-        now: Instant,
-    ) {
+    /// Reads `TCP_INFO` and renews the grants.
+    pub fn refresh_sample(&mut self, uplink: &Uplink, now: Instant) {
         uplink.tcp_info_read_count.fetch_add(1, Relaxed);
         // The read succeeded in `new`, and a TCP socket answers it in every state.
-        let sample = self.stream.read_tcp_info().unwrap_or(self.sample);
+        let previous = self.window.get_sample();
+        let sample = self.stream.read_tcp_info().unwrap_or(*previous);
         let has_timed_out = self.timeout_recovery.handle_sample(&sample);
-        if sample.retransmitted_bytes > self.sample.retransmitted_bytes && !has_timed_out {
+        if sample.retransmitted_bytes > previous.retransmitted_bytes && !has_timed_out {
             // Old retransmissions do not show a rate that is too high now.
-            if self.limit.get_sample_age(now) < MAX_RETRANSMISSION_AGE {
-                uplink.record_retransmission(
-                    sample.retransmitted_bytes - self.sample.retransmitted_bytes,
+            if now - self.window.get_sample_time() < MAX_RETRANSMISSION_AGE {
+                uplink.charge_retransmission(
+                    sample.retransmitted_bytes - previous.retransmitted_bytes,
                     now,
                 );
             }
@@ -88,34 +82,23 @@ impl GatedSocket {
                 .stream
                 .set_option(SocketOption::MinRetransmissionTimeout(timeout));
         }
-        let cap_bytes = if let Some(shared_delay) = shared_delay {
-            self.cap.handle_sample(&sample, shared_delay, now);
-            self.cap.get_bytes(&sample)
-        } else {
-            self.cap.suspend(&sample, now);
-            usize::MAX
-        };
-        self.limit.handle_sample(&sample, cap_bytes, now);
-        self.sample = sample;
-        self.bytes_since_sample = 0;
+        self.window.handle_sample(sample, now);
     }
 
-    pub fn record_write(&mut self, byte_count: usize, urgency: Urgency) {
-        self.bytes_since_sample += byte_count;
-        self.limit.record_write(byte_count, urgency);
-        if urgency != Urgency::Interactive {
-            let outstanding_bytes =
-                self.sample.compute_outstanding_bytes() + self.bytes_since_sample;
-            self.cap.record_write(byte_count, outstanding_bytes);
-        }
-    }
-
-    /// Returns the unsent bytes that are already in the uplink's queue. Reno does not pace, so
+    /// Returns whether the unsent bytes are already in the uplink's queue. Reno does not pace, so
     /// bytes that the host holds back wait for a shaper or a slow interface there.
-    pub fn get_held_bytes(&self) -> usize {
-        let is_held = self.sample.is_held_by_host()
-            && self.selector.get_selection() == CongestionControl::Reno;
-        if is_held { self.sample.unsent_bytes } else { 0 }
+    pub fn is_queued_on_host(&self) -> bool {
+        self.window.get_sample().is_held_by_host()
+            && self.selector.get_selection() == CongestionControl::Reno
+    }
+
+    /// Returns how long ACKs queue on their way back. Unlike them, a heartbeat also waits for the
+    /// rest of its write and for this worker's tick.
+    pub fn get_ack_delay(&self, now: Instant) -> Duration {
+        self.input_delay
+            .get_minimum(now)
+            .unwrap_or_default()
+            .saturating_sub(TICK)
     }
 
     fn set_congestion_control(&self, selection: CongestionControl) {

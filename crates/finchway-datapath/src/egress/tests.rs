@@ -12,7 +12,7 @@ fn create_gate(kind: SchedulerKind) -> WriteGate {
 }
 
 #[test]
-fn interactive_writes_share_one_reading_and_leave_no_timer() {
+fn few_interactive_writes_need_no_reading_and_leave_no_timer() {
     let mut gate = create_gate(SchedulerKind::Paced);
     for _ in 0..10 {
         assert!(
@@ -21,7 +21,7 @@ fn interactive_writes_share_one_reading_and_leave_no_timer() {
                 >= 512
         );
 
-        gate.record_write(0, 512, Urgency::Interactive, Instant::now());
+        gate.record_write(0, 100, Instant::now());
     }
     assert_eq!(gate.get_kernel_unsent_bytes(Instant::now()), 0);
     assert_eq!(
@@ -29,7 +29,7 @@ fn interactive_writes_share_one_reading_and_leave_no_timer() {
             gate.uplink.get_tcp_info_read_count(),
             gate.get_next_timeout()
         ),
-        (1, None)
+        (0, None)
     );
 }
 
@@ -37,9 +37,12 @@ fn interactive_writes_share_one_reading_and_leave_no_timer() {
 fn kist_grants_its_limit_once_per_round() {
     let mut gate = create_gate(SchedulerKind::Kist);
     let now = Instant::now() + Duration::from_secs(1);
-    let expected_bytes = get_socket(&mut gate.sockets, 0).sample.compute_kist_limit();
+    let expected_bytes = get_socket(&mut gate.sockets, 0)
+        .window
+        .get_sample()
+        .compute_kist_limit();
     assert_eq!(gate.check_socket(0, Urgency::Bulk, now), Ok(expected_bytes));
-    gate.record_write(0, expected_bytes, Urgency::Bulk, now);
+    gate.record_write(0, expected_bytes, now);
     let retry_at = gate
         .check_socket(0, Urgency::Bulk, now)
         .unwrap_err()
@@ -69,37 +72,37 @@ fn bandwidth_rate_bounds_the_rate_and_the_capacity_of_every_kind() {
 }
 
 #[test]
-fn single_segment_is_probed_only_with_an_ack_request() {
-    let (gate, now) = (
-        &mut create_gate(SchedulerKind::Paced),
-        Instant::now() + probing::PROBE_INTERVAL,
-    );
-    gate.record_write(0, 500, Urgency::Floor, now);
-    assert_eq!(gate.probing.probes.len(), 0);
-    assert!(gate.request_ack(0, 500, Urgency::Floor, now));
-    gate.record_write(0, 500, Urgency::Floor, now);
-    assert_eq!(gate.probing.probes.len(), 1);
-    assert!(!gate.request_ack(0, 500, Urgency::Floor, now));
+fn single_segment_is_timed_only_with_an_ack_request() {
+    let (gate, now) = (&mut create_gate(SchedulerKind::Paced), Instant::now());
+    for expected in [false, false, false, true] {
+        assert_eq!(gate.request_ack(0, 500), expected);
+        gate.record_write(0, 500, now);
+        assert_eq!(gate.get_next_timeout().is_some(), expected);
+    }
+    assert!(!gate.request_ack(0, 500));
+}
+
+fn set_local_rtt(gate: &mut WriteGate, rtt_ms: u64, now: Instant) {
+    let window = &mut get_socket(&mut gate.sockets, 0).window;
+    let mut sample = *window.get_sample();
+    (sample.min_rtt, sample.smoothed_rtt) = (Duration::ZERO, Duration::from_millis(rtt_ms));
+    window.handle_sample(sample, now);
 }
 
 #[test]
 fn local_destination_is_charged_only_while_it_shares_the_queue() {
-    let gate = &mut create_gate(SchedulerKind::Paced);
-    for (is_queued, rtt_ms, is_charged) in [
-        (false, 5, false),
-        (true, 0, false),
-        (true, 5, true),
-        (false, 0, true),
-    ] {
-        let sample = &mut get_socket(&mut gate.sockets, 0).sample;
-        (sample.min_rtt, sample.smoothed_rtt) = (Duration::ZERO, Duration::from_millis(rtt_ms));
-        gate.queue.is_queued = is_queued;
-        let initial_bytes = gate.uplink.pacer.get_charged_bytes();
+    let (gate, now) = (&mut create_gate(SchedulerKind::Paced), Instant::now());
+    for (queue_ms, rtt_ms, is_charged) in
+        [(0, 5, false), (20, 0, false), (20, 5, true), (0, 0, true)]
+    {
+        set_local_rtt(gate, rtt_ms, now);
+        gate.meter.delay = Duration::from_millis(queue_ms);
+        let initial_bytes = gate.uplink.describe_pacer(now).charged_bytes;
         for _ in 0..100 {
-            gate.record_destination_write(0, 100_000, Urgency::Bulk, gate.probing.estimated_at);
+            gate.record_destination_write(0, 100_000, Urgency::Bulk, now);
         }
         assert_eq!(
-            gate.uplink.pacer.get_charged_bytes() > initial_bytes,
+            gate.uplink.describe_pacer(now).charged_bytes > initial_bytes,
             is_charged
         );
     }
@@ -107,10 +110,9 @@ fn local_destination_is_charged_only_while_it_shares_the_queue() {
 
 #[test]
 fn bandwidth_rate_covers_local_destinations() {
-    let gate = &mut create_gate(SchedulerKind::Paced);
-    get_socket(&mut gate.sockets, 0).sample.min_rtt = Duration::ZERO;
+    let (gate, now) = (&mut create_gate(SchedulerKind::Paced), Instant::now());
+    set_local_rtt(gate, 0, now);
     assert!(gate.bypasses_uplink(0));
-    gate.uplink
-        .set_bandwidth_rate(Some(100_000), Instant::now());
+    gate.uplink.set_bandwidth_rate(Some(100_000), now);
     assert!(!gate.bypasses_uplink(0));
 }

@@ -1,64 +1,56 @@
-//! The pacer and the estimator that all workers share.
+//! The pacer and the rate controller that all workers share.
 
 use std::{
-    mem,
-    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
-use finchway_scheduler::{DelaySample, Pacer, SchedulerKind, UplinkCounters, UplinkEstimator};
+use finchway_scheduler::{DelaySample, Pacer, RateController, SchedulerKind, TICK, Urgency};
 use parking_lot::Mutex;
 
 /// The pacing rate of a baseline scheduler without `bandwidth_rate`: 400 Gbit/s.
 const UNLIMITED_RATE: u64 = 50_000_000_000;
+/// Writes are timed at equal distances in bytes, which gives this many per second at the full rate.
+const SAMPLES_PER_SECOND: u64 = 1000;
+const MIN_SAMPLE_DISTANCE_BYTES: u64 = 2000;
 
 /// The host's uplink. Rates are in bytes per second and include packet headers.
 #[derive(Debug)]
 pub struct Uplink {
     pub(super) kind: SchedulerKind,
-    pub(super) pacer: Pacer,
-    link_rate: AtomicU64,
-    has_ceiling: AtomicBool,
-    retransmitted_bytes: AtomicU64,
     pub(super) tcp_info_read_count: AtomicU64,
-    /// Each worker locks this about a thousand times a second at most, whatever the traffic.
-    control: Mutex<Control>,
+    rate: AtomicU64,
+    state: Mutex<State>,
 }
 
 #[derive(Debug)]
-struct Control {
-    estimator: UplinkEstimator,
+struct State {
+    pacer: Pacer,
+    controller: RateController,
     bandwidth_rate: Option<u64>,
-}
-
-/// What one worker has observed since its previous [`Uplink::update_estimate`].
-#[derive(Debug, Default)]
-pub(super) struct ProbeReport {
-    pub samples: Vec<DelaySample>,
-    pub poll_lateness: Option<Duration>,
-    pub has_bulk_write: bool,
-}
-
-#[derive(Debug)]
-pub(super) struct QueueState {
-    /// The delay that all sockets share, or `None` while another sender fills the uplink's FIFO.
-    pub shared_delay: Option<Duration>,
-    pub queue_delay: Duration,
-    pub is_queued: bool,
+    lost_bytes: u64,
+    /// The write that takes the pacer's total beyond this is timed.
+    next_sample_bytes: u64,
+    updated_at: Instant,
 }
 
 impl Uplink {
     pub fn new(kind: SchedulerKind, bandwidth_rate: Option<u64>, now: Instant) -> Self {
         let uplink = Self {
             kind,
-            pacer: Pacer::new(UNLIMITED_RATE, now),
-            link_rate: AtomicU64::new(UNLIMITED_RATE),
-            has_ceiling: AtomicBool::new(false),
-            retransmitted_bytes: AtomicU64::new(0),
             tcp_info_read_count: AtomicU64::new(0),
-            control: Mutex::new(Control {
-                estimator: UplinkEstimator::new(now),
+            rate: AtomicU64::new(0),
+            state: Mutex::new(State {
+                pacer: Pacer::new(UNLIMITED_RATE, now),
+                controller: RateController::new(now),
                 bandwidth_rate,
+                lost_bytes: 0,
+                next_sample_bytes: if kind == SchedulerKind::Paced {
+                    MIN_SAMPLE_DISTANCE_BYTES
+                } else {
+                    u64::MAX
+                },
+                updated_at: now,
             }),
         };
         uplink.set_bandwidth_rate(bandwidth_rate, now);
@@ -67,36 +59,27 @@ impl Uplink {
 
     /// Sets or removes the configured ceiling.
     pub fn set_bandwidth_rate(&self, bandwidth_rate: Option<u64>, now: Instant) {
-        let mut control = self.control.lock();
-        control.bandwidth_rate = bandwidth_rate;
-        self.has_ceiling.store(bandwidth_rate.is_some(), Relaxed);
-        control.estimator.set_ceiling(bandwidth_rate);
-        let rate = match self.kind {
-            SchedulerKind::Paced => control.estimator.get_link_rate(),
-            SchedulerKind::Kist | SchedulerKind::Fifo => bandwidth_rate.unwrap_or(UNLIMITED_RATE),
-        };
-        self.link_rate.store(rate, Relaxed);
-        self.pacer.set_rate(rate, now);
+        let state = &mut self.state.lock();
+        state.bandwidth_rate = bandwidth_rate;
+        state.controller.set_ceiling(bandwidth_rate);
+        self.update_rates(state, now);
     }
 
-    /// Returns the estimated or configured rate. The pacing rate varies around it.
+    /// Returns the estimated or configured rate.
     pub fn get_rate(&self) -> u64 {
-        self.link_rate.load(Relaxed)
+        self.rate.load(Relaxed)
     }
 
     /// Returns the smaller of the configured and the measured ceiling, if either exists.
     pub fn get_capacity(&self) -> Option<u64> {
-        let control = self.control.lock();
-        control
-            .bandwidth_rate
-            .into_iter()
-            .chain(control.estimator.get_capacity())
-            .min()
+        let state = self.state.lock();
+        let capacity = state.controller.get_capacity(state.updated_at);
+        state.bandwidth_rate.into_iter().chain(capacity).min()
     }
 
-    /// See [`UplinkEstimator::has_filled_link`].
+    /// See [`RateController::has_filled_link`].
     pub fn has_filled_link(&self) -> bool {
-        self.control.lock().estimator.has_filled_link()
+        self.state.lock().controller.has_filled_link()
     }
 
     /// Returns the number of `TCP_INFO` reads by all write gates.
@@ -104,62 +87,98 @@ impl Uplink {
         self.tcp_info_read_count.load(Relaxed)
     }
 
-    /// Charges bytes that another part of the process writes to the uplink.
+    /// Charges bytes that reach the uplink without passing a write gate.
     pub fn charge_external_bytes(&self, byte_count: usize, now: Instant) {
-        self.pacer.charge_unpaced_traffic(byte_count, now);
-    }
-
-    /// See [`UplinkEstimator::record_downlink_queue`].
-    pub(crate) fn record_downlink_queue(&self, delay: Duration, has_budget: bool, now: Instant) {
-        let estimator = &mut self.control.lock().estimator;
-        estimator.record_downlink_queue(delay, has_budget, now);
+        self.state
+            .lock()
+            .pacer
+            .charge_unpaced_traffic(byte_count, now);
     }
 
     pub(super) fn has_ceiling(&self) -> bool {
-        self.has_ceiling.load(Relaxed)
+        self.state.lock().bandwidth_rate.is_some()
     }
 
-    pub(super) fn read_counters(&self, now: Instant) -> UplinkCounters {
-        UplinkCounters {
-            charged_bytes: self.pacer.get_charged_bytes(),
-            retransmitted_bytes: self.retransmitted_bytes.load(Relaxed),
-            overdraft_bytes: self.pacer.compute_overdraft_bytes(now),
-            held_bytes: 0,
+    /// See [`Pacer::check_write`].
+    pub(super) fn check_write(&self, urgency: Urgency, now: Instant) -> Result<usize, Instant> {
+        let state = &mut self.state.lock();
+        if now - state.updated_at >= TICK / 2 {
+            self.update_rates(state, now);
+        }
+        state.pacer.check_write(urgency, now)
+    }
+
+    /// Returns whether the caller must time its next write, of `byte_count` bytes.
+    pub(super) fn claim_sample(&self, byte_count: usize) -> bool {
+        let state = &mut self.state.lock();
+        let end_bytes = state.pacer.get_charged_bytes() + byte_count as u64;
+        let is_due = end_bytes >= state.next_sample_bytes;
+        if is_due {
+            state.next_sample_bytes =
+                end_bytes + MIN_SAMPLE_DISTANCE_BYTES.max(self.get_rate() / SAMPLES_PER_SECOND);
+        }
+        is_due
+    }
+
+    /// Returns the write's sample, without a delay.
+    pub(super) fn charge_write(&self, wire_bytes: usize, now: Instant) -> DelaySample {
+        let state = &mut self.state.lock();
+        let charged_bytes = state.describe_pacer(now).charged_bytes;
+        state.pacer.charge_write(wire_bytes, now);
+        DelaySample {
+            charged_bytes,
+            ..state.describe_pacer(now)
         }
     }
 
-    pub(super) fn record_retransmission(&self, byte_count: u64, now: Instant) {
-        self.retransmitted_bytes.fetch_add(byte_count, Relaxed);
-        self.pacer.charge_unpaced_traffic(byte_count as usize, now);
+    pub(super) fn charge_retransmission(&self, byte_count: u64, now: Instant) {
+        let state = &mut self.state.lock();
+        state.lost_bytes += byte_count;
+        state.pacer.charge_unpaced_traffic(byte_count as usize, now);
     }
 
-    pub(super) fn update_estimate(&self, report: &mut ProbeReport, now: Instant) -> QueueState {
-        let estimator = &mut self.control.lock().estimator;
-        if mem::take(&mut report.has_bulk_write) {
-            estimator.record_bulk_write(now);
-        }
-        estimator.update(self.read_counters(now), now);
-        if let Some(lateness) = report.poll_lateness.take() {
-            estimator.record_timer_lateness(lateness);
-            self.pacer
-                .set_scheduling_margin(estimator.get_scheduling_margin());
-        }
-        for sample in report.samples.drain(..) {
-            estimator.handle_delay_sample(sample, now);
-            tracing::trace!(
-                delay = ?sample.queue_delay,
-                rate = estimator.get_rate(),
-                link_rate = estimator.get_link_rate(),
-                shared_delay = ?estimator.get_shared_delay(now),
-                "probe completed"
-            );
-        }
-        self.link_rate.store(estimator.get_link_rate(), Relaxed);
-        self.pacer.set_rate(estimator.get_rate(), now);
-        QueueState {
-            shared_delay: estimator.get_shared_delay(now),
-            queue_delay: estimator.get_queue_delay(),
-            is_queued: estimator.is_queued(),
+    /// Returns the sample of a write at `now`, without a delay.
+    pub(super) fn describe_pacer(&self, now: Instant) -> DelaySample {
+        self.state.lock().describe_pacer(now)
+    }
+
+    /// Returns the recent mean of all workers' samples.
+    pub(super) fn handle_samples(
+        &self,
+        samples: impl Iterator<Item = DelaySample>,
+        now: Instant,
+    ) -> Duration {
+        let controller = &mut self.state.lock().controller;
+        samples.for_each(|sample| controller.handle_sample(sample, now));
+        controller.get_delay()
+    }
+
+    fn update_rates(&self, state: &mut State, now: Instant) {
+        let (pacing_rate, rate) = if self.kind == SchedulerKind::Paced {
+            let charged_bytes = state.describe_pacer(now).charged_bytes;
+            (
+                state
+                    .controller
+                    .update_pacing_rate(charged_bytes, state.lost_bytes, now),
+                state.controller.get_rate(),
+            )
+        } else {
+            let rate = state.bandwidth_rate.unwrap_or(UNLIMITED_RATE);
+            (rate, rate)
+        };
+        state.pacer.set_rate(pacing_rate, now);
+        state.updated_at = now;
+        self.rate.store(rate, Relaxed);
+    }
+}
+
+impl State {
+    fn describe_pacer(&self, now: Instant) -> DelaySample {
+        DelaySample {
+            sent_at: now,
+            charged_bytes: self.pacer.get_charged_bytes() - self.lost_bytes,
+            is_pacer_limited: self.pacer.is_limiting(now),
+            delay: Duration::ZERO,
         }
     }
 }

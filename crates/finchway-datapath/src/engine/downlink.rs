@@ -31,9 +31,6 @@ impl Engine {
         if downlink.is_enforced() && !was_enforced {
             tracing::info!("the downlink holds a queue; pacing credit grants");
         }
-        self.shared
-            .uplink
-            .record_downlink_queue(delay, self.is_limited_by_downlink(), now);
     }
 
     pub(super) fn update_downlink_rate(&mut self) {

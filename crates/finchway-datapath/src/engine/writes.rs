@@ -31,10 +31,6 @@ const WRITE_COST_BYTES: usize = 16 * 1024;
 /// A write to a destination is rounded up to a full segment, as a write to a link is to a cell.
 const MIN_DESTINATION_WRITE: usize = 1448;
 
-/// While a pacer of 400 Mbit/s or more is the limit, waking for each packet would take a tenth of
-/// the CPU time.
-const MIN_BATCHING_RATE: u64 = 50_000_000;
-
 /// The state of one loop iteration's writes.
 #[derive(Default)]
 pub(super) struct WriteRound {
@@ -61,9 +57,12 @@ impl Engine {
             .promote_overdue_flows(self.shard_rate, self.now);
     }
 
-    /// Returns whether events should accumulate for a moment before the next iteration.
-    pub fn is_batching_events(&self) -> bool {
-        self.write_round.continue_at > Some(self.now) && self.gate.get_rate() >= MIN_BATCHING_RATE
+    /// Returns whether events should accumulate until the next [`TICK`](finchway_scheduler::TICK).
+    pub fn is_ticking(&self) -> bool {
+        self.gate.is_ticking(self.now)
+            && self.write_round.continue_at != Some(self.now)
+            && self.readable_links.is_empty()
+            && !self.teardowns.has_backlog()
     }
 
     pub(super) fn get_write_timeout(&self) -> Option<Instant> {
@@ -133,12 +132,8 @@ impl Engine {
     /// Returns the size of the next write, or the time at which to ask again.
     fn check_pacer(&mut self, urgency: Urgency) -> Result<usize, Instant> {
         let result = self.gate.check_pacer(urgency, self.now);
-        if self.is_limited_by_downlink() {
-            // The downlink can overflow while every flow is below the low rate.
-            self.gate.request_probe();
-            if !self.has_downlink_budget(Invitation::Write(urgency)) {
-                return result.and(Err(self.now + TIMER_RESOLUTION));
-            }
+        if self.is_limited_by_downlink() && !self.has_downlink_budget(Invitation::Write(urgency)) {
+            return result.and(Err(self.now + TIMER_RESOLUTION));
         }
         if urgency != Urgency::Bulk {
             return result;
@@ -179,8 +174,7 @@ impl Engine {
             self.scheduler.mark_ready(link.control_flow, self.now);
             self.scheduler.block_socket(socket, Urgency::Interactive);
         }
-        self.gate
-            .record_write(socket, byte_count, urgency, self.now);
+        self.gate.record_write(socket, byte_count, self.now);
         self.count_write(byte_count);
         byte_count
     }
@@ -214,7 +208,7 @@ impl Engine {
         // Queued control bytes may be the rest of a frame.
         if length > 0
             && !self.links[key].has_control_bytes()
-            && self.gate.request_ack(socket, length, urgency, self.now)
+            && self.gate.request_ack(socket, length)
         {
             length += Frame::AckRequest.encode(&mut buffer[length..]);
         }

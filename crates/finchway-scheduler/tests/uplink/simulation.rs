@@ -5,24 +5,21 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_scheduler::{DelaySample, UplinkCounters, UplinkEstimator};
+use finchway_scheduler::{DelaySample, RateController};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 pub const MBIT: f64 = 125_000.0;
 const STEP: Duration = Duration::from_millis(1);
-const STEPS_PER_PROBE: u32 = 3;
-const MIN_BULK_WRITE_BYTES: u64 = 2200;
+const MIN_BULK_WRITE_BYTES: f64 = 2200.0;
 
 pub struct Sender {
-    pub estimator: UplinkEstimator,
+    pub controller: RateController,
     /// The rate that the circuits offer, in bytes per second.
     pub offered_rate: f64,
-    /// Whether the traffic includes bulk writes.
-    pub has_bulk: bool,
-    /// Whether heartbeats show that the extra delay is a queue in the downlink.
-    pub is_downlink_delayed: bool,
-    counters: UplinkCounters,
-    next_probe_bytes: u64,
+    pub pacing_rate: f64,
+    charged_bytes: f64,
+    lost_bytes: f64,
+    next_probe_bytes: f64,
     /// Samples with the times at which their ACKs arrive.
     pending_samples: VecDeque<(Instant, DelaySample)>,
 }
@@ -47,7 +44,7 @@ pub struct Simulation {
     /// The bytes that the link's token bucket passes at once.
     pub burst_bytes: f64,
     /// The size of a write. Each carries at most one probe.
-    pub write_bytes: u64,
+    pub write_bytes: f64,
     /// Congestion window of a Reno flow that shares the FIFO.
     pub greedy_window_bytes: Option<f64>,
     pub senders: Vec<Sender>,
@@ -57,7 +54,7 @@ pub struct Simulation {
     /// Negative while the token bucket has tokens.
     queued_bytes: f64,
     greedy_recovery_end: Instant,
-    now: Instant,
+    pub now: Instant,
     rng: StdRng,
 }
 
@@ -69,7 +66,7 @@ pub struct Outcome {
 }
 
 impl Simulation {
-    pub fn new(link_mbit: f64, rtt_ms: u64) -> Self {
+    pub fn new(link_mbit: f64, rtt_ms: u64, seed: u64) -> Self {
         let now = Instant::now();
         let mut simulation = Self {
             link_rate: link_mbit * MBIT,
@@ -91,7 +88,7 @@ impl Simulation {
             queued_bytes: 0.0,
             greedy_recovery_end: now,
             now,
-            rng: StdRng::seed_from_u64(rtt_ms),
+            rng: StdRng::seed_from_u64(seed),
         };
         simulation.add_sender();
         simulation
@@ -99,34 +96,43 @@ impl Simulation {
 
     pub fn add_sender(&mut self) {
         self.senders.push(Sender {
-            estimator: UplinkEstimator::new(self.now),
+            controller: RateController::new(self.now),
             offered_rate: f64::INFINITY,
-            has_bulk: true,
-            is_downlink_delayed: false,
-            counters: UplinkCounters::default(),
-            next_probe_bytes: 0,
+            pacing_rate: 1.0,
+            charged_bytes: 0.0,
+            lost_bytes: 0.0,
+            next_probe_bytes: 0.0,
             pending_samples: VecDeque::new(),
         });
     }
 
     pub fn run_for(&mut self, seconds: u32) -> Outcome {
+        self.run_steps(seconds * 1000)
+    }
+
+    /// Runs for 12 to 14 s, so that the next event meets the controller in a random phase.
+    pub fn run_until_settled(&mut self) {
+        let step_count = self.rng.random_range(12_000..14_000);
+        self.run_steps(step_count);
+    }
+
+    fn run_steps(&mut self, step_count: u32) -> Outcome {
+        let link_bytes = self.link_rate * (step_count * STEP).as_secs_f64();
         let mut shares = vec![0.0; self.senders.len()];
         let mut delays = Vec::new();
-        for step_index in 0..seconds * 1000 {
+        for _ in 0..step_count {
             self.now += STEP;
             let delay_seconds = self.queued_bytes.max(0.0) / self.link_rate;
             delays.push(delay_seconds);
             self.draw_stalls();
-            if step_index % STEPS_PER_PROBE == 0 {
-                self.send_probes(delay_seconds);
-            }
+            self.send_probes(delay_seconds);
             for (share, accepted_bytes) in shares.iter_mut().zip(self.advance_queue(delay_seconds))
             {
-                *share += accepted_bytes / (self.link_rate * f64::from(seconds));
+                *share += accepted_bytes / link_bytes;
             }
             self.senders
                 .iter_mut()
-                .for_each(|sender| sender.update_estimator(self.now));
+                .for_each(|sender| sender.update_controller(self.now));
         }
         delays.sort_by(f64::total_cmp);
         Outcome {
@@ -155,16 +161,10 @@ impl Simulation {
 
     fn send_probes(&mut self, delay_seconds: f64) {
         for sender in &mut self.senders {
-            if sender.counters.charged_bytes < sender.next_probe_bytes {
+            if sender.charged_bytes < sender.next_probe_bytes {
                 continue;
             }
-            if sender.is_downlink_delayed {
-                let delay = Duration::from_secs_f64(self.extra_delay_seconds);
-                sender
-                    .estimator
-                    .record_downlink_queue(delay, false, self.now);
-            }
-            sender.next_probe_bytes = sender.counters.charged_bytes + self.write_bytes;
+            sender.next_probe_bytes = sender.charged_bytes + self.write_bytes;
             let min_rtt = self.rtt + self.rtt_spread.mul_f64(self.rng.random());
             let mut scatter_seconds = self.scatter_seconds;
             if scatter_seconds > 0.0 {
@@ -177,12 +177,12 @@ impl Simulation {
                         + scatter_seconds
                         + self.jitter_seconds * self.rng.random::<f64>(),
                 );
-            let poll_error = (delay / 16).max(STEP).mul_f64(self.rng.random());
+            let poll_error = STEP.mul_f64(self.rng.random());
             let sample = DelaySample {
                 sent_at: self.now,
-                counters: sender.counters,
-                queue_delay: delay.saturating_sub(poll_error),
-                min_rtt,
+                charged_bytes: sender.charged_bytes as u64,
+                is_pacer_limited: sender.offered_rate >= sender.pacing_rate,
+                delay: delay.saturating_sub(poll_error),
             };
             let arrives_at = self.now + min_rtt + delay;
             let index = sender
@@ -217,8 +217,8 @@ impl Simulation {
         }
         let send = |sender: &mut Sender| {
             let sent_bytes = sender.compute_step_bytes();
-            sender.counters.charged_bytes += sent_bytes as u64;
-            sender.counters.retransmitted_bytes += (sent_bytes * loss_ratio) as u64;
+            sender.charged_bytes += sent_bytes * (1.0 - loss_ratio);
+            sender.lost_bytes += sent_bytes * loss_ratio;
             sent_bytes * (1.0 - loss_ratio)
         };
         self.senders.iter_mut().map(send).collect()
@@ -227,16 +227,16 @@ impl Simulation {
 
 impl Sender {
     fn compute_step_bytes(&self) -> f64 {
-        self.offered_rate.min(self.estimator.get_rate() as f64) * STEP.as_secs_f64()
+        self.offered_rate.min(self.pacing_rate) * STEP.as_secs_f64()
     }
 
-    fn update_estimator(&mut self, now: Instant) {
-        if self.has_bulk {
-            self.estimator.record_bulk_write(now);
-        }
-        self.estimator.update(self.counters, now);
+    fn update_controller(&mut self, now: Instant) {
         while let Some((_, sample)) = self.pending_samples.pop_front_if(|(time, _)| *time <= now) {
-            self.estimator.handle_delay_sample(sample, now);
+            self.controller.handle_sample(sample, now);
         }
+        let (charged_bytes, lost_bytes) = (self.charged_bytes as u64, self.lost_bytes as u64);
+        self.pacing_rate = self
+            .controller
+            .update_pacing_rate(charged_bytes, lost_bytes, now) as f64;
     }
 }
