@@ -1,33 +1,42 @@
-//! The client daemon: start, reload, status, and the proxy's accept loop.
+//! The client daemon: start, reload, status, and the handling of each proxy request.
 
-use std::{collections::HashMap, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    io,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use finchway_directory::{DirectoryError, PathSelector, PathSettings, Subscriber};
-use finchway_protocol::identity::IdentityKey;
+use finchway_directory::{DirectoryError, Subscriber};
+use finchway_protocol::identity::{Identity, IdentityKey};
 use finchway_storage::{DataDirectory, StorageError};
 use finchway_transport::{DataPath, listener::bind_listener, tls::Connector};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::{
     net::{TcpListener, TcpStream},
-    time::sleep,
+    time::timeout,
 };
+use tokio_util::sync::CancellationToken;
 
 use crate::{
-    ClientSettings, ClientStatus, EndpointAddress, EndpointError,
-    circuits::{CircuitManager, Hop, IsolationKey},
     destination::Destination,
+    driver::Driver,
+    error::StreamError,
+    guard_file::load_guards,
+    policy::GuardSample,
+    pool::{IsolationKey, Pool},
     proxy::{self, OpenError, Request},
-    settings::index_endpoints,
-    stream::StreamDriver,
+    route::{ENDPOINT_POSITION, Hop},
+    services::ClientServices,
+    settings::{ClientSettings, EndpointError, Isolation, PathSettings, index_endpoints},
+    status::{ClientStatus, ErrorStatus},
     tasks::TaskGroup,
 };
 
-/// Lets the resets of open streams leave at shutdown, so that their far ends do not hold the
-/// destinations' connections for the whole resume window.
-const RESET_FLUSH_TIME: Duration = Duration::from_millis(300);
-
-const CACHE_PREFERENCE_INTERVAL: Duration = Duration::from_secs(10);
+/// How long a shutdown waits for the far ends to confirm the resets of open streams.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -46,40 +55,25 @@ pub enum ClientError {
     Storage(#[from] StorageError),
 }
 
-/// What the clients of one process can share. Guards, links and circuits are never shared.
-#[derive(Clone)]
-pub struct ClientServices {
-    pub(crate) data_path: DataPath,
-    pub(crate) subscriber: Subscriber,
-    pub(crate) connector: Connector,
-}
-
-impl ClientServices {
-    pub fn new(data_path: DataPath, subscriber: Subscriber) -> Self {
-        Self {
-            data_path,
-            subscriber,
-            connector: Connector::new(None),
-        }
-    }
-}
-
 /// A running client. Dropping it resets its streams.
 pub struct Client(Arc<Proxy>);
 
 struct Proxy {
+    identity: Identity,
     socks_address: SocketAddr,
     services: ClientServices,
-    manager: Arc<CircuitManager>,
+    driver: Driver,
     tasks: TaskGroup,
+    stop_accepting: CancellationToken,
     routing: Mutex<Routing>,
+    latest_error: Mutex<Option<(Instant, String)>>,
 }
 
 /// The settings that decide where circuits go.
 #[derive(PartialEq)]
 struct Routing {
     paths: PathSettings,
-    endpoints: HashMap<String, Hop>,
+    endpoints: HashMap<String, Arc<Hop>>,
 }
 
 impl Client {
@@ -91,23 +85,21 @@ impl Client {
         let address = settings.socks_listen;
         let listener =
             bind_listener(address).map_err(|cause| ClientError::Listen { address, cause })?;
-        let data_path = DataPath::start(&settings.data_path).map_err(ClientError::Io)?;
-        let subscriber = Subscriber::start(settings.directory, Some(data_directory.clone()))?;
-        data_path.register_metrics(registry);
-        subscriber.register_metrics(registry);
-
-        let services = ClientServices::new(data_path, subscriber);
-        let client = Self::start_shared(
-            services,
-            listener,
-            settings.paths,
-            &settings.endpoints,
-            Some(data_directory),
-        )?;
-        client
-            .0
-            .tasks
-            .spawn_task(client.0.clone().prefer_guard_caches());
+        let sample = load_guards(&data_directory)?;
+        let pool = Pool::new(settings.paths.clone(), sample, Driver::read_clock());
+        let services = ClientServices {
+            data_path: DataPath::start(&settings.data_path).map_err(ClientError::Io)?,
+            subscriber: Subscriber::start_with_caches(
+                settings.directory.clone(),
+                Some(data_directory.clone()),
+                pool.list_caches(),
+            )?,
+            connector: Connector::new(None),
+            authorities: settings.directory.authorities.clone().into(),
+        };
+        services.data_path.register_metrics(registry);
+        services.subscriber.register_metrics(registry);
+        let client = Self::start_proxy(&settings, services, listener, pool, Some(data_directory))?;
         tracing::info!(
             "serving SOCKS and HTTP on port {}",
             client.0.socks_address.port()
@@ -115,51 +107,24 @@ impl Client {
         Ok(client)
     }
 
-    /// Starts one of any number of clients that use `services`.
-    ///
-    /// Without a `data_directory`, its identity and guards last only as long as the client.
+    /// Starts one of any number of clients that use `services`. Its identity and guards last only
+    /// as long as the client.
     pub fn start_shared(
         services: ClientServices,
         listener: TcpListener,
-        paths: PathSettings,
-        endpoints: &[EndpointAddress],
-        data_directory: Option<Arc<DataDirectory>>,
+        settings: &ClientSettings,
     ) -> Result<Self, ClientError> {
-        let socks_address = listener.local_addr().map_err(ClientError::Io)?;
-        let endpoints = index_endpoints(endpoints)?;
-        let identity_key = match &data_directory {
-            Some(directory) => directory.load_or_create_identity_key()?,
-            None => IdentityKey::generate(),
-        };
-        let selector = PathSelector::new(paths.clone(), data_directory)?;
-        let tasks = TaskGroup::default();
-        let manager = CircuitManager::start(
-            services.clone(),
-            selector,
-            paths.guards.clone(),
-            identity_key,
-            tasks.clone(),
+        let pool = Pool::new(
+            settings.paths.clone(),
+            GuardSample::default(),
+            Driver::read_clock(),
         );
-        let proxy = Arc::new(Proxy {
-            socks_address,
-            services,
-            manager,
-            tasks,
-            routing: Mutex::new(Routing { paths, endpoints }),
-        });
-        let handler = proxy.clone();
-        let serve_request = move |socket, request| handler.clone().serve_request(socket, request);
-        proxy.tasks.spawn_task(proxy::serve_proxy(
-            listener,
-            proxy.tasks.clone(),
-            serve_request,
-        ));
-        Ok(Self(proxy))
+        Self::start_proxy(settings, services, listener, pool, None)
     }
 
     /// Returns whether the client has an open circuit, which proves that it can build one.
     pub fn is_ready(&self) -> bool {
-        self.0.manager.has_open_circuit()
+        self.0.driver.inspect_pool(Pool::has_open_circuit)
     }
 
     pub fn get_services(&self) -> &ClientServices {
@@ -168,34 +133,45 @@ impl Client {
 
     pub fn get_status(&self) -> ClientStatus {
         let Proxy {
+            identity,
             socks_address,
             services,
-            manager,
+            driver,
             ..
         } = &*self.0;
-        ClientStatus {
-            identity: manager.get_identity(),
+        let now = Driver::read_clock();
+        driver.inspect_pool(|pool| ClientStatus {
+            identity: *identity,
             socks_address: *socks_address,
-            guards: manager.list_guards(),
-            circuits: manager.list_circuits(),
+            guards: pool.list_guards(),
+            circuits: pool.list_circuits(now),
+            problem: pool
+                .get_obstacle()
+                .map(|error| services.describe_error(error)),
+            latest_error: self
+                .0
+                .latest_error
+                .lock()
+                .clone()
+                .map(|(time, message)| ErrorStatus {
+                    message,
+                    age_seconds: (now - time).as_secs(),
+                }),
             directory: services.subscriber.get_status(),
             data_path: services.data_path.get_status(),
-        }
+        })
     }
 
     /// Applies `paths`, `endpoints` and the data path's limits. After an error nothing has changed.
     pub fn reload(&self, settings: ClientSettings) -> Result<(), ClientError> {
-        let routing = Routing {
-            endpoints: index_endpoints(&settings.endpoints)?,
-            paths: settings.paths,
-        };
+        let routing = Routing::new(&settings)?;
         self.0
             .services
             .data_path
             .reload_settings(&settings.data_path);
         let mut current_routing = self.0.routing.lock();
         if *current_routing != routing {
-            self.0.manager.reload_paths(routing.paths.clone());
+            self.0.driver.reload_paths(routing.paths.clone());
             *current_routing = routing;
         }
         Ok(())
@@ -203,12 +179,51 @@ impl Client {
 
     /// Stops accepting connections, and resets the open streams at both ends.
     pub async fn shut_down(&self) {
-        let has_streams = self.0.services.data_path.get_status().stream_count > 0;
+        self.0.stop_accepting.cancel();
+        if timeout(SHUTDOWN_TIMEOUT, self.0.services.data_path.reset_streams())
+            .await
+            .is_err()
+        {
+            tracing::warn!(
+                "not all resets of open streams were confirmed within {SHUTDOWN_TIMEOUT:?}"
+            );
+        }
         self.0.tasks.cancel_tasks();
         self.0.tasks.wait_stopped().await;
-        if has_streams {
-            sleep(RESET_FLUSH_TIME).await;
-        }
+    }
+
+    fn start_proxy(
+        settings: &ClientSettings,
+        services: ClientServices,
+        listener: TcpListener,
+        pool: Pool,
+        data_directory: Option<Arc<DataDirectory>>,
+    ) -> Result<Self, ClientError> {
+        let identity_key = match &data_directory {
+            Some(directory) => directory.load_or_create_identity_key()?,
+            None => IdentityKey::generate(),
+        };
+        let tasks = TaskGroup::default();
+        let client = Self(Arc::new(Proxy {
+            identity: identity_key.get_identity(),
+            socks_address: listener.local_addr().map_err(ClientError::Io)?,
+            latest_error: Mutex::default(),
+            routing: Mutex::new(Routing::new(settings)?),
+            driver: Driver::start(pool, services.clone(), identity_key, data_directory, &tasks),
+            services,
+            tasks: tasks.clone(),
+            stop_accepting: CancellationToken::new(),
+        }));
+        let proxy = client.0.clone();
+        let serve_request = move |socket, request| proxy.clone().serve_request(socket, request);
+        let server = proxy::serve_proxy(listener, tasks.clone(), serve_request);
+        let server = client
+            .0
+            .stop_accepting
+            .clone()
+            .run_until_cancelled_owned(server);
+        tasks.spawn_task(async { _ = server.await });
+        Ok(client)
     }
 }
 
@@ -218,61 +233,89 @@ impl Drop for Client {
     }
 }
 
-impl Proxy {
-    async fn serve_request(self: Arc<Self>, socket: TcpStream, request: Request) -> io::Result<()> {
+impl Routing {
+    fn new(settings: &ClientSettings) -> Result<Self, EndpointError> {
+        Ok(Self {
+            paths: settings.paths.clone(),
+            endpoints: index_endpoints(&settings.endpoints)?,
+        })
+    }
+
+    /// Returns `None` if `request` names an endpoint that is not configured.
+    fn route_request(&self, request: &Request) -> Option<(IsolationKey, Destination)> {
         let Request {
-            protocol,
             credentials,
             target,
-            early_data,
+            ..
         } = request;
-        let destination = Destination::from_target(&target, &self.routing.lock().endpoints);
-        let Some(destination) = destination else {
-            tracing::warn!("a request names an endpoint that is not listed in `endpoints`");
-            proxy::reject_request(
-                socket,
-                &protocol
-                    .encode_failure(OpenError::HostUnreachable, "host not found in `endpoints`"),
-            )
-            .await;
+        let key = IsolationKey {
+            credentials: credentials.clone(),
+            destination: (self.paths.isolation == Isolation::Destination)
+                .then(|| (target.host.clone(), target.port)),
+        };
+        Some((key, Destination::from_target(target, &self.endpoints)?))
+    }
+}
+
+impl Proxy {
+    async fn serve_request(self: Arc<Self>, socket: TcpStream, request: Request) -> io::Result<()> {
+        let protocol = request.protocol;
+        let Some((key, destination)) = self.routing.lock().route_request(&request) else {
+            let error = StreamError::UnknownEndpoint;
+            let reply = protocol.encode_failure(classify_error(error), self.record_error(error));
+            proxy::reject_request(socket, &reply).await;
             return Ok(());
         };
         let mut stream = self.services.data_path.create_stream(
             socket,
-            target.clone(),
-            early_data,
+            request.target,
+            request.early_data,
             protocol.encode_success(),
         )?;
-        let driver = StreamDriver::new(
-            self.manager.clone(),
-            IsolationKey {
-                credentials,
-                target,
-            },
-            destination,
-        );
-        let Err(error) = driver.drive_stream(&mut stream).await else {
-            return Ok(());
-        };
-        if error == OpenError::NoCircuit {
-            tracing::info!("a stream could not be opened or resumed: {error}");
-        }
-        if let Some(socket) = stream.abort().await {
-            proxy::reject_request(socket, &protocol.encode_failure(error, error)).await;
+        if let Err(error) = self
+            .driver
+            .drive_stream(&mut stream, key, destination)
+            .await
+        {
+            let reply = protocol.encode_failure(classify_error(error), self.record_error(error));
+            if let Some(socket) = stream.abort().await {
+                proxy::reject_request(socket, &reply).await;
+            }
         }
         Ok(())
     }
 
-    /// Directory downloads then reveal the client's address to no relay besides its guards.
-    async fn prefer_guard_caches(self: Arc<Self>) {
-        loop {
-            let guards = self
-                .manager
-                .list_guards()
-                .into_iter()
-                .map(|guard| guard.identity);
-            self.services.subscriber.prefer_caches(guards.collect());
-            sleep(CACHE_PREFERENCE_INTERVAL).await;
+    /// Returns the error's description.
+    fn record_error(&self, error: StreamError) -> String {
+        let description = self.services.describe_error(error);
+        if !error.is_from_destination() {
+            tracing::warn!("a stream failed: {description}");
+            *self.latest_error.lock() = Some((Driver::read_clock(), description.clone()));
         }
+        description
+    }
+}
+
+/// Selects the proxy's reply code.
+fn classify_error(error: StreamError) -> OpenError {
+    use StreamError as Error;
+
+    match error {
+        Error::ExitPolicy | Error::NotAuthorized => OpenError::NotPermitted,
+        Error::HostNotFound
+        | Error::HostUnreachable
+        | Error::ResolverFailed
+        | Error::EgressFailed
+        | Error::UnknownEndpoint
+        | Error::EndpointNotFound
+        | Error::EndpointIdentity
+        | Error::Unreachable {
+            position: ENDPOINT_POSITION,
+        } => OpenError::HostUnreachable,
+        Error::ConnectionRefused | Error::ConnectionReset | Error::EndpointStopped => {
+            OpenError::ConnectionRefused
+        }
+        Error::Timeout => OpenError::Timeout,
+        _ => OpenError::NoCircuit,
     }
 }

@@ -1,50 +1,42 @@
 //! Interprets the host that an application requests. The client never resolves a name.
 
-use std::{collections::HashMap, net::IpAddr};
+use std::{collections::HashMap, sync::Arc};
 
 use finchway_protocol::message::Target;
 
-use crate::circuits::Hop;
+use crate::route::{ExitTarget, Hop};
 
 /// A name with this suffix denotes an endpoint, and is never sent to an exit.
 pub const ENDPOINT_SUFFIX: &str = ".finch";
 
 /// What a stream's circuit has to reach.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone)]
 pub enum Destination {
-    /// An ordinary server. `address` is `None` if the exit has to resolve a name.
-    Server {
-        address: Option<IpAddr>,
-        port: u16,
-    },
-    Endpoint(Hop),
+    Server(ExitTarget),
+    Endpoint(Arc<Hop>),
 }
 
 impl Destination {
     /// Returns `None` if `target` names an endpoint that is not in `endpoints`.
-    pub fn from_target(target: &Target, endpoints: &HashMap<String, Hop>) -> Option<Self> {
+    pub fn from_target(target: &Target, endpoints: &HashMap<String, Arc<Hop>>) -> Option<Self> {
         match get_endpoint_name(&target.host) {
-            Some(name) => endpoints.get(&name).copied().map(Self::Endpoint),
-            None => Some(Self::Server {
+            Some(name) => endpoints.get(&name).cloned().map(Self::Endpoint),
+            None => Some(Self::Server(ExitTarget {
                 address: target.host.parse().ok(),
-                port: target.port.max(1),
-            }),
+                port: target.port,
+            })),
         }
     }
 
-    /// Returns the address and port that the exit's policy has to allow.
-    pub fn get_exit_target(&self) -> (Option<IpAddr>, u16) {
-        match *self {
-            Self::Server { address, port } => (address, port),
-            Self::Endpoint(hop) => (Some(hop.address.ip()), hop.address.port()),
+    pub fn get_exit_target(&self) -> ExitTarget {
+        match self {
+            Self::Server(target) => *target,
+            Self::Endpoint(hop) => hop.get_exit_target(),
         }
     }
 
-    pub fn get_endpoint(&self) -> Option<Hop> {
-        match *self {
-            Self::Server { .. } => None,
-            Self::Endpoint(hop) => Some(hop),
-        }
+    pub fn is_endpoint(&self) -> bool {
+        matches!(self, Self::Endpoint(_))
     }
 }
 
@@ -61,8 +53,7 @@ mod tests {
     #[test]
     fn never_sends_an_unknown_endpoint_name_to_an_exit() {
         for host in ["typo.finch", "TYPO.Finch."] {
-            let target = Target::new(host, 22);
-            assert!(Destination::from_target(&target, &HashMap::new()).is_none());
+            assert!(Destination::from_target(&Target::new(host, 22), &HashMap::new()).is_none());
         }
     }
 }

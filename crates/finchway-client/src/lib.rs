@@ -1,19 +1,27 @@
-//! The client's control plane: the proxy, guard links, circuit building, the pool and resume.
+//! The client's control plane: the proxy, guards, paths, circuits and failover.
 //!
 //! No stream byte passes through this crate. `proxy` reads an application's request and hands the
-//! socket to the data path. From then on one `stream` task keeps the stream attached to a circuit,
-//! which it leases from the manager in `circuits`.
+//! socket to the data path. `pool` then keeps the stream on a working circuit, along the routes that
+//! `policy` chooses. Both are free of I/O; `driver` runs them.
 
 mod backoff;
-mod circuits;
 mod client;
 mod destination;
+mod driver;
+mod error;
+mod guard_file;
+mod policy;
+mod pool;
 pub mod proxy;
+mod route;
+mod services;
 mod settings;
 mod status;
-mod stream;
 mod tasks;
 
-pub use client::{Client, ClientError, ClientServices};
-pub use settings::{ClientSettings, EndpointAddress, EndpointError};
-pub use status::{CircuitState, CircuitStatus, ClientStatus, GuardState, GuardStatus, HopStatus};
+pub use client::{Client, ClientError};
+pub use services::ClientServices;
+pub use settings::{ClientSettings, EndpointAddress, EndpointError, Isolation, PathSettings};
+pub use status::{
+    CircuitState, CircuitStatus, ClientStatus, ErrorStatus, GuardState, GuardStatus, HopStatus,
+};

@@ -1,14 +1,15 @@
 //! What a user configures.
 
-use std::{collections::HashMap, net::SocketAddr};
+use std::{collections::HashMap, net::SocketAddr, sync::Arc};
 
-use finchway_directory::{DirectorySettings, PathSettings};
-use finchway_protocol::{handshake::OnionPublicKey, identity::Identity};
+use finchway_directory::DirectorySettings;
+use finchway_protocol::{handshake::OnionPublicKey, identity::Identity, message::HopAddress};
 use finchway_transport::DataPathSettings;
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    circuits::Hop,
     destination::{ENDPOINT_SUFFIX, get_endpoint_name},
+    route::Hop,
 };
 
 #[derive(Clone, Debug)]
@@ -21,11 +22,36 @@ pub struct ClientSettings {
     pub data_path: DataPathSettings,
 }
 
+/// Circuits are spread evenly over the relays that the user has named for a position.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PathSettings {
+    pub isolation: Isolation,
+    /// Other guards serve only while all of these are unlisted or down.
+    pub guards: Vec<Identity>,
+    /// If not empty, no other relay serves as a middle.
+    pub middles: Vec<Identity>,
+    /// If not empty, no other relay serves as an exit.
+    pub exits: Vec<Identity>,
+    /// These serve in no position.
+    pub excluded_relays: Vec<Identity>,
+}
+
+/// What streams must have in common to share a path.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Isolation {
+    #[default]
+    Credentials,
+    /// The credentials, the host and the port.
+    Destination,
+}
+
 /// Where the streams that applications open to `hostname` terminate.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EndpointAddress {
     pub hostname: String,
-    pub address: SocketAddr,
+    /// The exit resolves a host name.
+    pub address: HopAddress,
     pub identity: Identity,
 }
 
@@ -49,11 +75,11 @@ impl EndpointAddress {
 /// Returns the last hop for each endpoint, by normalized hostname.
 pub(crate) fn index_endpoints(
     endpoints: &[EndpointAddress],
-) -> Result<HashMap<String, Hop>, EndpointError> {
+) -> Result<HashMap<String, Arc<Hop>>, EndpointError> {
     let mut hops = HashMap::new();
     for &EndpointAddress {
         ref hostname,
-        address,
+        ref address,
         identity,
     } in endpoints
     {
@@ -64,11 +90,11 @@ pub(crate) fn index_endpoints(
         if hops
             .insert(
                 name,
-                Hop {
+                Arc::new(Hop {
                     identity,
-                    address,
+                    address: address.clone(),
                     onion_key,
-                },
+                }),
             )
             .is_some()
         {
@@ -87,7 +113,7 @@ mod tests {
     fn create_endpoint(hostname: &str) -> EndpointAddress {
         EndpointAddress {
             hostname: hostname.to_owned(),
-            address: ([192, 0, 2, 9], 9443).into(),
+            address: HopAddress::Socket(([192, 0, 2, 9], 9443).into()),
             identity: IdentityKey::generate().get_identity(),
         }
     }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use finchway_directory::DirectoryStatus;
-use finchway_protocol::identity::Identity;
+use finchway_protocol::{identity::Identity, message::HopAddress};
 use finchway_transport::DataPathStatus;
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,10 @@ pub struct ClientStatus {
     pub socks_address: SocketAddr,
     pub guards: Vec<GuardStatus>,
     pub circuits: Vec<CircuitStatus>,
+    /// Why the client has no circuit, if it has none.
+    pub problem: Option<String>,
+    /// The latest failure of a stream that its destination did not cause.
+    pub latest_error: Option<ErrorStatus>,
     pub directory: DirectoryStatus,
     pub data_path: DataPathStatus,
 }
@@ -22,6 +26,14 @@ pub struct ClientStatus {
 pub struct GuardStatus {
     pub identity: Identity,
     pub state: GuardState,
+    /// Set if the guard fails circuits selectively.
+    pub warning: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ErrorStatus {
+    pub message: String,
+    pub age_seconds: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
@@ -54,14 +66,27 @@ pub enum CircuitState {
     Active,
     /// Carries a bulk stream, and takes no other until that ends.
     Bulk,
-    /// Kept for the next stream with the same credentials and destination.
+    /// Kept for the next stream of its path.
     Idle,
     /// Takes no new stream, and closes with its last one.
     Retired,
+    /// Takes the streams of another circuit if that stalls.
+    Standby,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HopStatus {
     pub identity: Identity,
-    pub address: SocketAddr,
+    /// An IP address, or an endpoint's host name, and the port.
+    pub address: String,
+}
+
+impl HopStatus {
+    pub(crate) fn new(identity: Identity, address: &HopAddress) -> Self {
+        let address = match address {
+            HopAddress::Socket(address) => address.to_string(),
+            HopAddress::Name { host, port } => format!("{host}:{port}"),
+        };
+        Self { identity, address }
+    }
 }

@@ -6,7 +6,7 @@ mod node_kind;
 mod quantity;
 mod text;
 
-pub use address::{Address, AddressList};
+pub use address::{Address, AddressList, RemoteAddress};
 pub use file::{ConfigError, ConfigFile, load_file};
 pub use node_kind::NodeKind;
 pub use quantity::{Rate, Size, TimeSpan};

@@ -1,9 +1,8 @@
-//! Descriptors, signed relay lists, authority, cache and path selection.
+//! Descriptors, signed relay lists, authority, cache and position weights.
 //!
 //! - A relay runs a [`Publisher`], which sends its descriptor to every authority and serves lists.
 //! - Each [`Authority`] tests the relays and signs its own list once per epoch.
 //! - A [`Subscriber`] downloads the lists and combines them into a [`NetworkView`] by majority.
-//! - A client's [`PathSelector`] keeps its guards and draws paths from the view.
 //!
 //! `docs/directory.md` describes the protocol and its limits.
 
@@ -19,7 +18,7 @@ mod family;
 pub mod fuzzing;
 mod list;
 mod message;
-mod path;
+mod position_weights;
 mod publisher;
 mod record;
 mod roles;
@@ -42,7 +41,6 @@ pub use crate::{
     details::RelayDetails,
     exit_policy::{ExitPolicy, ExitRule, ParseRuleError},
     family::FamilySecret,
-    path::{ExitRequirement, Path, PathError, PathRequest, PathSelector, PathSettings},
     publisher::{DescriptorSettings, Publisher, PublisherStatus},
     record::RelayRecord,
     roles::{Role, Roles},

@@ -8,7 +8,7 @@ mod faults;
 mod fixture;
 mod majority;
 mod network;
-mod paths;
+mod position_weights;
 mod scale;
 mod serving;
 mod synthetic;

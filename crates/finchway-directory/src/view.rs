@@ -13,7 +13,7 @@ use self::guards::GuardThresholds;
 use crate::{
     DirectorySettings, RelayRecord,
     list::{Entry, SignedList, WEIGHT_UNIT, find_majority_time},
-    path::PositionWeights,
+    position_weights::PositionWeights,
     roles::Role,
     settings::ServerAddress,
     time::{HOUR_SECONDS, UnixTime, get_unix_time},

@@ -12,7 +12,7 @@ use crate::linux_socket::{INITIAL_CONGESTION_CONTROL, LinuxSocket};
 ///
 /// The selection must precede the TCP handshake. A connection that is established under BBR keeps
 /// the kernel's pacing timer under every later algorithm (`sk_pacing_status`, set by `bbr_init`).
-pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+pub fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = match address {
         SocketAddr::V4(_) => TcpSocket::new_v4()?,
         SocketAddr::V6(_) => TcpSocket::new_v6()?,

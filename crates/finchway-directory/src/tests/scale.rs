@@ -6,12 +6,11 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 use super::synthetic::{START, Signer, create_record, create_signers, create_store};
 use crate::{
-    ExitPolicy, ExitRequirement, NetworkView, PathRequest, Roles,
+    ExitPolicy, NetworkView, Role, Roles,
     authority::weights::{Claim, assign_weights},
     list::SignedList,
     message::{decode_frame, encode_message},
     store::ListStore,
-    tests::paths::{create_request, create_selector},
     time::{DAY_SECONDS, HOUR_SECONDS, UnixTime},
     update::{KnownLists, Update},
 };
@@ -198,19 +197,14 @@ fn benchmark_directory_operations() {
             )
         });
 
-        let (view, mut selector) = (store.get_view(), create_selector());
+        let view = store.get_view();
         for (description, port) in [
-            ("select a path", 443),
+            ("draw an exit", 443),
             ("find that no exit allows a port", 25),
         ] {
-            let request = PathRequest {
-                exit: ExitRequirement::Destination {
-                    address: None,
-                    port,
-                },
-                ..create_request()
-            };
-            print_median_time(description, 999, || selector.select_path(&view, &request));
+            print_median_time(description, 999, || {
+                view.choose_relay(Role::Exit, |exit| exit.may_exit_to(None, port))
+            });
         }
     }
 }

@@ -2,12 +2,12 @@
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
-use finchway_client::{ClientSettings, EndpointAddress};
-use finchway_config::{Address, AddressList, ConfigError, NodeKind, Rate, Size, TimeSpan};
-use finchway_directory::{
-    AuthoritySettings, ExitPolicy, FamilySecret, PathSettings, RelayDetails, Roles,
+use finchway_client::{ClientSettings, EndpointAddress, Isolation, PathSettings};
+use finchway_config::{
+    Address, AddressList, ConfigError, NodeKind, Rate, RemoteAddress, Size, TimeSpan,
 };
-use finchway_protocol::identity::Identity;
+use finchway_directory::{AuthoritySettings, ExitPolicy, FamilySecret, RelayDetails, Roles};
+use finchway_protocol::{identity::Identity, message::HopAddress};
 use finchway_relay::{
     AuthorizedClients, DEFAULT_SHUTDOWN_TIMEOUT, EndpointSettings, QuotaStartDay, RelaySettings,
 };
@@ -88,11 +88,15 @@ pub struct ClientConfig {
     #[serde(default = "get_default_socks_listen")]
     socks_listen: Address,
     #[serde(default)]
+    isolation: Isolation,
+    #[serde(default)]
     guards: Vec<Identity>,
     #[serde(default)]
     middles: Vec<Identity>,
     #[serde(default)]
     exits: Vec<Identity>,
+    #[serde(default)]
+    excluded_relays: Vec<Identity>,
     #[serde(default)]
     endpoints: Vec<EndpointEntry>,
 }
@@ -101,7 +105,7 @@ pub struct ClientConfig {
 #[serde(deny_unknown_fields)]
 struct EndpointEntry {
     hostname: String,
-    address: Address,
+    address: RemoteAddress,
     identity: Identity,
 }
 
@@ -113,12 +117,22 @@ impl KindConfig for ClientConfig {
         let (file, client) = (&config.file, &config.kind);
         let convert_entry = |entry: &EndpointEntry| EndpointAddress {
             hostname: entry.hostname.clone(),
-            address: entry.address.0,
+            address: match entry.address.clone() {
+                RemoteAddress::Socket(address) => HopAddress::Socket(address),
+                RemoteAddress::Name { host, port } => HopAddress::Name { host, port },
+            },
             identity: entry.identity,
         };
         let endpoints: Vec<_> = client.endpoints.iter().map(convert_entry).collect();
         EndpointAddress::validate_list(&endpoints)
             .map_err(|cause| file.reject_key("endpoints", cause))?;
+        let mut named_relays = [&client.guards, &client.middles, &client.exits]
+            .into_iter()
+            .flatten();
+        if let Some(relay) = named_relays.find(|relay| client.excluded_relays.contains(relay)) {
+            let cause = format!("{relay} is also listed in `guards`, `middles` or `exits`");
+            return Err(file.reject_key("excluded_relays", cause));
+        }
         Ok(ClientSettings {
             socks_listen: client.socks_listen.0,
             directory: config.common.create_directory_settings(file)?,
@@ -126,6 +140,8 @@ impl KindConfig for ClientConfig {
                 guards: client.guards.clone(),
                 middles: client.middles.clone(),
                 exits: client.exits.clone(),
+                excluded_relays: client.excluded_relays.clone(),
+                isolation: client.isolation,
             },
             endpoints,
             data_path: config.data_path.create_settings(),

@@ -31,14 +31,9 @@ impl ClientGroup {
             );
             let listener =
                 bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
-            let (services, paths) = (self.0[0].get_services().clone(), settings.paths.clone());
-            self.0.push(Client::start_shared(
-                services,
-                listener,
-                paths,
-                &settings.endpoints,
-                None,
-            )?);
+            let services = self.0[0].get_services().clone();
+            self.0
+                .push(Client::start_shared(services, listener, settings)?);
         }
         Ok(())
     }

@@ -194,6 +194,23 @@ fn append_client_rows(rows: &mut Vec<Row>, client: &ClientStatus) {
         .iter()
         .map(|guard| format!("{:.8} {}", guard.identity, guard.state));
     rows.push(Row::new("Guards", join_items(guards)));
+    for guard in &client.guards {
+        let warning = guard
+            .warning
+            .as_ref()
+            .map(|warning| format!("{}: {warning}", guard.identity));
+        rows.extend(warning.map(|text| Row::new("Guard", text).warn_if(true)));
+    }
+    let latest_error = client
+        .latest_error
+        .as_ref()
+        .map(|error| format!("{} ({} s ago)", error.message, error.age_seconds));
+    for (label, text) in [
+        ("No circuit", client.problem.clone()),
+        ("Last error", latest_error),
+    ] {
+        rows.extend(text.map(|text| Row::new(label, text).warn_if(true)));
+    }
     append_directory_rows(rows, &client.directory);
 }
 

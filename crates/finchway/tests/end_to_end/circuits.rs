@@ -41,20 +41,33 @@ fn count_circuits_through(testnet: &Testnet, relay: &ManifestEntry) -> usize {
         .list_used_circuits()
         .into_iter()
         .flat_map(|circuit| circuit.path);
-    hops.filter(|hop| Some(hop.address) == relay.address)
-        .count()
+    hops.filter(|hop| hop.identity == relay.identity).count()
 }
 
 #[test]
-fn only_streams_with_equal_credentials_and_destination_share_a_circuit() {
+fn isolation_setting_decides_which_streams_share_a_circuit() {
     let (testnet, server) = (Testnet::start_minimal(), start_echo_server());
-    let _burst = thread::scope(|scope| {
-        let threads = [(); 8].map(|()| scope.spawn(|| open_stream_as(&testnet, 1, server)));
-        threads.map(|thread| thread.join().unwrap())
+    let assert_stream_counts = |expected: &[usize]| {
+        let _burst = thread::scope(|scope| {
+            let threads = [(); 8].map(|()| scope.spawn(|| open_stream_as(&testnet, 1, server)));
+            threads.map(|thread| thread.join().unwrap())
+        });
+        let _other_user = open_stream_as(&testnet, 2, server);
+        let _other_port = open_stream_as(&testnet, 1, start_echo_server());
+        assert_eq!(list_stream_counts(&testnet), expected);
+    };
+    assert_stream_counts(&[1, 9]);
+
+    let client = &testnet.manifest.clients[0];
+    edit_config(client, r#"isolation = "destination""#);
+    send_signal(client.pid, Signal::HUP);
+    wait_until("the reload has ended the paths", || {
+        let circuits = testnet.fetch_client_status().circuits;
+        circuits
+            .iter()
+            .all(|circuit| circuit.state == CircuitState::Spare)
     });
-    let _other_user = open_stream_as(&testnet, 2, server);
-    let _other_port = open_stream_as(&testnet, 1, start_echo_server());
-    assert_eq!(list_stream_counts(&testnet), [1, 1, 8]);
+    assert_stream_counts(&[1, 1, 8]);
 }
 
 #[test]

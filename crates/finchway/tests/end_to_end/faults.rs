@@ -350,7 +350,7 @@ impl<'a> Session<'a> {
             self.testnet
                 .get_node(&format!("{}{index}", ["guard", "middle", "exit"][position]))
         });
-        relays.sort_by_key(|relay| relay.address != Some(circuits[0].path[position].address));
+        relays.sort_by_key(|relay| relay.identity != circuits[0].path[position].identity);
         relays.map(|relay| (relay, self.get_pid(relay)))
     }
 

@@ -3,6 +3,7 @@
 mod addresses;
 mod applications;
 mod circuits;
+mod client_errors;
 mod config;
 mod connect;
 mod faults;

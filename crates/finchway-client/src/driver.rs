@@ -1,0 +1,11 @@
+//! Runs the pool on Tokio: a task for each guard link, circuit and stream turns the data path's
+//! results into events, and one task executes the pool's effects.
+
+mod circuit;
+mod executor;
+mod guard_link;
+mod message;
+mod outage;
+mod stream;
+
+pub use self::executor::Driver;

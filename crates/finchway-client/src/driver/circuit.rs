@@ -1,0 +1,177 @@
+//! Builds one circuit hop by hop, and then reports its state until it closes.
+
+use std::{sync::Arc, time::Duration};
+
+use finchway_protocol::{
+    frame::CircuitPurpose,
+    handshake::AUTHENTICATION_CONTEXT,
+    identity::IdentityKey,
+    message::ControlMessage,
+    onion::Report,
+    reason::{ExtendFailure, TeardownReason},
+};
+use finchway_transport::{BuildError, Circuit, CircuitHealth};
+use tokio::time::{Instant, timeout};
+
+use super::{
+    guard_link::LinkReceiver,
+    message::{Message, MessageSender, detect_stall},
+};
+use crate::{
+    pool::{BuildOrder, CircuitEvent, Event},
+    route::{ENDPOINT_POSITION, GUARD_POSITION, Hop, MIDDLE_POSITION},
+};
+
+/// Is added to the stall timeout. It covers a round trip that has just grown to several seconds.
+const HOP_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct CircuitTask {
+    pub order: BuildOrder,
+    pub identity_key: Arc<IdentityKey>,
+    pub sender: MessageSender,
+}
+
+impl CircuitTask {
+    /// `base` is a circuit through the route's relays. Without one, the build starts at `link`.
+    pub async fn run_circuit(self, link: LinkReceiver, base: Option<Circuit>) {
+        // The handshakes' state is several kilobytes, and the task lives as long as the circuit.
+        let last_event = match Box::pin(self.build_circuit(link, base)).await {
+            Ok((circuit, is_resume_only)) => {
+                let circuit = Arc::new(circuit);
+                self.sender
+                    .send_message(Message::CircuitHandle(self.order.id, circuit.clone()));
+                self.send_event(CircuitEvent::Built { is_resume_only });
+                CircuitEvent::Closed(self.monitor_circuit(&circuit).await)
+            }
+            Err(event) => event,
+        };
+        self.send_event(last_event);
+    }
+
+    /// Also returns whether the far end has admitted the circuit only as a resume.
+    async fn build_circuit(
+        &self,
+        link: LinkReceiver,
+        base: Option<Circuit>,
+    ) -> Result<(Circuit, bool), CircuitEvent> {
+        let (circuit, first_position) = match base {
+            Some(circuit) => (circuit, ENDPOINT_POSITION),
+            None => (self.create_circuit(link).await?, MIDDLE_POSITION),
+        };
+        // An unfinished circuit is closed at once, also if the build is cancelled, because it
+        // occupies capacity that the next attempt may need.
+        let mut circuit = scopeguard::guard(circuit, |circuit| circuit.close());
+        let mut is_resume_only = false;
+        for position in first_position..self.order.route.get_hop_count() {
+            let handshake = self.extend_circuit(&mut circuit, position, &mut is_resume_only);
+            let transcript_hash = self.run_handshake(position, handshake).await?;
+            if position == ENDPOINT_POSITION {
+                let key = &self.identity_key;
+                circuit.send_message(ControlMessage::Authenticate {
+                    identity: key.get_identity(),
+                    signature: key.sign_message(AUTHENTICATION_CONTEXT, &transcript_hash),
+                });
+            }
+        }
+        Ok((scopeguard::ScopeGuard::into_inner(circuit), is_resume_only))
+    }
+
+    async fn create_circuit(&self, link: LinkReceiver) -> Result<Circuit, CircuitEvent> {
+        let report = Report {
+            position: None,
+            reason: TeardownReason::LinkClosed,
+        };
+        let link = link
+            .wait_for_link()
+            .await
+            .ok_or(CircuitEvent::Closed(report))?;
+        let guard = &self.order.route.relays[GUARD_POSITION];
+        let handshake =
+            link.build_circuit(guard.identity, &guard.onion_key, self.get_initial_purpose());
+        self.run_handshake(GUARD_POSITION, handshake).await
+    }
+
+    async fn extend_circuit(
+        &self,
+        circuit: &mut Circuit,
+        position: usize,
+        is_resume_only: &mut bool,
+    ) -> Result<[u8; 32], BuildError> {
+        let BuildOrder { route, purpose, .. } = &self.order;
+        let Hop {
+            identity,
+            address,
+            onion_key,
+        } = route.get_hop(position);
+        let result = circuit
+            .extend_to(
+                address.clone(),
+                identity,
+                &onion_key,
+                self.get_initial_purpose(),
+            )
+            .await;
+        *is_resume_only = matches!(result, Err(BuildError::Failed(ExtendFailure::Refused(_))))
+            && *purpose == CircuitPurpose::Resume
+            && position + 1 == route.get_hop_count();
+        if *is_resume_only {
+            return circuit
+                .extend_to(address, identity, &onion_key, *purpose)
+                .await;
+        }
+        result
+    }
+
+    /// Only a refusal makes the client declare a resume, because the previous hop sees that too.
+    fn get_initial_purpose(&self) -> CircuitPurpose {
+        match self.order.purpose {
+            CircuitPurpose::Resume => CircuitPurpose::Normal,
+            purpose => purpose,
+        }
+    }
+
+    async fn run_handshake<T>(
+        &self,
+        position: usize,
+        handshake: impl Future<Output = Result<T, BuildError>>,
+    ) -> Result<T, CircuitEvent> {
+        let (start_time, stall_timeout) = (Instant::now(), self.order.stall_timeout);
+        let handshake = timeout(stall_timeout + HOP_TIMEOUT, handshake);
+        let report_stall = || self.send_event(CircuitEvent::HopOverdue { position });
+        let failure = match detect_stall(stall_timeout, handshake, report_stall).await {
+            Ok(Ok(output)) => {
+                self.send_event(CircuitEvent::HopAdded {
+                    position,
+                    duration: start_time.elapsed(),
+                });
+                return Ok(output);
+            }
+            Ok(Err(BuildError::Closed(report))) => return Err(CircuitEvent::Closed(report)),
+            Ok(Err(BuildError::Failed(failure))) => failure,
+            Ok(Err(BuildError::Handshake(_))) | Err(_) => ExtendFailure::Unreachable,
+        };
+        Err(CircuitEvent::HopFailed { position, failure })
+    }
+
+    async fn monitor_circuit(&self, circuit: &Circuit) -> Report {
+        let (mut health, mut is_draining) = (CircuitHealth::Responsive, false);
+        loop {
+            tokio::select! {
+                report = circuit.wait_closed() => return report,
+                new_health = circuit.wait_for_health(move |new_health| new_health != health) => {
+                    health = new_health;
+                    self.send_event(CircuitEvent::Health(health));
+                }
+                Some(position) = circuit.wait_draining(), if !is_draining => {
+                    is_draining = true;
+                    self.send_event(CircuitEvent::Draining { position: position.into() });
+                }
+            }
+        }
+    }
+
+    fn send_event(&self, event: CircuitEvent) {
+        tracing::debug!(id = self.order.id, purpose = ?self.order.purpose, ?event, "circuit event");
+        self.sender.send_event(Event::Circuit(self.order.id, event));
+    }
+}

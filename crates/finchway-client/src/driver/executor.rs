@@ -1,0 +1,303 @@
+//! The task that feeds events to the pool and executes its effects.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+use finchway_directory::Subscriber;
+use finchway_protocol::identity::{Identity, IdentityKey};
+use finchway_storage::DataDirectory;
+use finchway_transport::{Circuit, Stream, read_suspended_duration};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{mpsc, watch},
+    time::timeout_at,
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{
+    circuit::CircuitTask,
+    guard_link::{GuardTask, LinkReceiver, LinkStatus},
+    message::{Message, MessageSender, StreamCommand},
+    outage::wait_for_network,
+    stream::relay_events,
+};
+use crate::{
+    destination::Destination,
+    error::StreamError,
+    guard_file::save_guards,
+    policy::Outage,
+    pool::{BuildOrder, CircuitId, Effect, Event, IsolationKey, Pool, StreamId},
+    route::{GUARD_POSITION, Relay},
+    services::ClientServices,
+    settings::PathSettings,
+    tasks::TaskGroup,
+};
+
+const MAX_BATCH_SIZE: usize = 64;
+/// A smaller change of the suspended duration can be the time between the readings of two clocks.
+const MIN_SUSPEND_DURATION: Duration = Duration::from_secs(1);
+
+type Task = AbortOnDropHandle<Option<()>>;
+
+/// The handle of a running pool.
+pub struct Driver {
+    pool: Arc<Mutex<Pool>>,
+    sender: MessageSender,
+    stream_count: AtomicU64,
+}
+
+struct Executor {
+    services: ClientServices,
+    identity_key: Arc<IdentityKey>,
+    data_directory: Option<Arc<DataDirectory>>,
+    tasks: TaskGroup,
+    sender: MessageSender,
+    is_urgent: watch::Sender<bool>,
+    links: HashMap<Identity, (LinkReceiver, Task)>,
+    /// The handle is `None` during the build.
+    circuits: HashMap<CircuitId, (Option<Arc<Circuit>>, Task)>,
+    streams: HashMap<StreamId, mpsc::UnboundedSender<StreamCommand>>,
+    outage_task: Option<Task>,
+}
+
+impl Driver {
+    /// Returns the time on the pool's clock, which runs during a suspend.
+    pub fn read_clock() -> Instant {
+        Instant::now() + read_suspended_duration()
+    }
+
+    pub fn start(
+        pool: Pool,
+        services: ClientServices,
+        identity_key: IdentityKey,
+        data_directory: Option<Arc<DataDirectory>>,
+        tasks: &TaskGroup,
+    ) -> Self {
+        let (sender, messages) = mpsc::unbounded_channel();
+        let (sender, pool) = (MessageSender(sender), Arc::new(Mutex::new(pool)));
+        tasks.spawn_task(follow_directory(
+            services.subscriber.clone(),
+            sender.clone(),
+        ));
+        let executor = Executor {
+            services,
+            identity_key: Arc::new(identity_key),
+            data_directory,
+            tasks: tasks.clone(),
+            sender: sender.clone(),
+            is_urgent: watch::Sender::new(false),
+            links: HashMap::new(),
+            circuits: HashMap::new(),
+            streams: HashMap::new(),
+            outage_task: None,
+        };
+        tasks.spawn_task(executor.run_pool(pool.clone(), messages));
+        Self {
+            pool,
+            sender,
+            stream_count: AtomicU64::new(0),
+        }
+    }
+
+    /// Keeps `stream` attached to a working circuit until it closes. After an error the caller
+    /// aborts it, and reports the error to the application if the stream never opened.
+    pub async fn drive_stream(
+        &self,
+        stream: &mut Stream,
+        key: IsolationKey,
+        destination: Destination,
+    ) -> Result<(), StreamError> {
+        let id = self.stream_count.fetch_add(1, Ordering::Relaxed);
+        let (command_sender, commands) = mpsc::unbounded_channel();
+        self.sender
+            .send_message(Message::StreamHandle(id, command_sender));
+        self.sender
+            .send_event(Event::OpenStream(id, key, destination));
+        relay_events(id, stream, commands, &self.sender).await
+    }
+
+    pub fn reload_paths(&self, settings: PathSettings) {
+        self.sender.send_event(Event::Reload(settings));
+    }
+
+    pub fn inspect_pool<T>(&self, inspect: impl FnOnce(&Pool) -> T) -> T {
+        inspect(&self.pool.lock())
+    }
+}
+
+async fn follow_directory(subscriber: Subscriber, sender: MessageSender) {
+    let mut views = subscriber.watch_view();
+    loop {
+        let view = views.borrow_and_update().clone();
+        let is_current = subscriber.is_current();
+        // Otherwise `is_current` may refer to a later view.
+        if !views.has_changed().unwrap_or_default() {
+            sender.send_event(Event::View { view, is_current });
+        }
+        views
+            .changed()
+            .await
+            .expect("the subscriber owns the sender");
+    }
+}
+
+impl Executor {
+    async fn run_pool(
+        mut self,
+        pool: Arc<Mutex<Pool>>,
+        mut messages: mpsc::UnboundedReceiver<Message>,
+    ) {
+        let (mut batch, mut suspended_duration) = (Vec::new(), read_suspended_duration());
+        loop {
+            let deadline = pool.lock().get_timeout() - suspended_duration;
+            let _ = timeout_at(
+                deadline.into(),
+                messages.recv_many(&mut batch, MAX_BATCH_SIZE),
+            )
+            .await;
+            let new_duration = read_suspended_duration();
+            if new_duration >= suspended_duration + MIN_SUSPEND_DURATION {
+                tracing::info!(
+                    "the machine was suspended for {:.0?}",
+                    new_duration - suspended_duration
+                );
+                suspended_duration = new_duration;
+                batch.insert(0, Message::Event(Event::Suspend));
+            }
+            let (pool, now) = (&mut *pool.lock(), Instant::now() + suspended_duration);
+            for message in batch.drain(..) {
+                self.handle_message(pool, message, now);
+            }
+            pool.handle_timeout(now);
+            while let Some(effect) = pool.poll_effect() {
+                self.execute_effect(effect);
+            }
+            let is_urgent = pool.is_waiting_for_guard();
+            self.is_urgent
+                .send_if_modified(|value| !std::mem::replace(value, is_urgent) && is_urgent);
+        }
+    }
+
+    fn handle_message(&mut self, pool: &mut Pool, message: Message, now: Instant) {
+        match message {
+            Message::Event(event) => pool.handle_event(event, now),
+            Message::CircuitHandle(id, circuit) => {
+                if let Some((handle, _)) = self.circuits.get_mut(&id) {
+                    *handle = Some(circuit);
+                }
+            }
+            Message::StreamHandle(id, commands) => drop(self.streams.insert(id, commands)),
+        }
+    }
+
+    fn execute_effect(&mut self, effect: Effect) {
+        match effect {
+            Effect::Connect {
+                guard,
+                is_reconnect,
+                stall_timeout,
+            } => {
+                self.connect_guard(guard, is_reconnect, stall_timeout);
+            }
+            Effect::CancelConnect(guard) => drop(self.links.remove(&guard)),
+            Effect::SetOutage(outage) => {
+                self.outage_task = outage.map(|outage| self.probe_network(outage))
+            }
+            // It blocks, rarely, so that no guard is contacted before it is stored.
+            Effect::SaveGuards(sample) => {
+                if let Some(directory) = &self.data_directory {
+                    save_guards(directory, &sample);
+                }
+            }
+            // The clients without a data directory share the subscriber of one that has it.
+            Effect::SetCaches(_) if self.data_directory.is_none() => {}
+            Effect::SetCaches(guards) => self.services.subscriber.prefer_caches(guards),
+            Effect::RefreshDirectory => self.services.subscriber.request_refresh(),
+            Effect::Build(order) => self.start_build(order),
+            Effect::ReleaseCircuit(id) => drop(self.circuits.remove(&id)),
+            Effect::SetStandby { primary, standby } => {
+                self.get_circuit(primary)
+                    .set_standby(self.get_circuit(standby));
+            }
+            Effect::Attach(id, circuit_id) => {
+                let _ = self.streams[&id]
+                    .send(StreamCommand::Attach(self.get_circuit(circuit_id).clone()));
+            }
+            Effect::FinishStream(id, result) => {
+                if let Some(commands) = self.streams.remove(&id) {
+                    let _ = commands.send(StreamCommand::Finish(result));
+                }
+            }
+        }
+    }
+
+    fn connect_guard(&mut self, guard: Relay, is_reconnect: bool, stall_timeout: Duration) {
+        let identity = guard.identity;
+        let previous_link = self.links.get(&identity).filter(|_| is_reconnect);
+        let failed_link = previous_link.map(|(status, _)| status.0.borrow().clone());
+        let (status, receiver) = watch::channel(LinkStatus::Connecting);
+        let task = GuardTask {
+            guard,
+            services: self.services.clone(),
+            sender: self.sender.clone(),
+            status,
+            is_urgent: self.is_urgent.subscribe(),
+            start_time: tokio::time::Instant::now(),
+        };
+        let task = self.spawn_task(task.run_link(stall_timeout, failed_link));
+        self.links.insert(identity, (LinkReceiver(receiver), task));
+    }
+
+    fn probe_network(&self, outage: Outage) -> Task {
+        let (services, is_urgent, sender) = (
+            self.services.clone(),
+            self.is_urgent.clone(),
+            self.sender.clone(),
+        );
+        self.spawn_task(async move {
+            wait_for_network(outage, &services, &is_urgent).await;
+            tracing::info!("the network is up and no guard in use works; adding a substitute");
+            sender.send_event(Event::NetworkReachable);
+        })
+    }
+
+    fn start_build(&mut self, order: BuildOrder) {
+        let (id, guard) = (order.id, order.route.relays[GUARD_POSITION].identity);
+        let link = self.links[&guard].0.clone();
+        let base = order
+            .base
+            .and_then(|base_id| self.circuits.remove(&base_id));
+        let task = CircuitTask {
+            order,
+            identity_key: self.identity_key.clone(),
+            sender: self.sender.clone(),
+        };
+        let task = self.spawn_task(async move {
+            let mut base_circuit = None;
+            if let Some((handle, base_task)) = base {
+                base_task.abort();
+                let _ = base_task.await;
+                base_circuit = handle.and_then(Arc::into_inner);
+            }
+            task.run_circuit(link, base_circuit).await;
+        });
+        self.circuits.insert(id, (None, task));
+    }
+
+    fn get_circuit(&self, id: CircuitId) -> &Arc<Circuit> {
+        self.circuits[&id]
+            .0
+            .as_ref()
+            .expect("the pool uses only circuits that are built")
+    }
+
+    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) -> Task {
+        AbortOnDropHandle::new(self.tasks.spawn_task(task))
+    }
+}

@@ -1,0 +1,216 @@
+//! Connects to one guard until that succeeds, and then reports the link's end.
+
+use std::{io, net::SocketAddr, time::Duration};
+
+use finchway_protocol::reason::{RefusalReason, TeardownReason};
+use finchway_transport::{
+    Link, connection_refusal::ConnectionRefusal, tcp_socket::create_socket, tls::Service,
+};
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use tokio::{
+    net::TcpStream,
+    sync::watch,
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+use super::message::{MessageSender, detect_stall};
+use crate::{
+    backoff::compute_backoff,
+    pool::{Event, GuardEvent},
+    route::Relay,
+    services::ClientServices,
+};
+
+/// For the TCP and the TLS handshake each. It covers a line with a queue of several seconds.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
+/// TCP's backoff would notice the network's return late, so short attempts run beside the long one.
+const SHORT_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The head start of each of a guard's addresses over the next (RFC 8305).
+const ADDRESS_DELAY: Duration = Duration::from_millis(150);
+/// While no stream waits, the interval between attempts grows with the downtime up to this.
+const MAX_ATTEMPT_INTERVAL: Duration = Duration::from_secs(60);
+const RECONNECT_MARGIN: Duration = Duration::from_millis(60);
+/// Limits the rate of connections to a guard that closes each one at once.
+const MIN_RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Clone)]
+pub enum LinkStatus {
+    Connecting,
+    Established {
+        link: Link,
+        time: Instant,
+        tls_duration: Duration,
+    },
+    Failed,
+}
+
+#[derive(Clone)]
+pub struct LinkReceiver(pub watch::Receiver<LinkStatus>);
+
+pub struct GuardTask {
+    pub guard: Relay,
+    pub services: ClientServices,
+    pub sender: MessageSender,
+    pub status: watch::Sender<LinkStatus>,
+    /// Whether a stream waits for a guard. Each notification starts an attempt.
+    pub is_urgent: watch::Receiver<bool>,
+    pub start_time: Instant,
+}
+
+impl LinkReceiver {
+    /// Returns `None` if the guard is down or full.
+    pub async fn wait_for_link(mut self) -> Option<Link> {
+        let status = self
+            .0
+            .wait_for(|status| !matches!(status, LinkStatus::Connecting))
+            .await;
+        match &*status.ok()? {
+            LinkStatus::Established { link, .. } => Some(link.clone()),
+            _ => None,
+        }
+    }
+}
+
+impl GuardTask {
+    /// After a `failed_link` the guard is probably down. But the client's address may have changed
+    /// instead, so the guard counts as working if it answers about as fast as it did before.
+    pub async fn run_link(self, mut stall_timeout: Duration, failed_link: Option<LinkStatus>) {
+        let mut start_time = None;
+        if let Some(LinkStatus::Established {
+            time, tls_duration, ..
+        }) = failed_link
+        {
+            stall_timeout = stall_timeout.min(4 * tls_duration + RECONNECT_MARGIN);
+            start_time = Some(time + MIN_RECONNECT_INTERVAL);
+        }
+        let connect = async {
+            if let Some(start_time) = start_time {
+                sleep_until(start_time).await;
+            }
+            self.connect_link().await
+        };
+        let report_stall = || self.report_down(&io::ErrorKind::TimedOut.into());
+        match detect_stall(stall_timeout, Box::pin(connect), report_stall).await {
+            Ok((link, tls_duration)) => {
+                let status = LinkStatus::Established {
+                    link: link.clone(),
+                    time: Instant::now(),
+                    tls_duration,
+                };
+                if let LinkStatus::Failed = self.report_status(GuardEvent::Connected, status) {
+                    tracing::info!(
+                        "a guard is reachable again after {:.1?}",
+                        self.start_time.elapsed()
+                    );
+                }
+                let is_failure = link.wait_closed().await != TeardownReason::Finished;
+                self.send_event(GuardEvent::Closed { is_failure });
+            }
+            Err(reason) => {
+                drop(self.report_status(GuardEvent::Refused(reason), LinkStatus::Failed))
+            }
+        }
+    }
+
+    /// Also returns the duration of the TLS handshake.
+    async fn connect_link(&self) -> Result<(Link, Duration), RefusalReason> {
+        let ClientServices {
+            connector,
+            data_path,
+            ..
+        } = &self.services;
+        let mut attempt_count = 0;
+        loop {
+            let socket = self.connect_socket(&mut attempt_count).await;
+            let start_time = Instant::now();
+            let handshake = async {
+                let handshake = connector.connect_over(socket, self.guard.identity, Service::Link);
+                data_path
+                    .add_link(timeout(HANDSHAKE_TIMEOUT, handshake).await??, None)
+                    .await
+            };
+            let error = match handshake.await {
+                Ok(link) => return Ok((link, start_time.elapsed())),
+                Err(error) => error,
+            };
+            match error.downcast() {
+                Ok(ConnectionRefusal(reason)) => return Err(reason),
+                Err(error) => self.report_down(&error),
+            }
+            self.wait_for_next_attempt(compute_backoff(attempt_count))
+                .await;
+        }
+    }
+
+    /// Tries the guard's addresses in turn, and lets the attempts overlap.
+    async fn connect_socket(&self, attempt_count: &mut u32) -> TcpStream {
+        let addresses = &self.guard.addresses;
+        let mut long_attempt_deadlines = vec![Instant::now(); addresses.len()];
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            let (now, index) = (Instant::now(), *attempt_count as usize % addresses.len());
+            if long_attempt_deadlines[index] <= now {
+                long_attempt_deadlines[index] = now + HANDSHAKE_TIMEOUT;
+                attempts.push(connect_address(addresses[index], HANDSHAKE_TIMEOUT));
+            } else if matches!(*self.status.borrow(), LinkStatus::Failed) {
+                attempts.push(connect_address(addresses[index], SHORT_ATTEMPT_TIMEOUT));
+            }
+            *attempt_count += 1;
+            let is_last_address = index + 1 == addresses.len();
+            let delay = async {
+                match is_last_address {
+                    true => {
+                        self.wait_for_next_attempt(compute_backoff(*attempt_count))
+                            .await
+                    }
+                    false => sleep(ADDRESS_DELAY).await,
+                }
+            };
+            tokio::pin!(delay);
+            loop {
+                tokio::select! {
+                    Some(result) = attempts.next() => match result {
+                        Ok(socket) => return socket,
+                        Err(_) if !attempts.is_empty() => {}
+                        Err(_) if !is_last_address => break,
+                        Err(error) => self.report_down(&error),
+                    },
+                    () = &mut delay => break,
+                }
+            }
+        }
+    }
+
+    async fn wait_for_next_attempt(&self, backoff: Duration) {
+        let mut is_urgent = self.is_urgent.clone();
+        let interval = match *is_urgent.borrow_and_update() {
+            true => backoff,
+            false => (self.start_time.elapsed() / 16).clamp(backoff, MAX_ATTEMPT_INTERVAL),
+        };
+        let _ = timeout(interval, is_urgent.changed()).await;
+    }
+
+    fn report_down(&self, error: &io::Error) {
+        let has_answered = error.kind() == io::ErrorKind::ConnectionRefused;
+        let previous_status =
+            self.report_status(GuardEvent::Down { has_answered }, LinkStatus::Failed);
+        if let LinkStatus::Connecting = previous_status {
+            tracing::info!("a guard is down: {error}");
+        }
+    }
+
+    /// The pool hears first, so that it does not send a failed build to the same guard again.
+    fn report_status(&self, event: GuardEvent, status: LinkStatus) -> LinkStatus {
+        self.send_event(event);
+        self.status.send_replace(status)
+    }
+
+    fn send_event(&self, event: GuardEvent) {
+        self.sender
+            .send_event(Event::Guard(self.guard.identity, event));
+    }
+}
+
+async fn connect_address(address: SocketAddr, time_limit: Duration) -> io::Result<TcpStream> {
+    timeout(time_limit, create_socket(address)?.connect(address)).await?
+}

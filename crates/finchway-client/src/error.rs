@@ -1,0 +1,110 @@
+//! Why a stream did not open, or was reset. No message names a destination.
+
+use finchway_protocol::reason::{RefusalReason, ResetReason};
+
+const POSITION_NAMES: [&str; 4] = [
+    "every guard",
+    "every usable middle",
+    "every usable exit",
+    "the endpoint",
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StreamError {
+    #[error("the client has no directory")]
+    NoDirectory,
+    #[error("the directory lists no guard that `excluded_relays` allows")]
+    NoGuard,
+    #[error("the directory lists no exit, or none that `exits` and `excluded_relays` allow")]
+    NoExit,
+    #[error("no exit policy allows the destination")]
+    ExitPolicy,
+    #[error(
+        "no allowed guard, middle and exit differ in family and subnet and share an IP version"
+    )]
+    NoPath,
+    #[error("no guard is reachable; the local network may be down")]
+    Offline,
+    #[error("the client was suspended before the request was answered")]
+    Suspended,
+    #[error("{} refuses new circuits: {reason}", POSITION_NAMES[*.position])]
+    Refused {
+        position: usize,
+        reason: RefusalReason,
+    },
+    #[error("{} is unreachable", POSITION_NAMES[*.position])]
+    Unreachable { position: usize },
+    #[error("the stream's exit has stopped")]
+    ExitStopped,
+    #[error("the exit or endpoint has no room for another stream")]
+    FarEndFull,
+    #[error("name resolution failed at every exit that was tried")]
+    ResolverFailed,
+    #[error("no exit that was tried can reach the destination's network or port")]
+    EgressFailed,
+    #[error("host not found: the name ends in .finch and is not listed in `endpoints`")]
+    UnknownEndpoint,
+    #[error("connection refused at the endpoint's address; the endpoint is not running")]
+    EndpointStopped,
+    #[error("the node at the endpoint's address does not have the `identity` in `endpoints`")]
+    EndpointIdentity,
+    #[error("the host name in the endpoint's `address` was not found")]
+    EndpointNotFound,
+    #[error("the endpoint's authorized_clients does not list this client")]
+    NotAuthorized,
+    #[error("host not found")]
+    HostNotFound,
+    #[error("host unreachable")]
+    HostUnreachable,
+    #[error("connection refused by the destination")]
+    ConnectionRefused,
+    #[error("the connection was reset by the application or the destination")]
+    ConnectionReset,
+    #[error("the connection to the destination timed out")]
+    Timeout,
+    #[error("max_queue_memory was reached at the client or at the far end")]
+    MemoryLimit,
+    #[error("the exit or endpoint no longer has the stream after a restart, suspend or outage")]
+    Expired,
+}
+
+impl StreamError {
+    pub fn from_reset(reason: ResetReason, is_endpoint: bool) -> Self {
+        match reason {
+            ResetReason::NotPermitted if is_endpoint => Self::NotAuthorized,
+            ResetReason::NotPermitted => Self::ExitPolicy,
+            ResetReason::Overloaded | ResetReason::Busy => Self::FarEndFull,
+            ResetReason::ResolverFailed => Self::ResolverFailed,
+            ResetReason::EgressFailed => Self::EgressFailed,
+            ResetReason::HostNotFound => Self::HostNotFound,
+            ResetReason::HostUnreachable => Self::HostUnreachable,
+            ResetReason::ConnectionRefused => Self::ConnectionRefused,
+            ResetReason::ConnectTimeout | ResetReason::EgressTimeout => Self::Timeout,
+            ResetReason::ConnectionReset | ResetReason::Completed => Self::ConnectionReset,
+            ResetReason::MemoryLimit => Self::MemoryLimit,
+            ResetReason::UnknownToken | ResetReason::ResumeTimeout => Self::Expired,
+        }
+    }
+
+    /// Returns whether every relay for a position is full, and will not have room in a moment.
+    pub fn is_lack_of_capacity(self) -> bool {
+        use RefusalReason::{Handshake, Role, ShuttingDown};
+
+        let Self::Refused { reason, .. } = self else {
+            return false;
+        };
+        !reason.is_momentary() && !matches!(reason, Handshake | Role | ShuttingDown)
+    }
+
+    /// Returns whether a direct connection would have failed in the same way.
+    pub fn is_from_destination(self) -> bool {
+        matches!(
+            self,
+            Self::HostNotFound
+                | Self::HostUnreachable
+                | Self::ConnectionRefused
+                | Self::ConnectionReset
+                | Self::Timeout
+        )
+    }
+}

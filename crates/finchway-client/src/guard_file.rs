@@ -1,0 +1,27 @@
+//! Reads and writes `guards.json`.
+
+use finchway_storage::{DataDirectory, StorageError};
+
+use crate::policy::GuardSample;
+
+const FILE_NAME: &str = "guards.json";
+const VERSION: u32 = 2;
+
+/// Rewrites a file of version 1 at once, because its stored middles can identify the client.
+pub fn load_guards(directory: &DataDirectory) -> Result<GuardSample, StorageError> {
+    match directory.load_state(FILE_NAME, VERSION) {
+        Err(StorageError::UnsupportedVersion { version: 1, .. }) => {
+            let sample = directory.load_state(FILE_NAME, 1)?.unwrap_or_default();
+            save_guards(directory, &sample);
+            Ok(sample)
+        }
+        result => Ok(result?.unwrap_or_default()),
+    }
+}
+
+/// The data directory repeats a failed write until it succeeds.
+pub fn save_guards(directory: &DataDirectory, sample: &GuardSample) {
+    if let Err(error) = directory.save_state(FILE_NAME, VERSION, sample) {
+        tracing::warn!("{error}; retrying, because a restart would otherwise draw new guards");
+    }
+}

@@ -1,0 +1,319 @@
+//! A path: the exit and the three middles that the streams of one isolation key use.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use finchway_directory::{RelayRecord, Role};
+use finchway_protocol::identity::Identity;
+use finchway_scheduler::TokenBucket;
+use rand::seq::IteratorRandom;
+
+use super::{health::Health, relays::Relays};
+use crate::{
+    error::StreamError,
+    route::{EXIT_POSITION, ExitTarget, MIDDLE_POSITION, Relay, Step},
+};
+
+const MIDDLE_COUNT: usize = 3;
+/// A failed middle is replaced only if fewer than this remain, one for each of two circuits.
+const MIN_USABLE_MIDDLE_COUNT: usize = 2;
+/// Further exits serve the destinations that the first cannot.
+const MAX_EXIT_COUNT: usize = 8;
+
+/// The limit on a path's exits and replacement middles.
+const DRAW_BURST_SIZE: f64 = 16.0;
+const DRAWS_PER_SECOND: f64 = 0.1;
+
+/// A hostile exit can slow one circuit to select the other.
+const MAX_SLOW_MOVE_COUNT: usize = 2;
+const SLOW_MOVE_WINDOW: Duration = Duration::from_mins(10);
+/// The circuits that one degraded relay slows within this time count as one move.
+const SLOW_MOVE_DURATION: Duration = Duration::from_secs(2);
+
+pub struct Path {
+    /// In order of preference.
+    exits: Vec<Identity>,
+    middles: Vec<Identity>,
+    draw_limit: TokenBucket,
+    slow_move_times: Vec<Instant>,
+}
+
+/// The inputs of a path's choices.
+#[derive(Clone, Copy)]
+pub struct Context<'a> {
+    pub relays: &'a Relays,
+    pub health: &'a Health,
+    /// The working guards that the next circuit may use.
+    pub guards: &'a [&'a Relay],
+    pub now: Instant,
+}
+
+/// The middles of a client's latest paths.
+///
+/// Each new middle is a chance for an attacker to learn the guards, and a web page can request any
+/// number of paths if they are isolated by destination. Beyond a rate limit, paths reuse these.
+pub struct RecentMiddles {
+    identities: VecDeque<Identity>,
+    draw_limit: TokenBucket,
+}
+
+/// What an exit offers for one destination. Each level includes the following ones.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Suitability {
+    Likely,
+    HasServices,
+    Healthy,
+    Allowed,
+    None,
+}
+
+impl Path {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            exits: Vec::new(),
+            middles: Vec::new(),
+            draw_limit: TokenBucket::new(DRAWS_PER_SECOND, DRAW_BURST_SIZE, now),
+            slow_move_times: Vec::new(),
+        }
+    }
+
+    /// Returns whether streams may leave a slow circuit at `now`, and if so counts the move.
+    pub fn try_slow_move(&mut self, now: Instant) -> bool {
+        let times = &mut self.slow_move_times;
+        times.retain(|time| now - *time < SLOW_MOVE_WINDOW);
+        let is_ongoing = times
+            .last()
+            .is_some_and(|time| now - *time < SLOW_MOVE_DURATION);
+        let is_new = !is_ongoing && times.len() < MAX_SLOW_MOVE_COUNT;
+        times.extend(is_new.then_some(now));
+        is_ongoing || is_new
+    }
+
+    /// Returns the path's first exit that suits `target`, and draws one only if none does.
+    ///
+    /// An exit for which `has_circuit` is true needs no new circuit, so its refusals do not count.
+    pub(super) fn select_exit(
+        &mut self,
+        context: Context<'_>,
+        target: ExitTarget,
+        rejected_exits: &[Identity],
+        has_circuit: impl Fn(Identity) -> bool,
+    ) -> Result<Relay, StreamError> {
+        let Context {
+            relays,
+            health,
+            now,
+            ..
+        } = context;
+        let is_failing = |exit| health.is_failing(EXIT_POSITION, exit, now) && !has_circuit(exit);
+        let rate_exit = |exit: &RelayRecord| match exit.identity {
+            exit if rejected_exits.contains(&exit) => Suitability::None,
+            _ if !target.may_be_allowed_by(exit) => Suitability::None,
+            identity if is_failing(identity) || context.conflicts_with_all_guards(exit) => {
+                Suitability::Allowed
+            }
+            exit if health.lacks_service(exit, target) => Suitability::Healthy,
+            _ if !target.is_likely_served_by(exit) => Suitability::HasServices,
+            _ => Suitability::Likely,
+        };
+        // A destination keeps the source address that it sees now when a failed exit recovers.
+        self.exits.sort_by_key(|exit| is_failing(*exit));
+        for level in [
+            Suitability::Likely,
+            Suitability::HasServices,
+            Suitability::Healthy,
+        ] {
+            let is_suitable = |exit: &RelayRecord| rate_exit(exit) <= level;
+            let own_exit = self.iter_exits(relays).find(|exit| is_suitable(exit));
+            if let Some(exit) = own_exit.or_else(|| self.draw_exit(context, is_suitable)) {
+                return Ok(exit.clone());
+            }
+        }
+
+        // Every exit has failed, so they are probed in turn.
+        let get_failure_time = |exit: &RelayRecord| {
+            let step = Step {
+                position: EXIT_POSITION,
+                from: None,
+                to: exit.identity,
+            };
+            health
+                .compute_penalty([step].into_iter(), now)
+                .latest_failure_time
+        };
+        let is_allowed = |exit: &RelayRecord| rate_exit(exit) <= Suitability::Allowed;
+        let own_exits = self.iter_exits(relays).filter(|exit| is_allowed(exit));
+        let own_exit = own_exits.min_by_key(|exit| get_failure_time(exit));
+        let new_exit = self.draw_exit(context, |exit| {
+            is_allowed(exit)
+                && own_exit.is_none_or(|own| get_failure_time(exit) < get_failure_time(own))
+        });
+        new_exit.or(own_exit).cloned().ok_or_else(|| {
+            if relays.draw_relay(Role::Exit, is_allowed).is_some() {
+                StreamError::Unreachable {
+                    position: EXIT_POSITION,
+                }
+            } else if relays.draw_relay(Role::Exit, |_| true).is_some() {
+                StreamError::ExitPolicy
+            } else if relays.view.get_relay_count() > 0 {
+                StreamError::NoExit
+            } else {
+                StreamError::NoDirectory
+            }
+        })
+    }
+
+    /// Returns the path's middles, after it has drawn those that are missing.
+    ///
+    /// `is_compatible` says whether a middle can join a guard to the far end. No report about the
+    /// exit replaces a middle, because the exit or a destination could provoke that.
+    pub(super) fn update_middles<'a>(
+        &mut self,
+        context: Context<'a>,
+        recent_middles: &mut RecentMiddles,
+        is_compatible: impl Fn(&RelayRecord) -> bool,
+    ) -> Vec<&'a Relay> {
+        let Context {
+            relays,
+            health,
+            now,
+            ..
+        } = context;
+        let is_usable = |identity: &Identity| {
+            let record = relays.get_relay(identity, Role::Middle);
+            record.is_some_and(|middle| is_compatible(middle))
+                && !health.has_failed_build(MIDDLE_POSITION, *identity, now)
+        };
+        loop {
+            let usable_count = self
+                .middles
+                .iter()
+                .filter(|middle| is_usable(middle))
+                .count();
+            let is_needed = usable_count < MIN_USABLE_MIDDLE_COUNT;
+            let is_replacement = self.middles.len() == MIDDLE_COUNT;
+            if is_replacement && (!is_needed || self.draw_limit.get_tokens(now) < 1.0) {
+                break;
+            }
+            let is_new = |middle: &RelayRecord| {
+                !self.middles.contains(&middle.identity) && is_compatible(middle)
+            };
+            let is_healthy = |middle: &RelayRecord| {
+                is_new(middle) && !health.is_suspect(MIDDLE_POSITION, middle.identity, now)
+            };
+            let mut middle = recent_middles.draw_middle(context, is_needed, is_healthy);
+            if !is_replacement {
+                middle = middle.or_else(|| recent_middles.draw_middle(context, is_needed, is_new));
+            }
+            let Some(middle) = middle else { break };
+            if is_replacement
+                && let Some(index) = self.middles.iter().position(|old| !is_usable(old))
+            {
+                self.middles.remove(index);
+                self.draw_limit.charge_tokens(1.0, now);
+            }
+            self.middles.push(middle);
+        }
+        let middles = self.middles.iter();
+        middles
+            .filter_map(|middle| relays.get_relay(middle, Role::Middle))
+            .collect()
+    }
+
+    fn iter_exits<'a>(&self, relays: &'a Relays) -> impl Iterator<Item = &'a Relay> {
+        self.exits
+            .iter()
+            .filter_map(|exit| relays.get_relay(exit, Role::Exit))
+    }
+
+    fn draw_exit<'a>(
+        &mut self,
+        context: Context<'a>,
+        is_suitable: impl Fn(&RelayRecord) -> bool,
+    ) -> Option<&'a Relay> {
+        if self.draw_limit.get_tokens(context.now) < 1.0 {
+            return None;
+        }
+        let relays = context.relays;
+        let suits_middles = |exit: &RelayRecord| {
+            let mut middles = self
+                .middles
+                .iter()
+                .filter_map(|middle| relays.view.get_relay(middle));
+            is_suitable(exit) && middles.all(|middle| relays.can_link(middle, exit))
+        };
+        let any_exit = context.draw_relay(Role::Exit, &is_suitable)?;
+        let exit = context
+            .draw_relay(Role::Exit, suits_middles)
+            .unwrap_or(any_exit);
+        self.draw_limit.charge_tokens(1.0, context.now);
+        self.exits.truncate(MAX_EXIT_COUNT - 1);
+        self.exits.push(exit.identity);
+        Some(exit)
+    }
+}
+
+impl<'a> Context<'a> {
+    /// Prefers a relay that can share a circuit with each of the guards.
+    fn draw_relay(
+        self,
+        role: Role,
+        is_suitable: impl Fn(&RelayRecord) -> bool,
+    ) -> Option<&'a Relay> {
+        let any_relay = self.relays.draw_relay(role, &is_suitable)?;
+        let is_preferred =
+            |relay: &RelayRecord| is_suitable(relay) && self.count_conflicts(relay) == 0;
+        self.relays
+            .draw_relay(role, is_preferred)
+            .or(Some(any_relay))
+    }
+
+    pub fn conflicts_with_all_guards(self, relay: &RelayRecord) -> bool {
+        !self.guards.is_empty() && self.count_conflicts(relay) == self.guards.len()
+    }
+
+    fn count_conflicts(self, relay: &RelayRecord) -> usize {
+        let guards = self.guards.iter();
+        guards
+            .filter(|guard| !self.relays.view.are_independent(guard, relay))
+            .count()
+    }
+}
+
+impl RecentMiddles {
+    const BURST_SIZE: usize = 32 * MIDDLE_COUNT;
+    const DRAWS_PER_SECOND: f64 = 0.1;
+
+    pub fn new(now: Instant) -> Self {
+        Self {
+            identities: VecDeque::new(),
+            draw_limit: TokenBucket::new(Self::DRAWS_PER_SECOND, Self::BURST_SIZE as f64, now),
+        }
+    }
+
+    /// Exceeds the limit only if no recent middle suits and one `is_needed`.
+    fn draw_middle(
+        &mut self,
+        context: Context<'_>,
+        is_needed: bool,
+        is_suitable: impl Fn(&RelayRecord) -> bool,
+    ) -> Option<Identity> {
+        if self.draw_limit.get_tokens(context.now) < 1.0 {
+            let recent = self.identities.iter().copied().filter(|identity| {
+                let record = context.relays.get_relay(identity, Role::Middle);
+                record.is_some_and(|middle| is_suitable(middle))
+            });
+            let middle = recent.choose(&mut rand::rng());
+            if middle.is_some() || !is_needed {
+                return middle;
+            }
+        }
+        let middle = context.draw_relay(Role::Middle, is_suitable)?.identity;
+        self.draw_limit.try_charge_tokens(1.0, context.now);
+        self.identities.push_front(middle);
+        self.identities.truncate(Self::BURST_SIZE);
+        Some(middle)
+    }
+}

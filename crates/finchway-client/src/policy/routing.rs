@@ -1,0 +1,146 @@
+//! Ranks the routes that a path's relays form.
+
+use std::time::{Duration, Instant};
+
+use super::{health::Health, path::Context};
+use crate::{
+    error::StreamError,
+    route::{FarEnd, Relay, Route, Step},
+};
+
+/// What the next circuit of a path has to satisfy.
+pub struct RouteRequest<'a> {
+    pub far_end: &'a FarEnd,
+    /// Selects among equal routes, so that circuits are spread over the guards and middles.
+    pub rotation: usize,
+    /// The circuits with which the new one should not fail together.
+    pub avoided_routes: Vec<&'a Route>,
+    /// The most relays that it may have in common with one of those.
+    pub max_shared_count: usize,
+    /// The circuit or build that failed last, perhaps without a report that names the cause.
+    pub failed_route: Option<&'a Route>,
+    /// The steps at which other builds for the same streams are waiting.
+    pub stalled_steps: Vec<Step>,
+    /// The far end has the streams, and so admits the circuit even if it is full.
+    pub is_resume: bool,
+    /// Leaves the probes of failed relays to builds with a shorter delay.
+    pub probe_delay: Duration,
+}
+
+#[derive(Default)]
+pub struct RouteSelection {
+    pub route: Option<Route>,
+    /// Set if there is no route without a recent failure. `route` is then a probe.
+    pub obstacle: Option<StreamError>,
+    /// When the next probe is due, if there is no `route` now.
+    pub retry_time: Option<Instant>,
+}
+
+impl RouteRequest<'_> {
+    /// `is_reconnecting` is true for a guard whose link has just failed.
+    pub(super) fn select_route(
+        &self,
+        context: Context<'_>,
+        middles: &[&Relay],
+        exits: &[Relay],
+        is_reconnecting: impl Fn(&Relay) -> bool,
+    ) -> RouteSelection {
+        let Context { health, now, .. } = context;
+        let mut routes = self.list_routes(context, middles, exits);
+        if routes.is_empty() {
+            return StreamError::NoPath.into();
+        }
+        routes.retain(|route| {
+            self.iter_shared_counts(route)
+                .all(|count| count <= self.max_shared_count)
+        });
+        routes.sort_by_cached_key(|route| {
+            let penalty = health.compute_penalty(route.iter_steps(), now);
+            (
+                penalty.failure_count + usize::from(is_reconnecting(&route.relays[0])),
+                self.iter_shared_counts(route).sum::<usize>(),
+                penalty,
+                self.failed_route
+                    .map(|failed| route.count_shared_relays(failed)),
+            )
+        });
+        let obstacle = routes
+            .first()
+            .and_then(|route| find_obstacle(health, route, now));
+        routes.retain(|route| {
+            route
+                .iter_steps()
+                .all(|step| !self.stalled_steps.contains(&step))
+        });
+        let get_probe_time = |route: &Route| self.get_probe_time(health, route);
+        RouteSelection {
+            route: routes
+                .iter()
+                .find(|route| get_probe_time(route) <= Some(now))
+                .cloned(),
+            obstacle,
+            retry_time: routes.iter().filter_map(get_probe_time).min(),
+        }
+    }
+
+    fn list_routes(&self, context: Context<'_>, middles: &[&Relay], exits: &[Relay]) -> Vec<Route> {
+        let endpoint = match self.far_end {
+            FarEnd::Exit(_) => None,
+            FarEnd::Endpoint(endpoint) => Some(endpoint),
+        };
+        let mut routes = Vec::new();
+        for &guard in context.guards {
+            for index in 0..middles.len() {
+                let middle = middles[(self.rotation + index) % middles.len()];
+                let exits = exits
+                    .iter()
+                    .filter(|exit| context.relays.can_join([guard, middle, exit]));
+                routes.extend(exits.map(|exit| Route {
+                    relays: [guard, middle, exit].map(Relay::clone),
+                    endpoint: endpoint.cloned(),
+                }));
+            }
+        }
+        routes
+    }
+
+    fn iter_shared_counts(&self, route: &Route) -> impl Iterator<Item = usize> {
+        self.avoided_routes
+            .iter()
+            .map(|avoided| route.count_shared_relays(avoided))
+    }
+
+    fn get_probe_time(&self, health: &Health, route: &Route) -> Option<Instant> {
+        let admits_resume = |step: &Step| {
+            self.is_resume
+                && (step.position, step.to) == self.far_end.get_node()
+                && health.has_refused(step.position, step.to)
+        };
+        let steps = route.iter_steps().filter(|step| !admits_resume(step));
+        steps
+            .filter_map(|step| health.get_probe_time(step, self.probe_delay))
+            .max()
+    }
+}
+
+impl From<StreamError> for RouteSelection {
+    fn from(obstacle: StreamError) -> Self {
+        Self {
+            obstacle: Some(obstacle),
+            ..Self::default()
+        }
+    }
+}
+
+/// Describes the latest failure along `route`.
+fn find_obstacle(health: &Health, route: &Route, now: Instant) -> Option<StreamError> {
+    let failures = route.iter_steps().filter_map(|step| {
+        let penalty = health.compute_penalty([step].into_iter(), now);
+        Some((step, penalty.latest_failure_time?))
+    });
+    let (Step { position, to, .. }, _) = failures.max_by_key(|(_, time)| *time)?;
+    Some(match health.get_refusal(position, to) {
+        Some(reason) => StreamError::Refused { position, reason },
+        None => StreamError::Unreachable { position },
+    })
+}

@@ -1,0 +1,383 @@
+//! What one client knows about the network, and the choices that follow from it.
+
+use std::{sync::Arc, time::Instant};
+
+use finchway_directory::{NetworkView, RelayRecord, Role};
+use finchway_protocol::{
+    identity::Identity,
+    onion::Report,
+    reason::{ExtendFailure, RefusalReason},
+};
+use rand::seq::SliceRandom;
+
+use super::{
+    blame::{PathBias, attribute_teardown},
+    guard_sample::GuardSample,
+    guards::{Guards, LinkState, Outage},
+    health::{Cause, ExitService, Health},
+    path::{Context, Path, RecentMiddles},
+    relays::Relays,
+    routing::{RouteRequest, RouteSelection},
+};
+use crate::{
+    error::StreamError,
+    route::{
+        EXIT_POSITION, ExitTarget, FarEnd, GUARD_POSITION, MIDDLE_POSITION, Relay, Route, Step,
+    },
+    settings::PathSettings,
+    status::GuardStatus,
+};
+
+/// One selection compares the routes through at most this many of the configured guards.
+const MAX_COMPARED_GUARD_COUNT: usize = 3;
+/// A stream to an endpoint can change its exit, so a path has as many for it as it has middles.
+const ENDPOINT_EXIT_COUNT: usize = 3;
+
+pub struct Policy {
+    relays: Relays,
+    guards: Guards,
+    health: Health,
+    path_bias: PathBias,
+    recent_middles: RecentMiddles,
+    latest_refusal_time: Option<Instant>,
+}
+
+impl Policy {
+    pub fn new(settings: PathSettings, sample: GuardSample, now: Instant) -> Self {
+        let mut policy = Self {
+            relays: Relays {
+                view: Arc::new(NetworkView::from_records([], false)),
+                is_current: false,
+                settings: PathSettings::default(),
+            },
+            guards: Guards::new(sample),
+            health: Health::default(),
+            path_bias: PathBias::default(),
+            recent_middles: RecentMiddles::new(now),
+            latest_refusal_time: None,
+        };
+        policy.set_settings(settings);
+        policy
+    }
+
+    pub fn set_settings(&mut self, mut settings: PathSettings) {
+        // The first guard serves the directory, and many clients may have the same configuration.
+        settings.guards.shuffle(&mut rand::rng());
+        self.relays.settings = settings;
+    }
+
+    pub fn set_view(&mut self, view: Arc<NetworkView>, is_current: bool) {
+        self.path_bias
+            .retain_middles(|middle| view.get_relay(middle).is_some());
+        (self.relays.view, self.relays.is_current) = (view, is_current);
+    }
+
+    /// Returns the guard sample if it has changed.
+    pub fn update_guard_sample(&mut self) -> Option<GuardSample> {
+        if !self.relays.view.is_usable() {
+            return None;
+        }
+        self.guards.update_sample(&self.relays)
+    }
+
+    /// A stored list may be outdated, so it is no reason to reject a destination.
+    pub fn select_exit(
+        &self,
+        path: &mut Path,
+        target: ExitTarget,
+        rejected_exits: &[Identity],
+        has_circuit: impl Fn(Identity) -> bool,
+        now: Instant,
+    ) -> Result<Relay, StreamError> {
+        let (relays, health) = (&self.relays, &self.health);
+        let guards = &list_guards(&self.guards, relays, health, 0, now);
+        let context = Context {
+            relays,
+            health,
+            guards,
+            now,
+        };
+        let result = path.select_exit(context, target, rejected_exits, has_circuit);
+        result.map_err(|error| {
+            if relays.is_current {
+                error
+            } else {
+                StreamError::NoDirectory
+            }
+        })
+    }
+
+    /// Returns whether the directory and the settings still allow each relay in its position.
+    pub fn allows_route(&self, route: &Route) -> bool {
+        let mut hops = route.relays.iter().zip(Role::ALL);
+        hops.all(|(relay, role)| self.relays.get_relay(&relay.identity, role).is_some())
+    }
+
+    /// Returns whether an unused circuit to `exit` may serve `target`.
+    pub fn accepts_spare_exit(&self, exit: Identity, target: ExitTarget) -> bool {
+        self.relays
+            .get_relay(&exit, Role::Exit)
+            .is_some_and(|record| {
+                target.may_be_allowed_by(record)
+                    && (target.address.is_none() || target.is_likely_served_by(record))
+                    && !self.health.lacks_service(exit, target)
+            })
+    }
+
+    /// The caller has to build the route that this returns, because it may be a relay's only probe.
+    pub fn select_route(
+        &mut self,
+        path: &mut Path,
+        request: &RouteRequest<'_>,
+        now: Instant,
+    ) -> RouteSelection {
+        let exits = match self.list_exits(path, request.far_end, now) {
+            Ok(exits) => exits,
+            Err(error) => return error.into(),
+        };
+        let (relays, health) = (&self.relays, &self.health);
+        let guards = &list_guards(&self.guards, relays, health, request.rotation, now);
+        if guards.is_empty() {
+            return self.explain_missing_guard().into();
+        }
+        let mut context = Context {
+            relays,
+            health,
+            guards,
+            now,
+        };
+        let reserve;
+        if exits
+            .iter()
+            .all(|exit| context.conflicts_with_all_guards(exit))
+        {
+            // Only in a very small network is the one possible exit also the one working guard.
+            reserve = self.guards.find_reserve(relays, |guard| {
+                relays.view.are_independent(guard, &exits[0])
+                    && self.guards.is_working(&guard.identity)
+                    && !health.is_failing(GUARD_POSITION, guard.identity, now)
+            });
+            context.guards = reserve.as_slice();
+        }
+        let is_compatible = |middle: &RelayRecord| {
+            let mut guards = context.guards.iter();
+            guards.any(|guard| {
+                exits
+                    .iter()
+                    .any(|exit| relays.can_join([guard, middle, exit]))
+            })
+        };
+        let middles = path.update_middles(context, &mut self.recent_middles, is_compatible);
+        let selection = request.select_route(context, &middles, &exits, |guard| {
+            self.guards.get_link_state(&guard.identity) == Some(LinkState::Reconnecting)
+        });
+        for step in selection.route.iter().flat_map(Route::iter_steps) {
+            self.health.record_probe(step, now);
+        }
+        selection
+    }
+
+    /// Returns whether a relay or link of `step` had been failing.
+    pub fn record_handshake(&mut self, step: Step) -> bool {
+        self.health.record_success(step)
+    }
+
+    pub fn record_circuit(&mut self, route: &Route) {
+        self.path_bias.record_result(route, true);
+    }
+
+    pub fn record_build_failure(
+        &mut self,
+        route: &Route,
+        position: usize,
+        failure: ExtendFailure,
+        now: Instant,
+    ) {
+        self.record_route_failure(route, route.get_step(position), Cause::Build(failure), now);
+    }
+
+    pub fn record_teardown(&mut self, route: &Route, report: Report, now: Instant) {
+        if let Some((step, cause)) = attribute_teardown(route, report) {
+            self.record_route_failure(route, step, cause, now);
+        }
+    }
+
+    /// Records that `guard` has refused a connection, or has not answered it.
+    pub fn record_connect_failure(
+        &mut self,
+        guard: Identity,
+        failure: ExtendFailure,
+        now: Instant,
+    ) {
+        self.record_failure(create_guard_step(guard), Cause::Build(failure), now);
+    }
+
+    pub fn record_missing_service(&mut self, exit: Identity, service: ExitService, now: Instant) {
+        self.health.record_missing_service(exit, service, now);
+    }
+
+    /// `None` stands for no link and no attempt.
+    pub fn set_link_state(&mut self, guard: Identity, state: Option<LinkState>, now: Instant) {
+        if self.guards.set_link_state(guard, state, now) {
+            self.health.remove_timeouts();
+        }
+        if state == Some(LinkState::Connected) {
+            self.health.record_success(create_guard_step(guard));
+        }
+    }
+
+    pub fn get_link_state(&self, guard: &Identity) -> Option<LinkState> {
+        self.guards.get_link_state(guard)
+    }
+
+    pub fn get_online_since(&self) -> Option<Instant> {
+        self.guards.get_online_since()
+    }
+
+    /// Returns the guards that new circuits may use, and the outage if none of them works.
+    pub fn update_active_guards(&mut self) -> (Vec<Relay>, Option<Outage>) {
+        self.guards.remove_substitutes(&self.relays);
+        let active_guards = self.guards.iter_active(&self.relays).cloned().collect();
+        (active_guards, self.guards.detect_outage(&self.relays))
+    }
+
+    pub fn add_substitute_guard(&mut self) {
+        self.guards.add_substitute(&self.relays);
+    }
+
+    pub fn list_caches(&self) -> Vec<Identity> {
+        self.guards.list_caches(&self.relays.settings.guards)
+    }
+
+    pub fn list_guard_statuses(&self) -> Vec<GuardStatus> {
+        let states = self.guards.list_states(&self.relays).into_iter();
+        let create_status = |(identity, state)| GuardStatus {
+            identity,
+            state,
+            warning: self.get_guard_warning(identity),
+        };
+        states.map(create_status).collect()
+    }
+
+    pub fn get_guard_warning(&self, guard: Identity) -> Option<String> {
+        let (failure_count, middle_count) = self.path_bias.detect_bias(guard)?;
+        Some(format!(
+            "circuits through this guard failed for {failure_count} of the last {middle_count} \
+             middles; it may be steering the client to colluding relays. To replace it, list it \
+             in `excluded_relays`"
+        ))
+    }
+
+    /// Returns whether new circuits to `exit` fail, or it may no longer be used.
+    pub fn is_exit_failing(&self, exit: Identity, now: Instant) -> bool {
+        self.relays.get_relay(&exit, Role::Exit).is_none()
+            || self.health.is_failing(EXIT_POSITION, exit, now)
+    }
+
+    /// Returns why `far_end` does not exist, if that was confirmed at or after `time`. The streams
+    /// that it held at that time are lost.
+    pub fn get_absence(&self, far_end: &FarEnd, time: Instant) -> Option<ExtendFailure> {
+        let (position, identity) = far_end.get_node();
+        self.health.get_absence(position, identity, time)
+    }
+
+    pub fn has_refusal_since(&self, time: Instant) -> bool {
+        self.latest_refusal_time >= Some(time)
+    }
+
+    pub fn remove_expired(&mut self, now: Instant) {
+        self.health.remove_expired(now);
+        self.guards
+            .restore_unavailable(|guard| !self.health.has_refused(GUARD_POSITION, guard));
+    }
+
+    fn record_route_failure(&mut self, route: &Route, step: Step, cause: Cause, now: Instant) {
+        if step.position == MIDDLE_POSITION && cause.get_refusal().is_none() {
+            self.path_bias.record_result(route, false);
+        }
+        self.record_failure(step, cause, now);
+    }
+
+    fn record_failure(&mut self, step: Step, cause: Cause, now: Instant) {
+        use RefusalReason::{Quota, Role, ShuttingDown};
+
+        self.health.record_failure(step, cause, now);
+        if let Some(reason) = cause.get_refusal() {
+            self.latest_refusal_time = Some(now);
+            if step.position == GUARD_POSITION
+                && matches!(reason, Quota | Role | ShuttingDown)
+                && self.get_link_state(&step.to) == Some(LinkState::Connected)
+            {
+                self.set_link_state(step.to, Some(LinkState::Unavailable), now);
+            }
+        }
+    }
+
+    fn list_exits(
+        &self,
+        path: &mut Path,
+        far_end: &FarEnd,
+        now: Instant,
+    ) -> Result<Vec<Relay>, StreamError> {
+        let target = match far_end {
+            // The exit holds the streams, listed or not. The listed record may have a newer key.
+            FarEnd::Exit(exit) => {
+                return Ok(vec![
+                    self.relays
+                        .view
+                        .get_relay(&exit.identity)
+                        .unwrap_or(exit)
+                        .clone(),
+                ]);
+            }
+            FarEnd::Endpoint(endpoint) => endpoint.get_exit_target(),
+        };
+        let mut exits = vec![self.select_exit(path, target, &[], |_| false, now)?];
+        while exits.len() < ENDPOINT_EXIT_COUNT {
+            let identities: Vec<_> = exits.iter().map(|exit| exit.identity).collect();
+            match self.select_exit(path, target, &identities, |_| false, now) {
+                Ok(exit) => exits.push(exit),
+                Err(_) => break,
+            }
+        }
+        Ok(exits)
+    }
+
+    fn explain_missing_guard(&self) -> StreamError {
+        if self.relays.draw_relay(Role::Guard, |_| true).is_none() {
+            match self.relays.view.get_relay_count() {
+                0 => StreamError::NoDirectory,
+                _ => StreamError::NoGuard,
+            }
+        } else if self.relays.view.is_usable() {
+            StreamError::Offline
+        } else {
+            StreamError::NoPath
+        }
+    }
+}
+
+fn create_guard_step(guard: Identity) -> Step {
+    Step {
+        position: GUARD_POSITION,
+        from: None,
+        to: guard,
+    }
+}
+
+/// Returns the working guards for one circuit, in order of preference.
+fn list_guards<'a>(
+    guards: &Guards,
+    relays: &'a Relays,
+    health: &Health,
+    rotation: usize,
+    now: Instant,
+) -> Vec<&'a Relay> {
+    let mut working: Vec<_> = guards.iter_working(relays).collect();
+    if let Some(first_index) = rotation.checked_rem(working.len()) {
+        working.rotate_left(first_index);
+    }
+    working.sort_by_cached_key(|guard| health.is_suspect(GUARD_POSITION, guard.identity, now));
+    working.truncate(MAX_COMPARED_GUARD_COUNT);
+    working
+}

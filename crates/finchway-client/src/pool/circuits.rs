@@ -1,0 +1,308 @@
+//! Starts builds, and moves a group's streams when its circuits change.
+
+use std::time::Duration;
+
+use finchway_protocol::{
+    frame::CircuitPurpose,
+    reason::{ExtendFailure, RefusalReason},
+};
+use finchway_transport::CircuitHealth;
+
+use super::{
+    event::{BuildOrder, CircuitEvent, CircuitId, Effect},
+    group::{Build, Circuit, GroupId, GroupKind, Priority},
+    paths, streams,
+    tables::{Tables, Timer},
+};
+use crate::{
+    backoff::{add_jitter, compute_backoff},
+    policy::RouteSelection,
+    route::Route,
+};
+
+/// Spreads a mass resume over several round trips, so that it cannot flood the next relay.
+const MAX_RUNNING_BUILD_COUNT: usize = 256;
+/// No stream waits for a standby, so one starts only below this number of running builds.
+const STANDBY_BUILD_THRESHOLD: usize = 32;
+
+/// The first failures are retried at once, on other relays. Later ones back off.
+const IMMEDIATE_RETRY_COUNT: u32 = 6;
+/// While a resume waits for a relay, other builds probe it only this long after they could. That
+/// exceeds the longest backoff, so the resume gets any capacity that becomes free.
+const LOW_PRIORITY_PROBE_DELAY: Duration = Duration::from_secs(1);
+/// How often a group without a route looks for one, besides after each change of the network.
+const ROUTE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const STANDBY_RETRY_INTERVAL: Duration = Duration::from_secs(20);
+
+pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
+    let Some(&group_id) = tables.circuit_groups.get(&id) else {
+        return;
+    };
+    let now = tables.now;
+    let route = tables.groups[&group_id].get_route(id);
+    let route = route
+        .expect("a group has the circuits that it owns")
+        .clone();
+    match event {
+        CircuitEvent::HopAdded { position, duration } => {
+            tables.stall_timer.record_sample(duration);
+            if tables.policy.record_handshake(route.get_step(position)) {
+                tables.wake_blocked_groups();
+            }
+        }
+        CircuitEvent::HopOverdue { position } => {
+            tables.running_builds.remove(&id);
+            let mut builds = tables.get_group_mut(group_id).builds.iter_mut();
+            if let Some(build) = builds.find(|build| build.id == id) {
+                build.stalled_step = Some(route.get_step(position));
+            }
+            tables
+                .policy
+                .record_build_failure(&route, position, ExtendFailure::Unreachable, now);
+            update_group(tables, group_id, None);
+        }
+        CircuitEvent::HopFailed { position, failure } => {
+            tables
+                .policy
+                .record_build_failure(&route, position, failure, now);
+            remove_failed_circuit(tables, group_id, id, route.clone());
+            match failure {
+                // The relay no longer has the onion key that the view lists.
+                ExtendFailure::Refused(RefusalReason::Handshake) => {
+                    tables.effects.push_back(Effect::RefreshDirectory);
+                }
+                ExtendFailure::Refused(reason) if !reason.is_momentary() => {
+                    paths::shed_idle_groups(tables, route.get_step(position).to);
+                }
+                _ => {}
+            }
+        }
+        CircuitEvent::Built { is_resume_only } => {
+            tables.policy.record_circuit(&route);
+            tables.running_builds.remove(&id);
+            let group = tables.get_group_mut(group_id);
+            let circuit = group.finish_build(id, route, now);
+            for build in std::mem::take(&mut group.builds) {
+                tables.release_circuit(build.id);
+            }
+            update_group(tables, group_id, Some(circuit));
+            if is_resume_only && tables.groups.contains_key(&group_id) {
+                tables.retire_group(group_id);
+            }
+        }
+        CircuitEvent::Health(health) => handle_health(tables, group_id, id, health),
+        CircuitEvent::Draining { position } => {
+            let failure = ExtendFailure::Refused(RefusalReason::ShuttingDown);
+            tables
+                .policy
+                .record_build_failure(&route, position, failure, now);
+            if position + 1 >= route.get_hop_count() {
+                // The streams cannot leave their far end, and keep the circuit while it lasts.
+                tables.retire_group(group_id);
+            } else {
+                mark_obsolete(tables, group_id, |circuit| circuit.id == id);
+            }
+        }
+        CircuitEvent::Closed(report) => {
+            tables.policy.record_teardown(&route, report, now);
+            remove_failed_circuit(tables, group_id, id, route);
+        }
+    }
+}
+
+/// Replaces the circuits for which `is_obsolete` is true, before their streams leave them.
+pub fn mark_obsolete(
+    tables: &mut Tables,
+    group_id: GroupId,
+    is_obsolete: impl Fn(&Circuit) -> bool,
+) {
+    let Some(group) = tables.groups.get_mut(&group_id) else {
+        return;
+    };
+    if group.iter_circuits().any(&is_obsolete) {
+        for circuit in group.iter_circuits_mut() {
+            circuit.is_obsolete |= is_obsolete(circuit);
+        }
+        update_group(tables, group_id, None);
+    }
+}
+
+/// Plans the most urgent queued build. Returns `false` if none may start.
+pub fn plan_next_build(tables: &mut Tables) -> bool {
+    let Some(&(priority, id)) = tables.build_queue.first() else {
+        return false;
+    };
+    let is_standby = priority == Priority::Standby;
+    let limit = if is_standby {
+        STANDBY_BUILD_THRESHOLD
+    } else {
+        MAX_RUNNING_BUILD_COUNT
+    };
+    if tables.running_builds.len() >= limit {
+        return false;
+    }
+    tables.build_queue.pop_first();
+    let group = tables.groups.get(&id);
+    let Some(group) = group.filter(|group| group.get_need() == Some(priority)) else {
+        tables.request_build(id);
+        return true;
+    };
+    let start_time = if is_standby {
+        group.retry_time.max(group.standby_time)
+    } else {
+        group.retry_time
+    };
+    if start_time > tables.now {
+        tables
+            .timers
+            .set_deadline(Timer::Build(id), Some(start_time));
+    } else {
+        plan_build(tables, id, priority);
+    }
+    true
+}
+
+fn plan_build(tables: &mut Tables, id: GroupId, priority: Priority) {
+    let now = tables.now;
+    let group = &tables.groups[&id];
+    if priority == Priority::Spare
+        && group.primary.is_none()
+        && tables
+            .policy
+            .is_exit_failing(group.far_end.get_node().1, now)
+    {
+        paths::replace_spare_exit(tables, id);
+    }
+    let RouteSelection {
+        route,
+        obstacle,
+        retry_time,
+    } = select_route(tables, id, priority);
+    tables.get_group_mut(id).obstacle = obstacle;
+    if let Some(route) = route {
+        start_build(tables, id, route, priority);
+    } else {
+        let delay = match (priority, retry_time) {
+            (Priority::Standby, None) => STANDBY_RETRY_INTERVAL,
+            (Priority::Standby, _) | (_, None) => ROUTE_RETRY_INTERVAL,
+            _ => Duration::ZERO,
+        };
+        let deadline = retry_time.unwrap_or(now) + add_jitter(delay);
+        tables.timers.set_deadline(Timer::Build(id), Some(deadline));
+        tables.blocked_groups.insert(id);
+        if priority.is_resume() {
+            tables.resume_blocked_at = Some(now);
+        }
+    }
+    if obstacle.is_some() && priority != Priority::Standby {
+        streams::update_group_streams(tables, id);
+    }
+}
+
+fn select_route(tables: &mut Tables, id: GroupId, priority: Priority) -> RouteSelection {
+    let now = tables.now;
+    let is_resume_waiting = tables
+        .resume_blocked_at
+        .is_some_and(|time| now - time < LOW_PRIORITY_PROBE_DELAY);
+    let probe_delay = match priority {
+        Priority::Resume | Priority::IdleResume => Duration::ZERO,
+        Priority::Open if !is_resume_waiting => Duration::ZERO,
+        _ => LOW_PRIORITY_PROBE_DELAY,
+    };
+    let group = &tables.groups[&id];
+    let entry = tables
+        .paths
+        .get_mut(&group.path_id)
+        .expect("a path outlives its groups");
+    let request = group.create_route_request(priority, probe_delay);
+    tables.policy.select_route(&mut entry.path, &request, now)
+}
+
+fn start_build(tables: &mut Tables, group_id: GroupId, route: Route, priority: Priority) {
+    let id = tables.create_id();
+    let build = Build {
+        id,
+        route: route.clone(),
+        stalled_step: None,
+    };
+    tables.get_group_mut(group_id).builds.push(build);
+    tables.circuit_groups.insert(id, group_id);
+    tables.running_builds.insert(id);
+    tables.effects.push_back(Effect::Build(BuildOrder {
+        id,
+        route,
+        purpose: match priority {
+            Priority::Resume | Priority::IdleResume => CircuitPurpose::Resume,
+            Priority::Open | Priority::Spare => CircuitPurpose::Normal,
+            Priority::Standby => CircuitPurpose::Standby,
+        },
+        base: None,
+        stall_timeout: tables.stall_timer.get_timeout(),
+    }));
+}
+
+fn handle_health(tables: &mut Tables, group_id: GroupId, id: CircuitId, health: CircuitHealth) {
+    let group = tables
+        .groups
+        .get_mut(&group_id)
+        .expect("a group outlives its circuits");
+    for circuit in group.iter_circuits_mut().filter(|circuit| circuit.id == id) {
+        circuit.health = health;
+    }
+    if health == CircuitHealth::Stalled {
+        group.priority = Priority::Resume;
+    }
+    if let (Some(primary), Some(standby)) = (&mut group.primary, &mut group.standby)
+        && (primary.health, standby.health) == (CircuitHealth::Slow, CircuitHealth::Responsive)
+        && standby.is_sound()
+        && let Some(entry) = tables.paths.get_mut(&group.path_id)
+        && entry.path.try_slow_move(tables.now)
+    {
+        std::mem::swap(primary, standby);
+    }
+    update_group(tables, group_id, None);
+}
+
+fn remove_failed_circuit(tables: &mut Tables, group_id: GroupId, id: CircuitId, route: Route) {
+    let now = tables.now;
+    let group = tables.get_group_mut(group_id);
+    if group.builds.iter().any(|build| build.id == id) {
+        group.failure_count += 1;
+        if let Some(retry_count) = group.failure_count.checked_sub(IMMEDIATE_RETRY_COUNT) {
+            group.retry_time = group.retry_time.max(now + compute_backoff(retry_count));
+        }
+    }
+    group.remove_circuit(id);
+    group.failed_route = Some(route);
+    tables.release_circuit(id);
+    update_group(tables, group_id, None);
+}
+
+/// Puts the group's streams on its best circuit, and requests the circuit that it then lacks.
+fn update_group(tables: &mut Tables, id: GroupId, new_circuit: Option<Circuit>) {
+    let group = tables.get_group_mut(id);
+    let surplus_circuits = group.rank_circuits(new_circuit);
+    if group.has_sound_primary() {
+        // A detached stream says whether it is active, and then raises the priority.
+        group.priority = Priority::IdleResume;
+    }
+    let is_unused = group.streams.is_empty()
+        && group.kind != GroupKind::Spare
+        && group.builds.is_empty()
+        && !group.has_sound_primary();
+    if let (Some(primary), Some(standby)) = (&group.primary, &group.standby) {
+        let effect = Effect::SetStandby {
+            primary: primary.id,
+            standby: standby.id,
+        };
+        tables.effects.push_back(effect);
+    }
+    streams::update_group_streams(tables, id);
+    for circuit in surplus_circuits {
+        tables.release_circuit(circuit.id);
+    }
+    if is_unused {
+        tables.remove_group(id);
+    }
+    tables.request_build(id);
+}

@@ -1,0 +1,132 @@
+//! The pool's inputs and outputs.
+
+use std::{sync::Arc, time::Duration};
+
+use finchway_directory::NetworkView;
+use finchway_protocol::{
+    frame::CircuitPurpose,
+    identity::Identity,
+    onion::Report,
+    reason::{ExtendFailure, RefusalReason},
+};
+use finchway_transport::{CircuitHealth, StreamEvent};
+
+use crate::{
+    destination::Destination,
+    error::StreamError,
+    policy::{GuardSample, Outage},
+    proxy::Credentials,
+    route::{Relay, Route},
+    settings::PathSettings,
+};
+
+pub type StreamId = u64;
+pub type CircuitId = u64;
+
+/// Only streams with equal keys share a path.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct IsolationKey {
+    pub credentials: Credentials,
+    /// The host and the port, with `isolation = "destination"`.
+    pub destination: Option<(String, u16)>,
+}
+
+pub enum Event {
+    /// `is_current` is false for the lists of the previous run.
+    View {
+        view: Arc<NetworkView>,
+        is_current: bool,
+    },
+    /// New streams get new paths. Open streams keep their circuits.
+    Reload(PathSettings),
+    /// The machine has been suspended since the previous event.
+    Suspend,
+    Guard(Identity, GuardEvent),
+    /// The result of [`Effect::SetOutage`].
+    NetworkReachable,
+    Circuit(CircuitId, CircuitEvent),
+    OpenStream(StreamId, IsolationKey, Destination),
+    /// `attach_count` is the number of [`Effect::Attach`] that preceded the event.
+    Stream {
+        id: StreamId,
+        attach_count: u32,
+        event: StreamEvent,
+    },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum GuardEvent {
+    Connected,
+    /// The attempt failed or is overdue, and is repeated until it succeeds or is cancelled.
+    Down {
+        has_answered: bool,
+    },
+    /// The guard has no room for a connection. The attempt is over.
+    Refused(RefusalReason),
+    Closed {
+        is_failure: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum CircuitEvent {
+    HopAdded {
+        position: usize,
+        duration: Duration,
+    },
+    /// The handshake has exceeded [`BuildOrder::stall_timeout`], and continues.
+    HopOverdue {
+        position: usize,
+    },
+    HopFailed {
+        position: usize,
+        failure: ExtendFailure,
+    },
+    /// With `is_resume_only`, the far end opens no new stream on the circuit.
+    Built {
+        is_resume_only: bool,
+    },
+    Health(CircuitHealth),
+    /// A hop has announced its shutdown in a report that it authenticated.
+    Draining {
+        position: usize,
+    },
+    Closed(Report),
+}
+
+#[derive(Debug)]
+pub enum Effect {
+    /// `is_reconnect` if the guard's previous link has just failed.
+    Connect {
+        guard: Relay,
+        is_reconnect: bool,
+        stall_timeout: Duration,
+    },
+    CancelConnect(Identity),
+    /// Starts or cancels the test of the local network.
+    SetOutage(Option<Outage>),
+    SaveGuards(GuardSample),
+    SetCaches(Vec<Identity>),
+    RefreshDirectory,
+    Build(BuildOrder),
+    /// Cancels the build, or closes the circuit once it has no stream.
+    ReleaseCircuit(CircuitId),
+    SetStandby {
+        primary: CircuitId,
+        standby: CircuitId,
+    },
+    Attach(StreamId, CircuitId),
+    /// The pool has forgotten the stream.
+    FinishStream(StreamId, Result<(), StreamError>),
+}
+
+#[derive(Clone, Debug)]
+pub struct BuildOrder {
+    pub id: CircuitId,
+    pub route: Route,
+    /// [`CircuitPurpose::Resume`] is declared only to the far end, and only after it has refused.
+    pub purpose: CircuitPurpose,
+    /// An unused circuit through the route's relays, which the build consumes.
+    pub base: Option<CircuitId>,
+    pub stall_timeout: Duration,
+}

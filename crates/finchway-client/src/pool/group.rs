@@ -1,0 +1,301 @@
+//! The circuits of one group of streams: its primary, its standby and its builds.
+
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
+
+use finchway_scheduler::TokenBucket;
+use finchway_transport::{CircuitHealth, MAX_STREAMS_PER_CIRCUIT};
+
+use super::event::{CircuitId, StreamId};
+use crate::{
+    error::StreamError,
+    policy::RouteRequest,
+    route::{FarEnd, Route, Step},
+    status::{CircuitState, CircuitStatus, HopStatus},
+};
+
+pub type GroupId = u64;
+pub type PathId = u64;
+
+/// The far end may still count streams that have closed here.
+const MAX_STREAM_COUNT: usize = MAX_STREAMS_PER_CIRCUIT / 2;
+/// As many as two guards and three middles have links.
+const MAX_RACING_BUILD_COUNT: usize = 6;
+
+/// A relay can force a rebuild, and each one shows the guard a pattern of handshakes.
+const CIRCUIT_BURST_SIZE: f64 = 16.0;
+const CIRCUITS_PER_SECOND: f64 = 1.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GroupKind {
+    /// Built in advance, on a path that no isolation key has yet.
+    Spare,
+    /// Takes the path's new streams.
+    General,
+    /// Carries one long transfer.
+    Bulk,
+    /// Takes the low-rate streams that short transfers delay in a general group.
+    LowRate,
+}
+
+/// Why a group needs a circuit. Earlier variants are built first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    Resume,
+    Open,
+    IdleResume,
+    Spare,
+    Standby,
+}
+
+pub struct Group {
+    pub path_id: PathId,
+    pub far_end: FarEnd,
+    pub kind: GroupKind,
+    /// The group takes no further stream.
+    pub is_retired: bool,
+    pub streams: BTreeSet<StreamId>,
+    /// The priority of the next primary circuit.
+    pub priority: Priority,
+    /// No standby is built before this time.
+    pub standby_time: Instant,
+    pub primary: Option<Circuit>,
+    pub standby: Option<Circuit>,
+    pub builds: Vec<Build>,
+    pub failed_route: Option<Route>,
+    /// Builds that have failed since one succeeded.
+    pub failure_count: u32,
+    /// No build starts before this time.
+    pub retry_time: Instant,
+    pub obstacle: Option<StreamError>,
+    rotation: usize,
+    circuit_limit: TokenBucket,
+}
+
+pub struct Circuit {
+    pub id: CircuitId,
+    pub route: Route,
+    pub health: CircuitHealth,
+    /// A hop is shutting down, or the guard is no longer in use.
+    pub is_obsolete: bool,
+    built_at: Instant,
+}
+
+pub struct Build {
+    pub id: CircuitId,
+    pub route: Route,
+    /// The first step whose handshake was overdue.
+    pub stalled_step: Option<Step>,
+}
+
+impl Group {
+    pub fn new(
+        path_id: PathId,
+        far_end: FarEnd,
+        kind: GroupKind,
+        rotation: usize,
+        now: Instant,
+    ) -> Self {
+        Self {
+            path_id,
+            far_end,
+            kind,
+            is_retired: false,
+            streams: BTreeSet::new(),
+            priority: Priority::Open,
+            standby_time: now,
+            primary: None,
+            standby: None,
+            builds: Vec::new(),
+            failed_route: None,
+            failure_count: 0,
+            retry_time: now,
+            obstacle: None,
+            rotation,
+            circuit_limit: TokenBucket::new(CIRCUITS_PER_SECOND, CIRCUIT_BURST_SIZE, now),
+        }
+    }
+
+    /// Returns whether a stream to `far_end` may join the group, which then has `kind`.
+    pub fn accepts_stream(&self, far_end: &FarEnd, kind: GroupKind) -> bool {
+        let is_shared = kind == self.kind && kind != GroupKind::Bulk;
+        !self.is_retired
+            && self.far_end == *far_end
+            && (self.streams.is_empty() || (is_shared && self.streams.len() < MAX_STREAM_COUNT))
+    }
+
+    pub fn has_sound_primary(&self) -> bool {
+        self.primary.as_ref().is_some_and(Circuit::is_sound)
+    }
+
+    pub fn iter_circuits(&self) -> impl Iterator<Item = &Circuit> {
+        self.primary.iter().chain(&self.standby)
+    }
+
+    pub fn iter_circuits_mut(&mut self) -> impl Iterator<Item = &mut Circuit> {
+        self.primary.iter_mut().chain(&mut self.standby)
+    }
+
+    /// Returns the route of the circuit or build `id`.
+    pub fn get_route(&self, id: CircuitId) -> Option<&Route> {
+        let circuits = self
+            .iter_circuits()
+            .map(|circuit| (circuit.id, &circuit.route));
+        let mut routes = circuits.chain(self.builds.iter().map(|build| (build.id, &build.route)));
+        routes.find_map(|(other_id, route)| (other_id == id).then_some(route))
+    }
+
+    pub fn remove_circuit(&mut self, id: CircuitId) {
+        self.builds.retain(|build| build.id != id);
+        self.primary.take_if(|circuit| circuit.id == id);
+        self.standby.take_if(|circuit| circuit.id == id);
+    }
+
+    /// Returns the circuit that the build `id` has produced.
+    pub fn finish_build(&mut self, id: CircuitId, route: Route, now: Instant) -> Circuit {
+        self.remove_circuit(id);
+        self.circuit_limit.charge_tokens(1.0, now);
+        self.retry_time = self.circuit_limit.compute_ready_time(1.0, now);
+        (self.failure_count, self.obstacle) = (0, None);
+        Circuit {
+            id,
+            route,
+            health: CircuitHealth::Responsive,
+            is_obsolete: false,
+            built_at: now,
+        }
+    }
+
+    /// Makes the best circuit the primary, and the one that is least likely to fail with it the
+    /// standby. Returns the remaining circuits.
+    pub fn rank_circuits(&mut self, new_circuit: Option<Circuit>) -> Vec<Circuit> {
+        let circuits = [self.primary.take(), self.standby.take(), new_circuit];
+        let mut circuits: Vec<_> = circuits.into_iter().flatten().collect();
+        if circuits.is_empty() {
+            return circuits;
+        }
+        circuits.sort_by_key(Circuit::get_defects);
+        let primary = self.primary.insert(circuits.remove(0));
+        circuits.sort_by_key(|circuit| {
+            (
+                circuit.get_defects(),
+                circuit.route.count_shared_relays(&primary.route),
+            )
+        });
+        if circuits
+            .first()
+            .is_some_and(|best| !best.is_obsolete || !primary.is_sound())
+        {
+            self.standby = Some(circuits.remove(0));
+        }
+        circuits
+    }
+
+    /// Returns why the group needs another build, unless one is under way and not overdue.
+    pub fn get_need(&self) -> Option<Priority> {
+        if self.builds.len() >= MAX_RACING_BUILD_COUNT
+            || self.builds.iter().any(|build| build.stalled_step.is_none())
+        {
+            return None;
+        }
+        let min_shared_count = usize::from(matches!(self.far_end, FarEnd::Exit(_)));
+        match (self.streams.is_empty(), self.has_sound_primary()) {
+            (true, is_sound) => {
+                (self.kind == GroupKind::Spare && !is_sound).then_some(Priority::Spare)
+            }
+            (false, false) => Some(self.priority),
+            (false, true) => {
+                (self.count_shared_relays() > min_shared_count).then_some(Priority::Standby)
+            }
+        }
+    }
+
+    /// A new standby has to improve on the current one, and any circuit has to differ from those
+    /// that the group has.
+    pub fn create_route_request(
+        &self,
+        priority: Priority,
+        probe_delay: Duration,
+    ) -> RouteRequest<'_> {
+        let is_standby = priority == Priority::Standby;
+        let avoided_circuits = self.iter_circuits().take(if is_standby { 1 } else { 2 });
+        RouteRequest {
+            far_end: &self.far_end,
+            rotation: self.rotation,
+            avoided_routes: avoided_circuits.map(|circuit| &circuit.route).collect(),
+            max_shared_count: if is_standby {
+                self.count_shared_relays() - 1
+            } else {
+                2
+            },
+            failed_route: self.failed_route.as_ref(),
+            stalled_steps: self
+                .builds
+                .iter()
+                .filter_map(|build| build.stalled_step)
+                .collect(),
+            is_resume: priority.is_resume(),
+            probe_delay,
+        }
+    }
+
+    pub fn iter_statuses(&self, now: Instant) -> impl Iterator<Item = CircuitStatus> {
+        let state = match self.kind {
+            GroupKind::Spare => CircuitState::Spare,
+            _ if self.is_retired => CircuitState::Retired,
+            _ if self.streams.is_empty() => CircuitState::Idle,
+            GroupKind::Bulk => CircuitState::Bulk,
+            GroupKind::General | GroupKind::LowRate => CircuitState::Active,
+        };
+        let circuits = [
+            (&self.primary, state, self.streams.len()),
+            (&self.standby, CircuitState::Standby, 0),
+        ];
+        circuits
+            .into_iter()
+            .filter_map(move |(circuit, state, stream_count)| {
+                let Circuit {
+                    id,
+                    route,
+                    built_at,
+                    ..
+                } = circuit.as_ref()?;
+                let hops = (0..route.get_hop_count()).map(|position| route.get_hop(position));
+                Some(CircuitStatus {
+                    id: *id,
+                    state,
+                    path: hops
+                        .map(|hop| HopStatus::new(hop.identity, &hop.address))
+                        .collect(),
+                    stream_count,
+                    age_seconds: (now - *built_at).as_secs(),
+                })
+            })
+    }
+
+    /// Returns the number of relays whose failure would leave the group without a circuit.
+    fn count_shared_relays(&self) -> usize {
+        match (&self.primary, &self.standby) {
+            (Some(primary), Some(standby)) => primary.route.count_shared_relays(&standby.route),
+            _ => 3,
+        }
+    }
+}
+
+impl Priority {
+    pub fn is_resume(self) -> bool {
+        matches!(self, Self::Resume | Self::IdleResume)
+    }
+}
+
+impl Circuit {
+    pub fn is_sound(&self) -> bool {
+        self.get_defects() == (false, false)
+    }
+
+    fn get_defects(&self) -> (bool, bool) {
+        (self.health == CircuitHealth::Stalled, self.is_obsolete)
+    }
+}

@@ -1,0 +1,141 @@
+//! Keeps the links to guards in step with the policy's choice of guards.
+
+use std::collections::HashMap;
+
+use finchway_protocol::{identity::Identity, reason::ExtendFailure};
+
+use super::{
+    circuits,
+    event::{Effect, GuardEvent},
+    streams,
+    tables::Tables,
+};
+use crate::{
+    policy::{LinkState, Outage},
+    route::{GUARD_POSITION, Relay},
+};
+
+#[derive(Default)]
+pub struct GuardLinks {
+    /// The guards that have a link or a connection attempt.
+    records: HashMap<Identity, Relay>,
+    active_guards: Vec<Identity>,
+    outage: Option<Outage>,
+    caches: Vec<Identity>,
+}
+
+impl GuardLinks {
+    /// Returns the effect that has to precede a build through `guard`, if it has no link.
+    pub fn request_link(&mut self, tables: &mut Tables, guard: &Relay) -> Option<Effect> {
+        let has_link = tables.policy.get_link_state(&guard.identity).is_some();
+        (!has_link).then(|| self.connect_guard(tables, guard.clone(), LinkState::Connecting))
+    }
+
+    pub fn handle_event(&mut self, tables: &mut Tables, guard: Identity, event: GuardEvent) {
+        let Some(record) = self.records.get(&guard).cloned() else {
+            return;
+        };
+        let (now, was_online) = (tables.now, tables.policy.get_online_since().is_some());
+        match event {
+            GuardEvent::Connected => {
+                tables
+                    .policy
+                    .set_link_state(guard, Some(LinkState::Connected), now)
+            }
+            GuardEvent::Down { has_answered } => {
+                tables
+                    .policy
+                    .set_link_state(guard, Some(LinkState::Down { has_answered }), now);
+                tables
+                    .policy
+                    .record_connect_failure(guard, ExtendFailure::Unreachable, now);
+            }
+            GuardEvent::Refused(reason) => {
+                self.remove_link(tables, guard);
+                tables
+                    .policy
+                    .record_connect_failure(guard, ExtendFailure::Refused(reason), now);
+            }
+            GuardEvent::Closed { is_failure: true } if self.active_guards.contains(&guard) => {
+                let effect = self.connect_guard(tables, record, LinkState::Reconnecting);
+                tables.effects.push_back(effect);
+            }
+            GuardEvent::Closed { .. } => self.remove_link(tables, guard),
+        }
+        self.update_guards(tables);
+        tables.wake_blocked_groups();
+        if !was_online && tables.policy.get_online_since().is_some() {
+            // The resume timeouts start now.
+            for id in Vec::from_iter(tables.streams.keys().copied()) {
+                streams::update_stream(tables, id);
+            }
+        }
+    }
+
+    /// Applies a change of the view, of the settings or of a guard's state.
+    pub fn update_guards(&mut self, tables: &mut Tables) {
+        let (active_records, outage) = tables.policy.update_active_guards();
+        for (guard, record) in self.records.clone() {
+            if !matches!(
+                tables.policy.get_link_state(&guard),
+                Some(LinkState::Down { .. })
+            ) {
+                continue;
+            }
+            let is_current =
+                |active: &Relay| active.identity == guard && active.addresses == record.addresses;
+            if !active_records.iter().any(is_current) {
+                self.remove_link(tables, guard);
+                tables.effects.push_back(Effect::CancelConnect(guard));
+            }
+        }
+        let active_guards: Vec<_> = active_records.iter().map(|guard| guard.identity).collect();
+        if active_guards != self.active_guards {
+            if outage.is_none() && !active_guards.is_empty() {
+                leave_guards(tables, &self.active_guards, &active_guards);
+            }
+            self.active_guards = active_guards;
+            tables.wake_blocked_groups();
+        }
+        if outage != self.outage {
+            self.outage.clone_from(&outage);
+            tables.effects.push_back(Effect::SetOutage(outage));
+        }
+        let caches = tables.policy.list_caches();
+        if caches != self.caches {
+            self.caches.clone_from(&caches);
+            tables.effects.push_back(Effect::SetCaches(caches));
+        }
+    }
+
+    fn connect_guard(&mut self, tables: &mut Tables, guard: Relay, state: LinkState) -> Effect {
+        tables
+            .policy
+            .set_link_state(guard.identity, Some(state), tables.now);
+        self.records.insert(guard.identity, guard.clone());
+        Effect::Connect {
+            guard,
+            is_reconnect: state == LinkState::Reconnecting,
+            stall_timeout: tables.stall_timer.get_timeout(),
+        }
+    }
+
+    fn remove_link(&mut self, tables: &mut Tables, guard: Identity) {
+        tables.policy.set_link_state(guard, None, tables.now);
+        self.records.remove(&guard);
+    }
+}
+
+/// Moves all streams away from the `previous_guards` that are not among `active_guards`.
+fn leave_guards(tables: &mut Tables, previous_guards: &[Identity], active_guards: &[Identity]) {
+    for guard in previous_guards
+        .iter()
+        .filter(|guard| !active_guards.contains(guard))
+    {
+        for id in Vec::from_iter(tables.groups.keys().copied()) {
+            circuits::mark_obsolete(tables, id, |circuit| {
+                circuit.route.relays[GUARD_POSITION].identity == *guard
+            });
+        }
+    }
+}

@@ -1,0 +1,402 @@
+//! Assigns streams to groups, and decides when a stream has failed.
+
+use std::time::{Duration, Instant};
+
+use finchway_protocol::reason::{ExtendFailure, ResetReason};
+use finchway_transport::StreamEvent;
+
+use super::{
+    event::{Effect, IsolationKey, StreamId},
+    group::{GroupId, GroupKind, PathId, Priority},
+    paths,
+    tables::{Stream, Tables, Timer},
+};
+use crate::{
+    backoff::compute_backoff, destination::Destination, error::StreamError, policy::ExitService,
+    route::FarEnd,
+};
+
+/// How long a request waits for a directory and a circuit, and then for the far end's answer.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a request waits while every relay for a position is full. It covers one probe of each,
+/// and leaves time for the error to reach the application within a second.
+const REFUSAL_TIMEOUT: Duration = Duration::from_millis(700);
+/// How long a detached stream waits for its exit while the client is online. With the 5 s of the
+/// teardown, the application has its reset within a minute.
+const EXIT_RESUME_TIMEOUT: Duration = Duration::from_secs(55);
+const ENDPOINT_RESUME_TIMEOUT: Duration = Duration::from_mins(15);
+
+/// The client cannot tell what a name resolves to, so one exit may reject what another allows.
+const MAX_TRIED_EXIT_COUNT: usize = 3;
+/// A stream that ends sooner costs no standby's handshakes.
+const STANDBY_DELAY: Duration = Duration::from_millis(250);
+
+pub fn open_stream(tables: &mut Tables, id: StreamId, key: IsolationKey, destination: Destination) {
+    let stream = Stream {
+        key,
+        destination,
+        group_id: None,
+        obstacle: StreamError::NoDirectory,
+        circuit_id: None,
+        attach_count: 0,
+        start_time: tables.now,
+        waiting_since: Some(tables.now),
+        has_opened: false,
+        is_pinned: false,
+        rejections: Vec::new(),
+    };
+    tables.streams.insert(id, stream);
+    update_stream(tables, id);
+}
+
+pub fn handle_event(tables: &mut Tables, id: StreamId, attach_count: u32, event: StreamEvent) {
+    let Some(stream) = tables.streams.get(&id) else {
+        return;
+    };
+    match event {
+        StreamEvent::Closed(result) => {
+            let result = result.map_err(|reason| convert_reason(stream, reason));
+            finish_stream(tables, id, result);
+        }
+        _ if attach_count != stream.attach_count => {}
+        StreamEvent::Opened => handle_opened(tables, id),
+        StreamEvent::OpenFailed(reason) => handle_open_failure(tables, id, reason),
+        StreamEvent::Detached { is_pinned, is_idle } => {
+            handle_detachment(tables, id, is_pinned, is_idle)
+        }
+        StreamEvent::SustainedBulk => separate_stream(tables, id, GroupKind::Bulk),
+        StreamEvent::LowRate => separate_stream(tables, id, GroupKind::LowRate),
+    }
+}
+
+pub fn update_group_streams(tables: &mut Tables, group_id: GroupId) {
+    let ids = tables
+        .groups
+        .get(&group_id)
+        .map(|group| group.streams.clone());
+    for id in ids.unwrap_or_default() {
+        update_stream(tables, id);
+    }
+}
+
+/// Gives the stream a group and a circuit if it lacks one, and then fails it or sets its timer.
+pub fn update_stream(tables: &mut Tables, id: StreamId) {
+    let result = select_group(tables, id).and_then(|()| {
+        attach_stream(tables, id);
+        compute_deadline(tables, &tables.streams[&id])
+    });
+    match result {
+        Ok(deadline) => tables.timers.set_deadline(Timer::Stream(id), deadline),
+        Err(error) => finish_stream(tables, id, Err(error)),
+    }
+}
+
+/// Chooses the far end of a stream that has none, or whose exit fails before it has sent data.
+fn select_group(tables: &mut Tables, id: StreamId) -> Result<(), StreamError> {
+    let (stream, now) = (&tables.streams[&id], tables.now);
+    if let Some(group) = stream.group_id.map(|group_id| &tables.groups[&group_id]) {
+        let is_exit_failing = matches!(
+            &group.far_end,
+            FarEnd::Exit(exit) if tables.policy.is_exit_failing(exit.identity, now)
+        );
+        if stream.is_pinned || group.primary.is_some() || !is_exit_failing {
+            return Ok(());
+        }
+    }
+    let (key, destination) = (stream.key.clone(), stream.destination.clone());
+    let path_id = paths::obtain_path(tables, &key, &destination);
+    let far_end = match destination {
+        Destination::Endpoint(endpoint) => Ok(FarEnd::Endpoint(endpoint)),
+        _ => select_exit(tables, id, path_id),
+    };
+    match (far_end, tables.streams[&id].rejections.last()) {
+        (Ok(far_end), _) => join_group(tables, id, path_id, far_end, GroupKind::General),
+        (Err(_), Some(&(_, reason))) => return Err(StreamError::from_reset(reason, false)),
+        (Err(StreamError::ExitPolicy), None) => return Err(StreamError::ExitPolicy),
+        (Err(obstacle), None) => {
+            tables.get_stream_mut(id).obstacle = obstacle;
+            set_group(tables, id, None);
+        }
+    }
+    Ok(())
+}
+
+fn select_exit(tables: &mut Tables, id: StreamId, path_id: PathId) -> Result<FarEnd, StreamError> {
+    let stream = &tables.streams[&id];
+    let entry = tables.paths.get_mut(&path_id).expect("the path has a key");
+    let has_circuit = |exit| {
+        let mut groups = entry.groups.iter().map(|group_id| &tables.groups[group_id]);
+        groups.any(|group| {
+            group.far_end.get_node().1 == exit
+                && group.has_sound_primary()
+                && group.accepts_stream(&group.far_end, GroupKind::General)
+        })
+    };
+    let target = stream.destination.get_exit_target();
+    let mut select_exit_except = |is_final: fn(ResetReason) -> bool| {
+        let rejections = stream
+            .rejections
+            .iter()
+            .filter(|(_, reason)| is_final(*reason));
+        let rejected_exits: Vec<_> = rejections.map(|(exit, _)| *exit).collect();
+        tables.policy.select_exit(
+            &mut entry.path,
+            target,
+            &rejected_exits,
+            has_circuit,
+            tables.now,
+        )
+    };
+    // A silent destination may only be slow, so an exit that is the last one asks it again.
+    select_exit_except(|reason| reason != ResetReason::Busy)
+        .or_else(|_| {
+            select_exit_except(|reason| {
+                !matches!(reason, ResetReason::Busy | ResetReason::EgressTimeout)
+            })
+        })
+        .map(FarEnd::Exit)
+}
+
+/// Prefers a group of `kind` that has streams, then an idle one.
+fn join_group(
+    tables: &mut Tables,
+    id: StreamId,
+    path_id: PathId,
+    far_end: FarEnd,
+    kind: GroupKind,
+) {
+    let current_id = tables.streams[&id].group_id;
+    let groups = tables.paths[&path_id].groups.iter();
+    let group_id = groups
+        .map(|group_id| (*group_id, &tables.groups[group_id]))
+        .filter(|(group_id, group)| {
+            let is_current = current_id == Some(*group_id) && group.kind == kind;
+            (is_current && group.far_end == far_end) || group.accepts_stream(&far_end, kind)
+        })
+        .min_by_key(|(_, group)| {
+            (
+                !group.has_sound_primary(),
+                group.streams.is_empty(),
+                group.kind != kind,
+            )
+        })
+        .map(|(group_id, _)| group_id);
+    let group_id = group_id.unwrap_or_else(|| tables.insert_group(path_id, far_end, kind));
+    tables.get_group_mut(group_id).kind = kind;
+    if current_id != Some(group_id) {
+        set_group(tables, id, Some(group_id));
+    }
+}
+
+/// The stream stays on its circuit until the new group has one.
+fn set_group(tables: &mut Tables, id: StreamId, group_id: Option<GroupId>) {
+    let previous_id = std::mem::replace(&mut tables.get_stream_mut(id).group_id, group_id);
+    if let Some(group_id) = group_id {
+        let standby_time = tables.now + STANDBY_DELAY;
+        let group = tables.get_group_mut(group_id);
+        group.streams.insert(id);
+        if group.streams.len() == 1 {
+            (group.standby_time, group.priority) = (standby_time, Priority::Open);
+            tables
+                .idle_groups
+                .retain(|(_, other_id)| *other_id != group_id);
+            tables.request_build(group_id);
+        }
+    }
+    if let Some(previous_id) = previous_id {
+        let streams = &mut tables.get_group_mut(previous_id).streams;
+        if streams.remove(&id) && streams.is_empty() {
+            paths::mark_idle(tables, previous_id);
+        }
+    }
+}
+
+fn attach_stream(tables: &mut Tables, id: StreamId) {
+    let stream = tables
+        .streams
+        .get_mut(&id)
+        .expect("the caller has checked the ID");
+    let primary = stream
+        .group_id
+        .and_then(|group_id| tables.groups[&group_id].primary.as_ref());
+    if let Some(primary) = primary.filter(|primary| stream.circuit_id != Some(primary.id)) {
+        (stream.circuit_id, stream.is_pinned) = (Some(primary.id), true);
+        stream.attach_count += 1;
+        if stream.attach_count == 1 || stream.waiting_since.is_none() {
+            stream.waiting_since = Some(tables.now);
+        }
+        tables.effects.push_back(Effect::Attach(id, primary.id));
+    }
+}
+
+/// Returns when the stream has to be examined again, or why it has failed.
+fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>, StreamError> {
+    let Some(waiting_since) = stream.waiting_since else {
+        return Ok(None);
+    };
+    let group = stream.group_id.map(|group_id| &tables.groups[&group_id]);
+    let has_circuit = group.is_some_and(|group| group.primary.is_some());
+    let mut error = stream.obstacle;
+    if let Some(group) = group {
+        let (position, _) = group.far_end.get_node();
+        error = group
+            .obstacle
+            .unwrap_or(StreamError::Unreachable { position });
+        if !has_circuit
+            && let Some(absence) = tables.policy.get_absence(&group.far_end, waiting_since)
+        {
+            check_absence(stream, absence)?;
+        }
+    }
+    let is_full = error.is_lack_of_capacity() && tables.policy.has_refusal_since(stream.start_time);
+    let deadline = if stream.has_opened {
+        let Some(online_since) = tables.policy.get_online_since() else {
+            return Ok(None);
+        };
+        let start_time = waiting_since.max(online_since);
+        let timeout = if stream.destination.is_endpoint() {
+            ENDPOINT_RESUME_TIMEOUT
+        } else {
+            EXIT_RESUME_TIMEOUT
+        };
+        tables
+            .suspend_end_time
+            .map_or(start_time, |time| time.max(start_time))
+            + timeout
+    } else if has_circuit {
+        error = StreamError::Timeout;
+        waiting_since + OPEN_TIMEOUT
+    } else if is_full && !stream.is_pinned {
+        stream.start_time + REFUSAL_TIMEOUT
+    } else {
+        stream.start_time + OPEN_TIMEOUT
+    };
+    match deadline > tables.now {
+        true => Ok(Some(deadline)),
+        false if !stream.has_opened && tables.suspend_end_time > Some(stream.start_time) => {
+            Err(StreamError::Suspended)
+        }
+        false => Err(error),
+    }
+}
+
+/// Fails if the absence of its far end is final for `stream`.
+fn check_absence(stream: &Stream, absence: ExtendFailure) -> Result<(), StreamError> {
+    Err(match absence {
+        _ if !stream.destination.is_endpoint() && stream.is_pinned => StreamError::ExitStopped,
+        _ if !stream.destination.is_endpoint() => return Ok(()),
+        ExtendFailure::NotListening => StreamError::EndpointStopped,
+        ExtendFailure::WrongIdentity => StreamError::EndpointIdentity,
+        // The endpoint may still have the stream.
+        _ if stream.has_opened => return Ok(()),
+        ExtendFailure::HostNotFound => StreamError::EndpointNotFound,
+        _ => StreamError::ExitPolicy,
+    })
+}
+
+/// Remembers what an earlier exit lacked only now, since a destination can fail at every exit.
+fn handle_opened(tables: &mut Tables, id: StreamId) {
+    let stream = tables.get_stream_mut(id);
+    (stream.has_opened, stream.waiting_since) = (true, None);
+    let (target, group_id) = (stream.destination.get_exit_target(), stream.group_id);
+    let rejections = std::mem::take(&mut stream.rejections);
+    let far_end = group_id.map(|group_id| tables.groups[&group_id].far_end.get_node().1);
+    for (exit, reason) in rejections {
+        let service = match reason {
+            _ if !reason.is_exit_failure() || Some(exit) == far_end => continue,
+            ResetReason::ResolverFailed => ExitService::Resolver,
+            _ => ExitService::for_egress(target),
+        };
+        tables
+            .policy
+            .record_missing_service(exit, service, tables.now);
+    }
+    tables.timers.set_deadline(Timer::Stream(id), None);
+}
+
+fn handle_open_failure(tables: &mut Tables, id: StreamId, reason: ResetReason) {
+    use ResetReason::{Busy, NotPermitted, Overloaded};
+
+    let now = tables.now;
+    let Some(group_id) = tables.streams[&id].group_id else {
+        return;
+    };
+    let (_, far_end) = tables.groups[&group_id].far_end.get_node();
+    let stream = tables.get_stream_mut(id);
+    (stream.circuit_id, stream.is_pinned) = (None, false);
+    stream.obstacle = convert_reason(stream, reason);
+    stream.rejections.retain(|(_, reason)| *reason != Busy);
+    stream.rejections.push((far_end, reason));
+    let may_change_exit = (reason.is_exit_failure() || matches!(reason, NotPermitted | Overloaded))
+        && !stream.destination.is_endpoint()
+        && stream.rejections.len() < MAX_TRIED_EXIT_COUNT;
+    if now - stream.start_time >= OPEN_TIMEOUT || !(reason == Busy || may_change_exit) {
+        let error = stream.obstacle;
+        return finish_stream(tables, id, Err(error));
+    }
+    let delay = (reason == Busy).then(|| compute_backoff(stream.attach_count - 1));
+    set_group(tables, id, None);
+    tables
+        .timers
+        .set_deadline(Timer::Stream(id), Some(now + delay.unwrap_or_default()));
+}
+
+/// The circuit's own event usually follows and moves the stream. If none does, the attachment was
+/// not possible, and the timer repeats it.
+fn handle_detachment(tables: &mut Tables, id: StreamId, is_pinned: bool, is_idle: bool) {
+    let now = tables.now;
+    let stream = tables.get_stream_mut(id);
+    (stream.circuit_id, stream.is_pinned) = (None, is_pinned);
+    stream.waiting_since.get_or_insert(now);
+    let retry_time = now + compute_backoff(stream.attach_count);
+    let Some(group_id) = stream.group_id else {
+        return;
+    };
+    let priority = match (is_pinned, is_idle) {
+        (false, _) => Priority::Open,
+        (true, false) => Priority::Resume,
+        (true, true) => Priority::IdleResume,
+    };
+    let group = tables.get_group_mut(group_id);
+    if group.streams.len() == 1 || (is_pinned && group.priority != Priority::Resume) {
+        group.priority = priority;
+    }
+    let retry_time = if group.primary.is_some() {
+        retry_time
+    } else {
+        now
+    };
+    tables.request_build(group_id);
+    tables
+        .timers
+        .set_deadline(Timer::Stream(id), Some(retry_time));
+}
+
+/// Moves a stream to a group of `kind`, because relays cannot reorder the cells of one circuit.
+fn separate_stream(tables: &mut Tables, id: StreamId, kind: GroupKind) {
+    let Some(group_id) = tables.streams[&id].group_id else {
+        return;
+    };
+    let group = tables.get_group_mut(group_id);
+    if group.kind == kind {
+        return;
+    }
+    if kind == GroupKind::Bulk && group.streams.len() == 1 {
+        group.kind = kind;
+    } else {
+        let (path_id, far_end) = (group.path_id, group.far_end.clone());
+        join_group(tables, id, path_id, far_end, kind);
+        update_stream(tables, id);
+    }
+}
+
+fn finish_stream(tables: &mut Tables, id: StreamId, result: Result<(), StreamError>) {
+    set_group(tables, id, None);
+    tables.streams.remove(&id);
+    tables.timers.set_deadline(Timer::Stream(id), None);
+    tables.effects.push_back(Effect::FinishStream(id, result));
+}
+
+fn convert_reason(stream: &Stream, reason: ResetReason) -> StreamError {
+    StreamError::from_reset(reason, stream.destination.is_endpoint())
+}

@@ -1,0 +1,9 @@
+//! Runs the pool and its policy against a model of the network, in virtual time.
+
+mod errors;
+mod failover;
+mod guard_sample;
+mod guards;
+mod network;
+mod paths;
+mod simulation;

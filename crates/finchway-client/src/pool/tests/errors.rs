@@ -1,0 +1,186 @@
+//! When a request fails, and with which cause.
+
+use finchway_directory::Role;
+use finchway_protocol::reason::{ExtendFailure, RefusalReason, ResetReason};
+
+use super::{
+    network::{START_TIME, create_records, create_view, get_identity, parse_policy},
+    simulation::{ENDPOINT, FULL, STOPPED, Simulation},
+};
+use crate::{error::StreamError, pool::event::Event, settings::PathSettings};
+
+#[track_caller]
+fn assert_fails(simulation: &mut Simulation, index: usize, seconds: f64, expected: StreamError) {
+    simulation.advance_time(seconds);
+    assert_eq!(simulation.streams[index].result, Some(Err(expected)));
+}
+
+#[test]
+fn request_fails_within_a_second_when_a_position_is_full() {
+    for (role, relay_count) in Role::ALL
+        .into_iter()
+        .flat_map(|role| [(role, 1), (role, 3), (role, 10)])
+    {
+        let mut simulation = Simulation::start([relay_count; 3]);
+        (0..relay_count).for_each(|index| simulation.fail_node(get_identity(role, index), FULL));
+        let expected = StreamError::Refused {
+            position: role as usize,
+            reason: RefusalReason::MaxCircuits,
+        };
+        for user_index in [0, 0, 1, 2, 2] {
+            let index = simulation.request_stream(user_index, 443);
+            assert_fails(&mut simulation, index, 0.95, expected);
+            simulation.advance_time(20.0 * user_index as f64);
+        }
+        simulation.faults.clear();
+        (0..200).for_each(|user_index| _ = simulation.request_stream(user_index, 443));
+        simulation.advance_time(3.0);
+        assert!(
+            simulation.streams[5..].iter().all(|stream| stream.is_open),
+            "{role:?} {relay_count}"
+        );
+    }
+}
+
+#[test]
+fn momentary_refusals_are_retried() {
+    let mut simulation = Simulation::start([1, 1, 1]);
+    let refusal = ExtendFailure::Refused(RefusalReason::HandshakeBacklog);
+    simulation
+        .faults
+        .insert(get_identity(Role::Middle, 0), refusal);
+    simulation
+        .open_failures
+        .insert(get_identity(Role::Exit, 0), ResetReason::Busy);
+    (0..300).for_each(|user_index| _ = simulation.request_stream(user_index, 443));
+    simulation.advance_time(2.0);
+    (simulation.faults, simulation.open_failures) = Default::default();
+    simulation.advance_time(2.0);
+    assert!(simulation.streams.iter().all(|stream| stream.is_open));
+}
+
+#[test]
+fn exit_that_cannot_serve_a_request_is_replaced_and_remembered() {
+    for reason in [
+        ResetReason::ResolverFailed,
+        ResetReason::EgressFailed,
+        ResetReason::EgressTimeout,
+    ] {
+        let mut simulation = Simulation::start([2, 3, 3]);
+        let first_index = simulation.open_stream(0);
+        let broken_exit = simulation.get_relays(first_index)[2];
+        simulation.open_failures.insert(broken_exit, reason);
+        simulation.open_stream(0);
+        // A stream that still went to this exit would now fail.
+        simulation
+            .open_failures
+            .insert(broken_exit, ResetReason::ConnectionRefused);
+        (0..30).for_each(|user_index| _ = simulation.open_stream(user_index));
+    }
+}
+
+#[test]
+fn destination_that_fails_at_every_exit_does_not_change_the_path() {
+    let mut simulation = Simulation::start([2, 3, 20]);
+    let first_index = simulation.open_stream(0);
+    for (reason, expected) in [
+        (ResetReason::ResolverFailed, StreamError::ResolverFailed),
+        (ResetReason::NotPermitted, StreamError::ExitPolicy),
+        (ResetReason::Overloaded, StreamError::FarEndFull),
+        (ResetReason::HostNotFound, StreamError::HostNotFound),
+    ] {
+        simulation.open_failures = (0..20)
+            .map(|index| (get_identity(Role::Exit, index), reason))
+            .collect();
+        let index = simulation.request_stream(0, 443);
+        assert_fails(&mut simulation, index, 0.95, expected);
+    }
+    simulation.open_failures.clear();
+    let index = simulation.open_stream(0);
+    assert_eq!(
+        simulation.get_relays(index),
+        simulation.get_relays(first_index)
+    );
+}
+
+#[test]
+fn stored_list_rejects_no_destination_before_the_download() {
+    let mut old_records = create_records([2, 2, 2]);
+    old_records
+        .iter_mut()
+        .for_each(|record| record.exit_policy = parse_policy("accept *:443"));
+    for (new_records, expected) in [
+        (create_records([2, 2, 2]), None),
+        (old_records.clone(), Some(Err(StreamError::ExitPolicy))),
+    ] {
+        let mut simulation = Simulation::new(PathSettings::default(), Default::default());
+        simulation.send_event(Event::View {
+            view: create_view(&old_records, START_TIME),
+            is_current: false,
+        });
+        let index = simulation.request_stream(0, 22);
+        simulation.advance_time(5.0);
+        assert!(simulation.streams[index].result.is_none() && simulation.dialed_guards.is_empty());
+        simulation.set_view(&new_records, START_TIME);
+        simulation.advance_time(1.0);
+        let stream = &simulation.streams[index];
+        assert_eq!(
+            (stream.result, stream.is_open),
+            (expected, expected.is_none())
+        );
+    }
+}
+
+#[test]
+fn timeout_names_what_is_missing() {
+    for (counts, is_offline, expected) in [
+        ([0, 0, 0], false, StreamError::NoDirectory),
+        ([2, 2, 0], false, StreamError::NoExit),
+        ([0, 2, 2], false, StreamError::NoGuard),
+        ([2, 0, 2], false, StreamError::NoPath),
+        ([2, 2, 2], true, StreamError::Offline),
+    ] {
+        let mut simulation = Simulation::start(counts);
+        simulation.set_offline(is_offline);
+        let index = simulation.request_stream(0, 443);
+        assert_fails(&mut simulation, index, 30.0, expected);
+        assert_eq!(simulation.pool.get_obstacle(), Some(expected));
+    }
+}
+
+#[test]
+fn suspend_fails_a_pending_request_and_spares_a_detached_stream() {
+    let mut simulation = Simulation::start([1, 1, 1]);
+    let open_index = simulation.open_stream(0);
+    simulation.fail_node(get_identity(Role::Middle, 0), STOPPED);
+    let index = simulation.request_stream(0, 443);
+    simulation.now += std::time::Duration::from_mins(10);
+    simulation.send_event(Event::Suspend);
+    simulation.faults.clear();
+    assert_fails(&mut simulation, index, 1.0, StreamError::Suspended);
+    assert!(simulation.streams[open_index].is_open);
+}
+
+#[test]
+fn endpoint_failures_name_their_cause() {
+    for (fault, expected) in [
+        (STOPPED, StreamError::EndpointStopped),
+        (ExtendFailure::WrongIdentity, StreamError::EndpointIdentity),
+        (ExtendFailure::HostNotFound, StreamError::EndpointNotFound),
+        (ExtendFailure::NotPermitted, StreamError::ExitPolicy),
+        (
+            FULL,
+            StreamError::Refused {
+                position: 3,
+                reason: RefusalReason::MaxCircuits,
+            },
+        ),
+    ] {
+        for (exit_count, seconds) in [(1, 3.0), (3, 0.95)] {
+            let mut simulation = Simulation::start([2, 3, exit_count]);
+            simulation.faults.insert(ENDPOINT, fault);
+            let index = simulation.request_endpoint_stream();
+            assert_fails(&mut simulation, index, seconds, expected);
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! Moves between a primary circuit and its standby, and rebuilds.
+
+use std::collections::HashSet;
+
+use finchway_directory::Role;
+use finchway_protocol::{onion::Report, reason::TeardownReason};
+use finchway_transport::{CircuitHealth, StreamEvent};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use super::{
+    network::{START_TIME, create_records, get_identity},
+    simulation::{FULL, SILENT, STOPPED, Simulation},
+};
+use crate::{
+    error::StreamError,
+    pool::event::{CircuitEvent, Event},
+};
+
+#[test]
+fn stalled_stream_moves_at_once_to_another_guard_and_middle() {
+    let mut simulation = Simulation::start([5, 5, 5]);
+    let [server, endpoint] = [
+        simulation.request_stream(0, 443),
+        simulation.request_endpoint_stream(),
+    ];
+    simulation.advance_time(1.0);
+    simulation.routes.clear();
+    for (index, expected_changes) in [(server, [true, true, false]), (endpoint, [true; 3])] {
+        let before = simulation.get_relays(index);
+        simulation.send_circuit_event(index, CircuitEvent::Health(CircuitHealth::Stalled));
+        let after = simulation.get_relays(index);
+        assert_eq!(
+            [0, 1, 2].map(|position| before[position] != after[position]),
+            expected_changes
+        );
+    }
+    assert!(simulation.routes.is_empty());
+}
+
+#[test]
+fn network_with_one_route_has_no_standby_and_rebuilds_only_after_a_teardown() {
+    let mut simulation = Simulation::start([1, 1, 1]);
+    let index = simulation.open_stream(0);
+    simulation.send_circuit_event(index, CircuitEvent::Health(CircuitHealth::Stalled));
+    simulation.advance_time(3.0);
+    assert_eq!(simulation.routes.len(), 3);
+    simulation.fail_node(get_identity(Role::Middle, 0), STOPPED);
+    simulation.advance_time(40.0);
+    simulation.faults.clear();
+    simulation.advance_time(1.0);
+    assert!(simulation.streams[index].is_open);
+}
+
+#[test]
+fn standby_returns_to_a_relay_that_has_recovered() {
+    for (position, fault) in [(0, STOPPED), (1, STOPPED), (0, SILENT), (1, SILENT)] {
+        let mut simulation = Simulation::start([2, 2, 1]);
+        let index = simulation.open_stream(0);
+        let relay = simulation.get_relays(index)[position];
+        simulation.fail_node(relay, fault);
+        simulation.advance_time(7.0);
+        simulation.faults.clear();
+        simulation.advance_time(4.0);
+        simulation.send_circuit_event(index, CircuitEvent::Health(CircuitHealth::Stalled));
+        assert_eq!(simulation.get_relays(index)[position], relay);
+    }
+}
+
+#[test]
+fn path_leaves_a_slow_circuit_twice_in_ten_minutes() {
+    let mut simulation = Simulation::start([2, 3, 1]);
+    let index = simulation.open_stream(0);
+    let moves = [5.0, 5.0, 595.0, 5.0].map(|seconds| {
+        let id = simulation.streams[index].circuit_id.unwrap();
+        for health in [CircuitHealth::Slow, CircuitHealth::Responsive] {
+            simulation.send_event(Event::Circuit(id, CircuitEvent::Health(health)));
+        }
+        simulation.advance_time(seconds);
+        simulation.streams[index].circuit_id != Some(id)
+    });
+    assert_eq!(moves, [true, true, false, true]);
+}
+
+#[test]
+fn teardowns_that_an_exit_provokes_reach_no_further_relay() {
+    use TeardownReason::{Finished, LinkClosed, Neighbor, ProbeTimeout, ProtocolViolation};
+
+    let mut simulation = Simulation::start([20, 200, 20]);
+    let index = simulation.open_stream(0);
+    simulation.routes.clear();
+    let reports = [
+        (Some(2), Finished),
+        (Some(1), LinkClosed),
+        (Some(0), ProtocolViolation),
+        (None, ProtocolViolation),
+        (None, Neighbor),
+        (None, ProbeTimeout),
+    ];
+    for (position, reason) in reports.into_iter().flat_map(|report| [report; 20]) {
+        simulation.send_circuit_event(index, CircuitEvent::Closed(Report { position, reason }));
+        simulation.advance_time(1.0);
+    }
+    assert!(simulation.streams[index].is_open);
+    assert_eq!(simulation.dialed_guards.len(), 2);
+    assert!(simulation.collect_hops(1).len() <= 3 && simulation.routes.len() > 20);
+}
+
+#[test]
+fn unreachable_exit_replaces_no_middle() {
+    let mut simulation = Simulation::start([2, 200, 1]);
+    simulation.open_stream(0);
+    simulation.fail_node(get_identity(Role::Exit, 0), SILENT);
+    simulation.advance_time(50.0);
+    // The path and the two spares have three middles each.
+    assert!(simulation.collect_hops(1).len() <= 9);
+}
+
+#[test]
+fn stream_finds_the_working_middles_when_its_own_have_failed() {
+    for fault in [STOPPED, SILENT, FULL] {
+        let mut simulation = Simulation::start([2, 6, 1]);
+        let index = simulation.open_stream(0);
+        simulation.set_view(&create_records([2, 12, 1]), START_TIME);
+        (0..6).for_each(|index| simulation.fail_node(get_identity(Role::Middle, index), fault));
+        simulation.advance_time(5.0);
+        assert!(simulation.streams[index].is_open, "{fault}");
+    }
+}
+
+#[test]
+fn streams_leave_a_draining_relay_except_their_exit() {
+    for position in 0..3 {
+        let mut simulation = Simulation::start([2, 2, 2]);
+        let index = simulation.open_stream(0);
+        let relay = simulation.get_relays(index)[position];
+        simulation.send_circuit_event(index, CircuitEvent::Draining { position });
+        let next_index = simulation.open_stream(0);
+        assert_eq!(
+            simulation.get_relays(index)[position] == relay,
+            position == 2
+        );
+        assert_ne!(simulation.get_relays(next_index)[position], relay);
+    }
+}
+
+#[test]
+fn online_client_resets_the_streams_of_a_dead_exit() {
+    let cases = [
+        (STOPPED, 1.0, StreamError::ExitStopped),
+        (SILENT, 55.1, StreamError::Unreachable { position: 2 }),
+    ];
+    for (fault, seconds, expected) in cases {
+        let mut simulation = Simulation::start([2, 3, 3]);
+        let index = simulation.open_stream(0);
+        simulation.fail_node(simulation.get_relays(index)[2], fault);
+        simulation.advance_time(seconds - 1.0);
+        assert_eq!(simulation.streams[index].result, None);
+        simulation.advance_time(1.0);
+        assert_eq!(simulation.streams[index].result, Some(Err(expected)));
+        simulation.open_stream(0);
+    }
+}
+
+/// The simulation asserts that effects refer to live circuits, and that no stream changes a far end
+/// that may have its data.
+#[test]
+fn random_events_leave_no_stream_waiting_and_no_circuit_behind() {
+    for seed in 0..40 {
+        let (mut simulation, mut random) =
+            (Simulation::start([3, 4, 3]), StdRng::seed_from_u64(seed));
+        for _ in 0..400 {
+            apply_random_event(&mut simulation, &mut random);
+        }
+        simulation.faults.clear();
+        simulation.set_offline(false);
+        simulation.advance_time(5.0);
+        let mut circuit_ids = HashSet::new();
+        for index in 0..simulation.streams.len() {
+            let stream = &simulation.streams[index];
+            assert!(
+                stream.is_open || stream.result.is_some(),
+                "seed {seed}, stream {index}"
+            );
+            circuit_ids.extend(stream.circuit_id);
+        }
+        assert!(
+            circuit_ids
+                .iter()
+                .all(|id| simulation.circuits.contains_key(id)),
+            "seed {seed}"
+        );
+        for index in 0..simulation.streams.len() {
+            simulation.send_stream_event(index, StreamEvent::Closed(Ok(())));
+        }
+        simulation.streams.clear();
+        simulation.advance_time(610.0);
+        assert!((2..=4).contains(&simulation.circuits.len()), "seed {seed}");
+    }
+}
+
+fn apply_random_event(simulation: &mut Simulation, random: &mut StdRng) {
+    let relay = get_identity(
+        Role::ALL[random.random_range(0..3)],
+        random.random_range(0..3),
+    );
+    let index = random.random_range(0..=simulation.streams.len());
+    let is_open = simulation
+        .streams
+        .get(index)
+        .is_some_and(|stream| stream.is_open);
+    let variant = random.random_range(0..3);
+    match random.random_range(0..16) {
+        0 | 1 => _ = simulation.request_stream(variant, 443),
+        2 => _ = simulation.request_endpoint_stream(),
+        3 => simulation.fail_node(relay, [STOPPED, SILENT, FULL][variant]),
+        4..=6 => _ = simulation.faults.remove(&relay),
+        7 => simulation.set_offline(random.random_bool(0.2)),
+        8 if is_open => {
+            let events = [
+                StreamEvent::SustainedBulk,
+                StreamEvent::LowRate,
+                StreamEvent::Closed(Ok(())),
+            ];
+            simulation.send_stream_event(index, events[variant]);
+        }
+        9 | 10 if is_open => {
+            let health = [
+                CircuitHealth::Responsive,
+                CircuitHealth::Slow,
+                CircuitHealth::Stalled,
+            ][variant];
+            simulation.send_circuit_event(index, CircuitEvent::Health(health));
+        }
+        11 if is_open => {
+            simulation.send_circuit_event(index, CircuitEvent::Draining { position: variant })
+        }
+        _ => simulation.advance_time([0.05, 0.3, 3.0][variant]),
+    }
+}

@@ -1,0 +1,142 @@
+//! Which guards the client contacts.
+
+use std::collections::HashSet;
+
+use finchway_directory::Role;
+
+use super::{
+    network::{START_TIME, create_records, get_identity},
+    simulation::{FULL, SILENT, STOPPED, Simulation},
+};
+use crate::settings::PathSettings;
+
+#[test]
+fn no_third_guard_is_contacted_while_one_works() {
+    let mut records = create_records([20, 5, 5]);
+    let mut simulation = Simulation::start_with(&records, PathSettings::default());
+    let index = simulation.open_stream(0);
+    let [guard, ..] = simulation.get_relays(index);
+    simulation.fail_node(guard, STOPPED);
+    simulation.advance_time(60.0);
+    records.retain(|record| record.identity != guard);
+    simulation.set_view(&records, START_TIME);
+    (0..10).for_each(|user_index| _ = simulation.open_stream(user_index));
+    assert_eq!(simulation.dialed_guards.len(), 2);
+    assert_eq!(
+        HashSet::from_iter(simulation.pool.list_caches()),
+        simulation.dialed_guards
+    );
+}
+
+#[test]
+fn full_guards_and_failing_middles_lead_to_no_third_guard() {
+    for (role, fault) in [
+        (Role::Guard, FULL),
+        (Role::Middle, SILENT),
+        (Role::Middle, STOPPED),
+    ] {
+        let mut simulation = Simulation::start([20, 20, 5]);
+        simulation.open_stream(0);
+        (0..20).for_each(|index| simulation.fail_node(get_identity(role, index), fault));
+        simulation.advance_time(60.0);
+        assert_eq!(simulation.dialed_guards.len(), 2);
+    }
+}
+
+#[test]
+fn substitute_serves_only_while_all_preferred_guards_are_down() {
+    for configured_count in [0, 1, 3] {
+        let guards = (0..configured_count)
+            .map(|index| get_identity(Role::Guard, index))
+            .collect();
+        let settings = PathSettings {
+            guards,
+            ..PathSettings::default()
+        };
+        let mut simulation = Simulation::start_with(&create_records([20, 5, 5]), settings);
+        let index = simulation.open_stream(0);
+        let preferred_guards = simulation.pool.list_caches();
+        preferred_guards
+            .iter()
+            .for_each(|guard| simulation.fail_node(*guard, SILENT));
+        simulation.advance_time(1.0);
+        assert!(simulation.streams[index].is_open);
+        assert_eq!(simulation.dialed_guards.len(), preferred_guards.len() + 1);
+
+        simulation.faults.remove(&preferred_guards[0]);
+        simulation.advance_time(2.0);
+        assert!(simulation.streams[index].is_open);
+        for circuit in simulation.circuits.values() {
+            assert_eq!(circuit.order.route.relays[0].identity, preferred_guards[0]);
+        }
+    }
+}
+
+#[test]
+fn network_that_blocks_all_guards_sees_few_of_them() {
+    let mut simulation = Simulation::start([20, 5, 5]);
+    simulation.open_stream(0);
+    (0..20).for_each(|index| simulation.fail_node(get_identity(Role::Guard, index), STOPPED));
+    simulation.advance_time(12.0);
+    assert_eq!(simulation.dialed_guards.len(), 4);
+}
+
+#[test]
+fn local_outage_contacts_no_further_relay_and_loses_no_stream() {
+    for outage_seconds in [12.0, 600.0, 8.0 * 3600.0] {
+        let mut simulation = Simulation::start([20, 200, 200]);
+        let indexes = [
+            simulation.request_stream(0, 443),
+            simulation.request_endpoint_stream(),
+        ];
+        simulation.advance_time(1.0);
+        simulation.set_offline(true);
+        simulation.advance_time(outage_seconds);
+        simulation.set_offline(false);
+        simulation.advance_time(0.5);
+        assert!(
+            indexes
+                .iter()
+                .all(|index| simulation.streams[*index].is_open)
+        );
+        assert_eq!(simulation.dialed_guards.len(), 2);
+        // The path has three middles and three exits for the endpoint, and each spare three and one.
+        assert!(simulation.collect_hops(1).len() <= 9 && simulation.collect_hops(2).len() <= 5);
+    }
+}
+
+#[test]
+fn only_a_guard_that_fails_circuits_selectively_gets_a_warning() {
+    let mut simulation = Simulation::start([2, 20, 5]);
+    let hostile_guard = get_identity(Role::Guard, 0);
+    for index in 0..12 {
+        simulation
+            .broken_links
+            .insert((hostile_guard, get_identity(Role::Middle, index)));
+    }
+    simulation.fail_node(get_identity(Role::Middle, 19), STOPPED);
+    (0..100).for_each(|user_index| _ = simulation.open_stream(user_index));
+    for guard in simulation.pool.list_guards() {
+        assert_eq!(guard.warning.is_some(), guard.identity == hostile_guard);
+    }
+}
+
+#[test]
+fn clients_with_the_same_configured_guards_prefer_different_caches() {
+    let guards = (0..4)
+        .map(|index| get_identity(Role::Guard, index))
+        .collect();
+    let settings = PathSettings {
+        guards,
+        ..PathSettings::default()
+    };
+    let get_first_cache = |_| {
+        Simulation::new(settings.clone(), Default::default())
+            .pool
+            .list_caches()[0]
+    };
+    assert_eq!(
+        HashSet::<_>::from_iter((0..200).map(get_first_cache)).len(),
+        4
+    );
+}

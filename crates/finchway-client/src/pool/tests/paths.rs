@@ -1,0 +1,238 @@
+//! Which relays and circuits streams use while nothing fails.
+
+use std::collections::HashSet;
+
+use finchway_directory::{RelayRecord, Role, Roles};
+use finchway_transport::StreamEvent;
+
+use super::{
+    network::{START_TIME, create_records, get_identity, parse_policy},
+    simulation::Simulation,
+};
+use crate::{settings::PathSettings, status::CircuitState};
+
+fn open_paths(simulation: &mut Simulation, path_count: usize) {
+    for user_index in 0..path_count {
+        simulation.request_stream(user_index, 443);
+    }
+    simulation.advance_time(10.0);
+    assert!(simulation.streams.iter().all(|stream| stream.is_open));
+}
+
+fn create_universal_records(relay_count: u8) -> Vec<RelayRecord> {
+    let mut records = create_records([relay_count, 0, 0]);
+    for record in &mut records {
+        record.roles = Roles {
+            exit: true,
+            ..Roles::default()
+        };
+    }
+    records
+}
+
+#[test]
+fn equal_credentials_use_one_exit_and_three_middles_for_ten_minutes() {
+    let mut simulation = Simulation::start([20, 200, 200]);
+    let mut hops = [(); 3].map(|()| HashSet::new());
+    for _ in 0..50 {
+        let index = simulation.open_stream(0);
+        simulation.send_stream_event(index, StreamEvent::SustainedBulk);
+        simulation.advance_time(10.0);
+        hops.iter_mut()
+            .zip(simulation.get_relays(index))
+            .for_each(|(set, relay)| _ = set.insert(relay));
+    }
+    assert_eq!(hops.each_ref().map(HashSet::len), [2, 3, 1]);
+
+    simulation.advance_time(60.0);
+    let index = simulation.open_stream(0);
+    let [_, middle, exit] = simulation.get_relays(index);
+    assert!(!hops[1].contains(&middle) || !hops[2].contains(&exit));
+    assert!(simulation.streams.iter().all(|stream| stream.is_open));
+}
+
+#[test]
+fn burst_of_streams_shares_a_circuit_only_with_equal_credentials() {
+    let mut simulation = Simulation::start([3, 3, 3]);
+    for index in 0..100 {
+        simulation.request_stream(index % 2, 443);
+    }
+    simulation.advance_time(0.05);
+    assert!(simulation.streams.iter().all(|stream| stream.is_open));
+    let ids: Vec<_> = simulation
+        .streams
+        .iter()
+        .map(|stream| stream.circuit_id)
+        .collect();
+    assert_ne!(ids[0], ids[1]);
+    assert!(ids.chunks(2).all(|pair| *pair == ids[..2]));
+}
+
+#[test]
+fn many_paths_reach_a_bounded_number_of_middles() {
+    let mut simulation = Simulation::start([2, 250, 20]);
+    open_paths(&mut simulation, 1000);
+    assert!(simulation.collect_hops(1).len() <= 100);
+}
+
+#[test]
+fn bulk_and_low_rate_streams_leave_a_shared_circuit() {
+    let mut simulation = Simulation::start([1, 1, 1]);
+    let [page, chat, ssh, first, second] =
+        [0; 5].map(|user_index| simulation.open_stream(user_index));
+    for index in [first, second] {
+        simulation.send_stream_event(index, StreamEvent::SustainedBulk);
+    }
+    for index in [chat, ssh] {
+        simulation.send_stream_event(index, StreamEvent::LowRate);
+    }
+    let next_page = simulation.open_stream(0);
+    let get_id = |index: usize| simulation.streams[index].circuit_id.unwrap();
+    assert_eq!([page, chat].map(get_id), [next_page, ssh].map(get_id));
+    assert_eq!(
+        HashSet::from([page, chat, first, second].map(get_id)).len(),
+        4
+    );
+}
+
+#[test]
+fn download_that_is_alone_keeps_its_circuit_to_itself() {
+    let mut simulation = Simulation::start([1, 1, 1]);
+    let download = simulation.open_stream(0);
+    let circuit_id = simulation.streams[download].circuit_id;
+    simulation.send_stream_event(download, StreamEvent::SustainedBulk);
+    let chat = simulation.open_stream(0);
+    assert_eq!(simulation.streams[download].circuit_id, circuit_id);
+    assert_ne!(simulation.streams[chat].circuit_id, circuit_id);
+}
+
+#[test]
+fn only_spares_remain_after_all_streams_have_closed() {
+    let mut simulation = Simulation::start([3, 3, 3]);
+    open_paths(&mut simulation, 100);
+    (0..100).for_each(|index| simulation.send_stream_event(index, StreamEvent::Closed(Ok(()))));
+    simulation.advance_time(40.0);
+    assert_eq!(simulation.circuits.len(), 2 + 2 * 2);
+    simulation.advance_time(600.0);
+    let circuits = simulation.pool.list_circuits(simulation.now);
+    assert!(
+        circuits
+            .iter()
+            .map(|circuit| circuit.state)
+            .eq([CircuitState::Spare; 2])
+    );
+    assert_eq!(simulation.circuits.len(), 2);
+}
+
+#[test]
+fn hops_differ_in_family_and_subnet_and_share_an_ip_version() {
+    let mut records = create_universal_records(60);
+    for (record, index) in records.iter_mut().zip(0u8..) {
+        record.family = Some([index % 5; 12]);
+        let ipv4 = ([11, index % 7, index, 1], 9001).into();
+        let ipv6 = ([0x2a00, u16::from(index), 0, 0, 0, 0, 0, 1], 9001).into();
+        record.addresses =
+            [vec![ipv4], vec![ipv6], vec![ipv4, ipv6]][usize::from(index % 3)].clone();
+    }
+    let mut simulation = Simulation::start_with(&records, PathSettings::default());
+    open_paths(&mut simulation, 200);
+    for route in &simulation.routes {
+        let [guard, middle, exit] = &route.relays;
+        assert!(
+            middle
+                .find_address_from(guard)
+                .and(exit.find_address_from(middle))
+                .is_some()
+        );
+        for pair in [[guard, middle], [middle, exit], [guard, exit]] {
+            assert_ne!(pair[0].family, pair[1].family);
+            let [first, second] = pair.map(|relay| relay.addresses[0].to_string());
+            assert!(first.starts_with('[') || first[..4] != second[..4]);
+        }
+    }
+}
+
+#[test]
+fn three_relays_with_all_roles_serve_a_port_that_only_one_allows() {
+    for exit_index in 0..3 {
+        let mut records = create_universal_records(3);
+        records
+            .iter_mut()
+            .for_each(|record| record.exit_policy = parse_policy("accept *:22"));
+        records[exit_index].exit_policy = parse_policy("accept *:443");
+        let mut simulation = Simulation::start_with(&records, PathSettings::default());
+        simulation.request_stream(0, 22);
+        let index = simulation.open_stream(0);
+        assert_eq!(
+            simulation.get_relays(index)[2],
+            records[exit_index].identity
+        );
+    }
+}
+
+#[test]
+fn path_gets_a_second_exit_only_for_a_port_that_the_first_rejects() {
+    let mut records = create_records([2, 100, 20]);
+    for (record, rule) in records
+        .iter_mut()
+        .zip(["accept *:443", "accept *:22"].iter().cycle())
+    {
+        record.exit_policy = parse_policy(rule);
+    }
+    let mut simulation = Simulation::start_with(&records, PathSettings::default());
+    let indexes = [443, 22, 443, 22].map(|port| simulation.request_stream(0, port));
+    simulation.advance_time(1.0);
+    let exits = indexes.map(|index| simulation.get_relays(index)[2]);
+    assert!(exits[0] != exits[1] && exits[..2] == exits[2..]);
+}
+
+#[test]
+fn excluded_relays_serve_in_no_position() {
+    let settings = PathSettings {
+        excluded_relays: Role::ALL.map(|role| get_identity(role, 0)).into(),
+        ..PathSettings::default()
+    };
+    let mut simulation = Simulation::start_with(&create_records([2, 2, 2]), settings);
+    open_paths(&mut simulation, 50);
+    for role in Role::ALL {
+        assert_eq!(
+            simulation.collect_hops(role as usize),
+            [get_identity(role, 1)].into()
+        );
+    }
+}
+
+#[test]
+fn circuits_are_spread_evenly_over_configured_guards() {
+    let guards = Vec::from_iter((0..5).map(|index| get_identity(Role::Guard, index)));
+    let settings = PathSettings {
+        guards: guards.clone(),
+        ..PathSettings::default()
+    };
+    let mut simulation = Simulation::start_with(&create_records([9, 3, 3]), settings);
+    open_paths(&mut simulation, 100);
+    for guard in &guards {
+        let stream_count = (0..100)
+            .filter(|index| simulation.get_relays(*index)[0] == *guard)
+            .count();
+        assert_eq!(stream_count, 20);
+    }
+    assert_eq!(simulation.dialed_guards, HashSet::from_iter(guards));
+}
+
+#[test]
+fn new_streams_avoid_a_relay_that_is_no_longer_listed() {
+    for position in 0..3 {
+        let mut records = create_records([3, 3, 3]);
+        let mut simulation = Simulation::start_with(&records, PathSettings::default());
+        let first_index = simulation.open_stream(0);
+        let relay = simulation.get_relays(first_index)[position];
+        records.retain(|record| record.identity != relay);
+        simulation.set_view(&records, START_TIME);
+        for user_index in 0..10 {
+            let index = simulation.open_stream(user_index);
+            assert_ne!(simulation.get_relays(index)[position], relay);
+        }
+        assert!(simulation.streams[first_index].is_open);
+    }
+}

@@ -1,0 +1,153 @@
+//! The hops of one circuit.
+
+use std::{net::IpAddr, sync::Arc};
+
+use finchway_directory::RelayRecord;
+use finchway_protocol::{handshake::OnionPublicKey, identity::Identity, message::HopAddress};
+
+pub const GUARD_POSITION: usize = 0;
+pub const MIDDLE_POSITION: usize = 1;
+pub const EXIT_POSITION: usize = 2;
+pub const ENDPOINT_POSITION: usize = 3;
+
+pub type Relay = Arc<RelayRecord>;
+
+/// What is needed to extend a circuit to a relay or an endpoint.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Hop {
+    pub identity: Identity,
+    pub address: HopAddress,
+    pub onion_key: OnionPublicKey,
+}
+
+/// What an exit's policy has to allow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ExitTarget {
+    /// `None` if the exit has to resolve a name.
+    pub address: Option<IpAddr>,
+    /// 0 for a request that only resolves.
+    pub port: u16,
+}
+
+/// The node at which a stream's circuits end.
+#[derive(Clone, Debug)]
+pub enum FarEnd {
+    Exit(Relay),
+    Endpoint(Arc<Hop>),
+}
+
+#[derive(Clone, Debug)]
+pub struct Route {
+    pub relays: [Relay; 3],
+    pub endpoint: Option<Arc<Hop>>,
+}
+
+/// One hop of a route, and the link that leads to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Step {
+    pub position: usize,
+    /// `None` for the guard.
+    pub from: Option<Identity>,
+    pub to: Identity,
+}
+
+impl Hop {
+    pub fn get_exit_target(&self) -> ExitTarget {
+        let (address, port) = match self.address {
+            HopAddress::Socket(address) => (Some(address.ip()), address.port()),
+            HopAddress::Name { port, .. } => (None, port),
+        };
+        ExitTarget { address, port }
+    }
+}
+
+impl ExitTarget {
+    pub fn may_be_allowed_by(self, exit: &RelayRecord) -> bool {
+        match self.port {
+            0 => exit.roles.exit && exit.exit_policy.has_accept_rule(),
+            port => exit.may_exit_to(self.address, port),
+        }
+    }
+
+    /// An exit for a few networks is a poor guess for a host name, and an exit that lists no address
+    /// of the destination's family may have no route to it.
+    pub fn is_likely_served_by(self, exit: &RelayRecord) -> bool {
+        match self.address {
+            _ if self.port == 0 => true,
+            Some(address) => {
+                let mut own_addresses = exit.addresses.iter();
+                own_addresses.any(|own| own.is_ipv4() == address.is_ipv4())
+            }
+            None => exit.exit_policy.allows_most_addresses(self.port),
+        }
+    }
+}
+
+impl FarEnd {
+    /// Returns the far end's position and identity.
+    pub fn get_node(&self) -> (usize, Identity) {
+        match self {
+            Self::Exit(exit) => (EXIT_POSITION, exit.identity),
+            Self::Endpoint(endpoint) => (ENDPOINT_POSITION, endpoint.identity),
+        }
+    }
+}
+
+impl PartialEq for FarEnd {
+    /// An exit's record changes with its onion key.
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Endpoint(first), Self::Endpoint(second)) => first == second,
+            _ => self.get_node() == other.get_node(),
+        }
+    }
+}
+
+impl Route {
+    pub fn get_hop_count(&self) -> usize {
+        self.relays.len() + usize::from(self.endpoint.is_some())
+    }
+
+    pub fn get_hop(&self, position: usize) -> Hop {
+        let Some(relay) = self.relays.get(position) else {
+            return self.get_endpoint().clone();
+        };
+        let address = relay.find_address_from(&self.relays[position.saturating_sub(1)]);
+        Hop {
+            identity: relay.identity,
+            address: HopAddress::Socket(address.expect("adjacent hops share an address family")),
+            onion_key: relay.onion_key,
+        }
+    }
+
+    /// A `position` past the end, which only a faulty hop reports, denotes the last hop.
+    pub fn get_step(&self, position: usize) -> Step {
+        let get_identity = |position: usize| match self.relays.get(position) {
+            Some(relay) => relay.identity,
+            None => self.get_endpoint().identity,
+        };
+        let position = position.min(self.get_hop_count() - 1);
+        Step {
+            position,
+            from: position.checked_sub(1).map(get_identity),
+            to: get_identity(position),
+        }
+    }
+
+    pub fn iter_steps(&self) -> impl Iterator<Item = Step> {
+        (0..self.get_hop_count()).map(|position| self.get_step(position))
+    }
+
+    pub fn contains_node(&self, identity: Identity) -> bool {
+        self.iter_steps().any(|step| step.to == identity)
+    }
+
+    pub fn count_shared_relays(&self, other: &Self) -> usize {
+        let is_shared = |relay: &&Relay| other.contains_node(relay.identity);
+        self.relays.iter().filter(is_shared).count()
+    }
+
+    fn get_endpoint(&self) -> &Hop {
+        self.endpoint.as_ref().expect("the route has four hops")
+    }
+}

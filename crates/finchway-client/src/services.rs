@@ -1,0 +1,28 @@
+//! What the clients of one process can share. Guards, links and circuits are never shared.
+
+use finchway_directory::{AuthorityAddress, Subscriber};
+use finchway_transport::{DataPath, tls::Connector};
+
+use crate::error::StreamError;
+
+#[derive(Clone)]
+pub struct ClientServices {
+    pub(crate) data_path: DataPath,
+    pub subscriber: Subscriber,
+    pub(crate) connector: Connector,
+    pub(crate) authorities: std::sync::Arc<[AuthorityAddress]>,
+}
+
+impl ClientServices {
+    /// Adds the cause of a missing directory, which only the subscriber knows.
+    pub(crate) fn describe_error(&self, error: StreamError) -> String {
+        let is_missing = error == StreamError::NoDirectory;
+        match is_missing
+            .then(|| self.subscriber.get_status().problem)
+            .flatten()
+        {
+            Some(problem) => format!("{error}: {problem}"),
+            None => error.to_string(),
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! Each failure of a client names its cause in the log, in `status` and from `connect`.
+
+use rustix::process::Signal;
+
+use crate::support::*;
+
+/// Applies `changes`, which is TOML, to the running client.
+fn reload_client(testnet: &Testnet, changes: &str) {
+    let client = &testnet.manifest.clients[0];
+    edit_config(client, changes);
+    send_signal(client.pid, Signal::HUP);
+}
+
+fn assert_reports_cause(testnet: &Testnet, host: &str, cause: &str) {
+    wait_until(cause, || {
+        let output = testnet.create_connect_command(host, 1).output().unwrap();
+        String::from_utf8_lossy(&output.stderr).contains(cause)
+    });
+    let client = &testnet.manifest.clients[0];
+    assert_contains(&create_status_command(&client.config).read_text(), cause);
+    wait_until("the cause is logged", || read_log(client).contains(cause));
+}
+
+#[test]
+fn misconfigured_endpoint_and_rejected_destination_are_told_apart() {
+    let testnet = Testnet::start_with_endpoint(start_echo_server());
+    assert_reports_cause(&testnet, "typo.finch", "not listed in `endpoints`");
+    // The client rejects this documentation address from the listed policy.
+    assert_reports_cause(&testnet, "192.0.2.1", "no exit policy allows");
+
+    let address = testnet.manifest.endpoints[0].address.unwrap();
+    let wrong_identity = testnet.manifest.clients[0].identity;
+    reload_client(
+        &testnet,
+        &format!(
+            r#"endpoints = [{{ hostname = "a.finch", address = "{address}", identity = "{wrong_identity}" }}]"#
+        ),
+    );
+    assert_reports_cause(&testnet, "a.finch", "does not have the `identity`");
+}
+
+#[test]
+fn full_position_is_named_with_the_refusal_reason() {
+    let testnet = Testnet::start_minimal();
+    let _stream = testnet.open_stream(start_echo_server());
+    let middle = testnet.get_node("middle0");
+    edit_config(middle, "max_circuits = 1");
+    send_signal(middle.pid, Signal::HUP);
+    assert_reports_cause(
+        &testnet,
+        "127.0.0.1",
+        "every usable middle refuses new circuits: max_circuits",
+    );
+}
