@@ -9,20 +9,20 @@ use finchway_scheduler::SchedulerKind;
 use crate::distributed::Barrier;
 use crate::experiment::Experiment;
 use crate::network::Network;
-use crate::report::table::{Table, format_distribution, format_number};
 use crate::report::{Report, check_correctness};
 use crate::sandbox::{get_search_path, is_inside_sandbox, run_in_sandbox};
 use crate::scenario::Scenario;
+use crate::table::{Table, format_distribution, format_number};
 
 const SHAPED_DESCRIPTION: &str = "\
 40 chat streams and 20 downloads cross the same three relays, each on its own onion circuit.
-Every relay has a 30 Mbit/s uplink behind a 100 ms FIFO, and is not told that rate.
-The round trip of the bare path is 65 ms. Each scheduler takes about 20 s.";
+Every relay has a line of 30 Mbit/s each way with 100 ms FIFOs, and is not told that rate.
+The round trip of the bare path is 75 ms. Each scheduler takes about 20 s.";
 
 const SHAPED_LEGEND: &str = "\
-fifo   writes until the socket is full
-kist   limits each socket by its congestion window, as Tor does
-paced  the default: also paces all sockets together, just under the estimated uplink rate";
+fifo   a baseline: writes until the socket is full
+kist   a baseline: limits each socket by its congestion window, as Tor does
+paced  Finchway's own: also paces all sockets together, just under the line's estimated rates";
 
 const LOOPBACK_DESCRIPTION: &str = "\
 User namespaces or iproute2 are unavailable, so there is no shaped network to compare schedulers on.
@@ -117,7 +117,10 @@ fn compare_schedulers(
         }
         let latency = &report.latency["chat"].completion;
         rows.push([
-            scheduler.to_string(),
+            match scheduler {
+                SchedulerKind::Paced => format!("{scheduler} (Finchway)"),
+                _ => format!("{scheduler} (baseline)"),
+            },
             format_distribution(&latency.idle_ms),
             format_distribution(&latency.loaded_ms),
             format_number(latency.added_p99_ms),

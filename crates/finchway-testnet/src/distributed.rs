@@ -1,7 +1,7 @@
 //! One scenario on several machines.
 //!
 //! Every machine derives the whole network from the scenario and runs the nodes that
-//! [`Placement`] assigns to it. The machines exchange only the emulated network's packets and the
+//! `Placement` assigns to it. The machines exchange only the emulated network's packets and the
 //! signals of a [`Barrier`]. Each writes a `share` of the records, and `merge` combines the shares.
 
 mod barrier;
@@ -35,18 +35,6 @@ pub struct MachineArguments {
     /// This machine's position in the list, counted from 0
     #[arg(long, value_name = "N", required = false)]
     machine_index: usize,
-}
-
-/// Assigns nodes to machines round-robin, so that every machine gets a like part of each group.
-#[derive(Clone, Copy, Debug)]
-pub struct Placement {
-    pub machine_count: usize,
-}
-
-impl Placement {
-    pub fn get_machine_index(self, node_index: usize) -> usize {
-        node_index % self.machine_count
-    }
 }
 
 impl MachineArguments {

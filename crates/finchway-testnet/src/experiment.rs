@@ -1,28 +1,16 @@
-//! One execution of a scenario: starts the daemons, applies the load and collects the records.
+//! Everything that determines a run.
 
-use std::path::{Path, PathBuf};
-use std::thread::{self, ScopedJoinHandle};
-use std::time::Instant;
+use std::path::PathBuf;
 
-use anyhow::Result;
 use aws_lc_rs::digest::{SHA256, digest};
 use finchway_protocol::identity::IdentityKey;
 use finchway_scheduler::SchedulerKind;
 use serde::{Deserialize, Serialize};
 
-use crate::distributed::{Barrier, Placement, write_manifest};
-use crate::network::Network;
-use crate::records::{CapacityRecords, DelayLineRecords, MachineRecords, Records, TunnelRecords};
-use crate::scenario::{NodeKind, Scenario};
-use crate::system::{self, System};
-use crate::timeline::{Clock, Timeline};
-use crate::{fault, history, load, monitor};
-
-const MAX_LOAD_THREADS: usize = 4;
+use crate::scenario::Scenario;
 
 pub type Fingerprint = [u8; 32];
 
-/// Everything that determines a run.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct Experiment {
     pub name: String,
@@ -39,99 +27,33 @@ pub struct Experiment {
     pub run_id: Option<u64>,
 }
 
-impl Experiment {
-    /// Runs all phases on `network`. Each daemon's files go in a subdirectory of `node_directory`.
-    pub fn execute(
-        &self,
-        network: &Network,
-        barrier: &Barrier,
-        node_directory: &Path,
-    ) -> Result<Records> {
-        tracing::info!(
-            "starting {} nodes: {}",
-            network.hosts.len(),
-            self.format_variant()
-        );
-        barrier.wait_for_machines()?;
-        let mut daemons = system::start_daemons(self, network, node_directory)?;
-        let timeline = Timeline::new(&self.scenario.phases);
-        let peers = load::Peers::start(network, &mut daemons, &timeline)?;
-        let processes: Vec<_> = daemons
-            .iter()
-            .filter_map(|daemon| Some((daemon.host, daemon.node.get_pid()?)))
-            .collect();
-        let loaded_relay = processes
-            .iter()
-            .find(|(host, _)| peers.is_some() && host.node.group.kind == NodeKind::Relay);
-        let mut thread_count = thread::available_parallelism()?.get().div_ceil(2);
-        if peers.is_none() {
-            thread_count = thread_count.min(MAX_LOAD_THREADS);
-        }
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(thread_count)
-            .thread_name("load")
-            .enable_all()
-            .build()?;
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Deserialize, Serialize, clap::ValueEnum, strum::Display,
+)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum System {
+    #[default]
+    Finchway,
+    /// The `tor` on PATH, with its default scheduler settings
+    Tor,
+    /// Tor with `KISTSockBufSizeFactor 0`, which minimizes its kernel queues
+    TorTuned,
+}
 
-        barrier.wait_for_machines()?;
-        tracing::info!("measuring for {:.0?}", timeline.loaded.end);
-        let clock = Clock {
-            start: Instant::now(),
-        };
-        if let Some(machine_index) = network.get_machine_index() {
-            write_manifest(self, machine_index, clock, node_directory)?;
-        }
-        let mut records = thread::scope(|scope| {
-            let queues =
-                scope.spawn(|| monitor::sample_queues(network, clock, timeline.loaded.end));
-            let processes = scope
-                .spawn(|| monitor::measure_processes(&processes, clock, timeline.loaded.clone()));
-            let machine = scope.spawn(|| monitor::measure_machine(clock, timeline.loaded.end));
-            let emulation = scope.spawn(|| self.control_network(network, &timeline, clock));
-            let relay_samples = loaded_relay.map(|&(host, pid)| {
-                let end_time = timeline.loaded.end;
-                scope.spawn(move || monitor::sample_relay(host, pid, clock, end_time))
-            });
-            let workloads = scope.spawn(|| {
-                runtime.block_on(load::generate_load(
-                    &self.scenario,
-                    network,
-                    peers.as_ref(),
-                    barrier,
-                    clock,
-                    self.seed,
-                ))
-            });
-            let faults = fault::inject_faults(self, network, &mut daemons, clock)?;
-            let (delay_line, tunnel) = join_thread(emulation)?;
-            anyhow::Ok(Records {
-                workloads: join_thread(workloads)?,
-                queues: join_thread(queues)?,
-                processes: join_thread(processes),
-                delay_line,
-                machines: vec![MachineRecords {
-                    index: network.get_machine_index().unwrap_or_default(),
-                    tunnel,
-                    ..join_thread(machine)?
-                }],
-                ready_times: system::collect_ready_times(&daemons),
-                capacity: CapacityRecords {
-                    samples: relay_samples.map(join_thread).unwrap_or_default(),
-                    teardowns: peers
-                        .as_deref()
-                        .map(load::Peers::take_teardowns)
-                        .unwrap_or_default(),
-                },
-                ..faults
-            })
-        })?;
-        fault::record_unexpected_exits(&mut daemons, &mut records);
-        records.histories = history::collect_histories(&daemons, clock)?;
-        // The daemons outlive the histories of all machines, which would record their exit.
-        barrier.wait_for_surviving_machines();
-        Ok(records)
+/// Assigns nodes to machines round-robin, so that every machine gets a like part of each group.
+#[derive(Clone, Copy, Debug)]
+pub struct Placement {
+    pub machine_count: usize,
+}
+
+impl Placement {
+    pub fn get_machine_index(self, node_index: usize) -> usize {
+        node_index % self.machine_count
     }
+}
 
+impl Experiment {
     pub fn get_placement(&self) -> Placement {
         Placement {
             machine_count: self.machine_count.unwrap_or(1),
@@ -159,34 +81,6 @@ impl Experiment {
             self.scenario.congestion_control, self.seed
         )
     }
-
-    /// Applies the timed changes, and returns the loaded phase's records of delay line and tunnel.
-    fn control_network(
-        &self,
-        network: &Network,
-        timeline: &Timeline,
-        clock: Clock,
-    ) -> Result<(DelayLineRecords, TunnelRecords)> {
-        let take_records = || {
-            (
-                network.take_delay_line_records(),
-                network.take_tunnel_records(clock),
-            )
-        };
-        let cold_start = take_records();
-        clock.block_until(timeline.loaded.start);
-        let (earlier_delay_line, earlier_tunnel) = take_records();
-        for change in self.scenario.list_effective_changes() {
-            clock.block_until(timeline.resolve_offset(change.at));
-            network.apply_change(change)?;
-        }
-        clock.block_until(timeline.loaded.end);
-        let (delay_line, mut tunnel) = take_records();
-        tunnel.earlier_frames = earlier_tunnel.frames;
-        tunnel.earlier_frames.add_records(earlier_delay_line);
-        tunnel.cold_start_drop_count = cold_start.0.drop_count + cold_start.1.frames.drop_count;
-        Ok((delay_line, tunnel))
-    }
 }
 
 pub fn derive_identity_key(seed: u64, node_name: &str) -> IdentityKey {
@@ -199,10 +93,4 @@ fn compute_hash(value: &impl Serialize) -> [u8; 32] {
         .as_ref()
         .try_into()
         .expect("SHA-256 has 32 bytes")
-}
-
-fn join_thread<T>(handle: ScopedJoinHandle<T>) -> T {
-    handle
-        .join()
-        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

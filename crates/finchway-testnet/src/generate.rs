@@ -1,10 +1,9 @@
 //! `finchway testnet generate`: a scenario with the proportions of a public relay network.
 //!
-//! Bulk flows are endless, and their clients use only the relays with the label `saturated`. That
-//! bounds the traffic that the machines have to carry. Chat clients select their paths freely.
+//! Every client selects its paths freely. The network is idle but for the probes until the loaded
+//! phase, so that the opening of all other streams is measured.
 
 use std::io::{self, Write};
-use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -29,31 +28,21 @@ const MIN_UPLINK_MEGABITS: u64 = 5;
 /// Each region's share of the nodes. `generate.toml` has the delays between them.
 const REGIONS: [(&str, f64); 3] = [("europe", 0.6), ("america", 0.3), ("asia", 0.1)];
 
-/// The relays with this label are the slowest, where a queued byte causes the longest delay.
-const SATURATED_LABEL: &str = "saturated";
-
-/// Name, roles and whether the relays are saturated, with the class's share of the relays.
-type RelayClass = (&'static str, &'static [Role], bool);
-const RELAY_CLASSES: [(RelayClass, f64); 6] = [
-    (("saturated-exit", &[Role::Exit], true), 0.03),
-    (("saturated-middle", &[Role::Middle], true), 0.03),
-    (("saturated-guard", &[Role::Guard], true), 0.03),
-    (("exit", &[Role::Exit], false), 0.12),
-    (("middle", &[Role::Middle], false), 0.29),
-    (("guard", &[Role::Guard, Role::Middle], false), 0.5),
+/// Name and roles, with the class's share of the relays.
+const RELAY_CLASSES: [((&str, &[Role]), f64); 3] = [
+    (("exit", &[Role::Exit]), 0.15),
+    (("middle", &[Role::Middle]), 0.32),
+    (("guard", &[Role::Guard, Role::Middle]), 0.53),
 ];
 
-/// The name and kind of the one flow that each client runs, and whether the client uses saturated
-/// relays only, with the class's share of the clients.
-const CLIENT_CLASSES: [((&str, WorkloadKind, bool), f64); 4] = [
-    (("download", WorkloadKind::Download, true), 0.072),
-    (("upload", WorkloadKind::Upload, true), 0.008),
-    (("probe", WorkloadKind::Interactive, true), 0.01),
-    (("chat", WorkloadKind::Interactive, false), 0.91),
-];
-/// Probes move about 3% of the bytes, which leaves 85% to bulk flows.
+/// The share of the clients whose stream is open from the start, and so has an idle latency.
+const PROBE_SHARE: f64 = 0.05;
+const PROBE_INTERVAL_SECONDS: f64 = 2.0;
+const UPLOAD_SHARE_OF_BULK: f64 = 0.1;
+/// The time within which all other streams open.
+const OPENING_SECONDS: f64 = 10.0;
 const CHAT_BYTE_SHARE: f64 = 0.12;
-/// The payload of all flows as a share of the saturated exits' uplinks.
+/// The payload of all flows as a share of the exits' uplinks.
 const PAYLOAD_SHARE: f64 = 0.8;
 /// Keeps a chat flow low-rate in a network with few clients.
 const MIN_CHAT_INTERVAL_SECONDS: f64 = 0.5;
@@ -77,6 +66,9 @@ pub struct GenerateArguments {
     /// Divides every relay's rate, down to 5 Mbit/s, so that the machines can carry the traffic
     #[arg(long, value_name = "N", default_value_t = 10, value_parser = parse_count(1, 200))]
     rate_divisor: usize,
+    /// The share of the clients that download or upload without end
+    #[arg(long, value_name = "PERCENT", default_value_t = 8, value_parser = parse_count(1, 50))]
+    bulk_clients: usize,
     /// The mean time between two restarts of one relay, or "0 s" for no churn
     #[arg(long, value_name = "DURATION", default_value = "2 h")]
     relay_uptime: TimeSpan,
@@ -105,6 +97,7 @@ fn generate_scenario(arguments: &GenerateArguments) -> Scenario {
     );
     let authority = NodeGroup {
         uplink: Some(from_megabits(200)),
+        downlink: Some(from_megabits(200)),
         ..create_group(NodeKind::Authority, "authority", arguments.authorities)
     };
     scenario.nodes.extend(split_by_region(&authority));
@@ -118,7 +111,7 @@ fn generate_scenario(arguments: &GenerateArguments) -> Scenario {
     add_clients(&mut scenario, arguments);
     scenario.external_machine_faults = arguments.external_failures;
     if arguments.machine_failures.is_some() || arguments.external_failures {
-        scenario.phases.loaded = from_seconds(60.0);
+        scenario.phases.loaded = from_seconds(75.0);
     } else {
         add_fetches(&mut scenario, arguments);
     }
@@ -127,24 +120,12 @@ fn generate_scenario(arguments: &GenerateArguments) -> Scenario {
 }
 
 fn add_relays(scenario: &mut Scenario, arguments: &GenerateArguments) {
-    let saturated_classes = RELAY_CLASSES
-        .iter()
-        .filter(|((.., is_saturated), _)| *is_saturated);
-    let saturated_share = saturated_classes.map(|(_, share)| share).sum();
-    for ((name, roles, is_saturated), count) in apportion_count(arguments.relays, RELAY_CLASSES) {
+    for ((name, roles), count) in apportion_count(arguments.relays, RELAY_CLASSES) {
         let mut template = create_group(NodeKind::Relay, name, count);
         template.labels.push("relay".to_owned());
-        template
-            .labels
-            .extend(is_saturated.then(|| SATURATED_LABEL.to_owned()));
         template.roles = roles.to_vec();
-        let quantiles = if is_saturated {
-            0.0..saturated_share
-        } else {
-            saturated_share..1.0
-        };
         for group in split_by_region(&template) {
-            let rates: Vec<_> = list_capacities(group.count, &quantiles)
+            let rates: Vec<_> = list_capacities(group.count)
                 .map(|capacity| (capacity / arguments.rate_divisor as f64).round() as u64)
                 .map(|megabits| megabits.max(MIN_UPLINK_MEGABITS))
                 .collect();
@@ -156,6 +137,7 @@ fn add_relays(scenario: &mut Scenario, arguments: &GenerateArguments) {
                         name: format!("{}-{}m", group.name, equal_rates[0]),
                         count: equal_rates.len(),
                         uplink: Some(rate),
+                        downlink: Some(rate),
                         settings: toml::toml! { advertised_bandwidth = (rate.to_string()) },
                         ..group.clone()
                     }
@@ -165,14 +147,26 @@ fn add_relays(scenario: &mut Scenario, arguments: &GenerateArguments) {
 }
 
 fn add_clients(scenario: &mut Scenario, arguments: &GenerateArguments) {
-    for ((name, kind, is_restricted), count) in apportion_count(arguments.clients, CLIENT_CLASSES) {
+    let bulk_share = arguments.bulk_clients as f64 / 100.0;
+    let classes = [
+        (
+            ("download", WorkloadKind::Download),
+            bulk_share * (1.0 - UPLOAD_SHARE_OF_BULK),
+        ),
+        (
+            ("upload", WorkloadKind::Upload),
+            bulk_share * UPLOAD_SHARE_OF_BULK,
+        ),
+        (("probe", WorkloadKind::Interactive), PROBE_SHARE),
+        (
+            ("chat", WorkloadKind::Interactive),
+            1.0 - bulk_share - PROBE_SHARE,
+        ),
+    ];
+    for ((name, kind), count) in apportion_count(arguments.clients, classes) {
         let label = format!("{name}-client");
-        let relays = Vec::from_iter(is_restricted.then(|| SATURATED_LABEL.to_owned()));
         let process_count = count.div_ceil(arguments.clients_per_process);
         scenario.nodes.extend(split_by_region(&NodeGroup {
-            guards: relays.clone(),
-            middles: relays.clone(),
-            exits: relays,
             clients_per_process: count.div_ceil(process_count),
             ..create_group(NodeKind::Client, &label, process_count)
         }));
@@ -181,9 +175,14 @@ fn add_clients(scenario: &mut Scenario, arguments: &GenerateArguments) {
             kind,
             count,
             from: label,
+            start: Some(TimeSpan::default()),
+            start_spread: Some(from_seconds(OPENING_SECONDS)),
             ..Workload::default()
         };
-        if !is_restricted {
+        if name == "probe" {
+            (workload.start, workload.start_spread) = (None, None);
+            workload.interval = spread_interval(PROBE_INTERVAL_SECONDS);
+        } else if name == "chat" {
             workload.interval = spread_interval(compute_chat_interval(scenario, &workload));
         }
         scenario.workloads.push(workload);
@@ -204,10 +203,10 @@ fn add_fetches(scenario: &mut Scenario, arguments: &GenerateArguments) {
 
 /// Returns the mean interval in seconds at which `chat` moves `CHAT_BYTE_SHARE` of the bytes.
 fn compute_chat_interval(scenario: &Scenario, chat: &Workload) -> f64 {
-    let exits = scenario.nodes.iter().filter(|group| {
-        group.roles.contains(&Role::Exit)
-            && group.labels.iter().any(|label| label == SATURATED_LABEL)
-    });
+    let exits = scenario
+        .nodes
+        .iter()
+        .filter(|group| group.roles.contains(&Role::Exit));
     let exit_rate: u64 = exits
         .filter_map(|group| Some(group.uplink?.as_bytes_per_second() * group.count as u64))
         .sum();
@@ -234,9 +233,9 @@ fn add_faults(scenario: &mut Scenario, arguments: &GenerateArguments) {
         }));
     if let Some(percent) = arguments.machine_failures {
         let faults = [
-            (2.0, FaultKind::Kill),
-            (17.0, FaultKind::Pause),
-            (37.0, FaultKind::Cut),
+            (20.0, FaultKind::Kill),
+            (35.0, FaultKind::Pause),
+            (55.0, FaultKind::Cut),
         ];
         scenario
             .machine_faults
@@ -284,11 +283,10 @@ fn apportion_count<T>(
     })
 }
 
-/// Returns `count` evenly spaced `quantiles` of the capacity in Mbit/s, in ascending order.
-fn list_capacities(count: usize, quantiles: &Range<f64>) -> impl Iterator<Item = f64> {
+/// Returns `count` evenly spaced quantiles of the capacity in Mbit/s, in ascending order.
+fn list_capacities(count: usize) -> impl Iterator<Item = f64> {
     (0..count).map(move |index| {
-        let step = (quantiles.end - quantiles.start) / count as f64;
-        let quantile = quantiles.start + step * (index as f64 + 0.5);
+        let quantile = (index as f64 + 0.5) / count as f64;
         let upper_index = CAPACITY_QUANTILES.partition_point(|point| point.0 < quantile);
         let [lower, upper] = [upper_index - 1, upper_index].map(|index| CAPACITY_QUANTILES[index]);
         lower.1 * (upper.1 / lower.1).powf((quantile - lower.0) / (upper.0 - lower.0))
@@ -323,6 +321,7 @@ mod tests {
             authorities: 9,
             clients_per_process: 20,
             rate_divisor,
+            bulk_clients: 8,
             relay_uptime: from_seconds(7200.0),
             machine_failures: Some(5),
             external_failures: false,

@@ -1,6 +1,6 @@
 //! The history checker: tests the promises against what the nodes and the load recorded.
 //!
-//! `summary` condenses each node's `history_file` on the machine that ran it. `topology` joins the
+//! `NodeHistory` condenses each node's `history_file` on the machine that ran it. `topology` joins the
 //! summaries into circuits, and `disruption` finds the streams that each fault hit. `integrity`
 //! then checks cells and acknowledged bytes, and `timing` measures teardown, recovery and refusal.
 
@@ -9,7 +9,6 @@ mod exclusion;
 mod failover;
 mod integrity;
 mod paths;
-mod summary;
 #[cfg(test)]
 mod tests;
 mod timing;
@@ -27,12 +26,7 @@ use self::{
     topology::Topology,
 };
 pub use self::{
-    disruption::FlowName,
-    exclusion::exclude_periods,
-    paths::FlowPaths,
-    summary::{HISTORY_FILE_NAME, NodeHistory, collect_histories, read_history_file},
-    timing::ImpactReport,
-    topology::get_backoff_end,
+    disruption::FlowName, exclusion::exclude_periods, paths::FlowPaths, topology::get_backoff_end,
 };
 use crate::records::{Records, WorkloadRecords};
 

@@ -1,28 +1,31 @@
 //! Test networks, load, faults and reports.
 //!
 //! [`up`] starts daemons on loopback. A measured run goes through these modules in order:
-//! [`scenario`], [`sandbox`], [`network`], [`system`], [`load`] beside [`monitor`], [`records`]
-//! and [`report`]. [`experiment`] connects them.
+//! `scenario`, `sandbox`, `network`, `system`, `load` beside `monitor` and `fault`, `records`,
+//! `history` and `report`. `execution` connects them, and `sweep` repeats such runs.
 
 mod demo;
-pub mod distributed;
-pub mod experiment;
-pub mod fault;
+mod distributed;
+mod execution;
+mod experiment;
+mod fault;
 mod generate;
-pub mod history;
+mod history;
 pub mod load;
 pub mod monitor;
-pub mod network;
+mod network;
 pub mod node;
 mod random;
-pub mod records;
+mod records;
 pub mod report;
 mod run;
-pub mod sandbox;
-pub mod scenario;
+mod sandbox;
+mod scenario;
+mod statistics;
 mod sweep;
-pub mod system;
-pub mod timeline;
+mod system;
+mod table;
+mod timeline;
 pub mod up;
 
 pub use demo::{DemoArguments, run_demo};

@@ -2,7 +2,7 @@
 
 mod bare_path;
 mod bulk;
-pub mod connection;
+mod connection;
 mod flow;
 mod interruption;
 mod latency;
@@ -30,7 +30,7 @@ use crate::records::WorkloadRecords;
 use crate::scenario::{Scenario, WorkloadKind};
 use crate::timeline::{Clock, Timeline};
 use flow::Flow;
-pub use peers::Peers;
+pub(crate) use peers::Peers;
 use recorder::Recorder;
 use tasks::Tasks;
 
@@ -42,7 +42,7 @@ const MAX_BARE_FLOWS_PER_WORKLOAD: usize = 100;
 const PEER_RAMP_DURATION: Duration = Duration::from_secs(4);
 
 /// Runs the scenario's workloads through all phases, and returns their records by workload name.
-pub async fn generate_load(
+pub(crate) async fn generate_load(
     scenario: &Scenario,
     network: &Network,
     peers: Option<&Arc<Peers>>,

@@ -25,11 +25,11 @@ use crate::records::{DelayLineRecords, TunnelRecords};
 use crate::scenario::{Change, NodeKind, QueueKind, Scenario};
 use crate::timeline::Clock;
 use delay_line::{DelayLine, Routes};
-pub use host::{AccessLink, Attachment, Host, Port};
+pub use host::{Attachment, Host, Port};
 pub use namespace::Namespace;
 use regions::RegionDelays;
 use shaping::Impairment;
-pub use shaping::{DOWNLINK_DEVICE, Shaping, UPLINK_DEVICE};
+pub use shaping::{DOWNLINK_DEVICE, UPLINK_DEVICE};
 pub use tunnel::Tunnel;
 
 const NETWORK_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);

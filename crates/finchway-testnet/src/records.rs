@@ -3,15 +3,19 @@
 //! Every collection is keyed by name and holds samples or counts, never percentiles, so the
 //! records of several machines can be combined.
 
+pub mod node_history;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::fault::FaultRecord;
-use crate::history::NodeHistory;
 use crate::scenario::FaultKind;
+use node_history::NodeHistory;
+
+/// The end of a fault that lasts for the rest of the run. Small enough to be added to.
+pub const NEVER: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// Shorter gaps are not listed in [`WorkloadRecords::gaps`].
 pub const MIN_RECORDED_GAP: Duration = Duration::from_millis(200);
@@ -208,6 +212,24 @@ pub struct TunnelRecords {
 pub struct Silence {
     pub machine_index: usize,
     pub period: Range<Duration>,
+}
+
+/// One fault on one node, as scheduled or as it was applied.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+pub struct FaultRecord {
+    pub kind: FaultKind,
+    pub node: String,
+    pub peer: Option<String>,
+    /// Present if this is one node's part of a [`MachineOutage`].
+    pub machine_index: Option<usize>,
+    pub period: Range<Duration>,
+}
+
+impl FaultRecord {
+    /// Periods that only touch overlap too, so an empty period denotes an instant.
+    pub fn overlaps_period(&self, period: &Range<Duration>) -> bool {
+        self.period.start <= period.end && period.start <= self.period.end
+    }
 }
 
 /// A failure of a whole machine that the run did not cause itself.

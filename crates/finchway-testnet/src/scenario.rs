@@ -7,7 +7,7 @@ mod validation;
 mod workload;
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use finchway_config::{ConfigError, ConfigFile, Rate, TimeSpan};
@@ -60,7 +60,8 @@ pub struct Scenario {
 
 impl Scenario {
     /// Reads and validates the scenario at `path`.
-    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+    #[cfg(test)]
+    pub fn load(path: &std::path::Path) -> Result<Self, ConfigError> {
         Self::parse(&ConfigFile::read(path)?, &[])
     }
 

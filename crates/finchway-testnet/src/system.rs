@@ -9,29 +9,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use serde::{Deserialize, Serialize};
 
-use crate::experiment::Experiment;
+use crate::experiment::{Experiment, System};
 use crate::network::{Host, Network};
 use crate::node::Node;
 use crate::scenario::{NodeKind, Role};
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(50);
-
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Deserialize, Serialize, clap::ValueEnum, strum::Display,
-)]
-#[serde(rename_all = "kebab-case")]
-#[strum(serialize_all = "kebab-case")]
-pub enum System {
-    #[default]
-    Finchway,
-    /// The `tor` on PATH, with its default scheduler settings
-    Tor,
-    /// Tor with `KISTSockBufSizeFactor 0`, which minimizes its kernel queues
-    TorTuned,
-}
 
 /// A daemon and the host that it runs on. Dropping it kills the process.
 pub struct Daemon<'a> {

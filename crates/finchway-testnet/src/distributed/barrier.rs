@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use socket2::{SockRef, TcpKeepalive};
 
-use super::MachineList;
+use super::machine_list::MachineList;
 use crate::experiment::Fingerprint;
 
 /// How much later than the others a machine may be started.

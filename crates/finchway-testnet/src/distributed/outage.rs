@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::experiment::Experiment;
-use crate::fault::{FaultRecord, NEVER};
 use crate::history::{exclude_periods, get_backoff_end};
+use crate::records::{FaultRecord, NEVER};
 use crate::records::{MachineOutage, MachineRecords, Records, Transfer, WorkloadRecords};
 use crate::scenario::{FaultKind, Workload};
 use crate::timeline::Timeline;

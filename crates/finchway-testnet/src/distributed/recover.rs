@@ -12,11 +12,11 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::write_share;
+use super::share::write_share;
 use crate::experiment::Experiment;
 use crate::fault::build_schedule;
-use crate::history::{HISTORY_FILE_NAME, read_history_file};
 use crate::records::Records;
+use crate::records::node_history::{HISTORY_FILE_NAME, read_history_file};
 use crate::timeline::Clock;
 
 /// In the `nodes` directory, where no node's name has a dot.

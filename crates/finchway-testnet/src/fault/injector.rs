@@ -10,7 +10,8 @@ use std::{
 use anyhow::{Context, Result};
 use nix::sys::signal::Signal;
 
-use super::{FaultRecord, NEVER, build_schedule};
+use super::schedule::build_schedule;
+use crate::records::{FaultRecord, NEVER};
 use crate::{
     experiment::Experiment,
     network::Network,

@@ -9,9 +9,9 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom, SliceRandom},
 };
 
-use super::{FaultRecord, NEVER};
+use crate::records::{FaultRecord, NEVER};
 use crate::{
-    distributed::Placement,
+    experiment::Placement,
     scenario::{FaultKind, Node, NodeKind, RandomFaults, Scenario},
     timeline::Timeline,
 };

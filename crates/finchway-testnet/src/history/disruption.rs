@@ -11,11 +11,11 @@ use finchway_transport::history::StreamChange;
 
 use super::{
     exclusion::exclude_periods,
-    summary::{Change, StreamRecord},
     topology::{Topology, get_backoff_end, get_effect_end},
 };
+use crate::records::node_history::{Change, StreamRecord};
 use crate::{
-    fault::{FaultRecord, NEVER},
+    records::{FaultRecord, NEVER},
     records::{Records, WorkloadRecords},
     scenario::FaultKind,
 };

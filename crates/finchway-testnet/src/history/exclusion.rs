@@ -3,7 +3,7 @@
 use std::{collections::HashMap, ops::Range, time::Duration};
 
 use crate::{
-    fault::NEVER,
+    records::NEVER,
     records::{Exchange, Gap, MIN_RECORDED_GAP, WorkloadRecords},
 };
 

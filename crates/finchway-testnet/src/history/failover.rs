@@ -6,9 +6,9 @@ use serde::Serialize;
 
 use super::{disruption::Disruptions, timing::WorstCase};
 use crate::{
-    fault::NEVER,
+    records::NEVER,
     records::{Exchange, Records},
-    report::statistics::{Distribution, to_milliseconds},
+    statistics::{Distribution, to_milliseconds},
 };
 
 #[derive(Debug, Serialize)]

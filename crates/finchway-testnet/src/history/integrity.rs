@@ -6,11 +6,9 @@ use finchway_protocol::reason::{ResetReason, TeardownReason};
 use finchway_transport::history::{StreamChange, StreamOffsets};
 use serde::Serialize;
 
-use super::{
-    summary::{Change, StreamRecord},
-    topology::{ChannelEnd, Topology},
-};
+use super::topology::{ChannelEnd, Topology};
 use crate::records::Records;
+use crate::records::node_history::{Change, StreamRecord};
 
 #[derive(Debug, Default, Serialize)]
 pub struct IntegrityReport {

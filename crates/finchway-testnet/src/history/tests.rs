@@ -9,14 +9,13 @@ use finchway_protocol::{
 };
 use finchway_transport::history::{Direction, Event, Record, StreamChange};
 
-use super::{
-    HistoryReport, NodeHistory,
-    summary::{Answer, Change},
-};
+use super::HistoryReport;
+use crate::records::node_history::NodeHistory;
+use crate::records::node_history::{Answer, Change};
 use crate::{
     experiment::Experiment,
-    fault::{FaultRecord, NEVER},
     records::{Exchange, ExchangeTiming, MachineOutage, ProxyConnection, Records, WorkloadRecords},
+    records::{FaultRecord, NEVER},
     report::Report,
     scenario::{FaultKind, Scenario},
 };

@@ -11,13 +11,13 @@ use serde::Serialize;
 
 use super::{
     disruption::{Disruption, Disruptions, MAX_TEARDOWN_DELAY},
-    summary::Answer,
     topology::{ChannelEnd, Topology, get_effect_end},
 };
+use crate::records::node_history::Answer;
 use crate::{
-    fault::FaultRecord,
-    report::statistics::{Distribution, to_milliseconds},
+    records::FaultRecord,
     scenario::FaultKind,
+    statistics::{Distribution, to_milliseconds},
 };
 
 const POSITION_NAMES: [&str; 5] = ["client", "guard", "middle", "exit", "endpoint"];

@@ -4,9 +4,9 @@ use std::{collections::HashMap, ops::Range, time::Duration};
 
 use finchway_transport::history::ChannelName;
 
-use super::summary::{Answer, ChannelRecord};
+use crate::records::node_history::{Answer, ChannelRecord};
 use crate::{
-    fault::{FaultRecord, NEVER},
+    records::{FaultRecord, NEVER},
     records::{MachineOutage, Records},
     scenario::FaultKind,
 };

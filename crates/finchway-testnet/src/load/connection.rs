@@ -3,10 +3,11 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::Result;
+use fast_socks5::client::{Config, Socks5Stream};
+use fast_socks5::util::target_addr::TargetAddr;
+use fast_socks5::{AuthenticationMethod, Socks5Command};
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio_socks::TargetAddr;
-use tokio_socks::tcp::Socks5Stream;
 
 use crate::network::Host;
 
@@ -37,16 +38,18 @@ pub async fn connect_to_client(host: &Host, proxy_address: SocketAddr) -> Result
 /// Sends a SOCKS request on `proxy`. Different `isolation_key`s get different circuits.
 pub async fn connect_through_proxy(
     proxy: TcpStream,
-    destination: TargetAddr<'_>,
+    destination: TargetAddr,
     isolation_key: Option<&str>,
 ) -> Result<TcpStream> {
-    let stream = match isolation_key {
-        Some(key) => {
-            Socks5Stream::connect_with_password_and_socket(proxy, destination, key, "-").await
-        }
-        None => Socks5Stream::connect_with_socket(proxy, destination).await,
-    };
-    Ok(stream?.into_inner())
+    let credentials = isolation_key.map(|key| AuthenticationMethod::Password {
+        username: key.to_owned(),
+        password: "-".to_owned(),
+    });
+    let mut stream = Socks5Stream::use_stream(proxy, credentials, Config::default()).await?;
+    stream
+        .request(Socks5Command::TCPConnect, destination)
+        .await?;
+    Ok(stream.get_socket())
 }
 
 /// Accepted sockets inherit these options from their listener.

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use fast_socks5::util::target_addr::TargetAddr;
 use finchway_protocol::identity::Identity;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
-use tokio_socks::TargetAddr;
 
 use super::connection::{connect_directly, connect_through_proxy, connect_to_client};
 use super::peers::Peers;

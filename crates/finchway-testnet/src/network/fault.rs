@@ -10,7 +10,7 @@ use super::{
     wiring::{format_route, select_congestion_control},
 };
 use crate::{
-    fault::FaultRecord,
+    records::FaultRecord,
     scenario::{FaultKind, Scenario},
 };
 

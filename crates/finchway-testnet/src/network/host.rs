@@ -6,7 +6,8 @@ use std::sync::Arc;
 use anyhow::Result;
 use parking_lot::Mutex;
 
-use super::{Namespace, Shaping};
+use super::namespace::Namespace;
+use super::shaping::Shaping;
 use crate::scenario::Node;
 
 #[derive(Debug)]

@@ -17,7 +17,7 @@ use socket2::SockRef;
 
 use super::delay_queue::DelayQueue;
 use super::frame::{self, MAX_FRAME_BYTES, SOCKET_BUFFER_BYTES};
-use crate::distributed::Placement;
+use crate::experiment::Placement;
 use crate::records::TunnelRecords;
 use crate::timeline::Clock;
 use arrivals::Arrivals;

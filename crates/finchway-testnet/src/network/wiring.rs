@@ -9,8 +9,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 
-use super::shaping::{DOWNLINK_DEVICE, HOST_DEVICE, UPLINK_DEVICE};
-use super::{AccessLink, Attachment, Namespace, Shaping};
+use super::host::{AccessLink, Attachment};
+use super::namespace::Namespace;
+use super::shaping::{DOWNLINK_DEVICE, HOST_DEVICE, Shaping, UPLINK_DEVICE};
 use crate::scenario::{CongestionControl, Node, Scenario};
 
 const MAC_ADDRESS: &str = "02:00:00:00:00:01";

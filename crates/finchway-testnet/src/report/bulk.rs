@@ -2,9 +2,9 @@
 
 use serde::Serialize;
 
-use super::statistics::{Distribution, compute_jain_index, to_megabits, to_milliseconds};
 use crate::records::WorkloadRecords;
 use crate::scenario::Workload;
+use crate::statistics::{Distribution, compute_jain_index, to_megabits, to_milliseconds};
 use crate::timeline::Timeline;
 
 #[derive(Debug, Serialize)]

@@ -2,10 +2,9 @@
 
 use serde::Serialize;
 
-use super::statistics::{Distribution, to_megabits, to_milliseconds};
-use super::table::{Table, format_number};
 use crate::records::{CapacityRecords, RelaySample};
 use crate::scenario::Scenario;
+use crate::statistics::{Distribution, to_megabits, to_milliseconds};
 use crate::timeline::Timeline;
 
 /// Rates are averages over the loaded phase, and counts are minimums over it.
@@ -78,27 +77,4 @@ impl CapacityReport {
 
 pub fn get_rss_mib(sample: &RelaySample) -> f64 {
     sample.rss_bytes as f64 / f64::from(1 << 20)
-}
-
-pub fn tabulate_capacity(report: &super::Report) -> Table {
-    let rows = report.capacity.iter().flat_map(|capacity| {
-        [
-            ("Links", capacity.link_count),
-            ("Circuits", capacity.circuit_count),
-            ("Cells relayed, Gbit/s", capacity.relayed_gbit_per_second),
-            ("Gbit of cells per CPU-second", capacity.gbit_per_cpu_second),
-            ("Final RSS, MiB", capacity.final_rss_mib),
-            ("Socket writes per second", capacity.writes_per_second),
-            (
-                "TCP state reads per second",
-                capacity.tcp_info_reads_per_second,
-            ),
-            ("Heartbeats per second", capacity.heartbeats_per_second),
-            ("Slowest teardown, ms", capacity.teardown_ms.max),
-        ]
-    });
-    Table::new(
-        ["Relay", "Loaded"],
-        rows.map(|(name, value)| [name.to_owned(), format_number(value)]),
-    )
 }

@@ -9,9 +9,9 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use super::FORMAT_VERSION;
 use super::latency::select_exchanges;
-use super::plot::{Series, compute_latency_cdf, draw_svg};
+use super::plot::{Axes, Series, compute_latency_cdf, draw_svg};
+use super::values::FORMAT_VERSION;
 use crate::experiment::Experiment;
 use crate::records::WorkloadRecords;
 use crate::timeline::Timeline;
@@ -31,7 +31,7 @@ pub fn print_latency_plot(arguments: &PlotArguments) -> Result<()> {
     let series: Vec<_> = directories
         .map(|directory| load_series(directory, &arguments.workload))
         .collect::<Result<_>>()?;
-    let svg = draw_svg(["latency under load, ms", "% of exchanges"], &series)?;
+    let svg = draw_svg(Axes::for_latency_cdf("latency under load, ms"), &series)?;
     Ok(io::stdout().write_all(svg.as_bytes())?)
 }
 

@@ -3,9 +3,10 @@
 use anyhow::Result;
 use maud::{DOCTYPE, Markup, PreEscaped, Render, html};
 
-use super::table::{self, Table, format_number};
-use super::{Report, network, plot};
+use super::values::Report;
+use super::{plot, table};
 use crate::records::Records;
+use crate::table::{Table, format_number};
 use crate::timeline::Timeline;
 
 /// Nodes below this utilization in both directions get no charts.
@@ -30,23 +31,27 @@ pub fn render_page(report: &Report, records: &Records) -> Result<String> {
                 (render_latency(report, records, &timeline)?)
                 @if report.network.is_some() {
                     h2 { "The whole network" }
-                    (network::tabulate_saturation(report))
-                    (network::tabulate_network(report))
-                    (network::tabulate_outages(report))
-                    @for table in network::tabulate_outliers(report) { (table) }
+                    (table::tabulate_saturation(report))
+                    (table::tabulate_network(report))
+                    (table::tabulate_outages(report))
+                    @for table in table::tabulate_outliers(report) { (table) }
                 }
                 h2 { "Goodput and CPU" }
                 .grid {
                     div { (table::tabulate_bulk(report)) (table::tabulate_roles(report)) }
                     (plot::plot_goodput(records, &timeline)?)
-                    (super::capacity::tabulate_capacity(report))
+                    (table::tabulate_capacity(report))
                     (plot::plot_relay_memory(records, &timeline)?)
                 }
                 (render_queues(report, records, &timeline)?)
                 h2 { "Checks" }
                 table.checks {
                     @for check in &report.checks {
-                        tr { td { (render_verdict(check.passed)) } td { (check.name) } td { (check.detail) } }
+                        @if check.is_applicable {
+                            tr { td { (render_verdict(check.passed)) } td { (check.name) } td { (check.detail) } }
+                        } @else {
+                            tr.note { td {} td { (check.name) } td { "nothing to check" } }
+                        }
                     }
                 }
                 details {

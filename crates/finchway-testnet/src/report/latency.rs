@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use super::statistics::{Distribution, compute_median, to_milliseconds};
-use crate::records::{Exchange, WorkloadRecords};
+use crate::history::HistoryReport;
+use crate::records::{Exchange, Records, WorkloadRecords};
+use crate::statistics::{Distribution, compute_median, to_milliseconds};
 use crate::timeline::Timeline;
 
 #[derive(Debug, Serialize)]
@@ -84,6 +85,17 @@ impl LatencyReport {
             first_byte: summarize_phases(get_first_byte_ms),
         }
     }
+}
+
+/// Returns a workload's records without the periods in which a fault had hit a flow's own circuit.
+pub fn get_undisrupted_records<'a>(
+    records: &'a Records,
+    history: Option<&'a HistoryReport>,
+    workload_name: &str,
+) -> &'a WorkloadRecords {
+    history
+        .and_then(|history| history.undisrupted_workloads.get(workload_name))
+        .unwrap_or(&records.workloads[workload_name])
 }
 
 /// Returns the exchanges of the bare, idle and loaded phases.

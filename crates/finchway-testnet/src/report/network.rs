@@ -9,21 +9,20 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use super::statistics::Distribution;
-use super::table::{Table, format_distribution, format_number};
-use super::{Check, Report};
-use crate::distributed::Placement;
 use crate::experiment::Experiment;
-use crate::fault::NEVER;
+use crate::experiment::Placement;
 use crate::history::{FlowPaths, HistoryReport};
 use crate::records::{DelayLineRecords, MachineOutage, MachineRecords, Records};
 use crate::scenario::{Node, NodeKind, Workload};
+use crate::statistics::Distribution;
 use crate::timeline::Timeline;
 use flows::{ExcessLatency, FlowLatency, measure_flows};
 use outliers::Outliers;
 
 /// A relay is saturated if it has used this share of its uplink over the whole loaded phase.
-const MIN_SATURATED_PERCENT: f64 = 85.0;
+const MIN_SATURATED_PERCENT: f64 = 80.0;
+/// The start of the loaded phase in which a generated network opens its streams and settles.
+const OPENING_DURATION: Duration = Duration::from_secs(15);
 
 /// The `network` object of `report.json`.
 #[derive(Debug, Serialize)]
@@ -49,6 +48,8 @@ pub struct NetworkReport {
     pub uplink_use_percent: BTreeMap<String, Distribution>,
     /// Interactive flows that cross at least one saturated relay.
     pub saturation: ExcessLatency,
+    /// The same flows in the first 15 s of the loaded phase.
+    pub opening: ExcessLatency,
     pub by_saturated_relay_count: BTreeMap<usize, ExcessLatency>,
     pub outliers: Outliers,
     /// Empty without `external_machine_faults`.
@@ -79,7 +80,8 @@ impl NetworkReport {
         let run = RunView::new(experiment, records, history);
         let flows = measure_flows(&experiment.scenario, records, history, &run.paths);
         let groups = run.group_by_saturation(&flows);
-        let saturated_flows = groups.range(1..).flat_map(|(_, flows)| flows).copied();
+        let saturated_flows =
+            Vec::from_iter(groups.range(1..).flat_map(|(_, flows)| flows).copied());
         let mut tunnel = DelayLineRecords::default();
         for machine in &run.machines {
             tunnel.add_records(machine.tunnel.frames.clone());
@@ -120,10 +122,11 @@ impl NetworkReport {
                 (tunnel.cold_start_drop_count + tunnel.earlier_frames.drop_count) as f64
             }),
             uplink_use_percent: summarize_by_label(&run.nodes, &run.uplink_use),
-            saturation: ExcessLatency::new(&Vec::from_iter(saturated_flows)),
+            saturation: ExcessLatency::new(&saturated_flows, run.loaded.end),
+            opening: ExcessLatency::new(&saturated_flows, run.loaded.start + OPENING_DURATION),
             by_saturated_relay_count: groups
                 .iter()
-                .map(|(&count, flows)| (count, ExcessLatency::new(flows)))
+                .map(|(&count, flows)| (count, ExcessLatency::new(flows, run.loaded.end)))
                 .collect(),
             outliers: Outliers::new(&run, &flows),
             outages: records.outages.clone(),
@@ -190,96 +193,6 @@ impl<'a> RunView<'a> {
         }
         groups
     }
-}
-
-pub(super) fn check_shares(report: &Report, records: &Records) -> Option<Check> {
-    let missing_count = report
-        .experiment
-        .machine_count?
-        .saturating_sub(records.machines.len() + records.recovered_machine_count);
-    let violation = (missing_count > 0).then(|| format!("{missing_count} files are missing"));
-    Some(Check::from_violations(
-        "the records of every machine are merged",
-        violation,
-    ))
-}
-
-pub(super) fn tabulate_outliers(report: &Report) -> impl Iterator<Item = Table> {
-    let networks = report.network.iter();
-    networks.flat_map(|network| network.outliers.list_tables())
-}
-
-pub(super) fn tabulate_outages(report: &Report) -> Table {
-    let outages = report.network.iter().flat_map(|network| &network.outages);
-    let rows = outages.map(|outage| {
-        let [start, end] = [outage.period.start, outage.period.end].map(|time| match time {
-            NEVER => "-".to_owned(),
-            _ => format_number(time.as_secs_f64()),
-        });
-        [
-            format!("{} of machine {}", outage.kind, outage.machine_index),
-            start,
-            end,
-        ]
-    });
-    Table::new(["Outage", "From, s", "Until, s"], rows)
-}
-
-pub(super) fn tabulate_network(report: &Report) -> Table {
-    let mut rows = Vec::new();
-    if let Some(network) = &report.network {
-        rows.extend(
-            [
-                ("Relay ready, s", network.relay_ready_seconds),
-                ("Client process ready, s", network.client_ready_seconds),
-                ("Machine CPU, mean, %", network.mean_cpu_percent),
-                (
-                    "Machine CPU, busiest second, %",
-                    network.busiest_second_cpu_percent,
-                ),
-                ("Machine memory, GiB", network.used_memory_gib),
-                (
-                    "Lateness p99 before the load, ms",
-                    network.earlier_lateness_p99_ms,
-                ),
-                ("Drops before the load", network.earlier_drop_count),
-            ]
-            .map(|(name, values)| (name.to_owned(), values)),
-        );
-        let labels = network.uplink_use_percent.iter();
-        rows.extend(labels.map(|(label, &values)| (format!("Uplink use of {label}, %"), values)));
-    }
-    let rows = rows.into_iter().map(|(name, values)| {
-        let [p50, p90, max] = [values.p50, values.p90, values.max].map(format_number);
-        [name, values.sample_count.to_string(), p50, p90, max]
-    });
-    Table::new(["Network", "Count", "p50", "p90", "Max"], rows)
-}
-
-pub(super) fn tabulate_saturation(report: &Report) -> Table {
-    let groups = report
-        .network
-        .iter()
-        .flat_map(|network| &network.by_saturated_relay_count);
-    let rows = groups.map(|(relay_count, latency)| {
-        [
-            format!("{relay_count} of 3 relays saturated"),
-            latency.flow_count.to_string(),
-            format_distribution(&latency.idle_ms),
-            format_distribution(&latency.loaded_ms),
-            format_number(latency.added_p99_ms),
-        ]
-    });
-    Table::new(
-        [
-            "Over the flow's idle median, p50 / p99 ms",
-            "Flows",
-            "Idle",
-            "Loaded",
-            "Added p99",
-        ],
-        rows,
-    )
 }
 
 fn compute_mean(samples: Vec<f64>) -> f64 {

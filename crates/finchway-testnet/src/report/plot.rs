@@ -1,5 +1,6 @@
 //! The report's line charts.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -8,10 +9,10 @@ use plotters::prelude::*;
 
 use super::latency::{get_completion_ms, select_exchanges, split_phases};
 use super::queue::get_fifo_ms;
-use super::statistics::{Distribution, sort_samples, to_megabits};
 use crate::records::{
     Exchange, GOODPUT_INTERVAL, LinkSample, QueueRecords, Records, WorkloadRecords,
 };
+use crate::statistics::{Distribution, sort_samples, to_megabits};
 use crate::timeline::Timeline;
 
 /// The Okabe-Ito palette, which stays distinguishable with color vision deficiency.
@@ -30,10 +31,34 @@ const LEGEND_COLUMN_COUNT: usize = 2;
 const FONT: (&str, u32) = ("sans-serif", 15);
 const MAX_CDF_POINTS: usize = 500;
 const LINK_SAMPLES_PER_POINT: usize = 4;
-const TIME_LABEL: &str = "seconds from the start of the loaded phase";
 
 /// A label and its points.
 pub type Series = (String, Vec<(f64, f64)>);
+
+pub struct Axes {
+    x_label: &'static str,
+    y_label: &'static str,
+    /// The range of x that is shaded as the warm-up.
+    warm_up: Range<f64>,
+}
+
+impl Axes {
+    pub fn for_latency_cdf(x_label: &'static str) -> Self {
+        Self {
+            x_label,
+            y_label: "% of exchanges",
+            warm_up: Range::default(),
+        }
+    }
+
+    fn over_time(y_label: &'static str, timeline: &Timeline) -> Self {
+        Self {
+            x_label: "seconds from the start of the loaded phase",
+            y_label,
+            warm_up: convert_time(timeline.warm_up.start, timeline)..0.0,
+        }
+    }
+}
 
 pub fn plot_latency_cdf(
     name: &str,
@@ -45,7 +70,7 @@ pub fn plot_latency_cdf(
         .map(|(label, points)| (label.to_owned(), points));
     draw_chart(
         &format!("{name}: latency CDF"),
-        ["ms", "% of exchanges"],
+        Axes::for_latency_cdf("ms"),
         series.into(),
     )
 }
@@ -89,7 +114,7 @@ pub fn plot_latency_history(
     ];
     draw_chart(
         &format!("{name}: latency in each second"),
-        [TIME_LABEL, "ms"],
+        Axes::over_time("ms", timeline),
         series,
     )
 }
@@ -109,7 +134,11 @@ pub fn plot_goodput(records: &Records, timeline: &Timeline) -> Result<Markup> {
             });
         (name.clone(), points.collect())
     });
-    draw_chart("Verified payload", [TIME_LABEL, "Mbit/s"], series.collect())
+    draw_chart(
+        "Verified payload",
+        Axes::over_time("Mbit/s", timeline),
+        series.collect(),
+    )
 }
 
 pub fn plot_link_rates(name: &str, records: &QueueRecords, timeline: &Timeline) -> Result<Markup> {
@@ -137,7 +166,7 @@ pub fn plot_link_rates(name: &str, records: &QueueRecords, timeline: &Timeline) 
     ));
     draw_chart(
         &format!("{name}: throughput"),
-        [TIME_LABEL, "Mbit/s"],
+        Axes::over_time("Mbit/s", timeline),
         series,
     )
 }
@@ -149,7 +178,11 @@ pub fn plot_fifo_delay(name: &str, records: &QueueRecords, timeline: &Timeline) 
             .map(|sample| (convert_time(sample.time, timeline), get_fifo_ms(sample)))
             .collect()
     });
-    draw_chart(&format!("{name}: FIFO delay"), [TIME_LABEL, "ms"], series)
+    draw_chart(
+        &format!("{name}: FIFO delay"),
+        Axes::over_time("ms", timeline),
+        series,
+    )
 }
 
 pub fn plot_relay_memory(records: &Records, timeline: &Timeline) -> Result<Markup> {
@@ -162,7 +195,7 @@ pub fn plot_relay_memory(records: &Records, timeline: &Timeline) -> Result<Marku
     });
     draw_chart(
         "Relay memory",
-        [TIME_LABEL, "MiB"],
+        Axes::over_time("MiB", timeline),
         vec![("RSS".to_owned(), points.collect())],
     )
 }
@@ -182,7 +215,7 @@ fn convert_time(time: Duration, timeline: &Timeline) -> f64 {
 }
 
 /// Returns a figure, or nothing if no series has a finite point.
-fn draw_chart(title: &str, axis_labels: [&str; 2], mut series: Vec<Series>) -> Result<Markup> {
+fn draw_chart(title: &str, axes: Axes, mut series: Vec<Series>) -> Result<Markup> {
     series.retain_mut(|(_, points)| {
         points.retain(|(x, y)| x.is_finite() && y.is_finite());
         !points.is_empty()
@@ -191,13 +224,13 @@ fn draw_chart(title: &str, axis_labels: [&str; 2], mut series: Vec<Series>) -> R
         @if !series.is_empty() {
             figure {
                 figcaption { (title) }
-                (PreEscaped(draw_svg(axis_labels, &series)?))
+                (PreEscaped(draw_svg(axes, &series)?))
             }
         }
     })
 }
 
-pub fn draw_svg([x_label, y_label]: [&str; 2], series: &[Series]) -> Result<String> {
+pub fn draw_svg(axes: Axes, series: &[Series]) -> Result<String> {
     let (mut min_x, mut max_x, mut max_y) = (f64::MAX, f64::MIN, 1.0_f64);
     for &(x, y) in series.iter().flat_map(|(_, points)| points) {
         (min_x, max_x, max_y) = (min_x.min(x), max_x.max(x), max_y.max(y));
@@ -230,9 +263,22 @@ pub fn draw_svg([x_label, y_label]: [&str; 2], series: &[Series]) -> Result<Stri
             .x_label_formatter(&format_tick)
             .y_label_formatter(&format_tick)
             .y_labels(7)
-            .x_desc(x_label)
-            .y_desc(y_label)
+            .x_desc(axes.x_label)
+            .y_desc(axes.y_label)
             .draw()?;
+        let (start, end) = (axes.warm_up.start.max(min_x.floor()), axes.warm_up.end);
+        if start < end {
+            let (top, canvas) = (chart.y_range().end, chart.plotting_area());
+            canvas.draw(&Rectangle::new(
+                [(start, top), (end, 0.0)],
+                BLACK.mix(0.07).filled(),
+            ))?;
+            canvas.draw(&Text::new(
+                "warm-up",
+                (start, top),
+                FONT.into_font().color(&BLACK.mix(0.6)),
+            ))?;
+        }
         for (((label, points), color), cell) in
             series.iter().zip(COLORS.iter().cycle()).zip(legend_cells)
         {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use super::statistics::Distribution;
 use crate::records::{HostSample, LinkSample, QueueRecords};
+use crate::statistics::Distribution;
 
 /// Queue lengths are the time that the link needs to drain them. The first two require a shaped
 /// uplink. A low-rate circuit can bypass the daemon's queue, but not the kernel's or a FIFO.

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use super::BulkReport;
-use super::statistics::{Distribution, to_megabits, to_milliseconds};
+use super::bulk::BulkReport;
 use crate::records::Records;
 use crate::scenario::{NodeKind, Role, Scenario};
+use crate::statistics::{Distribution, to_megabits, to_milliseconds};
 
 /// Totals over the daemons that have the same roles, during the loaded phase.
 #[derive(Debug, Default, Serialize)]

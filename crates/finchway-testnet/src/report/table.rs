@@ -1,72 +1,29 @@
 //! The report's tables, which the text summary and the HTML page share.
 
-use std::fmt;
-
-use super::Report;
 use super::latency::PhaseLatencies;
-use super::statistics::Distribution;
+use super::values::Report;
+use crate::records::NEVER;
 use crate::scenario::WorkloadKind;
-
-/// The first column names the row, and the others hold numbers.
-pub struct Table {
-    pub header: Vec<String>,
-    pub rows: Vec<Vec<String>>,
-}
-
-impl Table {
-    pub fn new<const N: usize>(
-        header: [&str; N],
-        rows: impl IntoIterator<Item = [String; N]>,
-    ) -> Self {
-        Self {
-            header: header.map(str::to_owned).into(),
-            rows: rows.into_iter().map(Vec::from).collect(),
-        }
-    }
-}
-
-/// Aligned columns followed by an empty line, or nothing if there are no rows.
-impl fmt::Display for Table {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if self.rows.is_empty() {
-            return Ok(());
-        }
-        let lines = [&self.header].into_iter().chain(&self.rows);
-        let get_width = |column: usize| {
-            lines
-                .clone()
-                .map(|cells| cells[column].len())
-                .max()
-                .unwrap_or(0)
-        };
-        let widths: Vec<_> = (0..self.header.len()).map(get_width).collect();
-        for cells in lines {
-            write!(formatter, "{:1$}", cells[0], widths[0])?;
-            for (cell, width) in cells.iter().zip(&widths).skip(1) {
-                write!(formatter, "  {cell:>width$}")?;
-            }
-            writeln!(formatter)?;
-        }
-        writeln!(formatter)
-    }
-}
+use crate::statistics::Distribution;
+use crate::table::{Table, format_distribution, format_number};
 
 pub(super) fn format_summary(report: &Report) -> String {
     let tables = [
         tabulate_latency,
         tabulate_bulk,
-        super::network::tabulate_saturation,
-        super::network::tabulate_network,
-        super::network::tabulate_outages,
+        tabulate_saturation,
+        tabulate_network,
+        tabulate_outages,
         tabulate_queues,
         tabulate_changes,
         tabulate_faults,
         tabulate_roles,
-        super::capacity::tabulate_capacity,
+        tabulate_capacity,
     ];
     let mut summary = tables.map(|tabulate| tabulate(report).to_string()).concat();
-    summary.extend(super::network::tabulate_outliers(report).map(|table| table.to_string()));
-    let (passed, failed): (Vec<_>, Vec<_>) = report.checks.iter().partition(|check| check.passed);
+    summary.extend(tabulate_outliers(report).map(|table| table.to_string()));
+    let checks = report.checks.iter().filter(|check| check.is_applicable);
+    let (passed, failed): (Vec<_>, Vec<_>) = checks.partition(|check| check.passed);
     summary.extend(
         failed
             .iter()
@@ -76,7 +33,7 @@ pub(super) fn format_summary(report: &Report) -> String {
         + &format!(
             "{} of {} checks passed. ",
             passed.len(),
-            report.checks.len()
+            passed.len() + failed.len()
         )
 }
 
@@ -236,22 +193,103 @@ pub(super) fn tabulate_roles(report: &Report) -> Table {
     )
 }
 
-pub fn format_distribution(distribution: &Distribution) -> String {
-    match distribution.sample_count {
-        0 => "-".to_owned(),
-        _ => [distribution.p50, distribution.p99]
-            .map(format_number)
-            .join(" / "),
-    }
+pub(super) fn tabulate_outliers(report: &Report) -> impl Iterator<Item = Table> {
+    let networks = report.network.iter();
+    networks.flat_map(|network| network.outliers.list_tables())
 }
 
-/// Formats `value` with about three significant digits.
-pub fn format_number(value: f64) -> String {
-    match value.abs() {
-        0.0 => "0".to_owned(),
-        ..10.0 => format!("{value:.2}"),
-        ..100.0 => format!("{value:.1}"),
-        100.0.. => format!("{value:.0}"),
-        _ => "-".to_owned(),
+pub(super) fn tabulate_outages(report: &Report) -> Table {
+    let outages = report.network.iter().flat_map(|network| &network.outages);
+    let rows = outages.map(|outage| {
+        let [start, end] = [outage.period.start, outage.period.end].map(|time| match time {
+            NEVER => "-".to_owned(),
+            _ => format_number(time.as_secs_f64()),
+        });
+        [
+            format!("{} of machine {}", outage.kind, outage.machine_index),
+            start,
+            end,
+        ]
+    });
+    Table::new(["Outage", "From, s", "Until, s"], rows)
+}
+
+pub(super) fn tabulate_network(report: &Report) -> Table {
+    let mut rows = Vec::new();
+    if let Some(network) = &report.network {
+        rows.extend(
+            [
+                ("Relay ready, s", network.relay_ready_seconds),
+                ("Client process ready, s", network.client_ready_seconds),
+                ("Machine CPU, mean, %", network.mean_cpu_percent),
+                (
+                    "Machine CPU, busiest second, %",
+                    network.busiest_second_cpu_percent,
+                ),
+                ("Machine memory, GiB", network.used_memory_gib),
+                (
+                    "Lateness p99 before the load, ms",
+                    network.earlier_lateness_p99_ms,
+                ),
+                ("Drops before the load", network.earlier_drop_count),
+            ]
+            .map(|(name, values)| (name.to_owned(), values)),
+        );
+        let labels = network.uplink_use_percent.iter();
+        rows.extend(labels.map(|(label, &values)| (format!("Uplink use of {label}, %"), values)));
     }
+    let rows = rows.into_iter().map(|(name, values)| {
+        let [p50, p90, max] = [values.p50, values.p90, values.max].map(format_number);
+        [name, values.sample_count.to_string(), p50, p90, max]
+    });
+    Table::new(["Network", "Count", "p50", "p90", "Max"], rows)
+}
+
+pub(super) fn tabulate_saturation(report: &Report) -> Table {
+    let groups = report
+        .network
+        .iter()
+        .flat_map(|network| &network.by_saturated_relay_count);
+    let rows = groups.map(|(relay_count, latency)| {
+        [
+            format!("{relay_count} of 3 relays saturated"),
+            latency.flow_count.to_string(),
+            format_distribution(&latency.idle_ms),
+            format_distribution(&latency.loaded_ms),
+            format_number(latency.added_p99_ms),
+        ]
+    });
+    Table::new(
+        [
+            "Over the flow's idle median, p50 / p99 ms",
+            "Flows",
+            "Idle",
+            "Loaded",
+            "Added p99",
+        ],
+        rows,
+    )
+}
+
+pub(super) fn tabulate_capacity(report: &Report) -> Table {
+    let rows = report.capacity.iter().flat_map(|capacity| {
+        [
+            ("Links", capacity.link_count),
+            ("Circuits", capacity.circuit_count),
+            ("Cells relayed, Gbit/s", capacity.relayed_gbit_per_second),
+            ("Gbit of cells per CPU-second", capacity.gbit_per_cpu_second),
+            ("Final RSS, MiB", capacity.final_rss_mib),
+            ("Socket writes per second", capacity.writes_per_second),
+            (
+                "TCP state reads per second",
+                capacity.tcp_info_reads_per_second,
+            ),
+            ("Heartbeats per second", capacity.heartbeats_per_second),
+            ("Slowest teardown, ms", capacity.teardown_ms.max),
+        ]
+    });
+    Table::new(
+        ["Relay", "Loaded"],
+        rows.map(|(name, value)| [name.to_owned(), format_number(value)]),
+    )
 }

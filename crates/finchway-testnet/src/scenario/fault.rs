@@ -3,7 +3,7 @@
 use finchway_config::TimeSpan;
 use serde::{Deserialize, Serialize};
 
-use super::Bounds;
+use super::workload::Bounds;
 
 /// One fault on every node that `node` selects.
 #[derive(Clone, Debug, Deserialize, Serialize)]

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use super::kernel::{Kernel, wrap_command};
 use super::results::{RESULTS_FILE_NAME, RunKey, RunResult};
 use super::variant::Variant;
-use crate::history::HISTORY_FILE_NAME;
+use crate::records::node_history::HISTORY_FILE_NAME;
 use crate::scenario::Scenario;
 
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(100);

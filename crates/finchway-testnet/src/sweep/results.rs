@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::report::table::format_number;
+use crate::table::format_number;
 
 pub const RESULTS_FILE_NAME: &str = "results.jsonl";
 pub const FORMAT_VERSION: u32 = 1;

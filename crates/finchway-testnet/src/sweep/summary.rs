@@ -10,8 +10,8 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 
 use super::results::{FORMAT_VERSION, RunResult, read_results};
-use crate::report::statistics::{compute_median, estimate_median_change};
-use crate::report::table::{Table, format_number};
+use crate::statistics::{compute_median, estimate_median_change};
+use crate::table::{Table, format_number};
 
 const ADDED_P99: &str = "Added p99, ms";
 const GOODPUT: &str = "Mbit/s";

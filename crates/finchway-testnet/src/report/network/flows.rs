@@ -10,10 +10,10 @@ use serde::Serialize;
 
 use crate::history::{FlowName, FlowPaths, HistoryReport};
 use crate::records::Records;
-use crate::report::get_undisrupted_records;
+use crate::report::latency::get_undisrupted_records;
 use crate::report::latency::{get_completion_ms, select_exchanges};
-use crate::report::statistics::Distribution;
 use crate::scenario::{Scenario, WorkloadKind};
+use crate::statistics::Distribution;
 use crate::timeline::Timeline;
 
 /// Later idle exchanges would still be in flight when the load starts, and inflate the idle p99.
@@ -42,10 +42,14 @@ pub struct ExcessLatency {
 }
 
 impl ExcessLatency {
-    pub fn new(flows: &[&FlowLatency]) -> Self {
+    /// Ignores the exchanges that were scheduled from `end_time` on.
+    pub fn new(flows: &[&FlowLatency], end_time: Duration) -> Self {
         let get_excess = |sample: &Sample| sample.excess_ms;
         let idle_samples = flows.iter().flat_map(|flow| &flow.idle_samples);
-        let loaded_samples = flows.iter().flat_map(|flow| &flow.loaded_samples);
+        let loaded_samples = flows
+            .iter()
+            .flat_map(|flow| &flow.loaded_samples)
+            .filter(|sample| sample.time < end_time);
         let idle_ms: Distribution = idle_samples.map(get_excess).collect();
         let loaded_ms: Distribution = loaded_samples.map(get_excess).collect();
         Self {

@@ -11,10 +11,10 @@ use super::{RunView, compute_mean};
 use crate::history::FlowName;
 use crate::records::MachineRecords;
 use crate::report::check::MAX_ADDED_LATENCY_MS;
-use crate::report::get_undisrupted_records;
-use crate::report::statistics::{to_megabits, to_milliseconds};
-use crate::report::table::{Table, format_number};
+use crate::report::latency::get_undisrupted_records;
 use crate::scenario::{Node, NodeKind};
+use crate::statistics::{to_megabits, to_milliseconds};
+use crate::table::{Table, format_number};
 
 const MAX_ROW_COUNT: usize = 8;
 

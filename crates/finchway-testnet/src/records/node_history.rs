@@ -6,7 +6,7 @@ use std::{
     io::{BufRead, BufReader, Read},
     ops::Range,
     path::Path,
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -15,8 +15,6 @@ use finchway_transport::history::{
     ChannelName, Direction, Event, FORMAT_VERSION, Record, StreamChange, StreamOffsets,
 };
 use serde::{Deserialize, Serialize};
-
-use crate::{system::Daemon, timeline::Clock};
 
 /// In the node's directory, so that it outlasts the data directory.
 pub const HISTORY_FILE_NAME: &str = "history.jsonl";
@@ -94,25 +92,6 @@ impl Change {
     }
 }
 
-/// Reads the history of each of `daemons` that records one, with times converted to `clock`.
-pub fn collect_histories(
-    daemons: &[Daemon],
-    clock: Clock,
-) -> Result<BTreeMap<String, NodeHistory>> {
-    let start_unix_time = UNIX_EPOCH.elapsed()? - clock.now();
-    let end_time = clock.now();
-    let recording_nodes = daemons
-        .iter()
-        .map(|daemon| &daemon.node)
-        .filter(|node| node.config.contains_key("history_file"));
-    let histories = recording_nodes.map(|node| {
-        let path = node.directory.join(HISTORY_FILE_NAME);
-        let history = read_history_file(&path, start_unix_time, end_time)?;
-        Ok((node.name.clone(), history))
-    });
-    histories.collect()
-}
-
 /// Converts the file's times to offsets from `start_unix_time`.
 pub fn read_history_file(
     path: &Path,
@@ -139,7 +118,7 @@ impl NodeHistory {
         }
     }
 
-    pub(super) fn read(
+    pub fn read(
         input: impl BufRead,
         start_unix_time: Duration,
         end_time: Duration,

@@ -1,0 +1,162 @@
+//! Checks a report's values against the promises and the scenario's targets.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use serde_json::Value;
+
+use super::check::{Check, MAX_ADDED_LATENCY_MS, check_correctness};
+use super::values::Report;
+use crate::records::Records;
+use crate::scenario::Target;
+use crate::table::format_number;
+
+/// The bound of promise P4.
+const MAX_PROGRESS_GAP_MS: f64 = 1000.0;
+
+const HISTORY_LIMITS: [(&str, f64); 8] = [
+    ("history.teardown.max_ms", 5000.0),
+    ("history.recovery_after_kill.max_ms", 1000.0),
+    ("history.recovery_after_timeout.max_ms", 5000.0),
+    ("history.unresumed_stream_count", 0.0),
+    ("history.false_teardown_count", 0.0),
+    ("history.write_wait.max_ms", MAX_PROGRESS_GAP_MS),
+    ("history.admission_delay.max_ms", 1000.0),
+    ("history.refusal_delay_p99_ms", 10.0),
+];
+
+/// The promise that a target belongs to, by a part of its path.
+const PROMISE_LABELS: [(&str, &str); 8] = [
+    ("history.teardown", "P2: "),
+    ("history.unresumed", "P2: "),
+    ("history.recovery", "P2: "),
+    (".added_p99_ms", "P3: "),
+    (".longest_gap_ms", "P4: "),
+    ("history.write_wait", "P4: "),
+    ("history.admission_delay", "P5: "),
+    ("history.refusal_delay", "P5: "),
+];
+
+/// Beyond these bounds the run was short of CPU, and its figures describe the machine.
+const EMULATION_LIMITS: [(&str, f64); 3] = [
+    ("emulation.generator_lateness_p99_ms", 10.0),
+    ("emulation.delay_line_lateness_p99_ms", 4.0),
+    ("emulation.delay_line_drop_count", 0.0),
+];
+
+/// A target whose path starts with the first string has nothing to check if the second's value is 0.
+const TARGET_PRECONDITIONS: [(&str, &str); 6] = [
+    ("history.teardown.", "history.teardown.max_ms"),
+    (
+        "history.recovery_after_kill.",
+        "history.recovery_after_kill.max_ms",
+    ),
+    (
+        "history.recovery_after_timeout.",
+        "history.recovery_after_timeout.max_ms",
+    ),
+    ("history.unresumed_", "history.fault_count"),
+    ("history.refusal_delay_", "history.refusal_count"),
+    (
+        "emulation.delay_line_",
+        "emulation.delay_line_lateness_p99_ms",
+    ),
+];
+
+pub(super) fn run_checks(report: &Report, records: &Records) -> Result<Vec<Check>> {
+    let mut checks = check_correctness(records, report.history.as_ref());
+    checks.extend(check_shares(report, records));
+    let values = serde_json::to_value(report)?;
+    let targets = list_targets(report);
+    checks.extend(
+        targets
+            .iter()
+            .filter_map(|(path, target)| check_target(path, target, &values)),
+    );
+    Ok(checks)
+}
+
+fn check_shares(report: &Report, records: &Records) -> Option<Check> {
+    let missing_count = report
+        .experiment
+        .machine_count?
+        .saturating_sub(records.machines.len() + records.recovered_machine_count);
+    let violation = (missing_count > 0).then(|| format!("{missing_count} files are missing"));
+    Some(Check::from_violations(
+        "the records of every machine are merged",
+        violation,
+    ))
+}
+
+/// Returns the default targets, overridden and extended by the scenario's.
+fn list_targets(report: &Report) -> BTreeMap<String, Target> {
+    let scenario = &report.experiment.scenario;
+    let history_limits = report.history.iter().flat_map(|_| HISTORY_LIMITS);
+    let latency_limits = report
+        .low_rate_workloads
+        .iter()
+        .map(|name| (format!("latency.{name}.added_p99_ms"), MAX_ADDED_LATENCY_MS));
+    let progress_limits = report
+        .bulk_workloads
+        .iter()
+        .map(|name| (format!("bulk.{name}.longest_gap_ms"), MAX_PROGRESS_GAP_MS));
+    latency_limits
+        .chain(progress_limits)
+        .chain(
+            history_limits
+                .chain(EMULATION_LIMITS)
+                .map(|(path, max)| (path.to_owned(), max)),
+        )
+        .map(|(path, max)| {
+            (
+                path,
+                Target {
+                    max: Some(max),
+                    ..Target::default()
+                },
+            )
+        })
+        .chain(scenario.targets.clone())
+        .collect()
+}
+
+/// Returns `None` for a target without bounds, which is how a scenario disables a default.
+fn check_target(path: &str, target: &Target, values: &Value) -> Option<Check> {
+    let bounds = match (target.min, target.max) {
+        (None, None) => return None,
+        (Some(min), None) => format!(">= {min}"),
+        (None, Some(max)) => format!("<= {max}"),
+        (Some(min), Some(max)) => format!("from {min} to {max}"),
+    };
+    let divisor_path = target.relative_to.as_deref();
+    let value = get_value(values, path).and_then(|value| {
+        Ok(value / divisor_path.map_or(Ok(1.0), |path| get_value(values, path))?)
+    });
+    let range = target.min.unwrap_or(f64::MIN)..=target.max.unwrap_or(f64::MAX);
+    let divisor = divisor_path
+        .map(|path| format!(" / {path}"))
+        .unwrap_or_default();
+    let label = PROMISE_LABELS
+        .iter()
+        .find(|(part, _)| path.contains(part))
+        .map_or("", |(_, label)| label);
+    let passed = value.as_ref().is_ok_and(|value| range.contains(value));
+    let is_vacuous = TARGET_PRECONDITIONS.iter().any(|(prefix, count_path)| {
+        path.starts_with(prefix) && get_value(values, count_path) == Ok(0.0)
+    });
+    Some(Check {
+        is_applicable: !(passed && is_vacuous),
+        name: format!("{label}{path}{divisor} {bounds}"),
+        passed,
+        detail: value.map_or_else(|error| error, format_number),
+    })
+}
+
+fn get_value(values: &Value, path: &str) -> Result<f64, String> {
+    match values.pointer(&format!("/{}", path.replace('.', "/"))) {
+        Some(Value::Null) => Err(format!("{path} is infinite or has no samples")),
+        value => value
+            .and_then(Value::as_f64)
+            .ok_or(format!("report.json has no number at {path}")),
+    }
+}
