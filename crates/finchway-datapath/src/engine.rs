@@ -12,7 +12,7 @@
 //! | `failover` | Probe timers, and the requests between a circuit and its standby |
 //! | `stream_sockets`, `stream_reads` | A stream's socket |
 //! | `writes`, `padding` | What is written next |
-//! | `maintenance` | The timer and the memory limit |
+//! | `maintenance`, `eviction` | The timer, and the memory limit |
 
 mod cell_packing;
 mod channels;
@@ -20,6 +20,7 @@ mod circuit_setup;
 mod client_streams;
 mod commands;
 mod downlink;
+mod eviction;
 mod failover;
 mod far_streams;
 mod grants;

@@ -5,7 +5,10 @@
 //! *state* of open circuits, links and streams is not, so the elastic part yields to it, and does so
 //! before admission refuses anything. See `journal/memory-after-bursts.md`.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::{
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
 
 /// The state of an idle circuit, stream and link. A link also has a TLS session.
 pub const CIRCUIT_STATE_BYTES: u64 = 4096;
@@ -42,6 +45,12 @@ pub trait Reservation: Send + Sync {
 impl Reservation for () {}
 
 impl<T: Send + Sync> Reservation for std::sync::Arc<T> {}
+
+/// A stream's receive window takes at most this part of the elastic memory, and less as that fills.
+const WINDOW_DIVISOR: f64 = 16.0;
+
+/// Holders that have stalled may keep this part of the elastic memory.
+const MAX_STALLED_PERCENT: usize = 80;
 
 /// The totals of all workers.
 pub(crate) struct MemoryBudget {
@@ -87,6 +96,26 @@ pub(crate) struct Charge {
     pub standing: usize,
 }
 
+/// Dates the oldest byte of a buffer, to within one pass through it.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct BufferAge(Option<(Instant, u64)>);
+
+impl BufferAge {
+    /// The buffer holds `length` bytes from `start_offset`.
+    pub fn update(&mut self, start_offset: u64, length: usize, now: Instant) {
+        if self
+            .0
+            .is_none_or(|(_, end_offset)| start_offset >= end_offset)
+        {
+            self.0 = (length > 0).then_some((now, start_offset + length as u64));
+        }
+    }
+
+    pub fn compute_age(self, now: Instant) -> Duration {
+        self.0.map_or(Duration::ZERO, |(since, _)| now - since)
+    }
+}
+
 /// One worker's share. It touches the shared totals once per loop iteration, not once per cell.
 #[derive(Default)]
 pub(crate) struct MemoryAccount {
@@ -129,8 +158,21 @@ impl MemoryAccount {
 
     /// Returns how much one window or buffer may grow now: a part of what is free.
     pub fn get_spare_bytes(&self) -> usize {
-        let committed = self.own.used + self.own.reserved + self.others.used + self.others.reserved;
-        self.elastic_limit.saturating_sub(committed) / GROWTH_DIVISOR
+        self.get_free_bytes() / GROWTH_DIVISOR
+    }
+
+    /// As [`Self::get_spare_bytes`], for the receive window of a stream that holds `charge`. A reader that
+    /// stops keeps the whole window, so the free memory after `n` of them must fall only as `1 / n`.
+    pub fn get_spare_window_bytes(&self, charge: Charge) -> usize {
+        let free_bytes = self.get_free_bytes() as f64;
+        let limit = free_bytes * free_bytes / (WINDOW_DIVISOR * self.elastic_limit as f64);
+        (limit as usize).saturating_sub(charge.used + charge.reserved)
+    }
+
+    /// Returns this worker's part of what stalled holders may keep, if all holders together exceed that.
+    pub fn get_stalled_allowance(&self) -> Option<usize> {
+        let limit = self.elastic_limit / 100 * MAX_STALLED_PERCENT;
+        (self.own.used + self.others.used > limit).then(|| self.compute_own_share(limit))
     }
 
     /// As [`Self::get_spare_bytes`], for a channel of a worker that sends `rate` bytes per second.
@@ -148,8 +190,18 @@ impl MemoryAccount {
         if used <= self.limit {
             return 0;
         }
-        let excess = used - self.limit / 10 * 9;
-        (excess as u128 * self.own.used as u128 / used as u128) as usize
+        self.compute_own_share(used - self.limit / 10 * 9)
+    }
+
+    fn get_free_bytes(&self) -> usize {
+        self.elastic_limit.saturating_sub(
+            self.own.used + self.own.reserved + self.others.used + self.others.reserved,
+        )
+    }
+
+    fn compute_own_share(&self, byte_count: usize) -> usize {
+        (byte_count as u128 * self.own.used as u128 / (self.own.used + self.others.used) as u128)
+            as usize
     }
 }
 

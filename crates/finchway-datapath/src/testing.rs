@@ -9,6 +9,8 @@ mod case;
 mod choices;
 mod client;
 pub(crate) mod memory_socket;
+#[cfg(test)]
+mod memory_tests;
 mod network;
 mod node;
 mod peer;

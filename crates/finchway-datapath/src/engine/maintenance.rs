@@ -4,23 +4,12 @@
 //! them, which spreads heartbeats evenly and costs nothing per cell.
 
 use std::{
-    cmp::Reverse,
     mem,
     time::{Duration, Instant},
 };
 
-use finchway_protocol::{
-    reason::{ResetReason, TeardownReason},
-    stream::{ACKNOWLEDGEMENT_DELAY, ACKNOWLEDGEMENT_THRESHOLD},
-};
-
 use super::Engine;
-use crate::{
-    effect::Effect,
-    memory::{CIRCUIT_STATE_BYTES, LINK_STATE_BYTES, STREAM_STATE_BYTES},
-    table::{ChannelKey, StreamKey},
-    timer::TICK,
-};
+use crate::{effect::Effect, timer::TICK};
 
 /// Ticks between two visits of the same link (100 ms), stream (200 ms) and channel (1 s).
 const LINK_PERIOD: usize = 5;
@@ -33,15 +22,6 @@ const MAX_BATCHED_SOCKETS: usize = 100;
 /// Bounds a lag sample, so that one pause of the process is not taken for overload.
 const MAX_LAG_SAMPLE: Duration = Duration::from_millis(100);
 
-/// Holders of no more than an interactive burst are closed last.
-const SMALL_HOLDING_BYTES: usize = 20 * 1024;
-
-const MEMORY_WARNING_INTERVAL: Duration = Duration::from_secs(60);
-
-/// A healthy stream may wait this long for an acknowledgement. Among such streams, those that have
-/// transferred least are closed first; by age alone, a burst of new ones would evict all others.
-const NORMAL_WAIT: Duration = Duration::from_secs(3);
-
 pub(super) struct MaintenanceTimer {
     due_at: Instant,
     /// The loop sleeps past `due_at` on purpose, which is not lag.
@@ -50,7 +30,6 @@ pub(super) struct MaintenanceTimer {
     relayed_bytes: u64,
     was_active: bool,
     tick_count: usize,
-    memory_warning_at: Instant,
 }
 
 impl MaintenanceTimer {
@@ -61,14 +40,8 @@ impl MaintenanceTimer {
             relayed_bytes: 0,
             was_active: false,
             tick_count: 0,
-            memory_warning_at: now,
         }
     }
-}
-
-enum MemoryHolder {
-    Channel(ChannelKey),
-    Stream(StreamKey),
 }
 
 impl Engine {
@@ -116,84 +89,13 @@ impl Engine {
         }
         self.finish_event();
         if step.is_multiple_of(CHANNEL_PERIOD) {
+            self.evict_stalled_holders();
             self.release_free_memory();
         }
         if step.is_multiple_of(STREAM_PERIOD) {
             self.statistics.kernel_unsent_bytes = self.gate.get_kernel_unsent_bytes(self.now);
             self.shared.streams.lock().remove_expired_tokens(self.now);
         }
-    }
-
-    /// Above `max_queue_memory`, closes the circuits and streams whose data has waited longest.
-    pub(super) fn enforce_memory_limit(&mut self) {
-        let mut excess_bytes = self.memory.get_excess_bytes();
-        if excess_bytes == 0 {
-            return;
-        }
-        if self.timer.memory_warning_at <= self.now {
-            self.timer.memory_warning_at = self.now + MEMORY_WARNING_INTERVAL;
-            tracing::warn!("max_queue_memory is reached; closing the oldest queues");
-        }
-        let channels = self.channels.iter().filter_map(|(key, channel)| {
-            Some((
-                channel.queue.get_oldest_arrival()?,
-                channel.charge.used,
-                MemoryHolder::Channel(key),
-            ))
-        });
-        let streams = self.streams.iter().map(|(key, stream)| {
-            (
-                stream.last_progress_at,
-                stream.charge.used,
-                MemoryHolder::Stream(key),
-            )
-        });
-        let mut holders: Vec<_> = channels
-            .chain(streams)
-            .filter(|&(_, used, _)| used > 0)
-            .collect();
-        holders.sort_by_cached_key(|&(waiting_since, used, ref holder)| {
-            let wait = self.now.saturating_duration_since(waiting_since);
-            // `used` is a buffer's capacity, which is up to twice its content.
-            let is_acknowledged_lazily = (used as u64) < 2 * ACKNOWLEDGEMENT_THRESHOLD;
-            let normal_wait =
-                NORMAL_WAIT + ACKNOWLEDGEMENT_DELAY * u32::from(is_acknowledged_lazily);
-            let transferred_bytes = match *holder {
-                MemoryHolder::Channel(_) => 0,
-                MemoryHolder::Stream(key) => {
-                    let stream = &self.streams[key];
-                    stream.sender.get_acknowledged_offset() + stream.receiver.get_delivered_offset()
-                }
-            };
-            (
-                used < SMALL_HOLDING_BYTES,
-                Reverse(wait.saturating_sub(normal_wait)),
-                transferred_bytes,
-                waiting_since,
-            )
-        });
-        for (_, used, holder) in holders {
-            match holder {
-                MemoryHolder::Channel(key) => {
-                    self.tear_down_circuit(key, TeardownReason::MemoryLimit)
-                }
-                MemoryHolder::Stream(key) => self.close_stream(key, Err(ResetReason::MemoryLimit)),
-            }
-            excess_bytes = excess_bytes.saturating_sub(used);
-            if excess_bytes == 0 {
-                break;
-            }
-        }
-        self.finish_event();
-        self.synchronize_memory();
-    }
-
-    pub(super) fn synchronize_memory(&mut self) {
-        let state_bytes = self.statistics.circuit_count * CIRCUIT_STATE_BYTES
-            + self.streams.len() as u64 * STREAM_STATE_BYTES
-            + self.links.len() as u64 * LINK_STATE_BYTES;
-        self.memory
-            .synchronize_with(&self.shared.memory, state_bytes as usize);
     }
 
     fn release_free_memory(&mut self) {

@@ -124,9 +124,10 @@ impl Engine {
             }
         }
         if byte_count > 0 {
+            let spare_memory = self.memory.get_spare_window_bytes(stream.charge);
             stream
                 .receiver
-                .record_delivered(byte_count, self.memory.get_spare_bytes(), self.now);
+                .record_delivered(byte_count, spare_memory, self.now);
             stream.last_progress_at = self.now;
             if connection.spaced_request_count > 0
                 && stream.receiver.get_undelivered_bytes() == 0

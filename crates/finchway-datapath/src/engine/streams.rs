@@ -360,8 +360,7 @@ impl Engine {
         if let Some(connection) = &mut stream.connection {
             connection.trim_receive_buffer();
         }
-        stream.sender.release_idle_resources(now);
-        stream.receiver.release_idle_resources();
+        stream.maintain_buffers(now);
         if let Side::Far(far_end) = &mut stream.side {
             far_end.expire_reservation(stream.detached_since, now);
         }

@@ -16,7 +16,7 @@ use finchway_protocol::{
 
 use crate::{
     history::{Event, History, StreamChange, StreamOffsets, derive_stream_name},
-    memory::Charge,
+    memory::{BufferAge, Charge},
     socket::Pacing,
     stream::{
         attachment::Attachment,
@@ -58,6 +58,8 @@ pub(crate) struct StreamState {
     pub last_acknowledged_at: Instant,
     pub is_acknowledgement_due: bool,
     pub charge: Charge,
+    /// Of the resend buffer and the receive buffer.
+    buffer_ages: [BufferAge; 2],
 }
 
 pub(crate) enum Side {
@@ -91,6 +93,7 @@ impl StreamState {
             last_acknowledged_at: now,
             is_acknowledgement_due: false,
             charge: Charge::default(),
+            buffer_ages: Default::default(),
         })
     }
 
@@ -243,6 +246,27 @@ impl StreamState {
         {
             connection.enable_keepalive();
         }
+    }
+
+    pub fn maintain_buffers(&mut self, now: Instant) {
+        let (sender, receiver) = (&mut self.sender, &mut self.receiver);
+        sender.release_idle_resources(now);
+        receiver.release_idle_resources();
+        self.buffer_ages[0].update(
+            sender.get_acknowledged_offset(),
+            sender.get_buffered_bytes(),
+            now,
+        );
+        self.buffer_ages[1].update(
+            receiver.get_delivered_offset(),
+            receiver.get_undelivered_bytes(),
+            now,
+        );
+    }
+
+    pub fn compute_data_age(&self, now: Instant) -> Duration {
+        let [sent, received] = self.buffer_ages;
+        sent.compute_age(now).max(received.compute_age(now))
     }
 
     pub fn is_finished(&self) -> bool {

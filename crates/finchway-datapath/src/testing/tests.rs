@@ -13,7 +13,7 @@ use super::{
     peer::{PeerLink, create_open},
 };
 
-fn run_for(case: &mut Case, duration: Duration) {
+pub(super) fn run_for(case: &mut Case, duration: Duration) {
     let deadline = case.network.now + duration;
     case.run_until(|case| case.network.now >= deadline);
 }

@@ -91,6 +91,15 @@ impl StreamReceiver {
             return Err(ProtocolError::Unexpected("data after the end of a stream"));
         }
         self.window.record_received(new_data.len())?;
+        if self.buffer.len() + new_data.len() > self.buffer.capacity() {
+            // Doubling alone could take twice the window.
+            let headroom = self
+                .buffer
+                .len()
+                .min(self.window.get_outstanding_credit() as usize);
+            self.buffer
+                .reserve_exact(new_data.len() + headroom.max(self.buffer.len() / 8));
+        }
         self.buffer.extend(new_data);
         self.received_offset += new_data.len() as u64;
         Ok(new_data.len())

@@ -1,0 +1,139 @@
+//! Closes circuits and streams when memory is short. See `journal/stalled-holders.md`.
+
+use std::{cmp::Reverse, time::Duration};
+
+use finchway_protocol::{
+    reason::{ResetReason, TeardownReason},
+    stream::{ACKNOWLEDGEMENT_DELAY, ACKNOWLEDGEMENT_THRESHOLD},
+};
+
+use super::Engine;
+use crate::{
+    memory::{CIRCUIT_STATE_BYTES, LINK_STATE_BYTES, STREAM_STATE_BYTES},
+    stream::state::Side,
+    table::{ChannelKey, StreamKey},
+};
+
+/// Holders of no more than an interactive burst are closed last.
+const SMALL_HOLDING_BYTES: usize = 20 * 1024;
+
+/// A healthy stream may wait this long for an acknowledgement. Among such streams, those that have
+/// transferred least are closed first; by age alone, a burst of new ones would evict all others.
+const NORMAL_WAIT: Duration = Duration::from_secs(3);
+
+/// Beyond the normal wait, this outlasts a teardown and a resume.
+const STALL_DELAY: Duration = Duration::from_secs(5);
+
+struct Holder {
+    owner: Owner,
+    used_bytes: usize,
+    /// The age of the oldest data.
+    wait: Duration,
+    transferred_bytes: u64,
+}
+
+enum Owner {
+    Channel(ChannelKey),
+    ClientStream(StreamKey),
+    FarStream(StreamKey),
+}
+
+impl Holder {
+    fn compute_excess_wait(&self) -> Duration {
+        // `used_bytes` is a buffer's capacity, which is up to twice its content.
+        let is_acknowledged_lazily = (self.used_bytes as u64) < 2 * ACKNOWLEDGEMENT_THRESHOLD;
+        self.wait
+            .saturating_sub(NORMAL_WAIT + ACKNOWLEDGEMENT_DELAY * u32::from(is_acknowledged_lazily))
+    }
+}
+
+impl Engine {
+    /// Above `max_queue_memory`, closes the circuits and streams whose data has waited longest.
+    pub(super) fn enforce_memory_limit(&mut self) {
+        let excess_bytes = self.memory.get_excess_bytes();
+        if excess_bytes == 0 {
+            return;
+        }
+        let mut holders = self.collect_holders();
+        holders.sort_by_cached_key(|holder| {
+            (
+                holder.used_bytes < SMALL_HOLDING_BYTES,
+                Reverse(holder.compute_excess_wait()),
+                holder.transferred_bytes,
+                Reverse(holder.wait),
+            )
+        });
+        self.close_holders(holders, excess_bytes);
+    }
+
+    /// Closes the largest stalled holders, if together they keep the others' buffers from growing.
+    /// A client's applications may stop reading for any time, and it has acknowledged their data.
+    pub(super) fn evict_stalled_holders(&mut self) {
+        let Some(allowed_bytes) = self.memory.get_stalled_allowance() else {
+            return;
+        };
+        let mut holders = self.collect_holders();
+        holders.retain(|holder| {
+            holder.compute_excess_wait() >= STALL_DELAY
+                && !matches!(holder.owner, Owner::ClientStream(_))
+        });
+        holders.sort_by_key(|holder| Reverse(holder.used_bytes));
+        let stalled_bytes: usize = holders.iter().map(|holder| holder.used_bytes).sum();
+        self.close_holders(holders, stalled_bytes.saturating_sub(allowed_bytes));
+    }
+
+    pub(super) fn synchronize_memory(&mut self) {
+        let state_bytes = self.statistics.circuit_count * CIRCUIT_STATE_BYTES
+            + self.streams.len() as u64 * STREAM_STATE_BYTES
+            + self.links.len() as u64 * LINK_STATE_BYTES;
+        self.memory
+            .synchronize_with(&self.shared.memory, state_bytes as usize);
+    }
+
+    fn collect_holders(&self) -> Vec<Holder> {
+        let channels = self.channels.iter().filter_map(|(key, channel)| {
+            Some(Holder {
+                owner: Owner::Channel(key),
+                used_bytes: channel.charge.used,
+                wait: self.now - channel.queue.get_oldest_arrival()?,
+                transferred_bytes: 0,
+            })
+        });
+        let streams = self.streams.iter().map(|(key, stream)| Holder {
+            owner: match stream.side {
+                Side::Client(_) => Owner::ClientStream(key),
+                Side::Far(_) => Owner::FarStream(key),
+            },
+            used_bytes: stream.charge.used,
+            wait: stream.compute_data_age(self.now),
+            transferred_bytes: stream.sender.get_acknowledged_offset()
+                + stream.receiver.get_delivered_offset(),
+        });
+        channels
+            .chain(streams)
+            .filter(|holder| holder.used_bytes > 0)
+            .collect()
+    }
+
+    fn close_holders(&mut self, holders: Vec<Holder>, mut excess_bytes: usize) {
+        if excess_bytes > 0 {
+            tracing::warn!(
+                "memory is short under max_queue_memory; closing stalled circuits and streams"
+            );
+        }
+        for holder in holders {
+            if excess_bytes == 0 {
+                break;
+            }
+            match holder.owner {
+                Owner::Channel(key) => self.tear_down_circuit(key, TeardownReason::MemoryLimit),
+                Owner::ClientStream(key) | Owner::FarStream(key) => {
+                    self.close_stream(key, Err(ResetReason::MemoryLimit))
+                }
+            }
+            excess_bytes = excess_bytes.saturating_sub(holder.used_bytes);
+        }
+        self.finish_event();
+        self.synchronize_memory();
+    }
+}

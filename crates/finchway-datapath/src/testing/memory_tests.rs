@@ -1,0 +1,84 @@
+//! Streams whose reader has stopped must not slow the others.
+
+use std::time::Duration;
+
+use super::{application::Outcome, case::Case, choices::Choices, network::EXIT, tests::run_for};
+
+const EXIT_MEMORY: u64 = 32 << 20;
+const DOWNLOAD_BYTES: usize = 8 << 20;
+
+/// Each of these rounds delays every hop by 5 ms.
+fn run_slow_rounds(case: &mut Case, is_done: impl Fn(&Case) -> bool) {
+    let deadline = case.network.now + Duration::from_secs(100);
+    while !is_done(case) {
+        case.run_round(usize::MAX, Duration::from_millis(5));
+        assert!(case.network.now < deadline);
+    }
+}
+
+/// Returns the virtual time that a download takes.
+fn time_download(case: &mut Case) -> Duration {
+    let started_at = case.network.now;
+    case.client
+        .open_stream(&mut case.network, EXIT, (1, DOWNLOAD_BYTES));
+    run_slow_rounds(case, |case| {
+        case.client
+            .streams
+            .last()
+            .unwrap()
+            .application
+            .as_ref()
+            .unwrap()
+            .read_bytes
+            == DOWNLOAD_BYTES
+    });
+    case.network.now - started_at
+}
+
+/// Returns the case, once it has checked the speed of a download beside the stalled uploads.
+fn stall_uploads(upload_count: usize) -> Case {
+    let mut case = Case::new(&mut Choices(&[]));
+    case.network.nodes[EXIT]
+        .shared
+        .set_memory_limit(EXIT_MEMORY);
+    let expected_duration = time_download(&mut case).min(time_download(&mut case));
+    for _ in 0..upload_count {
+        let index = case.network.servers.len();
+        case.client
+            .open_stream(&mut case.network, EXIT, (4 << 20, 1));
+        run_slow_rounds(&mut case, |case| {
+            case.network
+                .servers
+                .get(index)
+                .is_some_and(|(_, server)| server.read_bytes > 500_000)
+        });
+        case.network.servers[index].1.is_reading = false;
+    }
+    run_for(&mut case, Duration::from_secs(20));
+    let duration = time_download(&mut case);
+    assert!(
+        duration < expected_duration * 3 / 2,
+        "{duration:?}, expected {expected_duration:?}"
+    );
+    case.network
+        .servers
+        .iter_mut()
+        .for_each(|(_, server)| server.is_reading = true);
+    case.finish_streams();
+    case
+}
+
+#[test]
+fn stalled_uploads_survive_and_slow_no_download() {
+    stall_uploads(35).check_outcomes();
+}
+
+#[test]
+fn only_the_largest_of_too_many_stalled_uploads_are_reset() {
+    let case = stall_uploads(100);
+    let servers = case.network.servers.iter();
+    let reset_count = servers
+        .filter(|(_, server)| server.outcome == Some(Outcome::Reset))
+        .count();
+    assert!((1..50).contains(&reset_count), "reset_count {reset_count}");
+}
