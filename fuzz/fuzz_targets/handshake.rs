@@ -8,8 +8,14 @@ use finchway_protocol::{
     identity::Identity,
 };
 
-libfuzzer_sys::fuzz_target!(|input: ([u8; 32], HandshakeRequest, HandshakeReply)| {
-    let (public_key, request, reply) = input;
+libfuzzer_sys::fuzz_target!(|input: ([u8; 32], Vec<u8>, Vec<u8>)| {
+    let (public_key, Ok(request), Ok(reply)) = (
+        input.0,
+        HandshakeRequest::try_from(input.1),
+        HandshakeReply::try_from(input.2),
+    ) else {
+        return;
+    };
     let identity = Identity(public_key);
     assert!(answer_handshake(&identity, [&OnionKey::from_bytes(&[1; 32])], 0, &request).is_err());
     for onion_key in OnionPublicKey::from_identity(&identity)

@@ -120,7 +120,7 @@ pub(crate) enum WorkerCommand {
     Join {
         key: ChannelKey,
         outbound: Option<(Address, ChannelName)>,
-        reply: Box<HandshakeReply>,
+        reply: HandshakeReply,
     },
     /// The circuit's other channel has closed.
     TearDown {

@@ -12,7 +12,11 @@ use std::{
 use finchway_protocol::{
     ProtocolError,
     frame::{CircuitId, Frame},
-    liveness::{HEARTBEAT_TIMEOUT, HeartbeatSender, PeerLiveness, compute_delay_allowance},
+    handshake::MAX_HANDSHAKE_SIZE,
+    liveness::{
+        HEARTBEAT_TIMEOUT, HeartbeatSender, MAX_HEARTBEAT_LATENESS, PeerLiveness,
+        compute_delay_allowance,
+    },
     reason::TeardownReason,
 };
 use finchway_scheduler::{OneWayDelay, priority::FlowId};
@@ -34,7 +38,7 @@ const MAX_CONTROL_BYTES: usize = 32 * 1024;
 const MAX_CONTROL_BYTES_PER_CIRCUIT: usize = 256;
 
 /// No control frame is longer.
-const MAX_CONTROL_FRAME_SIZE: usize = 96;
+const MAX_CONTROL_FRAME_SIZE: usize = MAX_HANDSHAKE_SIZE + 16;
 
 /// The public fields belong to the write path and to ingress.
 pub(crate) struct LinkState {
@@ -254,8 +258,18 @@ impl LinkState {
         let _ = self.session.socket.set_option(SocketOption::QuickAck);
     }
 
+    /// Returns the latest time for [`Self::run_timers`] on a link with circuits.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let heartbeat_at = self.heartbeats.get_due_time() + MAX_HEARTBEAT_LATENESS;
+        (!self.channels.is_empty()).then(|| heartbeat_at.min(self.peer.get_deadline()))
+    }
+
     /// Returns whether a heartbeat now needs a write, or why the link must close.
-    pub fn run_timers(&mut self, now: Instant) -> Result<bool, TeardownReason> {
+    pub fn run_timers(
+        &mut self,
+        lead_time: Duration,
+        now: Instant,
+    ) -> Result<bool, TeardownReason> {
         if self.channels.is_empty() {
             if now - self.last_used_at >= self.idle_timeout {
                 return Err(TeardownReason::Finished);
@@ -270,7 +284,8 @@ impl LinkState {
         if self.is_peer_silent(now) {
             return Err(TeardownReason::LinkTimeout);
         }
-        let is_due = now >= self.heartbeats.get_due_time() && self.control_bytes.is_empty();
+        let is_due =
+            now + lead_time >= self.heartbeats.get_due_time() && self.control_bytes.is_empty();
         if is_due {
             self.control_bytes.shrink_to(MAX_CONTROL_FRAME_SIZE);
             self.partial_frame.shrink_to_fit();

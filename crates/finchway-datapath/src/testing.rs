@@ -15,6 +15,8 @@ mod network;
 mod node;
 mod peer;
 #[cfg(test)]
+mod stream_tests;
+#[cfg(test)]
 mod tests;
 
 pub use self::case::{run_case, run_seeded_case};

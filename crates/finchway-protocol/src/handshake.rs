@@ -5,28 +5,53 @@
 
 mod x25519;
 
+use serde::{Deserialize, Serialize};
 use snow::{Builder, HandshakeState};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
 pub use self::x25519::{OnionKey, OnionPublicKey};
-use crate::identity::Identity;
+use crate::{ProtocolError, identity::Identity};
 
 const NOISE_PROTOCOL_NAME: &str = "Noise_NK_25519_AESGCM_SHA256";
-const PROLOGUE_PREFIX: &[u8] = b"finchway circuit handshake 1\0";
+const PROLOGUE_PREFIX: &[u8] = b"finchway circuit handshake 2\0";
 const KEY_ID_SIZE: usize = 4;
-/// An ephemeral public key and the tag of an empty payload.
-const NOISE_MESSAGE_SIZE: usize = 32 + 16;
+const NOISE_NK_TYPE: u8 = 0;
 
-pub const REQUEST_SIZE: usize = KEY_ID_SIZE + NOISE_MESSAGE_SIZE;
-pub const REPLY_SIZE: usize = NOISE_MESSAGE_SIZE;
+/// Relays pass on a handshake of any type up to this size.
+pub const MAX_HANDSHAKE_SIZE: usize = 128;
 
 /// The context in which a client signs [`HopKeys::transcript_hash`] for an endpoint.
 pub const AUTHENTICATION_CONTEXT: &str = "client authentication";
 
-/// The first bytes of the hop's onion public key, followed by the first Noise message.
-pub type HandshakeRequest = [u8; REQUEST_SIZE];
+/// The type, the first bytes of the hop's onion public key, and the first Noise message.
+pub type HandshakeRequest = HandshakeMessage;
 /// The second Noise message.
-pub type HandshakeReply = [u8; REPLY_SIZE];
+pub type HandshakeReply = HandshakeMessage;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Vec<u8>")]
+pub struct HandshakeMessage(Vec<u8>);
+
+impl TryFrom<Vec<u8>> for HandshakeMessage {
+    type Error = ProtocolError;
+
+    fn try_from(bytes: Vec<u8>) -> Result<Self, ProtocolError> {
+        (bytes.len() <= MAX_HANDSHAKE_SIZE)
+            .then_some(Self(bytes))
+            .ok_or(ProtocolError::LimitExceeded {
+                name: "handshake bytes",
+                limit: MAX_HANDSHAKE_SIZE,
+            })
+    }
+}
+
+impl std::ops::Deref for HandshakeMessage {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
 
 /// The secrets that a client shares with one hop of one circuit.
 #[derive(Zeroize, ZeroizeOnDrop)]
@@ -41,6 +66,10 @@ pub struct HopKeys {
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum HandshakeError {
+    #[error("the handshake request has an unknown type")]
+    UnknownType,
+    #[error("the handshake reply accepts an extension that was not offered")]
+    UnofferedExtension,
     #[error("the handshake request names an onion key that this hop does not have")]
     UnknownOnionKey,
     #[error("the handshake message failed authentication: {0}")]
@@ -59,19 +88,29 @@ impl Initiator {
         onion_key: &OnionPublicKey,
         hop_position: u8,
     ) -> Result<(Self, HandshakeRequest), HandshakeError> {
+        Self::start_with_extensions(identity, onion_key, hop_position, &[])
+    }
+
+    /// Each Noise payload is a sequence of extensions, of which this version defines none.
+    fn start_with_extensions(
+        identity: &Identity,
+        onion_key: &OnionPublicKey,
+        hop_position: u8,
+        extensions: &[u8],
+    ) -> Result<(Self, HandshakeRequest), HandshakeError> {
         let mut state = create_builder(None)
             .prologue(&encode_prologue(identity, hop_position))?
             .remote_public_key(&onion_key.0)?
             .build_initiator()?;
-        let mut request = [0; REQUEST_SIZE];
-        let (key_id, message) = request.split_at_mut(KEY_ID_SIZE);
-        key_id.copy_from_slice(&onion_key.0[..KEY_ID_SIZE]);
-        state.write_message(&[], message)?;
+        let header = [&[NOISE_NK_TYPE], &onion_key.0[..KEY_ID_SIZE]].concat();
+        let request = write_message(&mut state, header, extensions)?;
         Ok((Self(Box::new(state)), request))
     }
 
     pub fn finish(mut self, reply: &HandshakeReply) -> Result<HopKeys, HandshakeError> {
-        self.0.read_message(reply, &mut [])?;
+        if self.0.read_message(reply, &mut [0; MAX_HANDSHAKE_SIZE])? > 0 {
+            return Err(HandshakeError::UnofferedExtension);
+        }
         Ok(derive_hop_keys(&mut self.0))
     }
 }
@@ -86,7 +125,10 @@ pub fn answer_handshake<'a>(
     hop_position: u8,
     request: &HandshakeRequest,
 ) -> Result<(HopKeys, HandshakeReply), HandshakeError> {
-    let (key_id, message) = request.split_at(KEY_ID_SIZE);
+    let (key_id, message) = request
+        .strip_prefix(&[NOISE_NK_TYPE])
+        .and_then(|body| body.split_at_checked(KEY_ID_SIZE))
+        .ok_or(HandshakeError::UnknownType)?;
     let onion_key = onion_keys
         .into_iter()
         .find(|key| key.get_public_key().0.starts_with(key_id))
@@ -95,10 +137,21 @@ pub fn answer_handshake<'a>(
         .prologue(&encode_prologue(identity, hop_position))?
         .local_private_key(onion_key.as_bytes())?
         .build_responder()?;
-    state.read_message(message, &mut [])?;
-    let mut reply = [0; REPLY_SIZE];
-    state.write_message(&[], &mut reply)?;
+    state.read_message(message, &mut [0; MAX_HANDSHAKE_SIZE])?;
+    // The empty payload declines every extension.
+    let reply = write_message(&mut state, Vec::new(), &[])?;
     Ok((derive_hop_keys(&mut state), reply))
+}
+
+fn write_message(
+    state: &mut HandshakeState,
+    mut header: Vec<u8>,
+    payload: &[u8],
+) -> Result<HandshakeMessage, HandshakeError> {
+    let mut message = [0; MAX_HANDSHAKE_SIZE];
+    let length = state.write_message(payload, &mut message[..MAX_HANDSHAKE_SIZE - header.len()])?;
+    header.extend(&message[..length]);
+    Ok(HandshakeMessage(header))
 }
 
 fn create_builder<'a>(static_key: Option<&OnionKey>) -> Builder<'a> {
@@ -167,14 +220,28 @@ mod tests {
     #[test]
     fn every_altered_byte_fails_the_handshake() {
         let key = OnionKey::generate();
-        for index in 0..REQUEST_SIZE {
+        for index in 0..start_handshake(&key).1.len() {
             let (initiator, mut request) = start_handshake(&key);
             let (_, mut reply) = answer_handshake(&IDENTITY, [&key], 1, &request).unwrap();
-            request[index] ^= 0x80;
-            reply[index % REPLY_SIZE] ^= 0x80;
+            request.0[index] ^= 0x80;
+            reply.0[index % 48] ^= 0x80;
             assert!(answer_handshake(&IDENTITY, [&key], 1, &request).is_err());
             assert!(initiator.finish(&reply).is_err());
         }
+    }
+
+    #[test]
+    fn a_hop_declines_an_unknown_extension() {
+        let key = OnionKey::generate();
+        let (initiator, request) = Initiator::start_with_extensions(
+            &IDENTITY,
+            &key.get_public_key(),
+            1,
+            &[9, 2, 0xab, 0xab],
+        )
+        .unwrap();
+        let (hop, reply) = answer_handshake(&IDENTITY, [&key], 1, &request).unwrap();
+        assert_eq!(initiator.finish(&reply).unwrap().forward, hop.forward);
     }
 
     #[test]

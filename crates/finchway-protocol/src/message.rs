@@ -129,10 +129,9 @@ pub enum ControlMessage {
         address: HopAddress,
         identity: Identity,
         purpose: CircuitPurpose,
-        #[serde(with = "serde_bytes")]
         handshake: HandshakeRequest,
     },
-    Extended(#[serde(with = "serde_bytes")] HandshakeReply),
+    Extended(HandshakeReply),
     ExtendFailed(ExtendFailure),
     /// Proves the client's identity to an endpoint, by a signature of the handshake transcript.
     Authenticate {

@@ -140,7 +140,7 @@ impl Engine {
         let command = WorkerCommand::Join {
             key: inbound.key,
             outbound,
-            reply: Box::new(reply),
+            reply,
         };
         self.send_command(inbound.worker, command);
     }

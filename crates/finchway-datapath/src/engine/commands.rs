@@ -56,7 +56,7 @@ impl Engine {
                 key,
                 outbound,
                 reply,
-            } => self.join_inbound_channel(key, outbound, *reply),
+            } => self.join_inbound_channel(key, outbound, reply),
             WorkerCommand::TearDown {
                 key,
                 reason,

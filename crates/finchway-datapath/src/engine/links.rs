@@ -149,8 +149,8 @@ impl Engine {
         self.readable_links.drain(..link_count);
     }
 
-    /// Sends a heartbeat if one is due, and closes the link if it is dead or unused.
-    pub(super) fn maintain_link(&mut self, key: LinkKey) {
+    /// Sends a heartbeat if one is due within `lead_time`, and closes the link if it is dead or unused.
+    pub(super) fn maintain_link(&mut self, key: LinkKey, lead_time: Duration) {
         if self.links[key].take_overdue_change(self.now) {
             for channel in self.links[key].collect_channels() {
                 // A circuit that ends here has this link's timeout.
@@ -159,7 +159,7 @@ impl Engine {
                 }
             }
         }
-        match self.links[key].run_timers(self.now) {
+        match self.links[key].run_timers(lead_time, self.now) {
             Ok(false) => {}
             Ok(true) => {
                 self.statistics.heartbeat_count += 1;

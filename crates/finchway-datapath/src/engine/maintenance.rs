@@ -8,6 +8,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use finchway_protocol::liveness::HEARTBEAT_INTERVAL;
+
 use super::Engine;
 use crate::{effect::Effect, timer::TICK};
 
@@ -19,6 +21,9 @@ const CHANNEL_PERIOD: usize = 50;
 /// An idle worker with at most this many sockets runs a link period's ticks in one wake-up.
 const MAX_BATCHED_SOCKETS: usize = 100;
 
+/// A client that has sent no cell for this long has no timer left but those of its links.
+const DORMANCY_DELAY: Duration = Duration::from_secs(4);
+
 /// Bounds a lag sample, so that one pause of the process is not taken for overload.
 const MAX_LAG_SAMPLE: Duration = Duration::from_millis(100);
 
@@ -29,6 +34,7 @@ pub(super) struct MaintenanceTimer {
     /// The relayed bytes as of the previous tick, and whether they had changed since the one before.
     relayed_bytes: u64,
     was_active: bool,
+    last_active_at: Instant,
     tick_count: usize,
 }
 
@@ -39,6 +45,7 @@ impl MaintenanceTimer {
             slack: Duration::ZERO,
             relayed_bytes: 0,
             was_active: false,
+            last_active_at: now,
             tick_count: 0,
         }
     }
@@ -52,7 +59,21 @@ impl Engine {
             && self.deferred_links.is_empty()
             && self.links.len() + self.streams.len() <= MAX_BATCHED_SOCKETS;
         self.timer.slack = TICK * if is_idle { LINK_PERIOD as u32 - 1 } else { 0 };
+        if is_idle && self.is_dormant() {
+            let timeouts = self
+                .links
+                .iter()
+                .filter_map(|(_, link)| link.poll_timeout());
+            let wake_at = timeouts
+                .min()
+                .unwrap_or(self.timer.due_at + TICK * CHANNEL_PERIOD as u32);
+            self.timer.slack = wake_at - self.timer.due_at;
+        }
         self.timer.due_at + self.timer.slack
+    }
+
+    fn is_dormant(&self) -> bool {
+        !self.is_relay && self.now - self.timer.last_active_at >= DORMANCY_DELAY
     }
 
     pub(super) fn run_maintenance(&mut self) {
@@ -65,9 +86,19 @@ impl Engine {
             self.timer.tick_count += 1;
             self.visit_slices(self.timer.tick_count);
         }
+        if self.is_dormant() && self.links.len() <= MAX_BATCHED_SOCKETS {
+            for key in self.links.collect_key_slice(0, 1) {
+                // Early heartbeats share the wake-ups that the peers' heartbeats cause.
+                self.maintain_link(key, HEARTBEAT_INTERVAL / 2);
+                self.finish_event();
+            }
+        }
         let relayed_bytes = self.statistics.relayed_bytes;
         self.timer.was_active =
             mem::replace(&mut self.timer.relayed_bytes, relayed_bytes) != relayed_bytes;
+        if self.timer.was_active {
+            self.timer.last_active_at = self.now;
+        }
         self.update_downlink_rate();
         self.flush_deferred_links();
         self.enforce_memory_limit();
@@ -77,7 +108,7 @@ impl Engine {
 
     fn visit_slices(&mut self, step: usize) {
         for key in self.links.collect_key_slice(step, LINK_PERIOD) {
-            self.maintain_link(key);
+            self.maintain_link(key, Duration::ZERO);
             self.finish_event();
         }
         for key in self.streams.collect_key_slice(step, STREAM_PERIOD) {

@@ -21,6 +21,8 @@ pub(super) struct Application {
     has_sent_end: bool,
     has_read_end: bool,
     pub is_reading: bool,
+    /// The application writes up to this offset, where the end of its output takes one.
+    pub write_limit: usize,
     pub outcome: Option<Outcome>,
 }
 
@@ -41,6 +43,7 @@ impl Application {
             has_sent_end: false,
             has_read_end: false,
             is_reading: true,
+            write_limit: usize::MAX,
             outcome: None,
         }
     }
@@ -93,6 +96,10 @@ impl Application {
 
     fn write_output(&mut self, socket: &Socket, max_bytes: usize) -> std::io::Result<()> {
         let remainder = &self.output[self.written_bytes..];
+        let Some(allowed_bytes @ 1..) = self.write_limit.checked_sub(self.written_bytes) else {
+            return Ok(());
+        };
+        let max_bytes = max_bytes.min(allowed_bytes);
         if !remainder.is_empty() {
             let slice = IoSlice::new(&remainder[..max_bytes.min(remainder.len())]);
             self.written_bytes += allow_would_block(socket.write(&[slice]))?.unwrap_or(0);

@@ -63,6 +63,7 @@ pub(super) struct Network {
     pub unverified_sockets: Vec<Socket>,
     /// The client's effects, with their workers.
     pub client_effects: Vec<(usize, Effect)>,
+    pub server_write_limit: usize,
     pub refuses_next_circuit: bool,
     pub rejects_next_stream: bool,
     /// Each permit is a clone.
@@ -79,7 +80,7 @@ pub(super) fn create_hop_keys(position: u8) -> HopKeys {
 }
 
 pub(super) fn create_handshake() -> (HandshakeRequest, HandshakeReply) {
-    ([0; _], [0; _])
+    Default::default()
 }
 
 pub(super) fn create_extend_message(node: usize) -> ControlMessage {
@@ -109,6 +110,7 @@ impl Network {
             servers: Vec::new(),
             unverified_sockets: Vec::new(),
             client_effects: Vec::new(),
+            server_write_limit: usize::MAX,
             refuses_next_circuit: false,
             rejects_next_stream: false,
             permits: Arc::new(()),
@@ -153,11 +155,12 @@ impl Network {
         neighbor: usize,
         (socket, connection): (Socket, Connection),
     ) {
+        let now = self.get_node_time(node);
         let workers = &mut self.nodes[node].workers;
         let worker = self.link_wires.len() % workers.len();
         let key = workers[worker]
-            .wake_engine(self.now)
-            .add_link(socket, connection, self.now);
+            .wake_engine(now)
+            .add_link(socket, connection, now);
         self.links.insert((node, neighbor), (worker, key.unwrap()));
     }
 
@@ -180,9 +183,10 @@ impl Network {
             purpose: CircuitPurpose::Normal,
             handshake: create_handshake().0,
         };
+        let now = self.get_node_time(node);
         let key = self.nodes[node].workers[worker]
-            .wake_engine(self.now)
-            .request_circuit(link, request, self.now)?;
+            .wake_engine(now)
+            .request_circuit(link, request, now)?;
         Some(Address { worker, key })
     }
 
@@ -194,19 +198,34 @@ impl Network {
         self.extensions.retain(|&(owner, _), _| owner != node);
     }
 
+    /// Lets a paused node continue as after a suspend, with its monotonic clock `duration` behind.
+    #[cfg(test)]
+    pub fn end_suspend(&mut self, node: usize, duration: Duration) {
+        let state = &mut self.nodes[node];
+        (state.is_paused, state.suspended_duration) = (false, duration);
+        for worker in &mut state.workers {
+            worker
+                .wake_engine(self.now - duration)
+                .handle_suspend(duration, self.now - duration);
+        }
+    }
+
+    fn get_node_time(&self, node: usize) -> Instant {
+        self.now - self.nodes[node].suspended_duration
+    }
+
     /// Runs one iteration of a worker's loop, if it has a reason to. Returns whether it did.
     pub fn run_worker(&mut self, node: usize, worker: usize) -> bool {
+        let now = self.get_node_time(node);
         if self.nodes[node].is_paused
-            || !self.nodes[node].workers[worker].handle_input(&self.wires, self.now)
+            || !self.nodes[node].workers[worker].handle_input(&self.wires, now)
         {
             return false;
         }
         self.apply_effects(node, worker);
-        self.nodes[node].workers[worker]
-            .engine
-            .handle_timeout(self.now);
+        self.nodes[node].workers[worker].engine.handle_timeout(now);
         self.apply_effects(node, worker);
-        self.nodes[node].workers[worker].write_sockets(self.now);
+        self.nodes[node].workers[worker].write_sockets(now);
         self.apply_effects(node, worker);
         true
     }
@@ -256,9 +275,10 @@ impl Network {
             self.positions.insert((node, circuit), position);
             CircuitCommand::Admit(Box::new(self.permits.clone()))
         };
+        let now = self.get_node_time(node);
         self.nodes[node].workers[circuit.worker]
             .engine
-            .handle_command(Command::Circuit(circuit.key, command), self.now);
+            .handle_command(Command::Circuit(circuit.key, command), now);
     }
 
     fn serve_circuit(&mut self, node: usize, circuit: Address, update: CircuitUpdate) {
@@ -307,11 +327,12 @@ impl Network {
         prepare_destination_socket(&*socket).unwrap();
         match self.transfer_sizes.get(port) {
             Some(&(request_size, response_size)) => {
-                let server = Application::new(
+                let mut server = Application::new(
                     destination,
                     generate_payload(2 * port + 1, response_size),
                     generate_payload(2 * port, request_size),
                 );
+                server.write_limit = self.server_write_limit;
                 self.servers.push((port, server));
             }
             None => self.unverified_sockets.push(destination),

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use finchway_protocol::message::StreamToken;
@@ -18,6 +18,7 @@ pub(super) struct Node {
     pub shared: Arc<Shared>,
     pub workers: Vec<Worker>,
     pub is_paused: bool,
+    pub suspended_duration: Duration,
 }
 
 pub(super) struct Worker {
@@ -26,6 +27,7 @@ pub(super) struct Worker {
     /// The engine's index for each registered descriptor.
     registrations: BTreeMap<usize, usize>,
     wake_at: Instant,
+    pub wake_count: usize,
 }
 
 impl Node {
@@ -37,12 +39,14 @@ impl Node {
             inbox: VecDeque::new(),
             registrations: BTreeMap::new(),
             wake_at: now,
+            wake_count: 0,
         });
         Self {
             settings,
             shared,
             workers: workers.collect(),
             is_paused: false,
+            suspended_duration: Duration::ZERO,
         }
     }
 
@@ -99,6 +103,7 @@ impl Worker {
             self.engine.check_invariants();
         }
         if is_awake {
+            self.wake_count += 1;
             self.engine.read_links(now);
             self.engine.check_invariants();
         }

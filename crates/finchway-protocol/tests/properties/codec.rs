@@ -3,6 +3,7 @@
 use finchway_protocol::{
     ProtocolError,
     frame::{CircuitId, CircuitPurpose, CreateRequest, Demand, Frame, MAX_FRAME_SIZE},
+    handshake::{HandshakeMessage, MAX_HANDSHAKE_SIZE},
     identity::Identity,
     message::{
         ControlMessage, HopAddress, MAX_HOST_LENGTH, Message, OpenRequest, PayloadWriter,
@@ -32,6 +33,10 @@ fn generate_slice(length: impl Strategy<Value = usize>) -> impl Strategy<Value =
     (0..2048usize, length).prop_map(|(start, length)| &BYTES[start..start + length])
 }
 
+fn generate_handshake() -> impl Strategy<Value = HandshakeMessage> {
+    vec(any::<u8>(), 0..=MAX_HANDSHAKE_SIZE).prop_map(|bytes| bytes.try_into().unwrap())
+}
+
 fn generate_frame() -> impl Strategy<Value = Frame<'static>> {
     any::<u32>()
         .prop_map(CircuitId)
@@ -59,7 +64,7 @@ fn generate_frame() -> impl Strategy<Value = Frame<'static>> {
                 (
                     any::<u8>(),
                     select(CircuitPurpose::VARIANTS),
-                    any::<[u8; _]>()
+                    generate_handshake()
                 )
                     .prop_map(move |(position, purpose, handshake)| {
                         let request = CreateRequest {
@@ -72,7 +77,7 @@ fn generate_frame() -> impl Strategy<Value = Frame<'static>> {
                             request,
                         }
                     }),
-                any::<[u8; _]>().prop_map(move |reply| Frame::Created { circuit_id, reply }),
+                generate_handshake().prop_map(move |reply| Frame::Created { circuit_id, reply }),
                 select(RefusalReason::VARIANTS)
                     .prop_map(move |reason| Frame::Refused { circuit_id, reason }),
                 generate_report().prop_map(move |report| Frame::Destroy { circuit_id, report }),
@@ -84,10 +89,11 @@ fn generate_frame() -> impl Strategy<Value = Frame<'static>> {
 fn generate_control_message() -> impl Strategy<Value = ControlMessage> {
     prop_oneof![
         (
-            any::<(std::net::IpAddr, u16, [u8; 32], [u8; _])>(),
+            any::<(std::net::IpAddr, u16, [u8; 32])>(),
+            generate_handshake(),
             select(CircuitPurpose::VARIANTS)
         )
-            .prop_map(|((ip, port, identity, handshake), purpose)| {
+            .prop_map(|((ip, port, identity), handshake, purpose)| {
                 ControlMessage::Extend {
                     address: HopAddress::Socket((ip, port).into()),
                     identity: Identity(identity),
@@ -95,7 +101,7 @@ fn generate_control_message() -> impl Strategy<Value = ControlMessage> {
                     handshake,
                 }
             }),
-        any::<[u8; _]>().prop_map(ControlMessage::Extended),
+        generate_handshake().prop_map(ControlMessage::Extended),
         select(RefusalReason::VARIANTS)
             .prop_map(|reason| ControlMessage::ExtendFailed(ExtendFailure::Refused(reason))),
         any::<([u8; 32], [u8; 64])>().prop_map(|(identity, signature)| {

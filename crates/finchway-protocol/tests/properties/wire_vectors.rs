@@ -47,7 +47,7 @@ fn frames_match_their_vectors() {
     let request = CreateRequest {
         position: 2,
         purpose: CircuitPurpose::Resume,
-        handshake: [0xab; _],
+        handshake: vec![0xab; 52].try_into().unwrap(),
     };
     for (frame, vector) in [
         (
@@ -97,7 +97,7 @@ fn frames_match_their_vectors() {
         (
             Frame::Created {
                 circuit_id,
-                reply: [0xab; _],
+                reply: vec![0xab; 48].try_into().unwrap(),
             },
             "05 ac02 30 ab*48",
         ),
@@ -136,7 +136,7 @@ fn control_messages_match_their_vectors() {
         address: HopAddress::Socket(address.parse().unwrap()),
         identity,
         purpose: CircuitPurpose::Resume,
-        handshake: [0xab; _],
+        handshake: vec![0xab; 52].try_into().unwrap(),
     };
     let refusal = ExtendFailure::Refused(RefusalReason::Bandwidth);
     for (message, vector) in [
@@ -148,7 +148,10 @@ fn control_messages_match_their_vectors() {
             create_extend("[2001:db8::1]:443"),
             "01 00 00 01 20010db8 00*11 01 bb03 cd*32 01 34 ab*52",
         ),
-        (ControlMessage::Extended([0xab; _]), "01 01 30 ab*48"),
+        (
+            ControlMessage::Extended(vec![0xab; 48].try_into().unwrap()),
+            "01 01 30 ab*48",
+        ),
         (ControlMessage::ExtendFailed(refusal), "01 02 00 01"),
         (
             ControlMessage::ExtendFailed(ExtendFailure::Unreachable),

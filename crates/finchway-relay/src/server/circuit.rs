@@ -164,7 +164,7 @@ async fn complete_handshakes(hop: Arc<impl Hop>) {
     Circuit::accept_all(
         answers
             .iter()
-            .map(|(pending, reply, keys)| (&pending.circuit, *reply, keys)),
+            .map(|(pending, reply, keys)| (&pending.circuit, reply.clone(), keys)),
     );
     let hop = hop.clone();
     server.tasks.spawn_control(async move {

@@ -179,7 +179,7 @@ async fn idle_circuits_beyond_the_delivered_rate_cause_a_finite_uplink_test() {
             request: CreateRequest {
                 position: 1,
                 purpose: CircuitPurpose::Normal,
-                handshake,
+                handshake: handshake.clone(),
             },
         });
     }

@@ -63,7 +63,7 @@ async fn check_only_circuit_closes(mut link: FrameStream) {
     let request = CreateRequest {
         position: 200,
         purpose: CircuitPurpose::Normal,
-        handshake: [0; _],
+        handshake: Default::default(),
     };
     link.queue_frame(&Frame::Create {
         circuit_id,
@@ -105,7 +105,7 @@ async fn an_invalid_frame_or_payload_closes_only_its_circuit() {
             },
             Frame::Created {
                 circuit_id,
-                reply: [0; _],
+                reply: Default::default(),
             },
             Frame::Refused {
                 circuit_id,
@@ -146,7 +146,12 @@ async fn a_message_that_is_invalid_in_its_state_closes_only_its_circuit() {
     for (position, messages) in [
         (0, vec![open()]),
         (1, vec![open()]),
-        (0, vec![Message::Control(ControlMessage::Extended([0; _]))]),
+        (
+            0,
+            vec![Message::Control(ControlMessage::Extended(
+                Default::default(),
+            ))],
+        ),
         (2, vec![open(), open()]),
         (2, vec![create_open(&network, 0, &"a".repeat(256))]),
         (

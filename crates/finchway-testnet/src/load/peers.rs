@@ -17,7 +17,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use finchway_directory::RelayRecord;
-use finchway_protocol::handshake::REQUEST_SIZE;
 use finchway_protocol::message::{ControlMessage, Message};
 use finchway_protocol::{frame::CircuitPurpose, identity::IdentityKey};
 use finchway_transport::tls::{Connector, Service};
@@ -198,6 +197,8 @@ fn create_extend(address: SocketAddr, key: &IdentityKey, will_fail: bool) -> Mes
         address: address.into(),
         identity: key.get_identity(),
         purpose: CircuitPurpose::Normal,
-        handshake: [will_fail.into(); REQUEST_SIZE],
+        handshake: vec![will_fail.into(); 53]
+            .try_into()
+            .expect("a real request has this size"),
     })
 }

@@ -8,7 +8,6 @@ use anyhow::{Context, Result, ensure};
 use finchway_protocol::cell::CellSize;
 use finchway_protocol::credit::{CIRCUIT_WINDOW, ReceiveWindow, SendCredit};
 use finchway_protocol::frame::{CircuitId, CreateRequest, Demand, Frame, MAX_FRAME_SIZE};
-use finchway_protocol::handshake::REPLY_SIZE;
 use finchway_protocol::liveness::HeartbeatSender;
 use finchway_transport::tcp_info::read_tcp_info;
 use finchway_transport::tcp_socket::send_pending_ack;
@@ -263,7 +262,7 @@ impl<'a> PeerLink<'a> {
                 self.insert_channel(id, CircuitEnd::for_destination(request.handshake[0] != 0));
                 self.output.push_frame(&Frame::Created {
                     circuit_id: id,
-                    reply: [0; REPLY_SIZE],
+                    reply: request.handshake.clone(),
                 });
             }
             Frame::Destroy { .. }

@@ -1,0 +1,307 @@
+//! Moves, suspends, resets and hostile far ends, each in a scripted case.
+
+use std::time::Duration;
+
+use finchway_protocol::{
+    cell::CellSize,
+    frame::{CircuitId, Demand},
+    message::{ControlMessage, Message, ResumePoint, StreamId, StreamMessage},
+    reason::{ExtendFailure, ResetReason},
+    stream::DEFAULT_RESUME_TIMEOUT,
+};
+
+use super::{
+    application::{Application, Outcome},
+    case::Case,
+    choices::Choices,
+    network::{CLIENT, ENDPOINT, EXIT, PEER},
+    peer::PeerLink,
+    tests::run_for,
+};
+use crate::StreamCommand;
+
+/// The first circuit's relays. The second has them in the other order, and the third only the guard.
+const GUARD: usize = 1;
+const MIDDLE: usize = 2;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn get_application(case: &mut Case) -> &mut Application {
+    case.client.streams[0].application.as_mut().unwrap()
+}
+
+fn get_server(case: &mut Case) -> &mut Application {
+    &mut case.network.servers[0].1
+}
+
+/// Returns a case with one stream on the first of `circuit_count` circuits. Both its applications
+/// have written and read 100 bytes, and write no more until their `write_limit` is raised.
+fn open_idle_stream(far_end: usize, circuit_count: usize, sizes: (usize, usize)) -> Case {
+    let mut case = Case::new(&mut Choices(&[]));
+    for _ in 0..circuit_count {
+        case.client.build_circuit(&mut case.network, far_end);
+    }
+    run_for(&mut case, SECOND);
+    if circuit_count == 3 {
+        case.client.circuits.remove(1);
+    }
+    case.client.open_stream(&mut case.network, far_end, sizes);
+    (
+        case.network.server_write_limit,
+        get_application(&mut case).write_limit,
+    ) = (100, 100);
+    case.run_until(|case| get_application(case).read_bytes == 100);
+    run_in_steps(&mut case, SECOND);
+    case
+}
+
+/// Unlike [`run_for`], never advances the clock by enough for a probe timeout.
+fn run_in_steps(case: &mut Case, duration: Duration) {
+    for _ in 0..duration.as_millis() {
+        case.run_round(usize::MAX, Duration::from_millis(1));
+    }
+}
+
+fn finish_stream(case: &mut Case) {
+    get_application(case).write_limit = usize::MAX;
+    get_server(case).write_limit = usize::MAX;
+    case.finish_streams();
+}
+
+fn count_channels(case: &Case, node: usize) -> usize {
+    case.network.nodes[node].workers[0].engine.count_entries()[0]
+}
+
+#[test]
+fn message_of_either_end_passes_a_paused_middle_long_before_the_teardown() {
+    for [get_sender, get_receiver] in [[get_application, get_server], [get_server, get_application]]
+    {
+        let mut case = open_idle_stream(EXIT, 3, (200, 200));
+        case.network.nodes[MIDDLE].is_paused = true;
+        get_sender(&mut case).write_limit = 200;
+        run_in_steps(&mut case, SECOND / 2);
+        assert_eq!(get_receiver(&mut case).read_bytes, 200);
+        finish_stream(&mut case);
+        case.check_outcomes();
+    }
+}
+
+#[test]
+fn both_ends_tear_down_within_five_seconds_of_a_chain_of_pauses() {
+    for (observer, chain) in [
+        (CLIENT, [EXIT, MIDDLE, GUARD]),
+        (ENDPOINT, [GUARD, MIDDLE, EXIT]),
+    ] {
+        for interval_ms in (100..=2500).step_by(150) {
+            let mut case = open_idle_stream(ENDPOINT, 1, (200, 200));
+            let (interval, circuit) = (
+                Duration::from_millis(interval_ms),
+                case.client.circuits[0].address,
+            );
+            for (node, duration) in
+                chain
+                    .into_iter()
+                    .zip([interval, interval, 5 * SECOND - 2 * interval])
+            {
+                case.network.nodes[node].is_paused = true;
+                run_in_steps(&mut case, duration);
+            }
+            let is_open = match observer {
+                CLIENT => case
+                    .client
+                    .circuits
+                    .iter()
+                    .any(|other| other.address == circuit),
+                _ => count_channels(&case, observer) > 0,
+            };
+            assert!(!is_open, "node {observer}, with pauses {interval:?} apart");
+        }
+    }
+}
+
+#[test]
+fn pause_of_two_seconds_tears_nothing_down() {
+    let mut case = open_idle_stream(ENDPOINT, 1, (200, 200));
+    let circuit = case.client.circuits[0].address;
+    for node in [CLIENT, GUARD, MIDDLE, EXIT, ENDPOINT].repeat(3) {
+        for (is_paused, duration) in [(true, 2 * SECOND), (false, SECOND * 3 / 4)] {
+            case.network.nodes[node].is_paused = is_paused;
+            run_in_steps(&mut case, duration);
+        }
+    }
+    assert_eq!(case.client.streams[0].circuit, Some(circuit));
+}
+
+#[test]
+fn request_whose_answer_is_lost_before_a_suspend_runs_once() {
+    for (resume_timeout, expected) in [
+        (60 * SECOND, Outcome::Reset),
+        (DEFAULT_RESUME_TIMEOUT, Outcome::Completed),
+    ] {
+        let mut case = Case::new(&mut Choices(&[]));
+        case.network.nodes[EXIT]
+            .shared
+            .set_resume_timeout(resume_timeout);
+        case.client.open_stream(&mut case.network, EXIT, (100, 100));
+        case.run_until(|case| !case.network.servers.is_empty());
+        case.network.nodes[CLIENT].is_paused = true;
+        run_for(&mut case, 195 * SECOND);
+        case.network.end_suspend(CLIENT, 195 * SECOND);
+        case.finish_streams();
+        assert_eq!(
+            (case.network.servers.len(), get_server(&mut case).read_bytes),
+            (1, 100)
+        );
+        assert_eq!(get_application(&mut case).outcome, Some(expected));
+    }
+}
+
+#[test]
+fn stream_to_an_endpoint_continues_after_eight_hours_of_suspend() {
+    let (mut case, duration) = (
+        open_idle_stream(ENDPOINT, 1, (200, 5_000_000)),
+        8 * 3600 * SECOND,
+    );
+    case.network.nodes[ENDPOINT]
+        .shared
+        .set_resume_timeout(3 * duration);
+    case.network.nodes[CLIENT].is_paused = true;
+    get_server(&mut case).write_limit = usize::MAX;
+    run_for(&mut case, 10 * SECOND);
+    case.network.now += duration;
+    run_for(&mut case, SECOND);
+    assert!(case.network.nodes[ENDPOINT].shared.get_load().queue_memory < 1_000_000);
+    case.network.end_suspend(CLIENT, duration);
+    finish_stream(&mut case);
+    case.check_outcomes();
+}
+
+#[test]
+fn reset_before_the_confirmation_reaches_the_server_across_a_fault() {
+    let mut case = Case::new(&mut Choices(&[]));
+    case.client.open_stream(&mut case.network, EXIT, (100, 100));
+    (
+        case.network.server_write_limit,
+        get_application(&mut case).write_limit,
+    ) = (0, 0);
+    case.run_until(|case| !case.network.servers.is_empty());
+    get_application(&mut case).reset_connection();
+    case.network.restart_node(MIDDLE);
+    run_for(&mut case, 2 * SECOND);
+    assert_eq!(get_server(&mut case).outcome, Some(Outcome::Reset));
+    assert_eq!(case.network.servers.len(), 1);
+}
+
+#[test]
+fn reply_that_precedes_a_reset_of_the_server_survives_a_fault() {
+    let mut case = open_idle_stream(ENDPOINT, 1, (200, 2000));
+    case.network.nodes[MIDDLE].is_paused = true;
+    get_server(&mut case).write_limit = 2000;
+    run_for(&mut case, SECOND);
+    get_server(&mut case).reset_connection();
+    run_for(&mut case, 5 * SECOND);
+    case.network.restart_node(MIDDLE);
+    case.finish_streams();
+    let application = get_application(&mut case);
+    assert_eq!(
+        (application.read_bytes, application.outcome),
+        (2000, Some(Outcome::Reset))
+    );
+}
+
+#[test]
+fn idle_client_wakes_only_for_the_heartbeats_of_its_two_guards() {
+    let mut case = open_idle_stream(EXIT, 2, (200, 200));
+    run_in_steps(&mut case, 20 * SECOND);
+    case.network.nodes[CLIENT].workers[0].wake_count = 0;
+    run_in_steps(&mut case, 20 * SECOND);
+    let wake_count = case.network.nodes[CLIENT].workers[0].wake_count;
+    assert!(wake_count <= 54, "{wake_count}");
+    assert_eq!(count_channels(&case, CLIENT), 2);
+}
+
+/// Returns whether a client keeps its circuit after `cell_count` cells with `messages` from the far end.
+fn tolerates_cells(
+    is_stream_closed: bool,
+    cell_count: usize,
+    size: CellSize,
+    messages: &[Message<'_>],
+) -> bool {
+    let mut case = Case::new(&mut Choices(&[]));
+    case.peer_links
+        .push(PeerLink::connect_to(&mut case.network, MIDDLE));
+    case.client.build_circuit(&mut case.network, PEER);
+    case.client.open_stream(&mut case.network, PEER, (0, 0));
+    run_in_steps(&mut case, SECOND / 20);
+    let send_cell = |case: &mut Case, size, messages: &[Message<'_>]| {
+        case.peer_links[0].queue_cell(CircuitId(2), size, Demand::Low, messages);
+        run_in_steps(case, SECOND / 100);
+    };
+    let confirmation = StreamMessage::Opened(ResumePoint {
+        received_offset: 0,
+        credit_limit: 0,
+    });
+    send_cell(
+        &mut case,
+        CellSize::Small,
+        &[Message::Stream(StreamId(0), confirmation)],
+    );
+    if is_stream_closed {
+        case.network.nodes[CLIENT].post_to_stream(
+            case.client.streams[0].locator,
+            StreamCommand::Close(ResetReason::ConnectionReset),
+        );
+    }
+    (0..cell_count).for_each(|_| send_cell(&mut case, size, messages));
+    count_channels(&case, CLIENT) == 1
+}
+
+#[test]
+fn client_closes_a_circuit_on_cells_that_the_protocol_does_not_call_for() {
+    use CellSize::{Large, Small};
+
+    let create_data =
+        |id, length| Message::Stream(StreamId(id), StreamMessage::Data(&[7; 2000][..length]));
+    let acknowledgement = StreamMessage::Acknowledge {
+        offset: 0,
+        credit_limit: None,
+    };
+    for (is_stream_closed, cell_count, size, message, expected) in [
+        (false, 50, Small, create_data(0, 1), true),
+        (false, 50, Large, create_data(0, 1900), true),
+        (true, 130, Large, create_data(0, 1900), true),
+        (true, 200, Large, create_data(0, 1900), false),
+        (false, 1, Large, create_data(0, 1000), false),
+        (false, 1, Small, create_data(0, 0), false),
+        (false, 1, Small, create_data(1, 1), false),
+        (false, 1, Small, Message::Padding, false),
+        (
+            false,
+            1,
+            Small,
+            Message::Control(ControlMessage::ExtendFailed(ExtendFailure::Unreachable)),
+            false,
+        ),
+        (false, 20, Small, Message::Probe, false),
+        (
+            false,
+            20,
+            Small,
+            Message::Stream(StreamId(0), acknowledgement),
+            false,
+        ),
+    ] {
+        let is_tolerated = tolerates_cells(
+            is_stream_closed,
+            cell_count,
+            size,
+            std::slice::from_ref(&message),
+        );
+        assert_eq!(
+            is_tolerated,
+            expected,
+            "{cell_count} cells of {size:?} size: {:.60}",
+            format!("{message:?}")
+        );
+    }
+}
