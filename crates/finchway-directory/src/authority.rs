@@ -1,7 +1,9 @@
 //! The directory authority daemon.
 
 mod catch_up;
+pub mod history;
 mod listener;
+mod membership;
 mod mirror;
 mod probe;
 mod signer;
@@ -23,13 +25,15 @@ use finchway_storage::DataDirectory;
 use finchway_transport::{listener::bind_listener, tls::Connector};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
+use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
-use self::table::RelayTable;
+pub use self::membership::{Membership, RelaySet};
+use self::{history::HistoryTable, table::RelayTable};
 use crate::{
-    DirectoryError, DirectorySettings, DirectoryStatus, list::SignedList, server::Server,
-    store::ListStore,
+    DirectoryError, DirectoryHandle, DirectorySettings, DirectoryStatus, list::SignedList,
+    server::Server, store::ListStore, time::get_unix_time,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,16 +41,20 @@ pub struct AuthoritySettings {
     pub listen: SocketAddr,
     /// Its `authorities` include this authority.
     pub directory: DirectorySettings,
+    pub membership: Membership,
 }
 
 impl AuthoritySettings {
     /// Checks that `identity`, whose key is in `data_directory`, is among the authorities.
+    /// A replaced authority may run too, so that it can tell late nodes of its successor.
     pub fn validate_identity(
         &self,
         identity: Identity,
         data_directory: &Path,
     ) -> Result<(), DirectoryError> {
-        if self.directory.is_authority(&identity) {
+        if self.directory.is_authority(&identity)
+            || self.directory.get_predecessors().contains(&identity)
+        {
             return Ok(());
         }
         Err(DirectoryError::InvalidSetting {
@@ -80,7 +88,12 @@ struct AuthorityState {
     store: Arc<ListStore>,
     server: Server,
     table: Mutex<RelayTable>,
-    has_caught_up: AtomicBool,
+    histories: Mutex<HistoryTable>,
+    data_directory: Arc<DataDirectory>,
+    /// Set once enough peers have answered to form a majority.
+    has_majority: AtomicBool,
+    has_signed: AtomicBool,
+    is_serving: AtomicBool,
 }
 
 impl Authority {
@@ -96,32 +109,57 @@ impl Authority {
             address: settings.listen,
             cause,
         })?;
-        let store = ListStore::open(settings.directory, Some(identity), Some(data_directory))?;
+        let store = ListStore::open(
+            settings.directory,
+            Some(identity),
+            Some(data_directory.clone()),
+        )?;
         store.metrics.register_in(registry);
         let state = Arc::new(AuthorityState {
             connector: Connector::new(Some(&identity_key)),
             identity_key,
             server: Server::for_authority(store.clone()),
-            table: Mutex::new(RelayTable::new(&store.settings)),
+            table: Mutex::new(RelayTable::new(&store.get_settings(), settings.membership)),
+            histories: Mutex::new(HistoryTable::load(&data_directory)),
+            data_directory,
             store,
-            has_caught_up: AtomicBool::new(false),
+            has_majority: AtomicBool::new(false),
+            has_signed: AtomicBool::new(false),
+            is_serving: AtomicBool::new(false),
         });
+        catch_up::adopt_listed_ages(&state);
         let mut tasks = JoinSet::new();
         tasks.spawn(listener::accept_connections(state.clone(), listener));
         tasks.spawn(probe::retest_relays(state.clone()));
         tasks.spawn(signer::sign_lists(state.clone()));
-        for peer in state.get_peers() {
-            tasks.spawn(mirror::mirror_peer(state.clone(), peer));
-        }
+        tasks.spawn(mirror::mirror_peers(state.clone()));
         Ok(Self {
             state,
             _tasks: tasks,
         })
     }
 
-    /// Returns whether the authority has caught up with its peers, and so may sign.
+    /// Returns whether the authority has caught up, and serves lists unless there is no relay yet.
     pub fn is_ready(&self) -> bool {
-        self.state.has_caught_up.load(Ordering::Relaxed)
+        let state = &self.state;
+        state.is_serving()
+            || state.has_majority.load(Ordering::Relaxed)
+                && state.table.lock().get_relay_count() == 0
+    }
+
+    /// Applies `membership` to the next list. Denied relays learn of it when they publish again.
+    pub fn reload(&self, membership: Membership) {
+        self.state.table.lock().set_membership(membership);
+    }
+
+    /// Signs a list as if the wall clock showed `unix_time`.
+    #[cfg(test)]
+    pub(crate) fn sign_list_at(&self, unix_time: u64) {
+        signer::sign_list(&self.state, std::time::Instant::now(), unix_time);
+    }
+
+    pub fn get_handle(&self) -> DirectoryHandle {
+        DirectoryHandle(self.state.store.clone())
     }
 
     pub fn get_status(&self) -> AuthorityStatus {
@@ -135,8 +173,26 @@ impl Authority {
 }
 
 impl AuthorityState {
+    /// Returns whether the authority has held current lists of a majority at some time in this run.
+    fn is_serving(&self) -> bool {
+        if !self.is_serving.load(Ordering::Relaxed)
+            && self.has_majority.load(Ordering::Relaxed)
+            && self.has_current_lists()
+        {
+            self.is_serving.store(true, Ordering::Relaxed);
+        }
+        self.is_serving.load(Ordering::Relaxed)
+    }
+
+    /// A sole authority has no peer to confirm that the list on its disk is its last.
+    fn has_current_lists(&self) -> bool {
+        let fresh_count = self.store.count_fresh_lists(get_unix_time());
+        fresh_count >= self.store.get_settings().get_majority()
+            && (fresh_count > 1 || self.has_signed.load(Ordering::Relaxed))
+    }
+
     fn get_peers(&self) -> Vec<Identity> {
-        let mut peers = self.store.settings.get_identities();
+        let mut peers = self.store.get_settings().get_identities();
         peers.retain(|peer| *peer != self.identity_key.get_identity());
         peers
     }
@@ -144,4 +200,11 @@ impl AuthorityState {
     fn get_own_list(&self) -> Option<SignedList> {
         self.store.get_list(&self.identity_key.get_identity())
     }
+}
+
+/// Returns `max_count`, or less if that is over a quarter of the descriptors that the process may
+/// open. Accepted connections and reachability tests so leave some for files and the status socket.
+fn limit_socket_count(max_count: usize) -> usize {
+    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
+    (descriptor_limit / 4).clamp(1, max_count)
 }

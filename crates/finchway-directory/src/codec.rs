@@ -24,8 +24,9 @@ pub fn encode_value(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
     postcard::to_vec(value).expect("directory documents have an encoding")
 }
 
+/// Ignores the bytes after the value, which are fields that a later release has appended.
 pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
-    postcard::from_bytes_exact(bytes)
+    postcard::from_bytes(bytes)
         .map_err(|error| io::Error::other(format!("malformed directory document: {error:?}")))
 }
 

@@ -5,9 +5,9 @@ use std::io;
 use finchway_protocol::identity::{Identity, IdentityKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{RelayRecord, codec::encode_value, family::FamilyProof, record::validate_addresses};
+use crate::{RelayRecord, family::FamilyProof, record::validate_addresses, signed::SignedBytes};
 
-const SIGNATURE_CONTEXT: &str = "relay descriptor 1";
+const SIGNATURE_CONTEXT: &str = "relay descriptor 2";
 
 /// A descriptor has no timestamp or revision. An authority takes one only from the relay itself,
 /// over TLS, so a relay with an old disk or a wrong clock can always replace its descriptor.
@@ -20,32 +20,22 @@ pub struct Descriptor {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SignedDescriptor {
-    descriptor: Box<Descriptor>,
-    signature: Vec<u8>,
-}
+pub struct SignedDescriptor(SignedBytes);
 
 impl SignedDescriptor {
     pub fn new(descriptor: Descriptor, key: &IdentityKey) -> Self {
-        Self {
-            signature: key
-                .sign_message(SIGNATURE_CONTEXT, &encode_value(&descriptor))
-                .into(),
-            descriptor: Box::new(descriptor),
-        }
+        Self(SignedBytes::new(SIGNATURE_CONTEXT, &descriptor, key))
     }
 
     /// Returns the descriptor if it is well formed and describes `sender`, who signed it.
     pub fn verify_sender(self, sender: &Identity) -> io::Result<Descriptor> {
+        let descriptor = self.0.decode_unverified()?;
         let Descriptor {
             record,
             family_proof,
             ..
-        } = &*self.descriptor;
-        let message = encode_value(&self.descriptor);
-        if record.identity != *sender
-            || !sender.verify_signature(SIGNATURE_CONTEXT, &message, &self.signature)
-        {
+        } = &descriptor;
+        if record.identity != *sender || !self.0.is_signed_by(SIGNATURE_CONTEXT, sender) {
             return Err(io::Error::other(
                 "the descriptor is not signed by its sender",
             ));
@@ -60,6 +50,7 @@ impl SignedDescriptor {
         }
         validate_addresses(&record.addresses)
             .map_err(|cause| io::Error::other(format!("the list of addresses {cause}")))?;
-        Ok(*self.descriptor)
+        record.details.validate().map_err(io::Error::other)?;
+        Ok(descriptor)
     }
 }

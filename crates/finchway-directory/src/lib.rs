@@ -16,6 +16,7 @@ mod exit_policy;
 mod family;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod handle;
 mod list;
 mod message;
 mod position_weights;
@@ -25,8 +26,10 @@ mod roles;
 mod secret;
 mod server;
 mod settings;
+mod signed;
 mod store;
 mod subscriber;
+mod successor;
 #[cfg(test)]
 mod tests;
 mod time;
@@ -37,17 +40,19 @@ use std::{io, net::SocketAddr};
 
 pub use crate::{
     address::is_private_address,
-    authority::{Authority, AuthoritySettings, AuthorityStatus},
-    details::RelayDetails,
+    authority::{Authority, AuthoritySettings, AuthorityStatus, Membership, RelaySet},
+    details::{RelayDetails, is_control_character},
     exit_policy::{ExitPolicy, ExitRule, ParseRuleError},
     family::FamilySecret,
+    handle::{DirectoryHandle, RelaySummary},
     publisher::{DescriptorSettings, Publisher, PublisherStatus},
     record::RelayRecord,
     roles::{Role, Roles},
     server::Uplink,
     settings::{AuthorityAddress, DirectorySettings},
-    store::DirectoryStatus,
+    store::{DirectoryStatus, load_current_settings},
     subscriber::Subscriber,
+    successor::{AuthoritySignature, Successor},
     view::NetworkView,
 };
 

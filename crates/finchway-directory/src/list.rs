@@ -12,14 +12,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     RelayRecord,
-    codec::encode_value,
+    codec::{UnknownFields, encode_value},
+    signed::SignedBytes,
     time::{LIST_LIFETIME_SECONDS, MAX_CLOCK_SKEW_SECONDS, UnixTime},
 };
 
 pub const MAX_RELAYS: usize = 100_000;
 /// The bytes per second that one unit of weight stands for.
 pub const WEIGHT_UNIT: u64 = 1000;
-const SIGNATURE_CONTEXT: &str = "relay list 1";
+pub const SIGNATURE_CONTEXT: &str = "relay list 2";
+/// The relay must not be used as an exit.
+pub const BAD_EXIT_FLAG: u32 = 1;
+/// The relay has been down too long to become a new guard.
+pub const UNSTABLE_FLAG: u32 = 2;
 /// Hashing in batches keeps the encoded list, 0.6 MB for 6,500 relays, out of memory.
 const HASH_BATCH_SLOTS: usize = 128;
 
@@ -27,11 +32,61 @@ const HASH_BATCH_SLOTS: usize = 128;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry<Record = Arc<RelayRecord>> {
     pub record: Record,
+    /// The record that `record` replaces, until a majority lists the new one. Without this second
+    /// vote, a relay would have no majority while the authorities learn of a change one by one.
+    pub previous_record: Option<Record>,
     /// The path selection weight, in multiples of `WEIGHT_UNIT`.
     pub weight: u32,
     /// The start of the weight ramp, in hours since the Unix epoch. An authority that has lost its
     /// disk recovers it from here.
     pub first_listed_hour: u32,
+    /// Unknown bits are ignored.
+    pub flags: u32,
+    pub unknown_fields: UnknownFields,
+}
+
+impl<Record> Entry<Record> {
+    pub fn new(record: Record, weight: u32, first_listed_hour: u32) -> Self {
+        Self {
+            record,
+            previous_record: None,
+            weight,
+            first_listed_hour,
+            flags: 0,
+            unknown_fields: UnknownFields::default(),
+        }
+    }
+
+    pub fn has_flag(&self, flag: u32) -> bool {
+        self.flags & flag != 0
+    }
+
+    /// For an entry of a view, returns the record as the authorities list it.
+    pub fn get_listed_record(&self) -> &Record {
+        self.previous_record.as_ref().unwrap_or(&self.record)
+    }
+
+    pub fn iter_records(&self) -> impl Iterator<Item = &Record> {
+        [&self.record].into_iter().chain(&self.previous_record)
+    }
+
+    /// Returns this entry with its records converted, or `None` if a conversion fails.
+    pub fn map_records<'a, T>(
+        &'a self,
+        mut convert: impl FnMut(&'a Record) -> Option<T>,
+    ) -> Option<Entry<T>> {
+        Some(Entry {
+            record: convert(&self.record)?,
+            previous_record: match &self.previous_record {
+                Some(record) => Some(convert(record)?),
+                None => None,
+            },
+            weight: self.weight,
+            first_listed_hour: self.first_listed_hour,
+            flags: self.flags,
+            unknown_fields: self.unknown_fields.clone(),
+        })
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -54,11 +109,6 @@ pub struct Header {
 }
 
 impl Header {
-    pub fn has_signature(&self, signature: &[u8]) -> bool {
-        self.authority
-            .verify_signature(SIGNATURE_CONTEXT, &encode_value(self), signature)
-    }
-
     pub fn is_from_future(&self, now: UnixTime) -> bool {
         self.signed_at > now + MAX_CLOCK_SKEW_SECONDS
     }
@@ -78,17 +128,7 @@ pub struct Body {
 
 impl Body {
     pub fn new(slots: Vec<Slot>) -> Self {
-        let mut context = Context::new(&SHA256);
-        let mut encoded_size = 0;
-        for batch in slots.chunks(HASH_BATCH_SLOTS).map(encode_value) {
-            context.update(&batch);
-            encoded_size += batch.len();
-        }
-        let hash = context
-            .finish()
-            .as_ref()
-            .try_into()
-            .expect("a SHA-256 hash has 32 bytes");
+        let (hash, encoded_size) = hash_slots(&slots);
         Self {
             slots,
             hash,
@@ -97,11 +137,24 @@ impl Body {
     }
 }
 
+/// Returns the hash and the size of the encoded `slots`.
+pub fn hash_slots(slots: &[impl Serialize]) -> ([u8; 32], usize) {
+    let mut context = Context::new(&SHA256);
+    let mut encoded_size = 0;
+    for batch in slots.chunks(HASH_BATCH_SLOTS).map(encode_value) {
+        context.update(&batch);
+        encoded_size += batch.len();
+    }
+    let hash = context.finish().as_ref().try_into();
+    (hash.expect("a SHA-256 hash has 32 bytes"), encoded_size)
+}
+
 /// A list whose signature and hash have been verified.
 #[derive(Clone, Debug)]
 pub struct SignedList {
     pub header: Header,
-    pub signature: Vec<u8>,
+    /// `None` for a list from a version 1 file, which this node uses but cannot pass on.
+    pub signed_header: Option<SignedBytes>,
     pub body: Arc<Body>,
 }
 
@@ -116,11 +169,15 @@ impl SignedList {
         };
         Self {
             header,
-            signature: key
-                .sign_message(SIGNATURE_CONTEXT, &encode_value(&header))
-                .into(),
+            signed_header: Some(SignedBytes::new(SIGNATURE_CONTEXT, &header, key)),
             body: Arc::new(body),
         }
+    }
+
+    /// Returns whether other nodes would accept this list at `now`. Only such a list is the base of
+    /// a diff, and bars older ones.
+    pub fn is_transferable(&self, now: UnixTime) -> bool {
+        self.signed_header.is_some() && !self.header.is_from_future(now)
     }
 
     pub fn iter_entries(&self) -> impl Iterator<Item = &Entry> {

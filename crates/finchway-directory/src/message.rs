@@ -3,17 +3,23 @@
 //! A message is a 32-bit big-endian length and one Zstandard frame. The protocol's version is in
 //! the ALPN name of [`Service::Directory`].
 
-use std::{io, time::Duration};
+use std::{io, net::IpAddr, time::Duration};
 
-use finchway_transport::tls::{Connector, Service, TlsStream};
+use finchway_transport::{
+    connection_refusal::ConnectionRefusal,
+    tls::{Connector, Service, TlsStream},
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{
+    authority::history::RelayHistory,
     codec::{decode_value, deserialize_bounded, encode_value},
     descriptor::SignedDescriptor,
+    list::MAX_RELAYS,
     run_blocking,
     settings::ServerAddress,
+    successor::{MAX_CHAIN_LENGTH, NetworkVersion, Successor},
     time::UnixTime,
     update::{KnownLists, Update},
 };
@@ -24,6 +30,8 @@ pub const IO_TIMEOUT: Duration = Duration::from_secs(10);
 pub const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The limit for every message that holds no lists.
 pub const MAX_SMALL_MESSAGE_SIZE: usize = 16 * 1024;
+/// The kind of error when a server refuses a connection for lack of capacity.
+pub const SERVER_FULL_KIND: io::ErrorKind = io::ErrorKind::QuotaExceeded;
 pub const REFERRAL_CACHE_COUNT: usize = 8;
 /// Level 1 is 20% larger; level 9 saves 6% at five times the CPU (`journal/directory-format.md`).
 const COMPRESSION_LEVEL: i32 = 3;
@@ -34,6 +42,7 @@ pub enum Request {
     GetLists {
         known: KnownLists,
         accepts_referral: bool,
+        network: NetworkVersion,
     },
     /// Asks an authority to test and list the sender.
     Publish(SignedDescriptor),
@@ -41,6 +50,10 @@ pub enum Request {
     Withdraw,
     /// An authority's reachability test of a relay.
     GetDescriptor,
+    /// Asks an authority at which address it sees the sender.
+    GetAddress,
+    /// A restarted authority asks a peer for the relays' ages and downtimes.
+    GetHistories,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -58,11 +71,30 @@ pub enum Response {
         #[serde(deserialize_with = "deserialize_bounded::<_, _, { 2 * REFERRAL_CACHE_COUNT }>")]
         caches: Vec<ServerAddress>,
     },
-    Accepted,
+    Accepted {
+        /// Differs in each run of the authority.
+        run_id: u64,
+        /// The address at which the authority sees the sender.
+        address: IpAddr,
+    },
     Descriptor(SignedDescriptor),
     Refused {
         reason: String,
     },
+    /// The server's lists may be old, and it has not caught up yet.
+    Starting {
+        run_id: u64,
+        relay_count: usize,
+    },
+    /// The sender's authorities have been replaced. It adopts these in order and asks again.
+    Successors(
+        #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_CHAIN_LENGTH>")] Vec<Successor>,
+    ),
+    Address(IpAddr),
+    Histories(
+        #[serde(deserialize_with = "deserialize_bounded::<_, _, { 2 * MAX_RELAYS }>")]
+        Vec<RelayHistory>,
+    ),
 }
 
 impl Response {
@@ -91,8 +123,15 @@ impl Connection {
     pub async fn open(connector: &Connector, server: ServerAddress) -> io::Result<Self> {
         let handshake = connector.connect(server.address, server.identity, Service::Directory);
         let stream = limit_time(IO_TIMEOUT, handshake).await.map_err(|cause| {
+            let is_full = cause
+                .get_ref()
+                .is_some_and(|cause| cause.is::<ConnectionRefusal>());
             io::Error::new(
-                cause.kind(),
+                if is_full {
+                    SERVER_FULL_KIND
+                } else {
+                    cause.kind()
+                },
                 format!("cannot connect to {}: {cause}", server.address),
             )
         })?;

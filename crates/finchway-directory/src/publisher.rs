@@ -1,6 +1,7 @@
 //! A relay's part of the directory: its descriptor, its onion keys and its cache of lists.
 
 pub mod bandwidth;
+mod monitor;
 pub mod onion_keys;
 mod publication;
 
@@ -26,8 +27,9 @@ use tokio::{sync::watch, task::JoinSet};
 
 use self::{
     bandwidth::{AdvertisedUplink, ObservedBandwidth},
+    monitor::monitor_descriptor,
     onion_keys::OnionKeys,
-    publication::maintain_publication,
+    publication::{Acceptance, maintain_publications},
 };
 use crate::{
     DirectoryError, DirectorySettings, DirectoryStatus, ExitPolicy, FamilySecret, RelayDetails,
@@ -37,8 +39,8 @@ use crate::{
     message::{Request, Response},
     record::validate_addresses,
     server::{ConnectionLimiter, Peer, RequestHandler, Server},
+    settings::ServerAddress,
     store::ListStore,
-    time::get_unix_time,
 };
 
 const MAX_CONNECTIONS: usize = 64;
@@ -95,7 +97,8 @@ struct PublisherState {
     subscriber: Subscriber,
     server: Server,
     connection_limiter: ConnectionLimiter,
-    publication_errors: Mutex<BTreeMap<Identity, String>>,
+    /// The result of the last publication to each authority.
+    publications: Mutex<BTreeMap<Identity, io::Result<Acceptance>>>,
 }
 
 impl Publisher {
@@ -159,21 +162,22 @@ impl Publisher {
             ),
             settings,
             is_withdrawn: AtomicBool::new(false),
-            onion_keys: Mutex::new(OnionKeys::new(identity_key, get_unix_time())),
+            onion_keys: Mutex::new(OnionKeys::new(identity_key, store.get_network_time())),
             subscriber,
             server: Server::for_relay(store.clone(), server_uplink),
             connection_limiter: ConnectionLimiter::new(
                 MAX_CONNECTIONS,
-                store.settings.testing_network,
+                store.get_settings().testing_network,
             ),
-            publication_errors: Mutex::default(),
+            publications: Mutex::default(),
             uplink,
             store,
         });
-        let authorities = state.store.settings.get_identities().into_iter();
-        let tasks = authorities.map(|authority| maintain_publication(state.clone(), authority));
+        let mut tasks = JoinSet::new();
+        tasks.spawn(maintain_publications(state.clone()));
+        tasks.spawn(monitor_descriptor(state.clone()));
         Self {
-            _tasks: Arc::new(tasks.collect()),
+            _tasks: Arc::new(tasks),
             state,
         }
     }
@@ -184,15 +188,33 @@ impl Publisher {
     }
 
     /// Returns whether a majority of the authorities lists the relay at its present addresses.
+    ///
+    /// Their answers to publications count too, since they are more recent than their lists.
     pub fn is_listed(&self) -> bool {
-        let view = self.state.store.get_view();
-        view.get_relay(&self.state.identity_key.get_identity())
-            .is_some_and(|record| record.has_addresses(&self.state.settings.borrow().addresses))
+        let state = &self.state;
+        let (view, settings) = (state.store.get_view(), state.store.get_settings());
+        let Some(record) = view.get_relay(&state.identity_key.get_identity()) else {
+            return false;
+        };
+        let is_wildcard = state.get_wildcard_address().is_some();
+        let is_objection = |result: &&io::Result<Acceptance>| match result {
+            Ok(acceptance) => is_wildcard && acceptance.address != record.addresses[0].ip(),
+            Err(error) => error.kind() == io::ErrorKind::ResourceBusy,
+        };
+        let objection_count = state
+            .publications
+            .lock()
+            .values()
+            .filter(is_objection)
+            .count();
+        state.subscriber.is_current()
+            && record.has_addresses(&state.settings.borrow().addresses)
+            && objection_count + settings.get_majority() <= settings.get_identities().len()
     }
 
     /// Returns the addresses of the network's present authorities.
     pub fn get_authority_addresses(&self) -> Vec<SocketAddr> {
-        let authorities = &self.state.store.settings.authorities;
+        let authorities = &self.state.store.get_settings().authorities;
         authorities.iter().map(|server| server.address).collect()
     }
 
@@ -211,7 +233,7 @@ impl Publisher {
         };
         let permit = self.state.connection_limiter.admit_connection(peer.address);
         // Otherwise anybody could fail the relay's reachability tests by holding connections open.
-        if permit.is_some() || self.state.is_authority(peer) {
+        if permit.is_some() || self.state.server.is_authority(peer) {
             self.state
                 .server
                 .serve_connection(stream, peer, &*self.state)
@@ -241,7 +263,15 @@ impl Publisher {
         PublisherStatus {
             is_listed: self.is_listed(),
             weight: view.get_weight(&self.state.identity_key.get_identity()),
-            publication_errors: self.state.publication_errors.lock().clone(),
+            publication_errors: self
+                .state
+                .publications
+                .lock()
+                .iter()
+                .filter_map(|(authority, result)| {
+                    Some((*authority, result.as_ref().err()?.to_string()))
+                })
+                .collect(),
             directory: self.state.store.get_status(),
         }
     }
@@ -251,12 +281,25 @@ impl PublisherState {
     fn get_onion_keys(&self) -> Arc<[OnionKey; 3]> {
         self.onion_keys
             .lock()
-            .get_keys(&self.identity_key, get_unix_time())
+            .get_keys(&self.identity_key, self.store.get_network_time())
     }
 
-    fn is_authority(&self, peer: Peer) -> bool {
-        peer.identity
-            .is_some_and(|identity| self.store.settings.is_authority(&identity))
+    fn get_wildcard_address(&self) -> Option<SocketAddr> {
+        let address = self.settings.borrow().addresses[0];
+        address.ip().is_unspecified().then_some(address)
+    }
+
+    /// Returns the addresses at which to reach `authority`. A wildcard relay is listed with the
+    /// source address of that connection, so it uses only IP versions on which it listens, and the
+    /// same one for every authority if it can.
+    fn find_authority_addresses(&self, authority: Identity) -> Vec<ServerAddress> {
+        let mut servers = Vec::from_iter(self.store.get_settings().find_addresses(authority));
+        if let Some(wildcard) = self.get_wildcard_address() {
+            let is_ipv6 = |server: &ServerAddress| server.address.ip().to_canonical().is_ipv6();
+            servers.retain(|server| wildcard.is_ipv6() || !is_ipv6(server));
+            servers.sort_by_key(is_ipv6);
+        }
+        servers
     }
 
     fn create_descriptor(&self) -> Descriptor {
@@ -300,10 +343,14 @@ impl PublisherState {
 }
 
 impl RequestHandler for PublisherState {
+    fn may_serve_lists(&self) -> bool {
+        self.subscriber.is_current()
+    }
+
     async fn handle_request(&self, request: Request, peer: Peer) -> io::Result<Response> {
         match request {
             // The live capacity estimate would let others observe the relay's load.
-            Request::GetDescriptor if self.is_authority(peer) => self
+            Request::GetDescriptor if self.server.is_authority(peer) => self
                 .sign_descriptor()
                 .map(Response::Descriptor)
                 .ok_or_else(|| io::Error::other("this relay has withdrawn")),

@@ -15,7 +15,7 @@ use tokio::{
 };
 
 pub use self::{
-    admission::ConnectionLimiter,
+    admission::{ConnectionLimiter, ConnectionPermit},
     throttle::{DEFAULT_CAPACITY, Uplink},
 };
 use self::{
@@ -31,8 +31,8 @@ use crate::{
     update::KnownLists,
 };
 
-/// A download needs two requests if its diff does not apply.
-const MAX_REQUESTS_PER_CONNECTION: usize = 2;
+/// A download needs another request after a successor, and if its diff does not apply.
+const MAX_REQUESTS_PER_CONNECTION: usize = 3;
 /// A response with more slots than this is large, and few of those are in progress at a time.
 const MAX_SMALL_RESPONSE_SLOTS: usize = 4096;
 /// How long a request for a large response waits for its turn before it is refused.
@@ -51,6 +51,9 @@ pub struct Peer {
 
 /// Answers the requests that differ between an authority and a relay.
 pub trait RequestHandler {
+    /// Returns whether the node has replaced the lists from its disk, which may be old.
+    fn may_serve_lists(&self) -> bool;
+
     fn handle_request(
         &self,
         request: Request,
@@ -59,6 +62,8 @@ pub trait RequestHandler {
 }
 
 pub struct Server {
+    /// Tells relays that an authority has restarted, and may have lost their descriptors.
+    pub run_id: u64,
     store: Arc<ListStore>,
     /// Set on a relay, whose uplink belongs to its circuits.
     throttle: Option<Throttle>,
@@ -70,6 +75,7 @@ impl Server {
     pub fn for_authority(store: Arc<ListStore>) -> Self {
         Self {
             store,
+            run_id: rand::random(),
             throttle: None,
             large_responses: Semaphore::new(128),
             encoder: Encoder::new(4),
@@ -80,6 +86,7 @@ impl Server {
     pub fn for_relay(store: Arc<ListStore>, uplink: Arc<dyn Uplink>) -> Self {
         Self {
             store,
+            run_id: rand::random(),
             throttle: Some(Throttle::new(uplink)),
             large_responses: Semaphore::new(1),
             encoder: Encoder::new(1),
@@ -107,6 +114,11 @@ impl Server {
         }
     }
 
+    pub fn is_authority(&self, peer: Peer) -> bool {
+        peer.identity
+            .is_some_and(|identity| self.store.get_settings().is_authority(&identity))
+    }
+
     async fn serve_request(
         &self,
         stream: &mut TlsStream,
@@ -117,10 +129,22 @@ impl Server {
             Request::GetLists {
                 known,
                 accepts_referral,
-            } => match accepts_referral.then(|| self.create_referral()).flatten() {
-                Some(referral) => referral,
-                None => return self.send_lists(stream, known).await,
-            },
+                network,
+            } => {
+                let successors = self.store.network.find_successors(&network);
+                if !successors.is_empty() {
+                    Response::Successors(successors)
+                } else if !handler.may_serve_lists() && !self.is_authority(peer) {
+                    Response::Starting {
+                        run_id: self.run_id,
+                        relay_count: self.store.estimate_relay_count(),
+                    }
+                } else if accepts_referral && let Some(referral) = self.create_referral() {
+                    referral
+                } else {
+                    return self.send_lists(stream, known).await;
+                }
+            }
             request => handler
                 .handle_request(request, peer)
                 .await

@@ -5,7 +5,11 @@ use std::net::SocketAddr;
 use finchway_protocol::identity::Identity;
 use serde::{Deserialize, Serialize};
 
-use crate::{DirectoryError, is_private_address, time::Timing};
+use crate::{
+    DirectoryError, Successor, is_private_address,
+    successor::{MAX_AUTHORITY_ADDRESSES, NetworkVersion},
+    time::Timing,
+};
 
 pub const MAX_AUTHORITIES: usize = 15;
 
@@ -25,6 +29,8 @@ pub struct DirectorySettings {
     /// A dual-stack authority has one entry per address, and still one vote.
     pub authorities: Vec<AuthorityAddress>,
     pub testing_network: bool,
+    /// The document that established `authorities`, unless they are the network's first.
+    pub successor: Option<Successor>,
 }
 
 impl DirectorySettings {
@@ -32,17 +38,63 @@ impl DirectorySettings {
         Self {
             authorities,
             testing_network,
+            successor: None,
         }
     }
 
     pub fn validate(&self) -> Result<(), DirectoryError> {
-        match self.get_identities().len() {
-            1..=MAX_AUTHORITIES => Ok(()),
-            authority_count => Err(DirectoryError::InvalidSetting {
-                key: "authorities",
-                cause: format!("has {authority_count} identities, expected 1 to {MAX_AUTHORITIES}"),
-            }),
-        }
+        let (identity_count, address_count) = (self.get_identities().len(), self.authorities.len());
+        let missing_count = self
+            .successor
+            .as_ref()
+            .map_or(0, Successor::count_missing_signatures);
+        let (key, cause) = if !(1..=MAX_AUTHORITIES).contains(&identity_count) {
+            (
+                "authorities",
+                format!("has {identity_count} identities, expected 1 to {MAX_AUTHORITIES}"),
+            )
+        } else if address_count > MAX_AUTHORITY_ADDRESSES {
+            (
+                "authorities",
+                format!("has {address_count} entries, expected at most {MAX_AUTHORITY_ADDRESSES}"),
+            )
+        } else if missing_count > 0 {
+            let cause = format!(
+                "needs {missing_count} more valid ones for a majority of predecessors; add them \
+                 with `finchway network sign`"
+            );
+            ("signatures", cause)
+        } else {
+            return Ok(());
+        };
+        Err(DirectoryError::InvalidSetting { key, cause })
+    }
+
+    /// Returns the settings that `successor` establishes, if a majority of these authorities signed it.
+    pub(crate) fn apply_successor(&self, successor: &Successor) -> Option<Self> {
+        let settings = Self {
+            authorities: successor.authorities.clone(),
+            testing_network: self.testing_network,
+            successor: Some(successor.clone()),
+        };
+        (successor.follows_version(&self.get_version()) && settings.validate().is_ok())
+            .then_some(settings)
+    }
+
+    pub(crate) fn get_serial(&self) -> u32 {
+        self.successor
+            .as_ref()
+            .map_or(0, |successor| successor.serial)
+    }
+
+    pub(crate) fn get_version(&self) -> NetworkVersion {
+        NetworkVersion::new(self.get_serial(), &self.get_identities())
+    }
+
+    pub(crate) fn get_predecessors(&self) -> &[Identity] {
+        self.successor
+            .as_ref()
+            .map_or(&[], |successor| &successor.predecessors)
     }
 
     /// Returns each authority's identity once.
@@ -57,7 +109,7 @@ impl DirectorySettings {
         identities
     }
 
-    pub(crate) fn is_authority(&self, identity: &Identity) -> bool {
+    pub fn is_authority(&self, identity: &Identity) -> bool {
         self.find_addresses(*identity).next().is_some()
     }
 
@@ -74,7 +126,7 @@ impl DirectorySettings {
     }
 
     pub(crate) fn get_majority(&self) -> usize {
-        self.get_identities().len() / 2 + 1
+        compute_majority(self.get_identities().len())
     }
 
     pub(crate) fn get_timing(&self) -> Timing {
@@ -84,4 +136,8 @@ impl DirectorySettings {
             Timing::PUBLIC
         }
     }
+}
+
+pub fn compute_majority(authority_count: usize) -> usize {
+    authority_count / 2 + 1
 }

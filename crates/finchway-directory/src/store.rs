@@ -1,15 +1,18 @@
 //! The newest list of each authority that a node holds, and the view derived from them.
 
 mod download;
+mod network;
 mod persistence;
 mod status;
+mod version_1;
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicU32, AtomicUsize, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use finchway_protocol::identity::Identity;
@@ -17,13 +20,14 @@ use finchway_storage::DataDirectory;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-pub use self::{download::Download, status::DirectoryStatus};
-use self::{persistence::ListFile, status::Metrics};
+pub use self::{download::Download, network::load_current_settings, status::DirectoryStatus};
+use self::{network::Network, persistence::ListFile, status::Metrics};
 use crate::{
     DirectoryError, DirectorySettings, NetworkView,
-    list::{MAX_RELAYS, SignedList, find_list, find_majority_time},
+    list::{MAX_RELAYS, SignedList, find_list, find_majority_time, select_majority_value},
     run_blocking,
-    time::{UnixTime, get_unix_time},
+    settings::compute_majority,
+    time::{HOUR_SECONDS, Timing, UnixTime, get_unix_time},
     update::{DiffError, KnownLists, Update},
 };
 
@@ -31,18 +35,26 @@ use crate::{
 const LIST_SIZE_SLACK: usize = 256 * 1024;
 
 pub struct ListStore {
-    pub settings: DirectorySettings,
+    pub network: Network,
+    pub timing: Timing,
+    /// The `run_id` with which each authority last answered that it is starting.
+    pub authority_starts: watch::Sender<BTreeMap<Identity, u64>>,
     pub metrics: Metrics,
     /// Set if this node is an authority.
     own_identity: Option<Identity>,
     /// Replaced as a whole. Expired lists stay, as the base of the next diff and to bar older ones.
+    /// Lists from the future stay until they are replaced, since the local clock may be the wrong one.
     lists: Mutex<Arc<[SignedList]>>,
     /// The hashes of the lists behind `view`. Every writer holds this lock throughout, so that
     /// readers of `lists` never wait for verification.
     view_sources: Mutex<Vec<[u8; 32]>>,
     view: watch::Sender<Arc<NetworkView>>,
+    /// The latest set of authorities whose predecessors no longer count for the view.
+    established_serial: AtomicU32,
     /// An unverified size of the network, which only sets the request rate while the view is empty.
     reported_relay_count: AtomicUsize,
+    /// The lists' time at the last download from an authority.
+    authority_time: Mutex<Option<(UnixTime, Instant)>>,
     clock_warning: Mutex<Option<String>>,
     download_error: Mutex<Option<String>>,
     file: Option<ListFile>,
@@ -55,12 +67,15 @@ impl ListStore {
         own_identity: Option<Identity>,
         data_directory: Option<Arc<DataDirectory>>,
     ) -> Result<Arc<Self>, DirectoryError> {
-        settings.validate()?;
         let store = Self {
-            view: watch::Sender::new(Arc::new(NetworkView::from_lists(&[], &settings))),
-            settings,
+            view: watch::Sender::new(Arc::new(NetworkView::from_lists(&[], 1, &settings))),
+            timing: settings.get_timing(),
+            network: Network::open(settings, data_directory.clone())?,
+            authority_starts: watch::Sender::default(),
+            authority_time: Mutex::default(),
             metrics: Metrics::default(),
             own_identity,
+            established_serial: AtomicU32::new(0),
             lists: Mutex::default(),
             view_sources: Mutex::default(),
             reported_relay_count: AtomicUsize::new(0),
@@ -69,9 +84,27 @@ impl ListStore {
             file: data_directory.map(ListFile::new),
         };
         if let Some(file) = &store.file {
-            file.load_into(&store);
+            file.load_into(&store, get_unix_time());
+        }
+        // A node without a view to preserve has no reason to trust the previous authorities.
+        if own_identity.is_none() && store.get_view().get_relay_count() == 0 {
+            store
+                .established_serial
+                .store(store.get_settings().get_serial(), Ordering::Relaxed);
         }
         Ok(Arc::new(store))
+    }
+
+    pub fn get_settings(&self) -> Arc<DirectorySettings> {
+        self.network.get_settings()
+    }
+
+    /// Returns the time according to the authorities, or the local time before the first download.
+    pub fn get_network_time(&self) -> UnixTime {
+        let authority_time = *self.authority_time.lock();
+        authority_time.map_or_else(get_unix_time, |(time, instant)| {
+            time + instant.elapsed().as_secs()
+        })
     }
 
     pub fn get_lists(&self) -> Arc<[SignedList]> {
@@ -82,11 +115,12 @@ impl ListStore {
         find_list(&self.get_lists(), authority).cloned()
     }
 
-    pub fn get_known_lists(&self) -> KnownLists {
+    pub fn get_known_lists(&self, now: UnixTime) -> KnownLists {
         let lists = self.get_lists();
         KnownLists(
             lists
                 .iter()
+                .filter(|list| list.is_transferable(now))
                 .map(|list| (list.header.authority, list.header.signed_at))
                 .collect(),
         )
@@ -121,42 +155,64 @@ impl ListStore {
     }
 
     pub fn get_update_interval(&self) -> Duration {
-        self.settings
-            .get_timing()
-            .get_update_interval(self.estimate_relay_count())
+        self.timing.get_update_interval(self.estimate_relay_count())
     }
 
     /// Returns whether `list` is as recent as a live authority and an honest cache would make it.
     pub fn is_fresh(&self, list: &SignedList, now: UnixTime) -> bool {
-        now <= list.header.signed_at + self.get_max_fresh_age()
+        list.is_transferable(now) && now <= list.header.signed_at + self.get_max_fresh_age()
     }
 
     pub fn get_max_fresh_age(&self) -> u64 {
-        self.settings
-            .get_timing()
+        self.timing
             .get_max_fresh_age(self.get_view().get_relay_count())
     }
 
     pub fn count_fresh_lists(&self, now: UnixTime) -> usize {
+        let settings = self.get_settings();
         self.get_lists()
             .iter()
-            .filter(|list| self.is_fresh(list, now))
+            .filter(|list| {
+                settings.is_authority(&list.header.authority) && self.is_fresh(list, now)
+            })
             .count()
     }
 
     /// Verifies and stores each list of `update` that is newer than the one held. Returns the
     /// authorities whose diff was invalid; the other lists are stored all the same.
     pub fn apply_update(&self, update: Update, now: UnixTime) -> Vec<(Identity, DiffError)> {
+        // A new authority learns the relays and their ages from the lists of its predecessors.
+        let is_new_authority = self
+            .own_identity
+            .is_some_and(|identity| self.get_list(&identity).is_none());
+        self.apply_diffs(update, is_new_authority, now)
+    }
+
+    fn apply_diffs(
+        &self,
+        update: Update,
+        accepts_predecessors: bool,
+        now: UnixTime,
+    ) -> Vec<(Identity, DiffError)> {
+        let settings = self.get_settings();
         let mut failures = Vec::new();
         self.modify_lists(now, |lists| {
             let records = update.resolve_records(lists, &self.get_view());
             for diff in update.diffs {
-                let header = diff.header;
-                let base = find_list(lists, &header.authority);
-                if !self.settings.is_authority(&header.authority)
-                    || header.is_from_future(now)
-                    || base.is_some_and(|base| base.header.signed_at >= header.signed_at)
-                {
+                let Some(header) = diff.decode_header() else {
+                    continue;
+                };
+                let is_trusted = settings.is_authority(&header.authority)
+                    || accepts_predecessors
+                        && settings.get_predecessors().contains(&header.authority);
+                let held_list = find_list(lists, &header.authority);
+                let base = held_list.filter(|list| list.is_transferable(now));
+                let is_superseded = if header.is_from_future(now) {
+                    held_list.is_some()
+                } else {
+                    base.is_some_and(|base| base.header.signed_at >= header.signed_at)
+                };
+                if !is_trusted || is_superseded {
                     continue;
                 }
                 match diff.apply_to(base, &records) {
@@ -168,9 +224,13 @@ impl ListStore {
         failures
     }
 
-    /// Stores a list that this authority has just signed.
-    pub fn insert_own_list(&self, list: SignedList, now: UnixTime) {
-        self.modify_lists(now, |lists| replace_list(lists, list));
+    /// Stores lists that this node has signed or verified.
+    pub fn insert_lists(&self, new_lists: Vec<SignedList>, now: UnixTime) {
+        self.modify_lists(now, |lists| {
+            new_lists
+                .into_iter()
+                .for_each(|list| replace_list(lists, list))
+        });
     }
 
     /// Takes lists that are not valid at `now` out of the view.
@@ -184,7 +244,7 @@ impl ListStore {
         run_blocking(move || {
             store.expire_lists(get_unix_time());
             if let Some(file) = &store.file {
-                file.save_if_due(&store.get_lists());
+                file.save_if_due(&store.get_lists(), store.get_settings().get_majority());
             }
         })
         .await;
@@ -192,26 +252,40 @@ impl ListStore {
 
     fn modify_lists(&self, now: UnixTime, modify: impl FnOnce(&mut Vec<SignedList>)) {
         let mut view_sources = self.view_sources.lock();
-        let mut previous_lists = self.get_lists().to_vec();
-        // Such a list was accepted before the local clock was set back, and would bar correct ones.
-        previous_lists.retain(|list| !list.header.is_from_future(now));
-        let mut lists = previous_lists.clone();
+        let (settings, previous_lists) = (self.get_settings(), self.get_lists());
+        let mut lists = previous_lists.to_vec();
         modify(&mut lists);
-        let lists = self.revert_oversized_lists(lists, &previous_lists);
+
+        // The lists that a node already holds from the previous authorities bridge the time until a
+        // majority of the present ones has signed.
+        let mut voters = settings.get_identities();
+        if select_valid_lists(&lists, &voters, now).len() < settings.get_majority() {
+            if self.established_serial.load(Ordering::Relaxed) < settings.get_serial() {
+                voters = settings.get_predecessors().into();
+            }
+        } else {
+            self.established_serial
+                .store(settings.get_serial(), Ordering::Relaxed);
+        }
+        let majority = compute_majority(voters.len());
+        lists.retain(|list| {
+            settings.is_authority(&list.header.authority) || voters.contains(&list.header.authority)
+        });
+        let lists = self.revert_oversized_lists(lists, &previous_lists, majority);
         *self.lists.lock() = lists.clone();
 
-        let valid_lists: Vec<_> = lists
-            .iter()
-            .filter(|list| list.header.is_valid(now))
-            .collect();
+        let valid_lists = select_valid_lists(&lists, &voters, now);
         let sources: Vec<_> = valid_lists.iter().map(|list| list.body.hash).collect();
-        if sources != *view_sources {
+        let time = find_majority_time(valid_lists.iter().copied(), majority).unwrap_or(0);
+        // Guard eligibility depends on the hour.
+        if sources != *view_sources
+            || time / HOUR_SECONDS != self.get_view().get_time() / HOUR_SECONDS
+        {
             *view_sources = sources;
-            let view = NetworkView::from_lists(&valid_lists, &self.settings);
+            let view = NetworkView::from_lists(&valid_lists, majority, &settings);
             self.view.send_replace(Arc::new(view));
         }
-        let time = find_majority_time(valid_lists.into_iter(), self.settings.get_majority());
-        self.get_view().set_time(time.unwrap_or(0));
+        self.get_view().set_time(time);
         self.metrics
             .relay_count
             .set(self.get_view().get_relay_count() as i64);
@@ -225,28 +299,35 @@ impl ListStore {
         &self,
         lists: Vec<SignedList>,
         previous_lists: &[SignedList],
+        majority: usize,
     ) -> Arc<[SignedList]> {
-        let mut sizes: Vec<_> = lists.iter().map(|list| list.body.encoded_size).collect();
-        sizes.sort_unstable();
-        // A majority of the lists is no larger than this one, so an honest list is among them.
-        let Some(&median_size) = sizes.get(self.settings.get_majority() - 1) else {
-            return lists.into();
-        };
+        let sizes = lists.iter().map(|list| list.body.encoded_size);
         let own_list = self
             .own_identity
             .and_then(|identity| find_list(&lists, &identity));
-        let typical_size = median_size.max(own_list.map_or(0, |list| list.body.encoded_size));
-        let is_acceptable =
-            |list: &&SignedList| list.body.encoded_size <= 2 * typical_size + LIST_SIZE_SLACK;
+        let typical_size =
+            select_majority_value(sizes, majority).max(own_list.map(|list| list.body.encoded_size));
+        let max_size = 2 * typical_size.unwrap_or(0) + LIST_SIZE_SLACK;
         let kept_lists = lists.iter().filter_map(|list| {
-            let previous_list = find_list(previous_lists, &list.header.authority);
-            [Some(list), previous_list]
-                .into_iter()
-                .flatten()
-                .find(is_acceptable)
+            if list.body.encoded_size <= max_size {
+                Some(list)
+            } else {
+                find_list(previous_lists, &list.header.authority)
+            }
         });
         kept_lists.cloned().collect()
     }
+}
+
+fn select_valid_lists<'a>(
+    lists: &'a [SignedList],
+    authorities: &[Identity],
+    now: UnixTime,
+) -> Vec<&'a SignedList> {
+    let is_selected = |list: &&SignedList| {
+        list.header.is_valid(now) && authorities.contains(&list.header.authority)
+    };
+    lists.iter().filter(is_selected).collect()
 }
 
 fn replace_list(lists: &mut Vec<SignedList>, list: SignedList) {

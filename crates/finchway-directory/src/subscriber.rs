@@ -14,11 +14,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use self::round::Rounds;
+use self::round::{Rounds, STARTING_KIND};
 use crate::{
-    DirectoryError, DirectorySettings, DirectoryStatus, NetworkView,
+    DirectoryError, DirectoryHandle, DirectorySettings, DirectoryStatus, NetworkView,
     store::ListStore,
-    time::{UnixTime, add_jitter, get_unix_time},
+    time::{CLIENT_DOWNLOAD_PHASE, RELAY_DOWNLOAD_PHASE, UnixTime, add_jitter, get_unix_time},
 };
 
 /// Refresh requests raise a node's download rate by at most this factor.
@@ -125,9 +125,14 @@ impl Subscriber {
         self.state.refresh_request.notify_one();
     }
 
-    /// Downloads from `guards` first, so that no further relay learns the client's address.
+    /// Downloads only from `guards` and the authorities, so that
+    /// no further relay learns the client's address.
     pub fn prefer_caches(&self, guards: Vec<Identity>) {
         *self.state.preferred_caches.lock() = guards;
+    }
+
+    pub fn get_handle(&self) -> DirectoryHandle {
+        DirectoryHandle(self.state.store.clone())
     }
 
     pub fn get_status(&self) -> DirectoryStatus {
@@ -158,13 +163,14 @@ impl SubscriberState {
 }
 
 async fn follow_lists(state: Arc<SubscriberState>) {
-    let timing = state.store.settings.get_timing();
+    let timing = state.store.timing;
     let mut retry_delay = timing.min_retry_delay;
     let mut was_failing = false;
     let mut rounds = Rounds::new(&state);
     loop {
         let result = rounds.run_round().await;
         match (&result, was_failing) {
+            (Err(error), false) if error.kind() == STARTING_KIND => tracing::info!("{error}"),
             (Err(error), false) => tracing::warn!("cannot download relay lists, retrying: {error}"),
             (Ok(()), true) => tracing::info!("a directory server has answered"),
             _ => {}
@@ -181,10 +187,15 @@ async fn follow_lists(state: Arc<SubscriberState>) {
         let interval = state.store.get_update_interval();
         let delay = if result.is_ok() && state.is_satisfied() {
             retry_delay = timing.min_retry_delay;
-            interval
+            match state.relay_identity {
+                _ if interval > timing.epoch => add_jitter(interval),
+                Some(_) => timing.compute_phase_delay(RELAY_DOWNLOAD_PHASE),
+                None => timing.compute_phase_delay(CLIENT_DOWNLOAD_PHASE),
+            }
         } else {
             let interval = rounds.get_update_interval();
-            let (factor, max_delay) = match (was_failing, state.relay_identity) {
+            let is_unanswered = result.is_err_and(|error| error.kind() != STARTING_KIND);
+            let (factor, max_delay) = match (is_unanswered, state.relay_identity) {
                 (true, None) => (
                     2.0,
                     MAX_CLIENT_FAILURE_DELAY.max(interval / MAX_REFRESH_SPEEDUP),
@@ -194,9 +205,8 @@ async fn follow_lists(state: Arc<SubscriberState>) {
             retry_delay = retry_delay
                 .mul_f64(factor)
                 .clamp(interval / MAX_RETRY_SPEEDUP, max_delay);
-            retry_delay
+            add_jitter(retry_delay)
         };
-        let delay = add_jitter(delay);
         let min_delay = delay.min(interval / MAX_REFRESH_SPEEDUP);
         let refresh = async {
             sleep(min_delay).await;

@@ -2,13 +2,19 @@
 
 mod authority_rules;
 mod bandwidth;
+mod clocks;
+mod compatibility;
 mod diffs;
 mod exit_policies;
 mod faults;
 mod fixture;
+mod guards;
+mod liars;
 mod majority;
 mod network;
 mod position_weights;
+mod restarts;
 mod scale;
 mod serving;
+mod successors;
 mod synthetic;

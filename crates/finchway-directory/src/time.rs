@@ -1,6 +1,9 @@
 //! Wall-clock time and the directory's periods.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    ops::RangeInclusive,
+    time::{Duration, SystemTime},
+};
 
 /// Seconds since the Unix epoch.
 pub type UnixTime = u64;
@@ -12,6 +15,13 @@ pub const DAY_SECONDS: u64 = 24 * HOUR_SECONDS;
 pub const LIST_LIFETIME_SECONDS: u64 = DAY_SECONDS;
 /// How far in the future a list may be dated.
 pub const MAX_CLOCK_SKEW_SECONDS: u64 = HOUR_SECONDS;
+
+// A list passes through these steps in order, so in a small network it reaches every node within
+// the epoch in which it was signed.
+pub const SIGNING_PHASE: RangeInclusive<f64> = 0.001..=0.001;
+pub const MIRROR_PHASE: RangeInclusive<f64> = 0.1..=0.1;
+pub const RELAY_DOWNLOAD_PHASE: RangeInclusive<f64> = 0.2..=0.35;
+pub const CLIENT_DOWNLOAD_PHASE: RangeInclusive<f64> = 0.4..=0.7;
 
 const MAX_UPDATE_INTERVAL: Duration = Duration::from_mins(15);
 
@@ -67,9 +77,11 @@ impl Timing {
         now - now % self.epoch.as_secs()
     }
 
-    pub async fn wait_for_next_epoch(&self) {
-        let now = get_precise_unix_time();
-        let next_start = Duration::from_secs(self.get_epoch_start(now.as_secs())) + self.epoch;
-        tokio::time::sleep(next_start - now).await;
+    /// Returns the time until a random point of the next `phase`, which is a share of the epoch.
+    pub fn compute_phase_delay(&self, phase: RangeInclusive<f64>) -> Duration {
+        let position = get_precise_unix_time().div_duration_f64(self.epoch).fract();
+        let skipped_epochs = f64::from(position >= *phase.start());
+        self.epoch
+            .mul_f64(skipped_epochs + rand::random_range(phase) - position)
     }
 }

@@ -13,18 +13,21 @@ use self::records::{TableBuilder, TableRecord};
 use crate::{
     NetworkView, RelayRecord,
     codec::deserialize_bounded,
-    list::{Body, Entry, Header, MAX_RELAYS, SignedList, Slot, find_list},
+    list::{Body, Entry, Header, MAX_RELAYS, SIGNATURE_CONTEXT, SignedList, Slot, find_list},
     settings::MAX_AUTHORITIES,
+    signed::SignedBytes,
     time::UnixTime,
 };
 
+/// A node holds the lists of two sets of authorities while one replaces the other.
+const MAX_LISTS: usize = 2 * MAX_AUTHORITIES;
 /// With fewer changes, indexing a reference list costs more than it saves.
 const MIN_CHANGES_FOR_REFERENCE: usize = 1024;
 
 /// The `signed_at` of each list that a node holds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct KnownLists(
-    #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_AUTHORITIES>")]
+    #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_LISTS>")]
     pub  Vec<(Identity, UnixTime)>,
 );
 
@@ -84,7 +87,7 @@ pub struct Update {
     /// Twice `MAX_RELAYS` leaves room for records on which the authorities disagree.
     #[serde(deserialize_with = "deserialize_bounded::<_, _, { 2 * MAX_RELAYS }>")]
     records: Vec<TableRecord>,
-    #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_AUTHORITIES>")]
+    #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_LISTS>")]
     pub diffs: Vec<ListDiff>,
 }
 
@@ -100,7 +103,7 @@ impl Update {
         }
         let diffs = known
             .find_newer_lists(lists)
-            .map(|(list, known_at)| ListDiff::new(list, known_at, &mut table));
+            .filter_map(|(list, known_at)| ListDiff::new(list, known_at, &mut table));
         Self {
             diffs: diffs.collect(),
             reference_authority: reference.map(|(list, _)| list.header.authority),
@@ -136,8 +139,7 @@ impl Update {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListDiff {
-    pub header: Header,
-    signature: Vec<u8>,
+    signed_header: SignedBytes,
     #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_RELAYS>")]
     changes: Vec<SlotChange>,
 }
@@ -175,7 +177,8 @@ impl ListDiff {
         list: &'a SignedList,
         known_at: Option<UnixTime>,
         table: &mut TableBuilder<'a>,
-    ) -> Self {
+    ) -> Option<Self> {
+        let signed_header = list.signed_header.clone()?;
         let mut next_index = 0;
         let changes = find_changed_slots(list, known_at).map(|(index, slot)| SlotChange {
             skip_count: (index - std::mem::replace(&mut next_index, index + 1)) as u32,
@@ -186,19 +189,21 @@ impl ListDiff {
                 }
                 _ => ChangedContent::Entry {
                     assigned_seconds: slot.changed_at - slot.assigned_at,
-                    entry: slot.entry.as_ref().map(|entry| Entry {
-                        record: table.insert_record(&entry.record),
-                        weight: entry.weight,
-                        first_listed_hour: entry.first_listed_hour,
+                    entry: slot.entry.as_ref().and_then(|entry| {
+                        entry.map_records(|record| Some(table.insert_record(record)))
                     }),
                 },
             },
         });
-        Self {
-            header: list.header,
-            signature: list.signature.clone(),
+        Some(Self {
+            signed_header,
             changes: changes.collect(),
-        }
+        })
+    }
+
+    /// Returns the header without verifying its signature.
+    pub fn decode_header(&self) -> Option<Header> {
+        self.signed_header.decode_unverified().ok()
     }
 
     /// Applies the diff to `base` and verifies the result against the authority's signature.
@@ -207,11 +212,15 @@ impl ListDiff {
         base: Option<&SignedList>,
         records: &[Arc<RelayRecord>],
     ) -> Result<SignedList, DiffError> {
-        if !self.header.has_signature(&self.signature) {
-            return Err(DiffError::InvalidSignature);
-        }
+        let header = self
+            .decode_header()
+            .filter(|header| {
+                self.signed_header
+                    .is_signed_by(SIGNATURE_CONTEXT, &header.authority)
+            })
+            .ok_or(DiffError::InvalidSignature)?;
         let body = match base {
-            Some(base) if base.body.hash == self.header.slots_hash => base.body.clone(),
+            Some(base) if base.body.hash == header.slots_hash => base.body.clone(),
             _ => {
                 let base_slots = base.map(|base| &base.body.slots[..]).unwrap_or_default();
                 let slots = self
@@ -220,12 +229,12 @@ impl ListDiff {
                 Arc::new(Body::new(slots))
             }
         };
-        if body.hash != self.header.slots_hash || body.slots.len() != self.header.slot_count {
+        if body.hash != header.slots_hash || body.slots.len() != header.slot_count {
             return Err(DiffError::Mismatch);
         }
         Ok(SignedList {
-            header: self.header,
-            signature: self.signature,
+            header,
+            signed_header: Some(self.signed_header),
             body,
         })
     }
@@ -235,15 +244,16 @@ impl ListDiff {
         base_slots: &[Slot],
         records: &[Arc<RelayRecord>],
     ) -> Option<Vec<Slot>> {
-        if self.header.slot_count > MAX_RELAYS {
+        let header = self.decode_header()?;
+        if header.slot_count > MAX_RELAYS {
             return None;
         }
         let copy_slot = |index| base_slots.get(index).cloned().unwrap_or_default();
-        let mut slots: Vec<Slot> = (0..self.header.slot_count).map(copy_slot).collect();
+        let mut slots: Vec<Slot> = (0..header.slot_count).map(copy_slot).collect();
         let mut remaining_slots = slots.iter_mut();
         for change in &self.changes {
             let slot = remaining_slots.nth(change.skip_count as usize)?;
-            slot.changed_at = self.header.signed_at.checked_sub(change.age_seconds)?;
+            slot.changed_at = header.signed_at.checked_sub(change.age_seconds)?;
             match &change.content {
                 ChangedContent::Weight(weight) => slot.entry.as_mut()?.weight = *weight,
                 ChangedContent::Entry {
@@ -253,15 +263,16 @@ impl ListDiff {
                     slot.assigned_at = slot.changed_at.checked_sub(*assigned_seconds)?;
                     slot.entry = match entry {
                         None => None,
-                        Some(entry) => Some(Entry {
-                            record: records.get(entry.record as usize)?.clone(),
-                            weight: entry.weight,
-                            first_listed_hour: entry.first_listed_hour,
-                        }),
+                        Some(entry) => {
+                            Some(entry.map_records(|index| records.get(*index as usize).cloned())?)
+                        }
                     };
                 }
             }
         }
-        Some(slots)
+        // Other times have no encoding, so this node could not pass the list on.
+        let is_ordered =
+            |slot: &Slot| (slot.assigned_at..=header.signed_at).contains(&slot.changed_at);
+        slots.iter().all(is_ordered).then_some(slots)
     }
 }

@@ -1,6 +1,7 @@
 //! The network as a majority of the authorities describes it.
 
 mod guards;
+mod votes;
 
 use std::sync::{
     Arc,
@@ -9,7 +10,7 @@ use std::sync::{
 
 use finchway_protocol::identity::Identity;
 
-use self::guards::GuardThresholds;
+use self::{guards::GuardThresholds, votes::combine_lists};
 use crate::{
     DirectorySettings, RelayRecord,
     list::{Entry, SignedList, WEIGHT_UNIT, find_majority_time},
@@ -32,30 +33,23 @@ pub struct NetworkView {
 }
 
 impl NetworkView {
-    /// Combines `lists`, which are valid and come from different authorities.
-    pub(crate) fn from_lists(lists: &[&SignedList], settings: &DirectorySettings) -> Self {
-        let mut votes = Vec::with_capacity(lists.iter().map(|list| list.header.slot_count).sum());
-        for (list_index, list) in lists.iter().enumerate() {
-            votes.extend(list.iter_entries().map(|entry| Vote { list_index, entry }));
-        }
-        votes.sort_unstable_by_key(Vote::get_key);
-        // An authority that lists a relay twice still has one vote.
-        votes.dedup_by_key(|vote| vote.get_key());
-
-        let majority = settings.get_majority();
-        let entries = votes
-            .chunk_by(|first, second| first.entry.record.identity == second.entry.record.identity)
-            .filter_map(|votes| count_votes(votes, majority))
-            .filter(|entry| {
-                let addresses = &entry.record.addresses;
-                entry.record.details.is_compatible()
-                    && !addresses.is_empty()
-                    && addresses
-                        .iter()
-                        .all(|address| settings.allows_address(address))
-            });
+    /// Combines `lists`, which come from different authorities.
+    pub(crate) fn from_lists(
+        lists: &[&SignedList],
+        majority: usize,
+        settings: &DirectorySettings,
+    ) -> Self {
+        let mut entries = combine_lists(lists, majority);
+        entries.retain(|Entry { record, .. }| {
+            record.details.is_compatible()
+                && !record.addresses.is_empty()
+                && record
+                    .addresses
+                    .iter()
+                    .all(|address| settings.allows_address(address))
+        });
         let time = find_majority_time(lists.iter().copied(), majority).unwrap_or(0);
-        Self::from_entries(entries.collect(), time, settings.testing_network)
+        Self::from_entries(entries, time, settings.testing_network)
     }
 
     /// Builds a view without authorities from records and their weights, for simulations and tests.
@@ -63,11 +57,9 @@ impl NetworkView {
         records: impl IntoIterator<Item = (RelayRecord, u32)>,
         testing_network: bool,
     ) -> Self {
-        let entries = records.into_iter().map(|(record, weight)| Entry {
-            record: Arc::new(record),
-            weight,
-            first_listed_hour: 0,
-        });
+        let entries = records
+            .into_iter()
+            .map(|(record, weight)| Entry::new(Arc::new(record), weight, 0));
         Self::from_entries(entries.collect(), get_unix_time(), testing_network)
     }
 
@@ -170,34 +162,4 @@ impl NetworkView {
             .flat_map(|relay| relay.iter_server_addresses())
             .collect()
     }
-}
-
-struct Vote<'a> {
-    list_index: usize,
-    entry: &'a Entry,
-}
-
-impl<'a> Vote<'a> {
-    fn get_key(&self) -> (&'a Identity, usize) {
-        (&self.entry.record.identity, self.list_index)
-    }
-}
-
-/// Returns the entry for one relay if `majority` of its `votes` have exactly the same record.
-///
-/// The weight is the highest that a majority grants, which is the median when a missing vote counts
-/// as zero. So a minority cannot raise it above what an honest authority assigned.
-fn count_votes(votes: &[Vote<'_>], majority: usize) -> Option<Entry> {
-    let records = || votes.iter().map(|vote| &vote.entry.record);
-    let record =
-        records().find(|record| records().filter(|other| other == record).count() >= majority)?;
-    let select_value = |get_value: fn(&Entry) -> u32, rank: usize| {
-        let mut values: Vec<_> = votes.iter().map(|vote| get_value(vote.entry)).collect();
-        *values.select_nth_unstable(rank).1
-    };
-    Some(Entry {
-        record: record.clone(),
-        weight: select_value(|entry| entry.weight, votes.len() - majority),
-        first_listed_hour: select_value(|entry| entry.first_listed_hour, majority - 1),
-    })
 }

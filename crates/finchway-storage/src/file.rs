@@ -80,6 +80,7 @@ pub fn write_file(path: &Path, content: &[u8]) -> Result<(), StorageError> {
         .map_err(|cause| StorageError::from_io("write", path, cause))
 }
 
+/// Reads the state file at `path` without the daemon's lock, or returns `None` if it is absent.
 pub fn load_state<T: DeserializeOwned>(
     path: &Path,
     expected_version: u32,

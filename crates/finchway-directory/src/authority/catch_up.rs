@@ -1,50 +1,89 @@
 //! What an authority does between its start and its first signature.
 //!
 //! Its disk may be old or empty, and a list signed from that state would drop live relays. Signed
-//! lists are the authority's only persistent state, and peers and relays hold verifiable copies.
+//! lists are verifiable, so peers and relays can supply the ones that it has lost.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
+    io,
     sync::{Arc, atomic::Ordering},
+    time::{Duration, Instant},
 };
 
+use finchway_protocol::identity::Identity;
 use rand::seq::IndexedRandom;
 use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
 };
 
-use super::{AuthorityState, mirror::download_from_peer, probe::start_tests};
+use super::{
+    AuthorityState,
+    history::{RelayHistory, combine_reports},
+    mirror::{connect_to_peer, download_from_peer},
+    probe::start_tests,
+    weights::Claim,
+};
 use crate::{
-    RelayRecord, dialer::Dialer, message::IO_TIMEOUT, store::Download, time::get_unix_time,
+    dialer::Dialer,
+    list::{Entry, SignedList, WEIGHT_UNIT},
+    message::{IO_TIMEOUT, Request, Response},
+    store::Download,
+    time::{SIGNING_PHASE, get_unix_time},
 };
 
-/// The number of relays that are asked for their cached lists when no peer has a current one.
-const RECOVERY_RELAY_COUNT: usize = 3;
-const MAX_ARRIVAL_EPOCHS: usize = 30;
+/// The most relays that are asked for their cached lists when no peer has a current one.
+const MAX_RECOVERY_RELAYS: usize = 32;
+const RECOVERY_ATTEMPT_DELAY: Duration = Duration::from_secs(1);
+const MAX_HISTORIES_SIZE: usize = 10 << 20;
+/// In this many epochs, every relay of a small network retries its publication or asks for lists.
+const QUIET_EPOCHS: f64 = 1.5;
+const MIN_QUIET_PERIOD: Duration = Duration::from_secs(2);
+const MAX_ARRIVAL_EPOCHS: u32 = 30;
+const MAX_ARRIVAL_PERIOD: Duration = Duration::from_mins(5);
 
-/// Returns at the start of a later epoch than that of the start. So the authority never signs two
-/// lists for one epoch, even if it has lost the first.
+/// Returns in a later epoch than that of the start. So the authority never signs two lists for one
+/// epoch, even if it has lost the first.
 pub async fn catch_up(state: &Arc<AuthorityState>) {
     download_from_majority(state).await;
-    let mut tested_records = HashSet::new();
-    test_listed_relays(state, &mut tested_records).await;
-    state.has_caught_up.store(true, Ordering::Relaxed);
+    let mut tested_relays = HashSet::new();
+    tokio::join!(
+        recover_histories(state),
+        test_listed_relays(state, &mut tested_relays)
+    );
+    state.has_majority.store(true, Ordering::Relaxed);
 
-    let has_current_lists = state.store.count_fresh_lists(get_unix_time()) > 1;
-    wait_for_relays(state).await;
-    if !has_current_lists {
-        download_from_relays(state).await;
-        test_listed_relays(state, &mut tested_records).await;
+    if state.has_current_lists() && state.table.lock().get_relay_count() > 0 {
+        sleep(state.store.timing.compute_phase_delay(SIGNING_PHASE)).await;
+    } else {
+        wait_for_relays(state).await;
+        // Relays that are missed here publish again when they see a list without them.
+        let _ = timeout(3 * IO_TIMEOUT, download_from_relays(state)).await;
+        test_listed_relays(state, &mut tested_relays).await;
     }
     let relay_count = state.table.lock().get_relay_count();
     tracing::info!(relay_count, "signing lists");
 }
 
+pub fn adopt_listed_ages(state: &AuthorityState) {
+    let histories = list_trusted_entries(state)
+        .into_iter()
+        .map(|entry| RelayHistory {
+            identity: entry.record.identity,
+            first_listed_hour: entry.first_listed_hour,
+            absence_hours: 0,
+            downtime_hours: 0,
+        });
+    state
+        .histories
+        .lock()
+        .adopt_histories(histories, Instant::now());
+}
+
 /// Returns when enough peers have answered to form a majority with this authority.
 async fn download_from_majority(state: &Arc<AuthorityState>) {
-    let timing = state.store.settings.get_timing();
-    let required_peer_count = state.store.settings.get_majority() - 1;
+    let timing = state.store.timing;
+    let required_peer_count = state.store.get_settings().get_majority() - 1;
     tracing::info!(
         required_peer_count,
         "catching up with the other authorities before signing"
@@ -73,59 +112,117 @@ async fn download_from_majority(state: &Arc<AuthorityState>) {
     }
 }
 
-/// Tests each record that is in any list and not in `tested_records`.
+/// Recovers the ages of absent relays, which are in no list.
+async fn recover_histories(state: &Arc<AuthorityState>) {
+    let peers = state.get_peers();
+    let max_liar_count = peers.len() / 2;
+    let time_limit = IO_TIMEOUT.min(2 * state.store.timing.epoch);
+    let downloads = JoinSet::from_iter(
+        peers
+            .into_iter()
+            .map(|peer| timeout(time_limit, download_histories(state.clone(), peer))),
+    );
+    let reports = downloads.join_all().await.into_iter().flatten().flatten();
+    let histories = combine_reports(reports.collect(), max_liar_count + 1);
+    state
+        .histories
+        .lock()
+        .adopt_histories(histories, Instant::now());
+}
+
+async fn download_histories(
+    state: Arc<AuthorityState>,
+    peer: Identity,
+) -> io::Result<Vec<RelayHistory>> {
+    let mut connection = connect_to_peer(&state, peer).await?;
+    match connection
+        .send_request(&Request::GetHistories, MAX_HISTORIES_SIZE)
+        .await?
+    {
+        Response::Histories(histories) => Ok(histories),
+        response => Err(response.into_error()),
+    }
+}
+
+/// Returns the entries of this authority's last list, and then those of the majority.
+///
+/// One peer's list is no source: a wildcard relay confirms any address that forwards to it, and
+/// 100,000 invented relays would take half an hour to test.
+fn list_trusted_entries(state: &AuthorityState) -> Vec<Entry> {
+    let (own_list, view) = (state.get_own_list(), state.store.get_view());
+    let own_entries = own_list.iter().flat_map(SignedList::iter_entries);
+    own_entries.chain(view.as_entries()).cloned().collect()
+}
+
+/// Tests each listed relay, unless `tested_relays` has it with the same addresses.
 async fn test_listed_relays(
     state: &Arc<AuthorityState>,
-    tested_records: &mut HashSet<Arc<RelayRecord>>,
+    tested_relays: &mut HashSet<(Identity, Vec<std::net::SocketAddr>)>,
 ) {
-    let lists = state.store.get_lists();
-    let records = lists
-        .iter()
-        .flat_map(|list| list.iter_entries())
-        .map(|entry| entry.record.clone());
-    let records = records
-        .filter(|record| tested_records.insert(record.clone()))
+    adopt_listed_ages(state);
+    let entries = list_trusted_entries(state).into_iter();
+    let entries: HashMap<_, _> = entries
+        .map(|entry| (entry.record.identity, entry))
+        .collect();
+    let claims = entries
+        .into_values()
+        .filter(|Entry { record, .. }| {
+            tested_relays.insert((record.identity, record.addresses.clone()))
+        })
+        .map(|entry| {
+            Claim::new(
+                entry.get_listed_record().clone(),
+                u64::from(entry.weight) * WEIGHT_UNIT,
+            )
+        })
         .collect();
     let mut tests = JoinSet::new();
-    start_tests(state, records, &mut tests).await;
+    start_tests(state, claims, &mut tests).await;
     tests.join_all().await;
 }
 
-/// Waits until there is a relay and an epoch has brought few new ones. In a cold start, clients
-/// would otherwise all choose their long-term guards among the first relays to arrive.
+/// Waits until there is a relay and a quiet period has brought few new ones. Clients would otherwise
+/// choose their guards among the first relays to arrive, and after a restart of all authorities one
+/// new relay would displace those that have not noticed it yet.
 async fn wait_for_relays(state: &AuthorityState) {
-    let mut previous_count = state.table.lock().get_relay_count();
-    let mut arrival_epoch_count = 0;
-    while arrival_epoch_count < MAX_ARRIVAL_EPOCHS {
-        state
-            .store
-            .settings
-            .get_timing()
-            .wait_for_next_epoch()
-            .await;
-        let relay_count = state.table.lock().get_relay_count();
-        if relay_count > previous_count + previous_count / 100 {
-            arrival_epoch_count += 1;
-        } else if relay_count > 0 {
-            return;
+    let timing = state.store.timing;
+    let get_relay_count = || state.table.lock().get_relay_count();
+    while get_relay_count() == 0 {
+        sleep(timing.min_retry_delay).await;
+    }
+    let quiet_period = timing.epoch.mul_f64(QUIET_EPOCHS).max(MIN_QUIET_PERIOD);
+    let deadline = Instant::now() + MAX_ARRIVAL_PERIOD.min(MAX_ARRIVAL_EPOCHS * timing.epoch);
+    let (mut settled_count, mut settled_at) = (get_relay_count(), Instant::now());
+    while Instant::now() < deadline.min(settled_at + quiet_period) {
+        sleep(timing.min_retry_delay).await;
+        if get_relay_count() > settled_count + settled_count / 100 {
+            (settled_count, settled_at) = (get_relay_count(), Instant::now());
         }
-        previous_count = relay_count;
     }
 }
 
+/// Asks one relay after another until three have had current lists. New relays have none.
 async fn download_from_relays(state: &Arc<AuthorityState>) {
     let claims = state.table.lock().get_claims();
+    let mut sources = Vec::from_iter(claims.sample(&mut rand::rng(), MAX_RECOVERY_RELAYS));
     let mut downloads = JoinSet::new();
-    for claim in claims.sample(&mut rand::rng(), RECOVERY_RELAY_COUNT) {
-        let mut dialer = Dialer::new(&state.connector, claim.record.iter_server_addresses());
-        let (store, relay_count) = (state.store.clone(), claims.len());
-        downloads.spawn(async move {
-            let mut connection = dialer.connect_next().await?;
-            store
-                .download_lists(&mut connection, false, relay_count)
-                .await
-        });
+    let mut confirmation_count = 0;
+    while confirmation_count < 3 && !(sources.is_empty() && downloads.is_empty()) {
+        if let Some(claim) = sources.pop() {
+            let mut dialer = Dialer::new(&state.connector, claim.record.iter_server_addresses());
+            let (store, relay_count) = (state.store.clone(), claims.len());
+            downloads.spawn(async move {
+                let mut connection = dialer.connect_next().await?;
+                store
+                    .download_lists(&mut connection, false, relay_count)
+                    .await
+            });
+        }
+        if let Ok(Some(Ok(Ok(_)))) = timeout(RECOVERY_ATTEMPT_DELAY, downloads.join_next()).await
+            && state.store.count_fresh_lists(get_unix_time())
+                >= state.store.get_settings().get_majority()
+        {
+            confirmation_count += 1;
+        }
     }
-    // Relays that are missed here publish again when they see a list without them.
-    let _ = timeout(3 * IO_TIMEOUT, downloads.join_all()).await;
 }

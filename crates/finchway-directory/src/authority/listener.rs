@@ -1,35 +1,73 @@
 //! Accepts an authority's connections, and the descriptors that arrive on them.
 
-use std::{io, sync::Arc, time::Instant};
+use std::{
+    collections::VecDeque,
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use finchway_transport::{
     listener::accept_connection,
     tls::{Acceptor, Service},
 };
-use tokio::{net::TcpListener, task::JoinSet};
+use parking_lot::Mutex;
+use tokio::{
+    net::TcpListener,
+    task::{AbortHandle, JoinSet},
+};
 
-use super::{AuthorityState, probe::test_relay};
+use super::{AuthorityState, limit_socket_count, probe::test_relay};
 use crate::{
-    message::{IO_TIMEOUT, Request, Response, limit_time},
-    server::{ConnectionLimiter, Peer, RequestHandler},
+    message::{IO_TIMEOUT, Request, Response, SERVER_FULL_KIND, limit_time},
+    server::{ConnectionLimiter, ConnectionPermit, Peer, RequestHandler},
+    time::get_unix_time,
 };
 
 const MAX_CONNECTIONS: usize = 2048;
+/// At the connection limit, a new connection displaces one that has been silent for this long.
+const MIN_EVICTION_AGE: Duration = Duration::from_secs(1);
+
+/// A connection that had not sent a byte when it was accepted. Its task takes `permit` once it has.
+struct SilentConnection {
+    accepted_at: Instant,
+    permit: Arc<Mutex<Option<ConnectionPermit>>>,
+    task: AbortHandle,
+}
 
 pub async fn accept_connections(state: Arc<AuthorityState>, listener: TcpListener) {
     let acceptor = Acceptor::new(&state.identity_key);
-    let limiter = ConnectionLimiter::new(MAX_CONNECTIONS, state.store.settings.testing_network);
+    let limiter = ConnectionLimiter::new(
+        limit_socket_count(MAX_CONNECTIONS),
+        state.store.get_settings().testing_network,
+    );
     let mut connections = JoinSet::new();
+    let mut silent_connections = VecDeque::<SilentConnection>::new();
     loop {
         let (socket, address) = accept_connection(&listener).await;
-        let address = address.ip();
+        let address = address.ip().to_canonical();
         while connections.try_join_next().is_some() {}
+        while silent_connections
+            .pop_front_if(|oldest| oldest.permit.lock().is_none())
+            .is_some()
+        {}
+        if limiter.is_full()
+            && let Some(oldest) = silent_connections
+                .pop_front_if(|oldest| oldest.accepted_at.elapsed() >= MIN_EVICTION_AGE)
+            && oldest.permit.lock().take().is_some()
+        {
+            oldest.task.abort();
+        }
         let Some(permit) = limiter.admit_connection(address) else {
             continue;
         };
-        let (state, acceptor) = (state.clone(), acceptor.clone());
-        connections.spawn(async move {
-            if let Ok(accepted) = limit_time(IO_TIMEOUT, acceptor.accept(socket)).await
+        let permit = Arc::new(Mutex::new(Some(permit)));
+        let (state, acceptor, shared_permit) = (state.clone(), acceptor.clone(), permit.clone());
+        let task = connections.spawn(async move {
+            let first_byte = limit_time(IO_TIMEOUT, socket.peek(&mut [0])).await;
+            let permit = shared_permit.lock().take();
+            if first_byte.is_ok()
+                && let Ok(accepted) = limit_time(IO_TIMEOUT, acceptor.accept(socket)).await
                 && accepted.service == Service::Directory
             {
                 let peer = Peer {
@@ -43,31 +81,61 @@ pub async fn accept_connections(state: Arc<AuthorityState>, listener: TcpListene
             }
             drop(permit);
         });
+        silent_connections.push_back(SilentConnection {
+            accepted_at: Instant::now(),
+            permit,
+            task,
+        });
     }
 }
 
 impl RequestHandler for AuthorityState {
+    fn may_serve_lists(&self) -> bool {
+        self.is_serving()
+    }
+
     /// Answers a publication after the reachability test, so that the operator sees its result.
     async fn handle_request(&self, request: Request, peer: Peer) -> io::Result<Response> {
-        let (descriptor, identity) = match (request, peer.identity) {
-            (Request::Publish(descriptor), Some(identity)) => (descriptor, identity),
-            (Request::Withdraw, Some(identity)) => {
-                self.table.lock().unlist_relay(&identity, Instant::now());
-                return Ok(Response::Accepted);
+        match (request, peer.identity) {
+            (Request::Publish(descriptor), Some(identity)) => {
+                let mut record = descriptor.verify_sender(&identity)?.record;
+                record.resolve_wildcard(peer.address);
+                let result = test_relay(self, &record).await;
+                let mut table = self.table.lock();
+                match result {
+                    Ok((claim, addresses)) => {
+                        table.record_success(claim, addresses, Instant::now())?
+                    }
+                    // The next test that succeeds fetches the new descriptor.
+                    Err(error)
+                        if error.kind() == SERVER_FULL_KIND
+                            && table.compare_addresses(&record) == Some(true) => {}
+                    Err(error) => {
+                        return Err(io::Error::other(format!(
+                            "the reachability test failed: {error}"
+                        )));
+                    }
+                }
+                self.store.report_relay_count(table.get_relay_count());
+            }
+            (Request::Withdraw, Some(identity)) => _ = self.table.lock().remove_relay(&identity),
+            (Request::GetAddress, _) => return Ok(Response::Address(peer.address)),
+            (Request::GetHistories, _) if self.server.is_authority(peer) => {
+                let histories = self
+                    .histories
+                    .lock()
+                    .list_histories(Instant::now(), get_unix_time());
+                return Ok(Response::Histories(histories));
             }
             _ => {
                 return Err(io::Error::other(
                     "expected a request from an authenticated relay",
                 ));
             }
-        };
-        let mut record = descriptor.verify_sender(&identity)?.record;
-        record.resolve_wildcard(peer.address);
-        test_relay(self, &record)
-            .await
-            .map_err(|error| io::Error::other(format!("the reachability test failed: {error}")))?;
-        self.store
-            .report_relay_count(self.table.lock().get_relay_count());
-        Ok(Response::Accepted)
+        }
+        Ok(Response::Accepted {
+            run_id: self.server.run_id,
+            address: peer.address,
+        })
     }
 }

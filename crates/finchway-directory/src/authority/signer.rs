@@ -1,54 +1,59 @@
 //! Signs one list per epoch.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Instant,
+};
+
+use tokio::time::sleep;
 
 use super::{AuthorityState, catch_up::catch_up, slots::assign_slots, weights::assign_weights};
-use crate::{list::SignedList, run_blocking, time::get_unix_time};
+use crate::{
+    list::SignedList,
+    run_blocking,
+    time::{SIGNING_PHASE, UnixTime, get_unix_time},
+};
 
 pub async fn sign_lists(state: Arc<AuthorityState>) {
     catch_up(&state).await;
     loop {
-        let signer = state.clone();
-        run_blocking(move || sign_list(&signer)).await;
-        state.store.run_maintenance().await;
-        state
+        if state
             .store
-            .settings
-            .get_timing()
-            .wait_for_next_epoch()
-            .await;
+            .get_settings()
+            .is_authority(&state.identity_key.get_identity())
+        {
+            let signer = state.clone();
+            run_blocking(move || sign_list(&signer, Instant::now(), get_unix_time())).await;
+        }
+        state.has_signed.store(true, Ordering::Relaxed);
+        state.store.run_maintenance().await;
+        sleep(state.store.timing.compute_phase_delay(SIGNING_PHASE)).await;
     }
 }
 
-fn sign_list(state: &AuthorityState) {
-    let settings = &state.store.settings;
-    let now = get_unix_time();
-    let signed_at = settings.get_timing().get_epoch_start(now);
+pub fn sign_list(state: &AuthorityState, now: Instant, unix_time: UnixTime) {
+    let (store, view) = (&state.store, state.store.get_view());
+    let mut claims = state.table.lock().get_claims();
+    let is_view_fresh = view.get_time().abs_diff(unix_time) <= store.get_max_fresh_age();
+    let mut histories = state.histories.lock();
+    histories.update_claims(&mut claims, is_view_fresh.then_some(&view), now, unix_time);
+    histories.save_changes(&state.data_directory, now, unix_time);
+    drop(histories);
+
+    // Nodes accept only a later list than the one they hold. After the clock has been set back,
+    // changes are therefore dated just after the last list, until the clock has caught up.
     let previous_list = state.get_own_list();
-    let previous_signed_at = previous_list
+    let accepted_list = previous_list
         .as_ref()
-        .map_or(0, |list| list.header.signed_at);
-    if signed_at < previous_signed_at {
-        tracing::warn!(
-            "clock skew: the local clock is {} s behind this authority's last list; not signing",
-            previous_signed_at - signed_at
+        .filter(|list| list.is_transferable(unix_time));
+    let epoch_start = store.timing.get_epoch_start(unix_time);
+    let signed_at = epoch_start.max(accepted_list.map_or(0, |list| list.header.signed_at + 1));
+    let entries = assign_weights(&claims, unix_time, store.get_settings().testing_network);
+    let slots = assign_slots(previous_list.as_ref(), entries, &view, signed_at);
+    if signed_at == epoch_start || accepted_list.is_none_or(|list| list.body.slots != slots) {
+        store.insert_lists(
+            vec![SignedList::new(slots, signed_at, &state.identity_key)],
+            unix_time,
         );
     }
-    if signed_at <= previous_signed_at {
-        return;
-    }
-
-    let claims = {
-        let view = state.store.get_view();
-        let own_entries = previous_list.iter().flat_map(SignedList::iter_entries);
-        let mut table = state.table.lock();
-        table.adopt_ages(own_entries.chain(view.as_entries()));
-        table.forget_expired_ages(Instant::now());
-        table.get_claims()
-    };
-    let entries = assign_weights(&claims, now, settings.testing_network);
-    let slots = assign_slots(previous_list.as_ref(), entries, signed_at);
-    state
-        .store
-        .insert_own_list(SignedList::new(slots, signed_at, &state.identity_key), now);
 }

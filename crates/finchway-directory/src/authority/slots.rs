@@ -3,18 +3,23 @@
 use std::collections::BTreeMap;
 
 use crate::{
+    NetworkView,
     list::{Entry, SignedList, Slot},
-    time::UnixTime,
+    time::{HOUR_SECONDS, UnixTime},
 };
 
 /// A listed weight stays until it is off by more than one part in this many. Capacity estimates
 /// drift all the time, and each change costs every client a slot in its next diff.
 const WEIGHT_TOLERANCE_DIVISOR: u32 = 8;
 
+/// A lying authority can keep a replaced record in use for at most this long while another is down.
+const PREVIOUS_RECORD_LIFETIME_SECONDS: u64 = HOUR_SECONDS;
+
 /// Keeps each relay in its slot of `previous_list`, and puts new relays in the free slots.
 pub fn assign_slots(
     previous_list: Option<&SignedList>,
     entries: Vec<Entry>,
+    view: &NetworkView,
     signed_at: UnixTime,
 ) -> Vec<Slot> {
     let previous_slots = previous_list.map_or(&[][..], |list| &list.body.slots);
@@ -28,6 +33,18 @@ pub fn assign_slots(
         if entry.weight.abs_diff(previous.weight) <= entry.weight / WEIGHT_TOLERANCE_DIVISOR {
             entry.weight = previous.weight;
         }
+        let is_recent_change = entry.record != previous.record
+            || signed_at < slot.assigned_at + PREVIOUS_RECORD_LIFETIME_SECONDS;
+        let agreed_record = view
+            .get_entry(&entry.record.identity)
+            .map(Entry::get_listed_record);
+        entry.previous_record = agreed_record
+            .filter(|record| {
+                is_recent_change
+                    && **record != entry.record
+                    && previous.iter_records().any(|own| own == *record)
+            })
+            .cloned();
         Some(entry)
     });
     let mut entries: Vec<_> = kept_entries.collect();
@@ -40,7 +57,10 @@ pub fn assign_slots(
     while entries.pop_if(|entry| entry.is_none()).is_some() {}
 
     let slots = entries.into_iter().enumerate().map(|(index, entry)| {
-        let previous_slot = previous_slots.get(index);
+        // A later time comes from a clock that has since been corrected.
+        let previous_slot = previous_slots
+            .get(index)
+            .filter(|slot| slot.changed_at <= signed_at);
         let unchanged_slot = previous_slot.filter(|slot| slot.entry == entry);
         let reweighted_slot =
             previous_slot.filter(|slot| omit_weight(&slot.entry) == omit_weight(&entry));

@@ -27,6 +27,19 @@ pub struct Claim {
     /// In bytes per second.
     pub bandwidth: u64,
     pub first_listed_hour: u32,
+    pub flags: u32,
+}
+
+impl Claim {
+    /// The age and the flags are set when a list is signed.
+    pub fn new(record: Arc<RelayRecord>, bandwidth: u64) -> Self {
+        Self {
+            record,
+            bandwidth,
+            first_listed_hour: 0,
+            flags: 0,
+        }
+    }
 }
 
 pub fn assign_weights(claims: &[Claim], now: UnixTime, testing_network: bool) -> Vec<Entry> {
@@ -39,9 +52,12 @@ pub fn assign_weights(claims: &[Claim], now: UnixTime, testing_network: bool) ->
         cap_families(claims, &mut weights);
     }
     let entries = claims.iter().zip(weights).map(|(claim, weight)| Entry {
-        record: claim.record.clone(),
-        weight: ((weight / WEIGHT_UNIT as f64).round() as u32).max(1),
-        first_listed_hour: claim.first_listed_hour,
+        flags: claim.flags,
+        ..Entry::new(
+            claim.record.clone(),
+            ((weight / WEIGHT_UNIT as f64).round() as u32).max(1),
+            claim.first_listed_hour,
+        )
     });
     entries.collect()
 }

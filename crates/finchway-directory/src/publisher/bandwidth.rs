@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use finchway_scheduler::DecayingMaximum;
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
@@ -24,17 +25,19 @@ const CLAIM_HALF_LIFE: Duration = Duration::from_hours(5 * 24);
 
 pub struct ObservedBandwidth {
     uplink: Arc<dyn Uplink>,
-    unsaturated_claim: Mutex<f64>,
+    unsaturated_claim: Mutex<DecayingMaximum>,
 }
 
 impl ObservedBandwidth {
     /// Samples `uplink` until the result is dropped. `listed_weight`, in bytes per second, carries
     /// the observation across a restart.
     pub fn start(uplink: Arc<dyn Uplink>, listed_weight: Option<u64>) -> Arc<Self> {
-        let unsaturated_claim = Mutex::new(listed_weight.unwrap_or(0) as f64);
+        let now = Instant::now().into_std();
+        let mut claim = DecayingMaximum::new(CLAIM_HALF_LIFE.div_f64(std::f64::consts::LN_2), now);
+        claim.record_sample(listed_weight.unwrap_or(0) as f64, now);
         let bandwidth = Arc::new(Self {
             uplink,
-            unsaturated_claim,
+            unsaturated_claim: Mutex::new(claim),
         });
         tokio::spawn(track_peak_rate(
             Arc::downgrade(&bandwidth),
@@ -45,8 +48,13 @@ impl ObservedBandwidth {
 
     /// Returns the claim in bytes per second.
     pub fn get_claim(&self) -> u64 {
-        let unsaturated_claim = DEFAULT_CAPACITY.max(*self.unsaturated_claim.lock() as u64);
-        self.uplink.get_capacity().unwrap_or(unsaturated_claim)
+        let claim = self
+            .unsaturated_claim
+            .lock()
+            .get_maximum(Instant::now().into_std());
+        self.uplink
+            .get_capacity()
+            .unwrap_or(DEFAULT_CAPACITY.max(claim as u64))
     }
 }
 
@@ -81,8 +89,9 @@ async fn track_peak_rate(bandwidth: Weak<ObservedBandwidth>, mut previous_bytes:
         let (sent_bytes, elapsed) = (bandwidth.uplink.get_sent_bytes(), start_time.elapsed());
         let rate = sent_bytes.saturating_sub(previous_bytes) as f64 / elapsed.as_secs_f64();
         previous_bytes = sent_bytes;
-        let mut claim = bandwidth.unsaturated_claim.lock();
-        let decayed_claim = *claim / elapsed.div_duration_f64(CLAIM_HALF_LIFE).exp2();
-        *claim = decayed_claim.max(CLAIM_PER_PEAK_RATE * rate);
+        bandwidth
+            .unsaturated_claim
+            .lock()
+            .record_sample(CLAIM_PER_PEAK_RATE * rate, Instant::now().into_std());
     }
 }

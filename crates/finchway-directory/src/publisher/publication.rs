@@ -1,10 +1,10 @@
 //! Keeps a relay on one authority's list.
 
-use std::{io, sync::Arc};
+use std::{io, net::IpAddr, sync::Arc};
 
 use finchway_protocol::identity::Identity;
 use finchway_transport::tls::Connector;
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use super::PublisherState;
 use crate::{
@@ -14,30 +14,65 @@ use crate::{
     time::{add_jitter, get_unix_time},
 };
 
-/// Publishes at start, after a reload, and whenever the list of `authority` lacks the current
-/// record. Nothing is sent otherwise: the authority fetches the descriptor in each of its tests.
-pub async fn maintain_publication(state: Arc<PublisherState>, authority: Identity) {
-    let timing = state.store.settings.get_timing();
+/// The content of [`Response::Accepted`].
+#[derive(Clone, Copy)]
+pub struct Acceptance {
+    run_id: u64,
+    pub address: IpAddr,
+}
+
+pub async fn maintain_publications(state: Arc<PublisherState>) {
+    let create_task = |authority| {
+        state.publications.lock().clear();
+        maintain_publication(state.clone(), authority)
+    };
+    state.store.network.run_per_authority(create_task).await;
+}
+
+/// Publishes at start, after a change, when `authority` has restarted, and whenever its list lacks
+/// the current record. Nothing is sent otherwise: the authority fetches the descriptor in each of
+/// its tests.
+async fn maintain_publication(state: Arc<PublisherState>, authority: Identity) {
+    let timing = state.store.timing;
     let connector = Connector::new(Some(&state.identity_key));
     let mut settings = state.settings.subscribe();
+    let mut starts = state.store.authority_starts.subscribe();
+    let mut accepted_run_id = None;
     let mut retry_delay = timing.min_retry_delay;
     let mut is_pending = true;
     loop {
         let interval = state.store.get_update_interval();
-        // Long enough for an accepted descriptor to come back in a list.
-        let mut delay = 2 * (interval + timing.epoch);
+        let known_run_id = starts.borrow().get(&authority).copied();
+        let mut delay = interval + timing.epoch;
         if is_pending || !(state.is_withdrawn() || is_record_listed(&state, &authority)) {
-            let result = publish_descriptor(&state, &connector, authority).await;
+            // An attempt from a former address would only end in a timeout.
+            let result = tokio::select! {
+                result = publish_descriptor(&state, &connector, authority) => result,
+                _ = settings.changed() => {
+                    is_pending = true;
+                    continue;
+                }
+            };
             is_pending = result.is_err();
-            if is_pending {
+            if let Ok(acceptance) = &result {
+                accepted_run_id = Some(acceptance.run_id);
+                // Long enough for the descriptor to come back in a list.
+                delay *= 2;
+                retry_delay = timing.min_retry_delay;
+            } else {
                 delay = retry_delay;
                 retry_delay = (2 * retry_delay).min(interval);
-            } else {
-                retry_delay = timing.min_retry_delay;
             }
             record_result(&state, authority, result);
         }
-        is_pending |= timeout(add_jitter(delay), settings.changed()).await.is_ok();
+        let restart = starts.wait_for(|starts| {
+            ![known_run_id, accepted_run_id].contains(&starts.get(&authority).copied())
+        });
+        tokio::select! {
+            () = sleep(add_jitter(delay)) => {}
+            _ = settings.changed() => is_pending = true,
+            _ = restart => is_pending = true,
+        }
     }
 }
 
@@ -66,9 +101,14 @@ async fn publish_descriptor(
     state: &PublisherState,
     connector: &Connector,
     authority: Identity,
-) -> io::Result<()> {
-    let mut dialer = Dialer::new(connector, state.store.settings.find_addresses(authority));
-    let mut connection = dialer.connect_next().await?;
+) -> io::Result<Acceptance> {
+    let servers = state.find_authority_addresses(authority);
+    if servers.is_empty() {
+        return Err(io::Error::other(
+            "it has no IPv4 address, and so cannot see this relay's; set advertised_addresses",
+        ));
+    }
+    let mut connection = Dialer::new(connector, servers).connect_next().await?;
     let request = state
         .sign_descriptor()
         .map_or(Request::Withdraw, Request::Publish);
@@ -76,17 +116,18 @@ async fn publish_descriptor(
         .send_request(&request, MAX_SMALL_MESSAGE_SIZE)
         .await?
     {
-        Response::Accepted => Ok(()),
+        Response::Accepted { run_id, address } => Ok(Acceptance { run_id, address }),
         response => Err(response.into_error()),
     }
 }
 
 /// Logs each different error once.
-fn record_result(state: &PublisherState, authority: Identity, result: io::Result<()>) {
-    let mut errors = state.publication_errors.lock();
-    match result.map_err(|error| error.to_string()) {
-        Ok(()) => {
-            errors.remove(&authority);
+fn record_result(state: &PublisherState, authority: Identity, result: io::Result<Acceptance>) {
+    let format_error = |result: &io::Result<_>| result.as_ref().err().map(ToString::to_string);
+    let error = format_error(&result);
+    let previous_result = state.publications.lock().insert(authority, result);
+    match &error {
+        None => {
             // A process with thousands of siblings reports only on its first identity.
             if state
                 .subscriber
@@ -103,12 +144,11 @@ fn record_result(state: &PublisherState, authority: Identity, result: io::Result
             }
             state.subscriber.request_refresh();
         }
-        Err(error) if errors.get(&authority) == Some(&error) => {}
-        Err(error) => {
+        Some(_) if error == previous_result.as_ref().and_then(format_error) => {}
+        Some(error) => {
             tracing::warn!(
                 "cannot publish the descriptor to authority {authority:.8}, retrying: {error}"
             );
-            errors.insert(authority, error);
         }
     }
 }

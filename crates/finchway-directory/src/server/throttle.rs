@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use finchway_scheduler::TokenBucket;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -36,7 +37,7 @@ pub trait Uplink: Send + Sync {
 
 pub struct Throttle {
     uplink: Arc<dyn Uplink>,
-    next_write_time: Mutex<Instant>,
+    bucket: Mutex<TokenBucket>,
     traffic: Mutex<TrafficSample>,
 }
 
@@ -50,7 +51,7 @@ struct TrafficSample {
 impl Throttle {
     pub fn new(uplink: Arc<dyn Uplink>) -> Self {
         Self {
-            next_write_time: Mutex::new(Instant::now()),
+            bucket: Mutex::new(TokenBucket::new(MIN_RATE, 0.0, Instant::now().into_std())),
             traffic: Mutex::new(TrafficSample {
                 time: Instant::now(),
                 sent_bytes: uplink.get_sent_bytes(),
@@ -69,12 +70,13 @@ impl Throttle {
             .clamp(MIN_CHUNK_SIZE, MAX_CHUNK_SIZE)
             .min(pending_size);
         let write_time = {
-            let mut next_write_time = self.next_write_time.lock();
-            let write_time = Instant::now().max(*next_write_time);
-            *next_write_time = write_time + Duration::from_secs_f64(chunk_size as f64 / rate);
+            let (mut bucket, now) = (self.bucket.lock(), Instant::now().into_std());
+            bucket.set_rate(rate, 0.0, now);
+            let write_time = bucket.compute_ready_time(0.0, now);
+            bucket.charge_tokens(chunk_size as f64, now);
             write_time
         };
-        sleep_until(write_time).await;
+        sleep_until(write_time.into()).await;
         self.uplink.charge_bytes(chunk_size, capacity);
         chunk_size
     }

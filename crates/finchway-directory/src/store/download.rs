@@ -1,10 +1,10 @@
 //! Downloads lists from one server into the store.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Instant};
 
 use super::ListStore;
 use crate::{
-    list::MAX_RELAYS,
+    list::{MAX_RELAYS, find_majority_time},
     message::{Connection, Request, Response},
     run_blocking,
     settings::ServerAddress,
@@ -25,6 +25,8 @@ pub enum Download {
         relay_count: usize,
         caches: Vec<ServerAddress>,
     },
+    /// The server has not caught up yet.
+    Starting,
 }
 
 impl ListStore {
@@ -42,30 +44,35 @@ impl ListStore {
             relay_count => relay_count,
         };
         let max_size = BASE_RESPONSE_SIZE + RESPONSE_SIZE_PER_RELAY * relay_count;
-        let mut known = self.get_known_lists();
+        let server = connection.server.identity;
+        let mut known = self.get_known_lists(get_unix_time());
         let mut is_retry = false;
         loop {
+            let settings = self.get_settings();
             let request = Request::GetLists {
                 known,
                 accepts_referral,
+                network: settings.get_version(),
             };
             let requested_at = get_unix_time();
             let response = connection.send_request(&request, max_size).await?;
             self.metrics
                 .downloaded_bytes
                 .inc_by(connection.response_size as u64);
+            // An authority has its own count.
+            if let Response::Lists { relay_count, .. } | Response::Starting { relay_count, .. } =
+                response
+                && self.own_identity.is_none()
+            {
+                self.report_relay_count(relay_count);
+            }
+            let store = self.clone();
             let (update, server_time) = match response {
                 Response::Lists {
                     update,
                     server_time,
-                    relay_count,
-                } => {
-                    // An authority has its own count.
-                    if self.own_identity.is_none() {
-                        self.report_relay_count(relay_count);
-                    }
-                    (update, server_time)
-                }
+                    ..
+                } => (update, server_time),
                 Response::Referral {
                     relay_count,
                     caches,
@@ -75,12 +82,29 @@ impl ListStore {
                         caches,
                     });
                 }
+                Response::Starting { run_id, .. } => {
+                    self.authority_starts.send_if_modified(|starts| {
+                        settings.is_authority(&server)
+                            && starts.insert(server, run_id) != Some(run_id)
+                    });
+                    return Ok(Download::Starting);
+                }
+                Response::Successors(successors) => {
+                    if !run_blocking(move || store.network.adopt_successors(&successors)).await {
+                        return Err(io::Error::other("the server sent an invalid successor"));
+                    }
+                    known = self.get_known_lists(get_unix_time());
+                    continue;
+                }
                 response => return Err(response.into_error()),
             };
-            let store = self.clone();
-            let failures = run_blocking(move || store.apply_update(update, get_unix_time())).await;
+            let now = get_unix_time();
+            let failures = run_blocking(move || store.apply_update(update, now)).await;
             match failures.first() {
                 None => {
+                    if settings.is_authority(&server) {
+                        self.record_authority_time();
+                    }
                     let clock_offset_seconds = requested_at.wrapping_sub(server_time) as i64;
                     return Ok(Download::Complete {
                         clock_offset_seconds,
@@ -95,6 +119,14 @@ impl ListStore {
                 }
             }
             known = KnownLists::default();
+        }
+    }
+
+    fn record_authority_time(&self) {
+        let (lists, now) = (self.get_lists(), get_unix_time());
+        let lists = lists.iter().filter(|list| list.is_transferable(now));
+        if let Some(time) = find_majority_time(lists, self.get_settings().get_majority()) {
+            *self.authority_time.lock() = Some((time, Instant::now()));
         }
     }
 }

@@ -9,16 +9,16 @@ use std::{
 use finchway_storage::DataDirectory;
 use parking_lot::Mutex;
 
-use super::ListStore;
+use super::{ListStore, version_1};
 use crate::{
     codec::{decode_value, encode_value},
     list::SignedList,
-    time::get_unix_time,
+    time::UnixTime,
     update::{KnownLists, Update},
 };
 
 const FILE_NAME: &str = "relay-lists.bin";
-const FILE_PREFIX: &[u8] = b"finchway relay lists 1\n";
+const FILE_PREFIX: &[u8] = b"finchway relay lists 2\n";
 /// Lists whose content is unchanged are saved this often, for their newer signatures.
 const SIGNATURE_SAVE_INTERVAL: Duration = Duration::from_mins(10);
 /// Bounds the mean disk traffic, in bytes per second, of a node whose lists change in every epoch.
@@ -44,28 +44,32 @@ impl ListFile {
     }
 
     /// Verifies the saved lists like downloaded ones. Damage is not fatal: other nodes have copies.
-    pub fn load_into(&self, store: &ListStore) {
-        if let Err(error) = self.try_load_into(store) {
+    pub fn load_into(&self, store: &ListStore, now: UnixTime) {
+        if let Err(error) = self.try_load_into(store, now) {
             let path = self.data_directory.get_path().join(FILE_NAME);
             tracing::warn!("cache file {path:?} is damaged ({error}); downloading the lists again");
         }
     }
 
-    fn try_load_into(&self, store: &ListStore) -> Result<(), Box<dyn Error>> {
+    fn try_load_into(&self, store: &ListStore, now: UnixTime) -> Result<(), Box<dyn Error>> {
         let Some(content) = self.data_directory.read_file(FILE_NAME)? else {
             return Ok(());
         };
+        if let Some(content) = content.strip_prefix(version_1::FILE_PREFIX) {
+            store.insert_lists(version_1::decode_lists(content)?, now);
+            return Ok(());
+        }
         let content = content
             .strip_prefix(FILE_PREFIX)
             .ok_or("unknown format version")?;
-        let mut failures = store.apply_update(decode_value(content)?, get_unix_time());
+        let mut failures = store.apply_diffs(decode_value(content)?, true, now);
         failures
             .pop()
             .map_or(Ok(()), |(_, error)| Err(error.into()))
     }
 
-    pub fn save_if_due(&self, lists: &[SignedList]) {
-        let hashes: Vec<_> = lists.iter().map(|list| list.body.hash).collect();
+    pub fn save_if_due(&self, lists: &[SignedList], majority: usize) {
+        let mut hashes: Vec<_> = lists.iter().map(|list| list.body.hash).collect();
         let mut last_save = self.last_save.lock();
         let is_due = last_save.as_ref().is_none_or(|save| {
             let interval = if save.hashes == hashes {
@@ -75,7 +79,12 @@ impl ListFile {
             };
             save.time.elapsed() >= interval
         });
-        if lists.is_empty() || !is_due {
+        // A version 1 file stays until enough of its lists have been replaced.
+        let signed_count = lists
+            .iter()
+            .filter(|list| list.signed_header.is_some())
+            .count();
+        if signed_count < lists.len().clamp(1, majority) || !is_due {
             return;
         }
         let update = encode_value(&Update::new(lists, &KnownLists::default()));
@@ -84,6 +93,7 @@ impl ListFile {
             .write_file(FILE_NAME, &[FILE_PREFIX, &update].concat())
         {
             tracing::warn!("{error}; continuing with the lists in memory");
+            hashes.clear();
         }
         *last_save = Some(Save {
             time: Instant::now(),

@@ -17,6 +17,8 @@ pub struct DirectoryStatus {
     /// The relays that a majority of the authorities lists.
     pub relay_count: usize,
     pub authority_count: usize,
+    /// The serial of the network file in effect, or 0 for a network's first authorities.
+    pub network_serial: u32,
     /// The authorities of which this node holds an unexpired list.
     pub valid_list_count: usize,
     /// The authorities of which this node holds a current list.
@@ -63,9 +65,11 @@ impl Metrics {
 impl ListStore {
     pub fn get_status(&self) -> DirectoryStatus {
         let now = get_unix_time();
+        let problem = self.describe_problem();
         DirectoryStatus {
             relay_count: self.get_view().get_relay_count(),
-            authority_count: self.settings.get_identities().len(),
+            authority_count: self.get_settings().get_identities().len(),
+            network_serial: self.get_settings().get_serial(),
             valid_list_count: self
                 .get_lists()
                 .iter()
@@ -73,7 +77,7 @@ impl ListStore {
                 .count(),
             fresh_list_count: self.count_fresh_lists(now),
             clock_warning: self.clock_warning.lock().clone(),
-            problem: self.describe_problem(),
+            problem,
         }
     }
 
@@ -82,14 +86,35 @@ impl ListStore {
     }
 
     fn describe_problem(&self) -> Option<String> {
-        (self.get_view().get_relay_count() == 0).then(|| match &*self.download_error.lock() {
-            Some(error) => format!("cannot download relay lists: {error}"),
-            None => "no majority of the authorities lists a relay".to_owned(),
-        })
+        if self.get_view().get_relay_count() > 0 {
+            return None;
+        }
+        let download_error = self.download_error.lock().clone();
+        let problem = self
+            .clock_warning
+            .lock()
+            .clone()
+            .or(download_error.map(|error| format!("cannot download relay lists: {error}")));
+        Some(
+            problem
+                .unwrap_or_else(|| "no majority of the authorities lists a relay yet".to_owned()),
+        )
     }
 
-    /// Warns if the local clock differs from that of every server in one round of downloads.
+    /// Returns whether the lists' signed time supports the clock offset that a cache has reported.
+    /// Old lists do not show that the local clock is ahead, so only an authority can report that.
+    pub fn is_credible_cache_offset(&self, offset_seconds: i64) -> bool {
+        offset_seconds.unsigned_abs() < MIN_REPORTED_CLOCK_OFFSET_SECONDS
+            || offset_seconds < 0
+                && self.get_view().get_time() >= get_unix_time() + MIN_REPORTED_CLOCK_OFFSET_SECONDS
+    }
+
+    /// Warns if the local clock differs from the lists' time, and from that of every server in one
+    /// round of downloads.
     pub fn check_clock(&self, offsets_seconds: &[i64]) {
+        let is_confirmed = self.get_view().get_time().abs_diff(get_unix_time())
+            < MIN_REPORTED_CLOCK_OFFSET_SECONDS;
+        let offsets_seconds = if is_confirmed { &[0] } else { offsets_seconds };
         let Some(&offset) = offsets_seconds
             .iter()
             .min_by_key(|offset| offset.unsigned_abs())

@@ -13,6 +13,7 @@ use rand::seq::SliceRandom;
 
 use super::SubscriberState;
 use crate::{
+    NetworkView,
     dialer::Dialer,
     list::MAX_RELAYS,
     message::Connection,
@@ -21,6 +22,9 @@ use crate::{
     time::get_unix_time,
 };
 
+/// The kind of error of a round in which a server answered that it has not caught up.
+pub const STARTING_KIND: io::ErrorKind = io::ErrorKind::WouldBlock;
+/// The caches that a node without preferred ones asks in one round.
 const CACHE_COUNT: usize = 4;
 /// The authorities that a client asks in one round. Each has the lists of all.
 const CLIENT_AUTHORITY_COUNT: usize = 2;
@@ -58,11 +62,14 @@ impl<'a> Rounds<'a> {
             (FALLBACK_INTERVAL_COUNT * self.get_update_interval()).min(MAX_FALLBACK_DELAY);
         let prefers_caches = self.state.relay_identity.is_none()
             && start_time - *self.incomplete_since.get_or_insert(start_time) < fallback_delay;
-        let mut accepts_referral = prefers_caches && store.get_view().get_relay_count() == 0;
+        let mut accepts_referral = prefers_caches
+            && store.get_view().get_relay_count() == 0
+            && self.state.preferred_caches.lock().is_empty();
         let mut dialer = Dialer::new(&Connector::new(None), self.order_servers());
-        let is_authority = |server: &ServerAddress| store.settings.is_authority(&server.identity);
-        let (mut clock_offsets, mut last_failure) = (Vec::new(), Ok(()));
-        while !dialer.is_exhausted() && !is_round_complete(store, clock_offsets.len()) {
+        let is_authority =
+            |server: &ServerAddress| store.get_settings().is_authority(&server.identity);
+        let (mut answer_count, mut clock_offsets, mut last_failure) = (0, Vec::new(), Ok(()));
+        while !dialer.is_exhausted() && !is_round_complete(store, answer_count) {
             let download = async {
                 let mut connection = dialer.connect_next().await?;
                 let result = self.download_lists(&mut connection, accepts_referral).await;
@@ -73,11 +80,24 @@ impl<'a> Rounds<'a> {
             };
             match download.await {
                 Ok((
-                    _,
+                    server,
                     Download::Complete {
                         clock_offset_seconds,
                     },
-                )) => clock_offsets.push(clock_offset_seconds),
+                )) => {
+                    answer_count += 1;
+                    if is_authority(&server) || store.is_credible_cache_offset(clock_offset_seconds)
+                    {
+                        clock_offsets.push(clock_offset_seconds);
+                    }
+                }
+                Ok((server, Download::Starting)) => {
+                    let message = format!(
+                        "{} is starting, and waits for relays or for a majority of the authorities",
+                        server.address
+                    );
+                    last_failure = Err(io::Error::new(STARTING_KIND, message));
+                }
                 Ok((
                     authority,
                     Download::Referral {
@@ -93,17 +113,18 @@ impl<'a> Rounds<'a> {
                         dialer.servers = caches.chain(dialer.servers).chain([authority]).collect();
                     }
                 }
-                Err(error) => last_failure = Err(error),
+                // A server that is down says less than one that has answered.
+                Err(error) => last_failure = last_failure.and(Err(error)),
             }
             if start_time.elapsed() > CACHE_TIME_LIMIT {
                 dialer.servers.retain(is_authority);
             }
         }
-        if is_round_complete(store, clock_offsets.len()) {
+        if is_round_complete(store, answer_count) {
             self.incomplete_since = None;
         }
         store.check_clock(&clock_offsets);
-        if clock_offsets.is_empty() {
+        if answer_count == 0 {
             last_failure
         } else {
             Ok(())
@@ -113,7 +134,7 @@ impl<'a> Rounds<'a> {
     /// Like [`ListStore::get_update_interval`], for a network that may have outgrown the view.
     pub fn get_update_interval(&self) -> Duration {
         let store = &self.state.store;
-        let timing = store.settings.get_timing();
+        let timing = store.timing;
         timing
             .get_update_interval(self.referred_relay_count)
             .max(store.get_update_interval())
@@ -125,7 +146,10 @@ impl<'a> Rounds<'a> {
         accepts_referral: bool,
     ) -> io::Result<Download> {
         let store = &self.state.store;
-        let relay_count = if store.settings.is_authority(&connection.server.identity) {
+        let relay_count = if store
+            .get_settings()
+            .is_authority(&connection.server.identity)
+        {
             MAX_RELAYS
         } else {
             self.referred_relay_count
@@ -137,20 +161,41 @@ impl<'a> Rounds<'a> {
 
     fn store_referral(&mut self, relay_count: usize, mut caches: Vec<ServerAddress>) {
         // One authority must not be able to direct clients into their own networks.
-        caches.retain(|cache| self.state.store.settings.allows_address(&cache.address));
+        caches.retain(|cache| {
+            self.state
+                .store
+                .get_settings()
+                .allows_address(&cache.address)
+        });
         self.referred_caches = caches;
         self.referred_relay_count = relay_count.min(MAX_RELAYS);
     }
 
+    fn choose_caches(&self) -> Vec<ServerAddress> {
+        let (store, preferred_caches) = (
+            &self.state.store,
+            self.state.preferred_caches.lock().clone(),
+        );
+        let view = store.get_view();
+        match (preferred_caches.is_empty(), view.get_relay_count()) {
+            (true, 0) => self.referred_caches.clone(),
+            (true, _) => view.choose_caches(Vec::new(), CACHE_COUNT),
+            // Expired lists still have the guards' addresses.
+            (false, 0) => {
+                let (lists, settings) = (store.get_lists(), store.get_settings());
+                NetworkView::from_lists(
+                    &Vec::from_iter(&*lists),
+                    settings.get_majority(),
+                    &settings,
+                )
+                .choose_caches(preferred_caches, 0)
+            }
+            (false, _) => view.choose_caches(preferred_caches, 0),
+        }
+    }
+
     fn order_servers(&self) -> Vec<ServerAddress> {
-        let (settings, view) = (&self.state.store.settings, self.state.store.get_view());
-        let mut preferred_caches = self.state.preferred_caches.lock().clone();
-        preferred_caches.retain(|identity| view.get_relay(identity).is_some());
-        preferred_caches.truncate(CACHE_COUNT);
-        let caches = match view.get_relay_count() {
-            0 => self.referred_caches.clone(),
-            _ => view.choose_caches(preferred_caches, CACHE_COUNT),
-        };
+        let (settings, caches) = (self.state.store.get_settings(), self.choose_caches());
         let mut identities = settings.get_identities();
         identities.shuffle(&mut rand::rng());
         let is_client = self.state.relay_identity.is_none();
@@ -169,8 +214,10 @@ impl<'a> Rounds<'a> {
 }
 
 fn is_answer(result: &io::Result<Download>) -> bool {
-    let error = result.as_ref().err();
-    error.is_none_or(|error| error.kind() == io::ErrorKind::ResourceBusy)
+    match result {
+        Ok(download) => !matches!(download, Download::Starting),
+        Err(error) => error.kind() == io::ErrorKind::ResourceBusy,
+    }
 }
 
 /// A list that is missing or stale may have been withheld, so a second server is asked for it. If
@@ -178,8 +225,8 @@ fn is_answer(result: &io::Result<Download>) -> bool {
 fn is_round_complete(store: &ListStore, answer_count: usize) -> bool {
     let required_list_count = match answer_count {
         0 => return false,
-        1 => store.settings.get_identities().len(),
-        _ => store.settings.get_majority(),
+        1 => store.get_settings().get_identities().len(),
+        _ => store.get_settings().get_majority(),
     };
     store.count_fresh_lists(get_unix_time()) >= required_list_count
 }

@@ -1,6 +1,11 @@
 //! Descriptors, onion keys, reachability and weights, without I/O.
 
-use std::{io, net::IpAddr, sync::Arc, time::Instant};
+use std::{
+    io,
+    net::IpAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use finchway_protocol::identity::IdentityKey;
 
@@ -8,13 +13,15 @@ use super::synthetic::{START, create_record, create_signers};
 use crate::{
     FamilySecret, RelayRecord,
     authority::{
+        history::HistoryTable,
         table::RelayTable,
         weights::{Claim, assign_weights},
     },
     descriptor::{Descriptor, SignedDescriptor},
     family::FamilyProof,
+    list::UNSTABLE_FLAG,
     publisher::onion_keys::OnionKeys,
-    time::{DAY_SECONDS, HOUR_SECONDS, UnixTime},
+    time::{DAY_SECONDS, HOUR_SECONDS},
 };
 
 /// Returns the weights of `claims` in a network that also has 100 old relays of 1 MB/s.
@@ -33,21 +40,25 @@ fn create_claim(bandwidth: u64, age_days: u64, family: Option<u8>) -> Claim {
             ..create_record(0)
         }),
         bandwidth,
+        flags: 0,
         first_listed_hour: ((START - age_days * DAY_SECONDS) / HOUR_SECONDS) as u32,
     }
 }
 
-fn pass_test(table: &mut RelayTable, index: usize, now: UnixTime) -> io::Result<()> {
-    let descriptor = Descriptor {
-        record: create_record(index),
-        bandwidth: 1,
-        family_proof: None,
-    };
-    table.record_success(
-        descriptor,
+fn create_table() -> RelayTable {
+    RelayTable::new(&create_signers(1).1, Default::default())
+}
+
+/// Each relay has its own IPv6 network first, and the same IPv4 address second.
+fn pass_test(table: &mut RelayTable, index: usize) -> io::Result<()> {
+    let addresses = vec![
+        IpAddr::from([0x2a01, index as u16, 0, 0, 0, 0, 0, 1]),
         IpAddr::from([192, 0, 2, 1]),
+    ];
+    table.record_success(
+        Claim::new(create_record(index).into(), 1),
+        addresses,
         Instant::now(),
-        now,
     )
 }
 
@@ -83,8 +94,8 @@ fn family_cannot_exceed_a_tenth_by_inflating_its_claims() {
 
 #[test]
 fn outage_of_the_authority_unlists_nobody() {
-    let mut table = RelayTable::new(&create_signers(1).1);
-    (0..3).for_each(|index| pass_test(&mut table, index, START).unwrap());
+    let mut table = create_table();
+    (0..3).for_each(|index| pass_test(&mut table, index).unwrap());
     for index in (0..3).cycle().take(300) {
         table.record_failure(&create_record(index).identity, Instant::now());
     }
@@ -92,36 +103,61 @@ fn outage_of_the_authority_unlists_nobody() {
 }
 
 #[test]
-fn relay_is_unlisted_after_three_failures_and_returns_with_its_age() {
-    let mut table = RelayTable::new(&create_signers(1).1);
-    pass_test(&mut table, 0, START).unwrap();
+fn relay_is_unlisted_after_three_failures() {
+    let mut table = create_table();
+    pass_test(&mut table, 0).unwrap();
     for expected_count in [2, 2, 1] {
-        pass_test(&mut table, 1, START).unwrap();
+        pass_test(&mut table, 1).unwrap();
         table.record_failure(&create_record(0).identity, Instant::now());
         assert_eq!(table.get_relay_count(), expected_count);
     }
-    pass_test(&mut table, 0, START + DAY_SECONDS).unwrap();
-    let hours: Vec<_> = table
-        .get_claims()
-        .iter()
-        .map(|claim| u64::from(claim.first_listed_hour))
-        .collect();
-    assert_eq!(hours, [START / HOUR_SECONDS; 2]);
+}
+
+#[test]
+fn history_keeps_an_age_for_three_days_and_flags_downtime_for_a_while() {
+    let (mut histories, start) = (HistoryTable::default(), Instant::now());
+    let mut hour = 0;
+    let mut run_hours = |hour_count, relay_count| {
+        let mut claims = Vec::new();
+        for _ in 0..hour_count {
+            claims = (0..relay_count)
+                .map(|index| Claim::new(create_record(index).into(), 1))
+                .collect();
+            histories.update_claims(
+                &mut claims,
+                None,
+                start + Duration::from_hours(hour),
+                START + hour * HOUR_SECONDS,
+            );
+            hour += 1;
+        }
+        let claim = claims.pop().unwrap();
+        (
+            u64::from(claim.first_listed_hour) - START / HOUR_SECONDS,
+            claim.flags,
+        )
+    };
+    run_hours(1, 3);
+    run_hours(70, 2);
+    assert_eq!(run_hours(1, 3), (0, UNSTABLE_FLAG));
+    assert_eq!(run_hours(528, 3), (0, 0));
+    run_hours(73, 2);
+    assert_eq!(run_hours(1, 3), (673, 0));
 }
 
 #[test]
 fn one_host_has_at_most_eight_relays() {
-    let mut table = RelayTable::new(&create_signers(1).1);
+    let mut table = create_table();
     (0..8)
         .chain(0..8)
-        .for_each(|index| pass_test(&mut table, index, START).unwrap());
-    let error = pass_test(&mut table, 8, START).unwrap_err();
+        .for_each(|index| pass_test(&mut table, index).unwrap());
+    let error = pass_test(&mut table, 8).unwrap_err();
     assert_eq!(
         error.to_string(),
         "192.0.2.1/32 has reached its limit of 8 relays"
     );
-    table.unlist_relay(&create_record(0).identity, Instant::now());
-    pass_test(&mut table, 8, START).unwrap();
+    table.remove_relay(&create_record(0).identity);
+    pass_test(&mut table, 8).unwrap();
 }
 
 #[test]

@@ -63,7 +63,7 @@ fn late_list_reuses_the_records_that_the_receiver_holds() {
     let sign_list = |signer: &mut Signer| signer.sign_entries(create_entries(10..2010), START + 1);
     let lists: Vec<_> = signers.iter_mut().map(sign_list).collect();
 
-    let update_size = encode_value(&Update::new(&lists, &store.get_known_lists())).len();
+    let update_size = encode_value(&Update::new(&lists, &store.get_known_lists(START))).len();
     assert!(update_size < 2000 * 16, "{update_size}");
     assert_eq!(deliver_lists(&store, &lists, START + 1), []);
     assert_eq!(store.get_view().get_relay_count(), 2000);

@@ -1,6 +1,6 @@
 //! Running nodes among dead, paused, lying and restored ones.
 
-use std::{fs, sync::Arc};
+use std::fs;
 
 use tokio::{net::TcpListener, task::JoinSet};
 
@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// Answers every download at `host` from `lists`, with `server_time` as its clock.
-async fn serve_fixed_lists(
+pub async fn serve_fixed_lists(
     host: &Host,
     lists: Vec<SignedList>,
     server_time: UnixTime,
@@ -70,10 +70,7 @@ async fn lying_and_paused_authorities_change_nothing() {
 /// Restarts authority 0 from a disk that lacks two of three relays, or all of them.
 async fn check_catch_up(authority_count: usize, is_disk_empty: bool) {
     let network = Network::new(authority_count, 3);
-    let mut authorities = Vec::new();
-    for index in (0..authority_count).rev() {
-        authorities.push(network.start_authority(index).await);
-    }
+    let mut authorities = network.start_authorities().await;
     let host = &network.authority_hosts[0];
     let path = host.data_directory.get_path().join("relay-lists.bin");
     let _first_relay = network.start_relay(0).await;
@@ -90,18 +87,12 @@ async fn check_catch_up(authority_count: usize, is_disk_empty: bool) {
     .await;
     let expected_hash = get_list().unwrap().body.hash;
 
-    authorities.pop();
-    wait_until("the authority has stopped", || {
-        Arc::strong_count(&host.data_directory) == 1
-    })
-    .await;
+    authorities.remove(0);
+    network.finish_authority(0, is_disk_empty).await;
     let stopped_at = get_unix_time();
-    if is_disk_empty {
-        fs::remove_file(&path)
-    } else {
-        fs::write(&path, old_content)
+    if !is_disk_empty {
+        fs::write(&path, old_content).unwrap();
     }
-    .unwrap();
     let _authority = network.start_authority(0).await;
     wait_until("the authority signs again", || {
         get_list().unwrap().header.signed_at > stopped_at
@@ -133,7 +124,13 @@ async fn withheld_list_comes_from_another_cache_with_every_authority_down() {
     let _honest_cache = serve_fixed_lists(&network.relay_hosts[1], current_lists, now).await;
 
     let client = Subscriber::start_with_store(store, None);
-    client.prefer_caches(vec![network.relay_hosts[0].key.get_identity()]);
+    client.prefer_caches(
+        network
+            .relay_hosts
+            .iter()
+            .map(|host| host.key.get_identity())
+            .collect(),
+    );
     wait_until("every list is fresh", || {
         client.get_status().fresh_list_count == 3
     })

@@ -177,6 +177,7 @@ impl Network {
     pub async fn start_authority(&self, index: usize) -> Authority {
         let host = &self.authority_hosts[index];
         let settings = AuthoritySettings {
+            membership: Default::default(),
             listen: host.address,
             directory: self.settings.clone(),
         };
@@ -187,6 +188,29 @@ impl Network {
         )
         .await
         .unwrap()
+    }
+
+    pub async fn start_authorities(&self) -> Vec<Authority> {
+        let mut authorities = Vec::new();
+        for index in 0..self.authority_hosts.len() {
+            authorities.push(self.start_authority(index).await);
+        }
+        authorities
+    }
+
+    /// Waits until a dropped authority has stopped, and then removes its state if `is_disk_lost`.
+    pub async fn finish_authority(&self, index: usize, is_disk_lost: bool) {
+        let directory = &self.authority_hosts[index].data_directory;
+        wait_until("the authority has stopped", || {
+            Arc::strong_count(directory) == 1
+        })
+        .await;
+        for name in ["relay-lists.bin", "relay-history.json"]
+            .iter()
+            .filter(|_| is_disk_lost)
+        {
+            let _ = std::fs::remove_file(directory.get_path().join(name));
+        }
     }
 
     pub async fn start_relay(&self, index: usize) -> RunningRelay {

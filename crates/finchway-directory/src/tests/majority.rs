@@ -11,7 +11,8 @@ use super::{
 };
 use crate::{
     NetworkView, RelayRecord,
-    list::{Entry, SignedList, Slot},
+    list::{Entry, SIGNATURE_CONTEXT, SignedList, Slot},
+    signed::SignedBytes,
     store::ListStore,
     time::{HOUR_SECONDS, get_unix_time},
     update::{KnownLists, Update},
@@ -111,6 +112,11 @@ fn older_future_forged_and_foreign_lists_are_refused() {
     let foreign = signers[1].sign_entries(create_entries([5]), START + 1);
     let mut forged = foreign.clone();
     forged.header.authority = current.header.authority;
+    forged.signed_header = Some(SignedBytes::new(
+        SIGNATURE_CONTEXT,
+        &forged.header,
+        &signers[1].key,
+    ));
     let misdated = [START - 1, START, START + 2 * HOUR_SECONDS, u64::MAX]
         .map(|signed_at| Signer::new(&signers[0].key).sign_entries(create_entries([5]), signed_at));
     for list in misdated.into_iter().chain([foreign, forged]) {
@@ -181,4 +187,39 @@ fn relay_without_an_address_is_not_used() {
     };
     let view = combine_lists(vec![vec![create_entry(record, 100)]], 1);
     assert_eq!(view.get_relay_count(), 0);
+}
+
+#[test]
+fn changed_record_stays_listed_with_one_authority_down() {
+    let (mut signers, settings) = create_signers(3);
+    let store = create_store(&settings);
+    let keys = [0, 1].map(|index| create_record(index).onion_key);
+    let steps = [
+        (0, 0, None),
+        (1, 0, Some(0)),
+        (0, 1, Some(0)),
+        (0, 1, Some(0)),
+        (1, 1, Some(1)),
+        (0, 1, Some(1)),
+    ];
+    for (now, (signer_index, key_index, expected_index)) in (START..).zip(steps) {
+        let record = RelayRecord {
+            onion_key: keys[key_index],
+            ..create_record(0)
+        };
+        let list = signers[signer_index].sign_with_view(
+            vec![create_entry(record, 1)],
+            &store.get_view(),
+            now,
+        );
+        assert_eq!(deliver_lists(&store, &[list], now), []);
+        let listed_key = store
+            .get_view()
+            .iter_relays()
+            .next()
+            .map(|relay| relay.onion_key);
+        assert_eq!(listed_key, expected_index.map(|index: usize| keys[index]));
+    }
+    let list = signers[0].list.as_ref().unwrap();
+    assert_eq!(list.iter_entries().next().unwrap().previous_record, None);
 }

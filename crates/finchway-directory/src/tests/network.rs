@@ -1,5 +1,11 @@
 //! Publication and download among honest nodes.
 
+use std::time::Duration;
+
+use finchway_protocol::reason::RefusalReason;
+use finchway_transport::connection_refusal::refuse_connection;
+use tokio::{net::TcpListener, time::timeout};
+
 use super::fixture::{Network, wait_for_relay_count, wait_until};
 use crate::{DescriptorSettings, Roles};
 
@@ -118,4 +124,25 @@ async fn public_network_refuses_a_private_address() {
     wait_until("publication fails", || get_error().is_some()).await;
     assert!(get_error().unwrap().contains("is a private address"));
     assert_eq!(authority.get_status().reachable_relay_count, 0);
+}
+
+#[tokio::test]
+async fn relay_that_refuses_connections_because_it_is_full_stays_listed() {
+    let network = Network::new(1, 2);
+    let authority = network.start_authority(0).await;
+    let mut relays = network.start_relays().await;
+    wait_for_relay_count(&network.start_client(), 2).await;
+    relays.pop().unwrap().shut_down().await;
+    let listener = TcpListener::bind(network.relay_hosts[1].address)
+        .await
+        .unwrap();
+    for _ in 0..5 {
+        let (socket, _) = timeout(Duration::from_secs(30), listener.accept())
+            .await
+            .unwrap()
+            .unwrap();
+        socket.readable().await.unwrap();
+        refuse_connection(socket, RefusalReason::Descriptors);
+    }
+    assert_eq!(authority.get_status().reachable_relay_count, 2);
 }

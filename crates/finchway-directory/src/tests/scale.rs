@@ -22,7 +22,7 @@ const REKEYED_SHARE: f64 = 1.0 / 168.0;
 const UPDATES_PER_HOUR: u64 = 4;
 
 /// A network in which 40% of the relays are dual-stack, half have a family, a fifth are exits, and
-/// a tenth of the exits have their own policy of 40 rules.
+/// a tenth of the exits have their own policy of 40 rules. Each has a nickname and a contact.
 struct GeneratedNetwork {
     rng: StdRng,
     now: UnixTime,
@@ -89,7 +89,10 @@ impl GeneratedNetwork {
 
     /// Brings `store` up to date through the wire format, and returns the size of the message.
     fn download_into(&self, store: &ListStore) -> usize {
-        let message = encode_message(&Update::new(&self.get_lists(), &store.get_known_lists()));
+        let message = encode_message(&Update::new(
+            &self.get_lists(),
+            &store.get_known_lists(self.now),
+        ));
         assert_eq!(
             store.apply_update(decode_frame(&message[4..], usize::MAX).unwrap(), self.now),
             []
@@ -133,6 +136,13 @@ fn generate_claim(rng: &mut StdRng) -> Claim {
     record.family = rng
         .random_bool(0.5)
         .then(|| StdRng::seed_from_u64(rng.random_range(0..500)).random());
+    let operator = record.family.map_or(rng.random(), |family| {
+        StdRng::seed_from_u64(u64::from(family[0]) << 8 | u64::from(family[1])).random::<u64>()
+    });
+    record.details = crate::RelayDetails::new(
+        &format!("relay{:x}", rng.random::<u32>()),
+        &format!("{operator:x}@example.org"),
+    );
     if !record.roles.exit {
         record.exit_policy = ExitPolicy::REJECT_ALL;
     } else if rng.random_bool(0.1) {
@@ -141,6 +151,7 @@ fn generate_claim(rng: &mut StdRng) -> Claim {
     }
     Claim {
         record: Arc::new(record),
+        flags: 0,
         bandwidth: 10_f64.powf(rng.random_range(5.5..7.7)) as u64,
         first_listed_hour: (START / HOUR_SECONDS) as u32 - rng.random_range(0..10_000),
     }
@@ -172,7 +183,7 @@ fn benchmark_directory_operations() {
     for relay_count in [6500, 65_000] {
         let mut network = GeneratedNetwork::new(relay_count, 9);
         network.measure_sizes();
-        let known = network.store.get_known_lists();
+        let known = network.store.get_known_lists(network.now);
         network.advance_one_interval();
         let (lists, store) = (network.get_lists(), network.store.clone());
         print_median_time("serve an update", 9, || {
@@ -185,10 +196,10 @@ fn benchmark_directory_operations() {
             encode_message(&Update::new(&lists, &KnownLists::default()))
         });
         print_median_time("serve and apply a first download", 9, || {
-            network.download_into(&create_store(&store.settings))
+            network.download_into(&create_store(&store.get_settings()))
         });
         print_median_time("combine the lists", 9, || {
-            NetworkView::from_lists(&Vec::from_iter(&lists), &store.settings)
+            NetworkView::from_lists(&Vec::from_iter(&lists), 5, &store.get_settings())
         });
         print_median_time("sign a list", 9, || {
             network.signers[0].sign_entries(

@@ -24,6 +24,10 @@ use crate::{
 struct ListsOnly;
 
 impl RequestHandler for ListsOnly {
+    fn may_serve_lists(&self) -> bool {
+        true
+    }
+
     async fn handle_request(&self, _: Request, _: Peer) -> io::Result<Response> {
         Err(io::ErrorKind::Unsupported.into())
     }
@@ -118,6 +122,7 @@ async fn idle_cache_sends_one_large_response_at_two_fifths_of_its_uplink() {
             Request::GetLists {
                 known: KnownLists::default(),
                 accepts_referral: false,
+                network: Default::default(),
             },
         )
     };

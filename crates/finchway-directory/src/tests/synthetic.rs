@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::fixture::ALL_ROLES;
 use crate::{
-    AuthorityAddress, DirectorySettings, ExitPolicy, RelayRecord,
+    AuthorityAddress, DirectorySettings, ExitPolicy, NetworkView, RelayRecord,
     authority::slots::assign_slots,
     list::{Entry, SignedList},
     store::ListStore,
@@ -42,11 +42,7 @@ pub fn create_record(index: usize) -> RelayRecord {
 }
 
 pub fn create_entry(record: RelayRecord, weight: u32) -> Entry {
-    Entry {
-        record: Arc::new(record),
-        weight,
-        first_listed_hour: 0,
-    }
+    Entry::new(Arc::new(record), weight, 0)
 }
 
 pub fn create_entries(indexes: impl IntoIterator<Item = usize>) -> Vec<Entry> {
@@ -75,7 +71,16 @@ impl Signer {
     }
 
     pub fn sign_entries(&mut self, entries: Vec<Entry>, signed_at: UnixTime) -> SignedList {
-        let slots = assign_slots(self.list.as_ref(), entries, signed_at);
+        self.sign_with_view(entries, &NetworkView::from_records([], true), signed_at)
+    }
+
+    pub fn sign_with_view(
+        &mut self,
+        entries: Vec<Entry>,
+        view: &NetworkView,
+        signed_at: UnixTime,
+    ) -> SignedList {
+        let slots = assign_slots(self.list.as_ref(), entries, view, signed_at);
         self.list
             .insert(SignedList::new(slots, signed_at, &self.key))
             .clone()
@@ -100,6 +105,6 @@ pub fn create_store(settings: &DirectorySettings) -> Arc<ListStore> {
 
 /// Gives `store` the diffs that a cache with `lists` would send it, and returns the errors.
 pub fn deliver_lists(store: &ListStore, lists: &[SignedList], now: UnixTime) -> Vec<DiffError> {
-    let failures = store.apply_update(Update::new(lists, &store.get_known_lists()), now);
+    let failures = store.apply_update(Update::new(lists, &store.get_known_lists(now)), now);
     failures.into_iter().map(|(_, error)| error).collect()
 }

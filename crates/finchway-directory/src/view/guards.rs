@@ -3,10 +3,10 @@
 //! A guard is kept for months, so it needs a record of uptime and enough weight. Both thresholds are
 //! relative to the network: where all relays are equally new or slow, all are eligible.
 
-use crate::list::Entry;
+use crate::list::{Entry, UNSTABLE_FLAG};
 
 /// Older relays are eligible whatever the others' ages. Tor requires the same time.
-pub const SUFFICIENT_AGE_HOURS: u32 = 8 * 24;
+const SUFFICIENT_AGE_HOURS: u32 = 8 * 24;
 /// Heavier relays are eligible whatever the others' weights: 16 Mbit/s, as in Tor.
 const SUFFICIENT_WEIGHT: u32 = 2000;
 /// No threshold reduces the choice below this number of relays.
@@ -14,6 +14,7 @@ const MIN_ELIGIBLE_COUNT: usize = 3;
 
 #[derive(Debug)]
 pub struct GuardThresholds {
+    requires_stability: bool,
     max_first_listed_hour: u32,
     min_weight: u32,
 }
@@ -24,6 +25,13 @@ impl GuardThresholds {
             .iter()
             .filter(|entry| entry.record.roles.guard)
             .collect();
+        let is_stable = |entry: &&Entry| !entry.has_flag(UNSTABLE_FLAG);
+        let requires_stability =
+            guards.iter().copied().filter(is_stable).count() >= MIN_ELIGIBLE_COUNT;
+        if requires_stability {
+            guards.retain(is_stable);
+        }
+
         guards.sort_unstable_by_key(|entry| entry.first_listed_hour);
         // An eighth, so that a flood of new relays does not lower the threshold. The extra hour
         // keeps relays that started minutes apart on the same side of it.
@@ -33,18 +41,19 @@ impl GuardThresholds {
 
         guards.retain(|entry| entry.first_listed_hour <= max_first_listed_hour);
         guards.sort_unstable_by_key(|entry| std::cmp::Reverse(entry.weight));
-        let get_weight = |index| select_entry(&guards, index).map_or(0, |entry| entry.weight);
+        let median_weight = select_entry(&guards, guards.len() / 2).map_or(0, |entry| entry.weight);
         Self {
+            requires_stability,
             max_first_listed_hour,
-            min_weight: (get_weight(guards.len() / 2) / 2)
-                .min(get_weight(0))
-                .min(SUFFICIENT_WEIGHT),
+            // Half of the median, so that relays of nearly equal weight are all eligible.
+            min_weight: (median_weight / 2).min(SUFFICIENT_WEIGHT),
         }
     }
 
     pub fn is_eligible(&self, entry: &Entry) -> bool {
         entry.record.roles.guard
             && entry.first_listed_hour <= self.max_first_listed_hour
+            && !(self.requires_stability && entry.has_flag(UNSTABLE_FLAG))
             && entry.weight >= self.min_weight
     }
 }

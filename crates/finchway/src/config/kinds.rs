@@ -6,7 +6,9 @@ use finchway_client::{ClientSettings, EndpointAddress, Isolation, PathSettings};
 use finchway_config::{
     Address, AddressList, ConfigError, NodeKind, Rate, RemoteAddress, Size, TimeSpan,
 };
-use finchway_directory::{AuthoritySettings, ExitPolicy, FamilySecret, RelayDetails, Roles};
+use finchway_directory::{
+    AuthoritySettings, ExitPolicy, FamilySecret, Membership, RelayDetails, RelaySet, Roles,
+};
 use finchway_protocol::{identity::Identity, message::HopAddress};
 use finchway_relay::{
     AuthorizedClients, DEFAULT_SHUTDOWN_TIMEOUT, EndpointSettings, QuotaStartDay, RelaySettings,
@@ -160,6 +162,11 @@ impl KindConfig for ClientConfig {
 #[derive(Deserialize, Serialize)]
 pub struct AuthorityConfig {
     listen: Address,
+    #[serde(default)]
+    denied_relays: RelaySet,
+    allowed_relays: Option<RelaySet>,
+    #[serde(default)]
+    bad_exits: RelaySet,
 }
 
 impl KindConfig for AuthorityConfig {
@@ -169,6 +176,11 @@ impl KindConfig for AuthorityConfig {
     fn create_settings(config: &Config<Self>) -> Result<AuthoritySettings, ConfigError> {
         let settings = AuthoritySettings {
             listen: config.kind.listen.0,
+            membership: Membership {
+                denied_relays: config.kind.denied_relays.clone(),
+                allowed_relays: config.kind.allowed_relays.clone(),
+                bad_exits: config.kind.bad_exits.clone(),
+            },
             directory: config.common.create_directory_settings(&config.file)?,
         };
         let data_directory = &config.common.data_directory;

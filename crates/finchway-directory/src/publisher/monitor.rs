@@ -1,0 +1,100 @@
+//! Notices the changes to a descriptor that no reload announces: a new onion key, and a new address
+//! of a relay that listens on a wildcard.
+
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use finchway_protocol::identity::Identity;
+use finchway_transport::tls::Connector;
+use rand::seq::IteratorRandom;
+use socket2::{Domain, Socket, Type};
+use tokio::time::sleep;
+
+use super::PublisherState;
+use crate::{
+    dialer::Dialer,
+    message::{MAX_SMALL_MESSAGE_SIZE, Request, Response, limit_time},
+};
+
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// A relay behind NAT asks an authority for its address this many times per update interval.
+const QUERIES_PER_INTERVAL: u32 = 6;
+const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub async fn monitor_descriptor(state: Arc<PublisherState>) {
+    let get_onion_key = || state.get_onion_keys()[0].get_public_key();
+    let mut previous = (get_onion_key(), list_source_addresses(&state));
+    let mut query_time = Instant::now();
+    loop {
+        sleep(MAX_POLL_INTERVAL.min(state.store.timing.epoch)).await;
+        let current = (get_onion_key(), list_source_addresses(&state));
+        let mut has_changed = current != previous;
+        let is_query_due =
+            query_time.elapsed() >= state.store.get_update_interval() / QUERIES_PER_INTERVAL;
+        if !has_changed && is_query_due && !current.1.is_empty() {
+            query_time = Instant::now();
+            has_changed = has_translated_address_changed(&state, &current.1).await;
+        }
+        if has_changed {
+            state.settings.send_modify(|_| ());
+        }
+        previous = current;
+    }
+}
+
+/// Returns the source addresses of a wildcard relay's routes to the authorities.
+fn list_source_addresses(state: &PublisherState) -> Vec<IpAddr> {
+    if state.get_wildcard_address().is_none() {
+        return Vec::new();
+    }
+    let settings = state.store.get_settings();
+    let servers = settings.authorities.iter();
+    servers
+        .filter_map(|server| find_source_address(server.address))
+        .collect()
+}
+
+/// Connecting a UDP socket looks up the route and sends nothing.
+fn find_source_address(destination: SocketAddr) -> Option<IpAddr> {
+    let socket = Socket::new(Domain::for_address(destination), Type::DGRAM, None).ok()?;
+    socket.connect(&destination.into()).ok()?;
+    Some(socket.local_addr().ok()?.as_socket()?.ip())
+}
+
+/// Asks one authority that sees the relay through NAT, if there is one.
+async fn has_translated_address_changed(
+    state: &PublisherState,
+    source_addresses: &[IpAddr],
+) -> bool {
+    let translation = state
+        .publications
+        .lock()
+        .iter()
+        .filter_map(|(authority, result)| Some((*authority, result.as_ref().ok()?.address)))
+        .filter(|(_, address)| !source_addresses.contains(address))
+        .choose(&mut rand::rng());
+    let Some((authority, accepted_address)) = translation else {
+        return false;
+    };
+    let result = limit_time(QUERY_TIMEOUT, query_address(state, authority)).await;
+    result.is_ok_and(|address| address != accepted_address)
+}
+
+async fn query_address(state: &PublisherState, authority: Identity) -> io::Result<IpAddr> {
+    let mut dialer = Dialer::new(
+        &Connector::new(None),
+        state.find_authority_addresses(authority),
+    );
+    let mut connection = dialer.connect_next().await?;
+    match connection
+        .send_request(&Request::GetAddress, MAX_SMALL_MESSAGE_SIZE)
+        .await?
+    {
+        Response::Address(address) => Ok(address),
+        response => Err(response.into_error()),
+    }
+}

@@ -1,0 +1,152 @@
+//! A node's present authorities: the configured ones, advanced by the successors it has adopted.
+
+use std::{path::Path, sync::Arc};
+
+use finchway_protocol::identity::Identity;
+use finchway_storage::{DataDirectory, StorageError};
+use parking_lot::Mutex;
+use tokio::{sync::watch, task::JoinSet};
+
+use crate::{
+    DirectoryError, DirectorySettings, Successor,
+    successor::{MAX_CHAIN_LENGTH, NetworkVersion},
+};
+
+const FILE_NAME: &str = "network.json";
+const FILE_VERSION: u32 = 1;
+
+pub struct Network {
+    configured_settings: DirectorySettings,
+    settings: watch::Sender<Arc<DirectorySettings>>,
+    /// Sorted by serial. Nodes that have missed some of these download them from here.
+    chain: Mutex<Vec<Successor>>,
+    data_directory: Option<Arc<DataDirectory>>,
+}
+
+/// Returns `configured_settings` after the successors that the node in `data_directory` has adopted.
+pub fn load_current_settings(
+    configured_settings: DirectorySettings,
+    data_directory: &Path,
+) -> Result<DirectorySettings, StorageError> {
+    Ok(apply_chain(
+        configured_settings,
+        &load_chain(data_directory)?,
+    ))
+}
+
+impl Network {
+    pub fn open(
+        configured_settings: DirectorySettings,
+        data_directory: Option<Arc<DataDirectory>>,
+    ) -> Result<Self, DirectoryError> {
+        configured_settings.validate()?;
+        let mut chain = match &data_directory {
+            Some(directory) => load_chain(directory.get_path())?,
+            None => Vec::new(),
+        };
+        let settings = apply_chain(configured_settings.clone(), &chain);
+        if let Some(successor) = &settings.successor {
+            append_successor(&mut chain, successor);
+        }
+        Ok(Self {
+            configured_settings,
+            settings: watch::Sender::new(Arc::new(settings)),
+            chain: Mutex::new(chain),
+            data_directory,
+        })
+    }
+
+    pub fn get_settings(&self) -> Arc<DirectorySettings> {
+        self.settings.borrow().clone()
+    }
+
+    /// Runs one task for each authority, and starts them anew when a successor is adopted.
+    pub async fn run_per_authority<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        create_task: impl Fn(Identity) -> F,
+    ) {
+        let mut settings = self.settings.subscribe();
+        loop {
+            let identities = settings.borrow_and_update().get_identities();
+            let _tasks = JoinSet::from_iter(identities.into_iter().map(&create_task));
+            let _ = settings.changed().await;
+        }
+    }
+
+    /// Returns the successors that a node with `version` has missed.
+    pub fn find_successors(&self, version: &NetworkVersion) -> Vec<Successor> {
+        let chain = self.chain.lock();
+        let successors = chain
+            .iter()
+            .skip_while(|successor| !successor.follows_version(version));
+        successors.cloned().collect()
+    }
+
+    /// Adopts `successors` up to the first invalid one, and returns whether it adopted any.
+    pub fn adopt_successors(&self, successors: &[Successor]) -> bool {
+        let mut chain = self.chain.lock();
+        let previous_serial = self.get_settings().get_serial();
+        let mut settings = self.get_settings();
+        for successor in successors {
+            let Some(next_settings) = settings.apply_successor(successor) else {
+                break;
+            };
+            settings = Arc::new(next_settings);
+            append_successor(&mut chain, successor);
+        }
+        let serial = settings.get_serial();
+        if serial == previous_serial {
+            return false;
+        }
+        if let Some(directory) = &self.data_directory
+            && let Err(error) = directory.save_state(FILE_NAME, FILE_VERSION, &*chain)
+        {
+            tracing::warn!("{error}; retrying");
+        }
+        let authority_count = settings.get_identities().len();
+        tracing::info!(
+            serial,
+            authority_count,
+            "adopted a successor of the network file"
+        );
+        self.settings.send_replace(settings);
+        true
+    }
+
+    /// Checks that `settings` are this network's earlier, present or next ones.
+    pub fn check_reloadable(&self, settings: &DirectorySettings) -> Result<(), DirectoryError> {
+        let current = self.get_settings();
+        let is_related = settings.authorities == self.configured_settings.authorities
+            || settings.authorities == current.authorities
+            || settings.successor.as_ref().is_some_and(|successor| {
+                self.chain.lock().contains(successor)
+                    || current.apply_successor(successor).is_some()
+            });
+        if is_related {
+            return Ok(());
+        }
+        Err(DirectoryError::InvalidSetting {
+            key: "network_file",
+            cause: "has other authorities, and is not a signed successor of the present ones; \
+                    changing to it requires a restart"
+                .to_owned(),
+        })
+    }
+}
+
+fn load_chain(data_directory: &Path) -> Result<Vec<Successor>, StorageError> {
+    finchway_storage::load_state(&data_directory.join(FILE_NAME), FILE_VERSION)
+        .map(Option::unwrap_or_default)
+}
+
+fn apply_chain(settings: DirectorySettings, chain: &[Successor]) -> DirectorySettings {
+    chain.iter().fold(settings, |settings, successor| {
+        settings.apply_successor(successor).unwrap_or(settings)
+    })
+}
+
+fn append_successor(chain: &mut Vec<Successor>, successor: &Successor) {
+    chain.retain(|earlier| earlier.serial < successor.serial);
+    chain.push(successor.clone());
+    chain.drain(..chain.len().saturating_sub(MAX_CHAIN_LENGTH));
+}

@@ -1,0 +1,78 @@
+//! Wall clocks that are wrong for a while.
+
+use super::{
+    faults::serve_fixed_lists,
+    fixture::{Network, wait_for_relay_count, wait_until},
+    synthetic::{START, create_entries, create_signers, create_store, deliver_lists},
+};
+use crate::{
+    Subscriber,
+    time::{DAY_SECONDS, HOUR_SECONDS, get_unix_time},
+};
+
+const YEAR_SECONDS: u64 = 365 * DAY_SECONDS;
+
+#[test]
+fn lists_outlast_a_wrong_clock_without_a_download() {
+    let (mut signers, settings) = create_signers(1);
+    let store = create_store(&settings);
+    deliver_lists(
+        &store,
+        &[signers[0].sign_entries(create_entries(0..3), START)],
+        START,
+    );
+    for wrong_time in [START + YEAR_SECONDS, START - YEAR_SECONDS, 0] {
+        store.expire_lists(wrong_time);
+        store.expire_lists(START);
+        assert_eq!(store.get_view().get_relay_count(), 3);
+    }
+}
+
+async fn check_corrected_authority(offset_seconds: i64) {
+    let network = Network::new(1, 3);
+    let authority = network.start_authority(0).await;
+    let client = network.start_client();
+    let _first_relay = network.start_relay(0).await;
+    wait_for_relay_count(&client, 1).await;
+    let _second_relay = network.start_relay(1).await;
+    wait_until("the relay has published", || {
+        authority.get_status().reachable_relay_count == 2
+    })
+    .await;
+    for step in 0..3 {
+        authority.sign_list_at(get_unix_time().saturating_add_signed(offset_seconds + step));
+    }
+    let _third_relay = network.start_relay(2).await;
+    wait_for_relay_count(&client, 3).await;
+    for entry in client.get_view().as_entries() {
+        assert!((get_unix_time() / HOUR_SECONDS).abs_diff(entry.first_listed_hour.into()) <= 1);
+    }
+}
+
+#[tokio::test]
+async fn authority_keeps_signing_correct_ages_after_its_clock_is_corrected() {
+    let year = YEAR_SECONDS as i64;
+    tokio::join!(
+        check_corrected_authority(year),
+        check_corrected_authority(-year),
+        check_corrected_authority(3000),
+        check_corrected_authority(-3000)
+    );
+}
+
+#[tokio::test]
+async fn client_does_not_take_the_clock_of_a_cache_for_correct() {
+    let now = get_unix_time();
+    for cache_time in [now + YEAR_SECONDS, now - 300] {
+        let network = Network::new(1, 1);
+        let (store, lists) = (
+            create_store(&network.settings),
+            network.sign_lists(0, now - 600),
+        );
+        deliver_lists(&store, &lists, now);
+        let _cache = serve_fixed_lists(&network.relay_hosts[0], lists, cache_time).await;
+        let client = Subscriber::start_with_store(store, None);
+        wait_until("the first round has ended", || client.is_current()).await;
+        assert_eq!(client.get_status().clock_warning, None);
+    }
+}

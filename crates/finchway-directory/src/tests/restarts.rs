@@ -1,0 +1,132 @@
+//! Authorities that start with old or no state.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use super::{
+    fixture::{Network, wait_for_relay_count, wait_until},
+    synthetic::deliver_lists,
+};
+use crate::{Subscriber, store::ListStore, time::get_unix_time};
+
+/// Saves lists on each authority's disk in which all relay hosts have `first_listed_hour` 0.
+async fn save_old_lists(network: &Network) {
+    let now = get_unix_time();
+    for host in &network.authority_hosts {
+        let store = ListStore::open(
+            network.settings.clone(),
+            None,
+            Some(host.data_directory.clone()),
+        )
+        .unwrap();
+        deliver_lists(&store, &network.sign_lists(0, now - 600), now);
+        store.run_maintenance().await;
+    }
+}
+
+async fn count_first_relays(client: &Subscriber) -> usize {
+    let get_count = || client.get_view().get_relay_count();
+    wait_until("the client has relays", || get_count() > 0).await;
+    get_count()
+}
+
+#[tokio::test]
+async fn restored_authority_serves_nothing_until_it_has_caught_up() {
+    let network = Network::new(3, 3);
+    save_old_lists(&network).await;
+    let _relay = network.start_relay(0).await;
+    let _first_authority = network.start_authority(0).await;
+    let client = network.start_client();
+    wait_until("the client has the authority's answer", || {
+        client
+            .get_status()
+            .problem
+            .is_none_or(|problem| problem.contains("is starting"))
+    })
+    .await;
+    let _second_authority = network.start_authority(1).await;
+    assert_eq!(count_first_relays(&client).await, 1);
+}
+
+#[tokio::test]
+async fn first_list_waits_for_relays_that_start_one_by_one() {
+    let network = Network::new(1, 4);
+    let _authority = network.start_authority(0).await;
+    let client = network.start_client();
+    let start_relays = async {
+        let mut relays = Vec::new();
+        for index in 0..4 {
+            relays.push(network.start_relay(index).await);
+            sleep(Duration::from_millis(1400)).await;
+        }
+        relays
+    };
+    assert_eq!(tokio::join!(count_first_relays(&client), start_relays).0, 4);
+}
+
+#[tokio::test]
+async fn new_relay_displaces_none_when_all_authorities_restart_empty() {
+    let network = Network::new(3, 3);
+    save_old_lists(&network).await;
+    let relays = [network.start_relay(0).await, network.start_relay(1).await];
+    let authorities = network.start_authorities().await;
+    wait_until("the relays are listed", || {
+        relays.iter().all(|relay| relay.publisher.is_listed())
+    })
+    .await;
+    drop(authorities);
+    for index in 0..3 {
+        network.finish_authority(index, true).await;
+    }
+    let _authorities = network.start_authorities().await;
+    let _new_relay = network.start_relay(2).await;
+    let client = network.start_client();
+    wait_until("the new relay is listed", || {
+        let view = client.get_view();
+        let old_count = view
+            .as_entries()
+            .iter()
+            .filter(|entry| entry.first_listed_hour == 0)
+            .count();
+        assert!(old_count == 2 || view.get_relay_count() == 0);
+        view.get_relay_count() == 3
+    })
+    .await;
+}
+
+async fn check_age_after_restarts(authority_count: usize, is_disk_lost: bool) {
+    let network = Network::new(authority_count, 2);
+    save_old_lists(&network).await;
+    let relays = network.start_relays().await;
+    let mut authorities = network.start_authorities().await;
+    let client = network.start_client();
+    wait_for_relay_count(&client, 2).await;
+    relays[1].publisher.set_withdrawn(true);
+    wait_for_relay_count(&client, 1).await;
+    sleep(Duration::from_secs(1)).await;
+    for index in 0..authority_count {
+        authorities.remove(0);
+        network.finish_authority(index, is_disk_lost).await;
+        let authority = network.start_authority(index).await;
+        wait_until("the authority is ready", || authority.is_ready()).await;
+        authorities.push(authority);
+    }
+    relays[1].publisher.set_withdrawn(false);
+    wait_for_relay_count(&client, 2).await;
+    assert!(
+        client
+            .get_view()
+            .as_entries()
+            .iter()
+            .all(|entry| entry.first_listed_hour == 0)
+    );
+}
+
+#[tokio::test]
+async fn absent_relay_keeps_its_age_through_a_rolling_restart() {
+    tokio::join!(
+        check_age_after_restarts(1, false),
+        check_age_after_restarts(3, true)
+    );
+}

@@ -1,0 +1,57 @@
+//! The majority rule.
+
+use std::{cmp::Reverse, sync::Arc};
+
+use crate::list::{BAD_EXIT_FLAG, Entry, SignedList, UNSTABLE_FLAG, select_majority_value};
+
+/// Returns an entry for each relay on whose record `majority` of `lists` agree.
+pub fn combine_lists(lists: &[&SignedList], majority: usize) -> Vec<Entry> {
+    let mut votes = Vec::with_capacity(lists.iter().map(|list| list.header.slot_count).sum());
+    for (list_index, list) in lists.iter().enumerate() {
+        votes.extend(
+            list.iter_entries()
+                .map(|entry| ((&entry.record.identity, list_index), entry)),
+        );
+    }
+    votes.sort_unstable_by_key(|(key, _)| *key);
+    // An authority that lists a relay twice still has one vote.
+    votes.dedup_by_key(|(key, _)| *key);
+    let votes: Vec<_> = votes.into_iter().map(|(_, entry)| entry).collect();
+    votes
+        .chunk_by(|first, second| first.record.identity == second.record.identity)
+        .filter_map(|votes| count_votes(votes, majority))
+        .collect()
+}
+
+/// Combines the `votes` on one relay. Weight, age and flags are the most favorable that a majority
+/// grants, so a minority cannot improve them beyond what an honest authority assigned.
+fn count_votes(votes: &[&Entry], majority: usize) -> Option<Entry> {
+    let has_majority = |is_in_favor: &dyn Fn(&Entry) -> bool| {
+        votes.iter().filter(|vote| is_in_favor(vote)).count() >= majority
+    };
+    let records = || votes.iter().flat_map(|vote| vote.iter_records());
+    let record = records()
+        .find(|record| has_majority(&|vote| vote.record == **record))
+        .or_else(|| {
+            records().find(|record| {
+                has_majority(&|vote| vote.iter_records().any(|other| other == *record))
+            })
+        })?;
+    let weight = select_majority_value(votes.iter().map(|vote| vote.weight), majority)?;
+    let hours = votes.iter().map(|vote| Reverse(vote.first_listed_hour));
+    let mut entry = Entry::new(
+        record.clone(),
+        weight,
+        select_majority_value(hours, majority)?.0,
+    );
+    for flag in [BAD_EXIT_FLAG, UNSTABLE_FLAG] {
+        if !has_majority(&|vote| !vote.has_flag(flag)) {
+            entry.flags |= flag;
+        }
+    }
+    if entry.has_flag(BAD_EXIT_FLAG) {
+        entry.previous_record = Some(record.clone());
+        Arc::make_mut(&mut entry.record).roles.exit = false;
+    }
+    Some(entry)
+}
