@@ -29,7 +29,8 @@ use crate::{
     config::format_effective_config,
     connect::{ConnectArguments, run_connect},
     daemon::{run_client_group, run_daemon},
-    status::{format_status, format_status_json, run_top},
+    network::{format_network_file, sign_network_file},
+    status::{DaemonSelector, format_relays, format_status, request_reload, run_top},
 };
 
 /// An onion relay network that keeps interactive traffic fast under load
@@ -89,13 +90,28 @@ pub enum Command {
     /// Print the state of a running daemon
     Status {
         #[command(flatten)]
-        config: ConfigArgument,
+        daemon: DaemonSelector,
         /// Print everything that the daemon reports, as JSON
         #[arg(long)]
         json: bool,
     },
     /// Show the state of a running daemon live
-    Top(ConfigArgument),
+    Top(DaemonSelector),
+    /// List the relays in a running node's directory
+    Relays {
+        #[command(flatten)]
+        daemon: DaemonSelector,
+        /// Print every field, as JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Make a running daemon apply its configuration file, and report the result
+    ///
+    /// The effect is that of SIGHUP. The exit status is 2 if the daemon rejects the file.
+    Reload(DaemonSelector),
+    /// Share a network's authorities, or replace them
+    #[command(subcommand)]
+    Network(NetworkCommand),
     /// Run test networks on this machine
     #[command(subcommand)]
     Testnet(TestnetCommand),
@@ -104,6 +120,22 @@ pub enum Command {
         /// Where to create the directories man and completions
         #[arg(long, value_name = "DIR")]
         output_directory: PathBuf,
+    },
+}
+
+#[derive(Debug, Subcommand)]
+pub enum NetworkCommand {
+    /// Print the network file with the authorities that a node has adopted
+    Show(ConfigArgument),
+    /// Sign a network file as the successor of the present one, with an authority's key
+    ///
+    /// Edit the authorities in a copy of the network file, and have a majority of the present
+    /// authorities sign it in turn. Once one of them has loaded it, all nodes adopt it while running.
+    Sign {
+        #[command(flatten)]
+        config: ConfigArgument,
+        /// The new network file, which is rewritten with the signature
+        file: PathBuf,
     },
 }
 
@@ -162,9 +194,20 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
             print_result(&format_effective_config(kind, &file)?)?
         }
         Command::Connect(arguments) => run_connect(&arguments)?,
-        Command::Status { config, json: true } => print_result(&format_status_json(&config.path)?)?,
-        Command::Status { config, .. } => print_result(&format_status(&config.path)?)?,
-        Command::Top(config) => run_top(&config.path)?,
+        Command::Status { daemon, json } => {
+            print_result(&format_status(&daemon.find_data_directory()?, json)?)?
+        }
+        Command::Top(daemon) => run_top(&daemon.find_data_directory()?)?,
+        Command::Relays { daemon, json } => {
+            print_result(&format_relays(&daemon.find_data_directory()?, json)?)?
+        }
+        Command::Reload(daemon) => request_reload(&daemon.find_data_directory()?)?,
+        Command::Network(NetworkCommand::Show(config)) => {
+            print_result(&format_network_file(&config.path)?)?
+        }
+        Command::Network(NetworkCommand::Sign { config, file }) => {
+            print_result(&sign_network_file(&config.path, &file)?)?
+        }
         Command::Testnet(TestnetCommand::Up(arguments)) => run_local_network(&arguments)?,
         Command::Testnet(TestnetCommand::Run(arguments)) => return run_scenario(arguments),
         Command::Testnet(TestnetCommand::Sweep(arguments)) => return run_sweep(arguments),

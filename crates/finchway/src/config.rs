@@ -4,18 +4,21 @@
 //! kind of daemon. `#[serde(flatten)]` would do it in one pass, but loses the line of an error.
 
 mod kinds;
+mod network_file;
 mod sections;
 
 use std::path::Path;
 
 use finchway_config::{Address, ConfigError, ConfigFile, NodeKind};
+use finchway_directory::{DirectoryHandle, DirectorySettings};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_aux::serde_introspection::serde_introspect;
 
-use self::sections::{CommonConfig, DataPathConfig};
+use self::sections::{CommonConfig, DataPathConfig, locate_invalid_setting};
 pub use self::{
     kinds::{AuthorityConfig, ClientConfig, DEFAULT_SOCKS_LISTEN, EndpointConfig, RelayConfig},
-    sections::read_data_directory,
+    network_file::NetworkFile,
+    sections::{read_data_directory, read_directory_settings},
 };
 
 /// The keys that a daemon reads only when it starts.
@@ -32,7 +35,7 @@ const STARTUP_KEYS: [&str; 9] = [
 ];
 
 /// The keys that are particular to one kind of daemon.
-pub trait KindConfig: DeserializeOwned + Serialize {
+pub trait KindConfig: DeserializeOwned + Serialize + Send + Sync + 'static {
     const KIND: NodeKind;
 
     /// What the daemon's crate takes.
@@ -76,6 +79,8 @@ impl<K: KindConfig> Config<K> {
         let (table, running_table) = (self.to_table(), running_config.to_table());
         match STARTUP_KEYS
             .into_iter()
+            // `check_network` decides on a change from `authorities` to `network_file`.
+            .filter(|&key| key != "authorities" || self.common.network_file.is_none())
             .find(|&key| table.get(key) != running_table.get(key))
         {
             Some(key) => Err(self
@@ -83,6 +88,16 @@ impl<K: KindConfig> Config<K> {
                 .reject_key(key, "changing this key requires a restart")),
             None => Ok(()),
         }
+    }
+
+    /// Returns the authorities of this file, if the running `directory` can change to them.
+    pub fn check_network(
+        &self,
+        directory: &DirectoryHandle,
+    ) -> Result<DirectorySettings, ConfigError> {
+        let settings = self.common.create_directory_settings(&self.file)?;
+        locate_invalid_setting(&self.file, directory.check_reloadable(&settings))?;
+        Ok(settings)
     }
 
     fn list_keys() -> Vec<&'static str> {

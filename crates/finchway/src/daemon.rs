@@ -3,11 +3,18 @@
 mod client_group;
 mod kinds;
 
-use std::{io, path::Path, sync::Arc, time::Instant};
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result};
 use finchway_config::Address;
+use finchway_directory::DirectoryHandle;
 use finchway_metrics::{Metrics, Readiness, serve_metrics};
+use finchway_protocol::identity::Identity;
 use finchway_storage::DataDirectory;
 use prometheus_client::registry::Registry;
 use sd_notify::NotifyState;
@@ -22,11 +29,17 @@ use self::client_group::ClientGroup;
 use crate::{
     config::{Config, KindConfig},
     huge_pages,
+    logging::start_log_thread,
     process::apply_parent_death_signal,
-    status::{StatusDetails, StatusReport, StatusServer},
+    status::{
+        DaemonMetrics, DescriptorReserve, Request, StatusDetails, StatusReport, StatusServer,
+        log_summaries,
+    },
 };
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
+const SUMMARY_PERIOD: Duration = Duration::from_hours(1);
+const TESTING_SUMMARY_PERIOD: Duration = Duration::from_mins(1);
 
 type Settings<D> = <<D as Daemon>::Config as KindConfig>::Settings;
 
@@ -42,6 +55,10 @@ pub trait Daemon: Sized + Send + Sync + 'static {
     fn is_ready(&self) -> bool;
 
     fn get_details(&self) -> StatusDetails;
+
+    fn get_directory(&self) -> Option<DirectoryHandle> {
+        None
+    }
 
     fn reload(&self, _settings: Settings<Self>) -> Result<()> {
         Ok(())
@@ -80,10 +97,11 @@ pub fn run_client_group(config_path: &Path, client_count: u16) -> Result<()> {
 
 fn run_life_cycle<D: Daemon>(config_path: &Path, start_daemon: impl Start<D>) -> Result<()> {
     apply_parent_death_signal()?;
+    start_log_thread()?;
     let (config, settings) = Config::load(config_path)?;
     let runtime = create_runtime(config.data_path.worker_threads)?;
     runtime.spawn(huge_pages::follow_load());
-    runtime.block_on(handle_signals(config_path, &config, settings, start_daemon))
+    runtime.block_on(handle_signals(config_path, config, settings, start_daemon))
 }
 
 /// The runtime does handshakes, DNS and directory work but never carries cells, so the main thread
@@ -102,7 +120,7 @@ fn create_runtime(worker_threads: usize) -> io::Result<Runtime> {
 
 async fn handle_signals<D: Daemon>(
     config_path: &Path,
-    config: &Config<D::Config>,
+    config: Config<D::Config>,
     settings: Settings<D>,
     start_daemon: impl Start<D>,
 ) -> Result<()> {
@@ -110,15 +128,14 @@ async fn handle_signals<D: Daemon>(
     let mut hangups = signal(SignalKind::hangup())?;
     let mut terminations = signal(SignalKind::terminate())?;
     let mut interrupts = signal(SignalKind::interrupt())?;
-    let (daemon, _status_server) = start_services(config, settings, start_daemon).await?;
+    let (service, _status_server) =
+        start_services(config_path, config, settings, start_daemon).await?;
     notify_service_manager(&[NotifyState::Ready]);
 
     loop {
         tokio::select! {
             _ = hangups.recv() => {
-                if let Err(cause) = reload_daemon(&*daemon, config_path, config) {
-                    error!("keeping the previous configuration: {cause:#}");
-                }
+                let _ = service.reserve.lend_descriptors(|| service.reload_config());
             }
             _ = terminations.recv() => break,
             _ = interrupts.recv() => return Ok(()),
@@ -128,7 +145,7 @@ async fn handle_signals<D: Daemon>(
     notify_service_manager(&[NotifyState::Stopping]);
     info!("shutting down; another signal exits at once");
     tokio::select! {
-        () = daemon.shut_down() => {}
+        () = service.daemon.shut_down() => {}
         _ = terminations.recv() => {}
         _ = interrupts.recv() => {}
     }
@@ -136,10 +153,11 @@ async fn handle_signals<D: Daemon>(
 }
 
 async fn start_services<D: Daemon>(
-    config: &Config<D::Config>,
+    config_path: &Path,
+    config: Config<D::Config>,
     settings: Settings<D>,
     start_daemon: impl Start<D>,
-) -> Result<(Arc<D>, StatusServer)> {
+) -> Result<(Arc<Service<D>>, StatusServer)> {
     let start_time = Instant::now();
     // The lock comes first, so that a second daemon reports it rather than a port in use.
     let data_directory = Arc::new(DataDirectory::open(&config.common.data_directory)?);
@@ -153,26 +171,43 @@ async fn start_services<D: Daemon>(
         None => None,
     };
 
-    let mut registry = Registry::with_prefix("finchway");
-    let daemon = Arc::new(start_daemon(settings, data_directory.clone(), &mut registry).await?);
+    let mut registry = Registry::default();
+    let prefixed_registry = registry.sub_registry_with_prefix("finchway");
+    let daemon = Arc::new(start_daemon(settings, data_directory.clone(), prefixed_registry).await?);
     let probed_daemon = daemon.clone();
-    let readiness = Readiness::register_in(&mut registry, move || probed_daemon.is_ready());
+    let readiness = Readiness::register_in(prefixed_registry, move || probed_daemon.is_ready());
+    let measured_daemon = daemon.clone();
+    registry.register_collector(Box::new(DaemonMetrics::new(move || {
+        measured_daemon.get_details()
+    })));
     let registry = Arc::new(registry);
     if let Some(listener) = metrics_listener {
         tokio::spawn(serve_metrics(listener, registry.clone(), readiness));
     }
 
-    let reported_daemon = daemon.clone();
-    let status_server = StatusServer::start(data_directory, move || StatusReport {
-        version: VERSION.to_owned(),
+    let summary_period = if config.common.testing_network {
+        TESTING_SUMMARY_PERIOD
+    } else {
+        SUMMARY_PERIOD
+    };
+    let service = Arc::new(Service {
+        daemon,
         identity,
-        pid: std::process::id(),
-        uptime_seconds: start_time.elapsed().as_secs_f64(),
-        ready: reported_daemon.is_ready(),
-        details: reported_daemon.get_details(),
-        metrics: Metrics::from_registry(&registry),
-    })?;
-    Ok((daemon, status_server))
+        start_time,
+        registry,
+        config_path: config_path.to_owned(),
+        startup_config: config,
+        reserve: Arc::default(),
+    });
+    let [summarized_service, queried_service] = [service.clone(), service.clone()];
+    tokio::spawn(log_summaries(summary_period, move || {
+        summarized_service.create_report()
+    }));
+    let status_server =
+        StatusServer::start(data_directory, service.reserve.clone(), move |request| {
+            queried_service.handle_request(request)
+        })?;
+    Ok((service, status_server))
 }
 
 async fn bind_metrics_listener(address: Address) -> Result<TcpListener> {
@@ -180,16 +215,62 @@ async fn bind_metrics_listener(address: Address) -> Result<TcpListener> {
     listener.with_context(|| format!("cannot listen on {address} (metrics_listen)"))
 }
 
-fn reload_daemon<D: Daemon>(
-    daemon: &D,
-    config_path: &Path,
-    startup_config: &Config<D::Config>,
-) -> Result<()> {
-    let (config, settings) = Config::load(config_path)?;
-    config.check_reloadable(startup_config)?;
-    daemon.reload(settings)?;
-    info!("reloaded the configuration");
-    Ok(())
+/// A running daemon, with what its operator's requests need.
+struct Service<D: Daemon> {
+    daemon: Arc<D>,
+    identity: Identity,
+    start_time: Instant,
+    registry: Arc<Registry>,
+    config_path: PathBuf,
+    startup_config: Config<D::Config>,
+    reserve: Arc<DescriptorReserve>,
+}
+
+impl<D: Daemon> Service<D> {
+    fn handle_request(&self, request: Request) -> String {
+        let response = match request {
+            Request::Status => serde_json::to_string_pretty(&self.create_report()),
+            Request::Relays => serde_json::to_string(
+                &self
+                    .daemon
+                    .get_directory()
+                    .map(|directory| directory.list_relays()),
+            ),
+            Request::Reload => serde_json::to_string(&self.reload_config().err()),
+        };
+        response.expect("a response is valid JSON")
+    }
+
+    fn create_report(&self) -> StatusReport {
+        StatusReport {
+            version: VERSION.to_owned(),
+            identity: self.identity,
+            pid: std::process::id(),
+            uptime_seconds: self.start_time.elapsed().as_secs_f64(),
+            ready: self.daemon.is_ready(),
+            details: self.daemon.get_details(),
+            metrics: Metrics::from_registry(&self.registry),
+        }
+    }
+
+    fn reload_config(&self) -> Result<(), String> {
+        self.apply_config_file()
+            .map_err(|cause| format!("{cause:#}"))
+            .inspect(|()| info!("reloaded the configuration"))
+            .inspect_err(|cause| error!("keeping the previous configuration: {cause}"))
+    }
+
+    fn apply_config_file(&self) -> Result<()> {
+        let (config, settings) = Config::load(&self.config_path)?;
+        config.check_reloadable(&self.startup_config)?;
+        let Some(directory) = self.daemon.get_directory() else {
+            return self.daemon.reload(settings);
+        };
+        let network = config.check_network(&directory)?;
+        self.daemon.reload(settings)?;
+        directory.reload_network(&network);
+        Ok(())
+    }
 }
 
 fn notify_service_manager(states: &[NotifyState]) {

@@ -5,6 +5,8 @@ mod config;
 mod connect;
 mod daemon;
 mod huge_pages;
+mod logging;
+mod network;
 mod process;
 mod status;
 
@@ -26,9 +28,11 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 fn main() -> ExitCode {
     huge_pages::initialize_allocator();
     let arguments = cli::Arguments::parse();
-    process::initialize_logging(arguments.log_level);
+    logging::initialize_logging(arguments.log_level);
     process::raise_descriptor_limit();
-    cli::run_command(arguments.command).unwrap_or_else(report_error)
+    let exit_code = cli::run_command(arguments.command).unwrap_or_else(report_error);
+    logging::flush_log();
+    exit_code
 }
 
 fn report_error(error: anyhow::Error) -> ExitCode {
@@ -40,13 +44,16 @@ fn report_error(error: anyhow::Error) -> ExitCode {
     let is_output_closed =
         io_error_kind == Some(io::ErrorKind::BrokenPipe) && error.chain().len() == 1;
     if !is_output_closed {
-        eprintln!("error: {error:#}");
+        logging::print_fatal_error(&error);
     }
     let is_invalid_setting = matches!(
         error.downcast_ref(),
         Some(DirectoryError::InvalidSetting { .. })
     );
-    if is_invalid_setting || error.chain().any(|cause| cause.is::<ConfigError>()) {
+    if is_invalid_setting
+        || error.is::<status::ReloadRejection>()
+        || error.chain().any(|cause| cause.is::<ConfigError>())
+    {
         ExitCode::from(BAD_CONFIGURATION_STATUS)
     } else {
         ExitCode::FAILURE

@@ -1,6 +1,10 @@
 //! What a running daemon reports about itself, and the `status` and `top` commands that show it.
 
 mod chart;
+mod metrics;
+mod relays;
+mod selector;
+mod server;
 mod socket;
 mod summary;
 mod top;
@@ -16,8 +20,14 @@ use finchway_relay::{EndpointStatus, RelayStatus};
 use serde::{Deserialize, Serialize};
 
 use self::summary::Interval;
-pub use self::{socket::StatusServer, top::run_top};
-use crate::config::read_data_directory;
+pub use self::{
+    metrics::DaemonMetrics,
+    relays::format_relays,
+    selector::DaemonSelector,
+    server::{DescriptorReserve, StatusServer},
+    socket::{ReloadRejection, Request, request_reload},
+    top::run_top,
+};
 
 /// Rates and delays are differences between two reports.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,9 +44,9 @@ pub struct StatusReport {
     pub metrics: Metrics,
 }
 
-impl StatusReport {
+impl StatusDetails {
     fn get_received_bytes(&self) -> u64 {
-        match &self.details {
+        match self {
             StatusDetails::Relay(RelayStatus { data_path, .. })
             | StatusDetails::Client(ClientStatus { data_path, .. })
             | StatusDetails::Endpoint(EndpointStatus { data_path, .. }) => data_path.received_bytes,
@@ -54,15 +64,27 @@ pub enum StatusDetails {
     Endpoint(EndpointStatus),
 }
 
-pub fn format_status_json(config_path: &Path) -> Result<String> {
-    socket::fetch_report_json(&read_data_directory(config_path)?)
+/// Logs one line per `period` with the node's state, and its rates and delays over that period.
+pub async fn log_summaries(period: Duration, create_report: impl Fn() -> StatusReport) {
+    let mut earlier = create_report();
+    loop {
+        tokio::time::sleep(period).await;
+        let report = create_report();
+        tracing::info!(
+            "{}",
+            summary::format_log_line(&report, &Interval::between(&earlier, &report))
+        );
+        earlier = report;
+    }
 }
 
-pub fn format_status(config_path: &Path) -> Result<String> {
-    let data_directory = read_data_directory(config_path)?;
-    let earlier = socket::fetch_report(&data_directory)?;
+pub fn format_status(data_directory: &Path, is_json: bool) -> Result<String> {
+    if is_json {
+        return socket::send_request(data_directory, Request::Status);
+    }
+    let earlier = socket::fetch_report(data_directory)?;
     thread::sleep(SAMPLE_INTERVAL);
-    let report = socket::fetch_report(&data_directory)?;
+    let report = socket::fetch_report(data_directory)?;
 
     let mut text = summary::format_title(&report) + "\n";
     for row in summary::list_rows(&report, &Interval::between(&earlier, &report)) {

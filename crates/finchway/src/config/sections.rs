@@ -11,6 +11,8 @@ use finchway_scheduler::SchedulerKind;
 use finchway_transport::DataPathSettings;
 use serde::{Deserialize, Serialize};
 
+use super::NetworkFile;
+
 const MIN_QUEUE_MEMORY: Size = Size(1 << 20);
 const MAX_WORKER_THREADS: usize = 64;
 
@@ -20,6 +22,7 @@ pub struct CommonConfig {
     pub metrics_listen: Option<Address>,
     #[serde(default)]
     pub testing_network: bool,
+    pub(super) network_file: Option<PathBuf>,
     #[serde(default)]
     authorities: Vec<AuthorityAddress>,
 }
@@ -33,6 +36,7 @@ impl CommonConfig {
             return Err(file.reject_key("data_directory", cause));
         }
         config.data_directory = file.resolve_path(&config.data_directory);
+        config.network_file = config.network_file.map(|path| file.resolve_path(&path));
         Ok(config)
     }
 
@@ -40,10 +44,19 @@ impl CommonConfig {
         &self,
         file: &ConfigFile,
     ) -> Result<DirectorySettings, ConfigError> {
+        if let Some(path) = &self.network_file {
+            if !self.authorities.is_empty() {
+                return Err(file.reject_key(
+                    "network_file",
+                    "cannot be combined with authorities; remove one of the two",
+                ));
+            }
+            return NetworkFile::load_settings(path, self.testing_network);
+        }
         if self.authorities.is_empty() {
             let cause = concat!(
                 "required; list the directory authorities of the network to join, as in ",
-                r#"[{ address = "192.0.2.1:9030", identity = "..." }]"#
+                r#"[{ address = "192.0.2.1:9030", identity = "..." }], or set network_file"#
             );
             return Err(file.reject_key("authorities", cause));
         }
@@ -51,6 +64,16 @@ impl CommonConfig {
         locate_invalid_setting(file, settings.validate())?;
         Ok(settings)
     }
+}
+
+/// Returns the data directory and the configured authorities of any kind of node.
+pub fn read_directory_settings(
+    config_path: &Path,
+) -> Result<(PathBuf, DirectorySettings), ConfigError> {
+    let file = ConfigFile::read(config_path)?;
+    let config = CommonConfig::parse(&file)?;
+    let settings = config.create_directory_settings(&file)?;
+    Ok((config.data_directory, settings))
 }
 
 /// Ignores all other keys, so that `status` works for any kind of daemon, and after a bad edit.

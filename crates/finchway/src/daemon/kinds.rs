@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use finchway_client::Client;
-use finchway_directory::Authority;
+use finchway_directory::{Authority, DirectoryHandle};
 use finchway_relay::{Endpoint, Relay};
 use finchway_storage::DataDirectory;
 use prometheus_client::registry::Registry;
@@ -53,11 +53,19 @@ macro_rules! forward_all_methods {
 impl Daemon for Relay {
     type Config = RelayConfig;
     forward_all_methods!(Relay);
+
+    fn get_directory(&self) -> Option<DirectoryHandle> {
+        Some(self.get_publisher().get_subscriber().get_handle())
+    }
 }
 
 impl Daemon for Client {
     type Config = ClientConfig;
     forward_all_methods!(Client);
+
+    fn get_directory(&self) -> Option<DirectoryHandle> {
+        Some(self.get_services().subscriber.get_handle())
+    }
 }
 
 impl Daemon for Endpoint {
@@ -65,8 +73,17 @@ impl Daemon for Endpoint {
     forward_all_methods!(Endpoint);
 }
 
-/// An authority has no reloadable key and no stream to drain.
+/// An authority has no stream to drain.
 impl Daemon for Authority {
     type Config = AuthorityConfig;
     forward_required_methods!(Authority);
+
+    fn get_directory(&self) -> Option<DirectoryHandle> {
+        Some(self.get_handle())
+    }
+
+    fn reload(&self, settings: Settings<Self>) -> Result<()> {
+        Authority::reload(self, settings.membership);
+        Ok(())
+    }
 }

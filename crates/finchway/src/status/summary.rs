@@ -41,7 +41,6 @@ impl Row {
 pub struct Interval {
     seconds: f64,
     increments: Metrics,
-    received_bytes: u64,
 }
 
 impl Interval {
@@ -52,27 +51,23 @@ impl Interval {
             Self {
                 seconds,
                 increments: later.metrics.subtract_earlier(&earlier.metrics),
-                received_bytes: later
-                    .get_received_bytes()
-                    .saturating_sub(earlier.get_received_bytes()),
             }
         } else {
             Self {
                 seconds: later.uptime_seconds,
                 increments: later.metrics.clone(),
-                received_bytes: later.get_received_bytes(),
             }
         }
     }
 
     pub fn compute_throughput(&self) -> Rate {
-        Rate::from_bytes_per_second(
-            (self.increments.sum_samples(RELAYED_BYTES) / self.seconds) as u64,
-        )
+        self.compute_rate(RELAYED_BYTES)
     }
 
-    fn compute_receive_rate(&self) -> Rate {
-        Rate::from_bytes_per_second((self.received_bytes as f64 / self.seconds) as u64)
+    fn compute_rate(&self, counter_name: &str) -> Rate {
+        Rate::from_bytes_per_second(
+            (self.increments.sum_samples(counter_name) / self.seconds) as u64,
+        )
     }
 
     /// Returns the upper bound of a histogram bucket, in seconds.
@@ -101,6 +96,29 @@ pub fn format_title(report: &StatusReport) -> String {
     let StatusReport { version, pid, .. } = report;
     let uptime = TimeSpan(Duration::from_secs(report.uptime_seconds as u64));
     format!("finchway {kind} {version}, pid {pid}, uptime {uptime}")
+}
+
+/// Omits the rows that are constant, or that name other nodes.
+pub fn format_log_line(report: &StatusReport, interval: &Interval) -> String {
+    const LABELS: [&str; 10] = [
+        "State",
+        "Roles",
+        "Directory",
+        "Monthly quota",
+        "Sending",
+        "Receiving",
+        "Interactive delay",
+        "Open",
+        "Refusals",
+        "Relayed",
+    ];
+    let rows = list_rows(report, interval)
+        .into_iter()
+        .filter(|row| LABELS.contains(&row.label));
+    rows.fold(
+        format!("summary of {}", format_title(report)),
+        |line, row| format!("{line}. {}: {}", row.label, row.text),
+    )
 }
 
 pub fn list_rows(report: &StatusReport, interval: &Interval) -> Vec<Row> {
@@ -225,6 +243,11 @@ fn append_directory_rows(rows: &mut Vec<Row>, directory: &DirectoryStatus) {
         "{relay_count} relays; current lists from {fresh_list_count} of {authority_count} authorities"
     );
     rows.push(Row::new("Directory", text).warn_if(2 * fresh_list_count <= *authority_count));
+    if directory.clock_warning.is_none()
+        && let Some(problem) = &directory.problem
+    {
+        rows.push(Row::new("Directory error", problem).warn_if(true));
+    }
     rows.extend(
         directory
             .clock_warning
@@ -247,11 +270,19 @@ fn list_data_path_rows(metrics: &Metrics, interval: &Interval) -> [Row; 10] {
     [
         Row::new(
             "Sending",
-            format_throughput(interval.compute_throughput(), get_uplink_estimate(metrics)),
+            format_throughput(
+                interval.compute_throughput(),
+                "uplink",
+                get_uplink_estimate(metrics),
+            ),
         ),
         Row::new(
             "Receiving",
-            format!("{:.1}", interval.compute_receive_rate()),
+            format_throughput(
+                interval.compute_rate("finchway_received_bytes_total"),
+                "downlink",
+                Rate::from_bytes_per_second(get_value("downlink_estimate_bytes_per_second")),
+            ),
         ),
         Row::new("Interactive delay", format_delays(interval, "interactive"))
             .warn_if(is_delay_excessive),
@@ -274,10 +305,10 @@ fn list_data_path_rows(metrics: &Metrics, interval: &Interval) -> [Row; 10] {
     ]
 }
 
-fn format_throughput(throughput: Rate, estimate: Rate) -> String {
+fn format_throughput(throughput: Rate, direction: &str, estimate: Rate) -> String {
     match (100 * throughput.as_bytes_per_second()).checked_div(estimate.as_bytes_per_second()) {
         Some(percent) => {
-            format!("{throughput:.1}, {percent}% of the uplink estimate {estimate:.1}")
+            format!("{throughput:.1}, {percent}% of the {direction} estimate {estimate:.1}")
         }
         None => format!("{throughput:.1}"),
     }

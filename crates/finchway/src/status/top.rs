@@ -23,19 +23,17 @@ use super::{
     socket::fetch_report,
     summary::{self, Interval, LABEL_WIDTH, Row},
 };
-use crate::config::read_data_directory;
 
 /// The summary spans this many sample intervals, because one holds too few cells for a p99.
 const SUMMARY_INTERVAL_COUNT: usize = 5;
 
-pub fn run_top(config_path: &Path) -> Result<()> {
-    let data_directory = read_data_directory(config_path)?;
-    let mut screen = Screen::new(fetch_report(&data_directory)?);
+pub fn run_top(data_directory: &Path) -> Result<()> {
+    let mut screen = Screen::new(fetch_report(data_directory)?);
     ensure!(
         io::stdout().is_terminal(),
         "standard output is not a terminal; use `finchway status` instead"
     );
-    let result = screen.run_event_loop(&mut ratatui::try_init()?, &data_directory);
+    let result = screen.run_event_loop(&mut ratatui::try_init()?, data_directory);
     ratatui::restore();
     result
 }

@@ -1,0 +1,64 @@
+//! `finchway network`: prints a network's file, and signs its successor.
+
+use std::{io::Write, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use atomic_write_file::AtomicWriteFile;
+use finchway_directory::{DirectorySettings, Successor, load_current_settings};
+use finchway_storage::load_identity_key;
+
+use crate::config::{NetworkFile, read_directory_settings};
+
+pub fn format_network_file(config_path: &Path) -> Result<String> {
+    let (data_directory, settings) = read_directory_settings(config_path)?;
+    Ok(NetworkFile::format_settings(load_current_settings(
+        settings,
+        &data_directory,
+    )?))
+}
+
+/// Adds the signature of the authority of `config_path` to `path`, and returns the next step.
+pub fn sign_network_file(config_path: &Path, path: &Path) -> Result<String> {
+    let (data_directory, settings) = read_directory_settings(config_path)?;
+    let current = load_current_settings(settings, &data_directory)?;
+    let key = load_identity_key(&data_directory)?
+        .with_context(|| format!("{data_directory:?} has no identity.key"))?;
+    let identity = key.get_identity();
+    ensure!(
+        current.is_authority(&identity),
+        "only a present authority can sign a successor, and {identity} is not one"
+    );
+    let draft = NetworkFile::load_draft(path)?;
+    ensure!(
+        draft.authorities != current.authorities,
+        "{path:?} has the authorities that are already in effect; edit them in a copy of the network file"
+    );
+    let mut successor = Successor {
+        signatures: draft.signatures,
+        ..Successor::new(&current, draft.authorities.clone())
+    };
+    successor.add_signature(&key);
+
+    let mut report = format!("Signed serial {} with these changes:\n", successor.serial);
+    for (verb, servers, others) in [
+        ("remove", &current.authorities, &draft.authorities),
+        ("add", &draft.authorities, &current.authorities),
+    ] {
+        for server in servers.iter().filter(|server| !others.contains(server)) {
+            report += &format!("  {verb:7}{} at {}\n", server.identity, server.address);
+        }
+    }
+    report += &match successor.count_missing_signatures() {
+        0 => "A majority has signed. Make this file the network_file of a present authority, and reload it.".to_owned(),
+        missing_count => format!("Signatures still needed: {missing_count}. Pass the file to another authority's operator."),
+    };
+    let text = NetworkFile::format_settings(DirectorySettings {
+        authorities: draft.authorities,
+        successor: Some(successor),
+        ..current
+    });
+    AtomicWriteFile::open(path)
+        .and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.commit()))
+        .with_context(|| format!("cannot write {path:?}"))?;
+    Ok(report)
+}

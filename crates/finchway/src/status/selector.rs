@@ -1,0 +1,52 @@
+//! Selects the running daemon that a command addresses.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail};
+use clap::{Args, ValueEnum};
+use finchway_config::NodeKind;
+
+use super::socket::connect_to_daemon;
+use crate::config::read_data_directory;
+
+const PACKAGE_CONFIG_DIRECTORY: &str = "/etc/finchway";
+
+#[derive(Debug, Args)]
+pub struct DaemonSelector {
+    /// Short for --config /etc/finchway/KIND.toml [default: the first of these that is running]
+    #[arg(conflicts_with = "config")]
+    kind: Option<NodeKind>,
+    /// The daemon's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+impl DaemonSelector {
+    pub fn find_data_directory(self) -> Result<PathBuf> {
+        if let Some(config_path) = self.config.or(self.kind.map(get_packaged_config_path)) {
+            return Ok(read_data_directory(&config_path)?);
+        }
+        let mut running_daemons = NodeKind::value_variants().iter().filter_map(|&kind| {
+            let data_directory = read_data_directory(&get_packaged_config_path(kind)).ok()?;
+            connect_to_daemon(&data_directory)
+                .ok()
+                .map(|_| (kind, data_directory))
+        });
+        let Some((_, data_directory)) = running_daemons.next() else {
+            bail!(
+                "found no running daemon of a file in {PACKAGE_CONFIG_DIRECTORY}; run this command \
+                 as root, or pass --config FILE"
+            );
+        };
+        for (kind, _) in running_daemons {
+            tracing::info!(
+                "finchway@{kind} is running too; add the argument `{kind}` to select it"
+            );
+        }
+        Ok(data_directory)
+    }
+}
+
+fn get_packaged_config_path(kind: NodeKind) -> PathBuf {
+    Path::new(PACKAGE_CONFIG_DIRECTORY).join(format!("{kind}.toml"))
+}

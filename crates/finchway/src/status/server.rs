@@ -1,0 +1,132 @@
+//! The daemon's end of the status socket.
+
+use std::{
+    fs::{self, File},
+    future::poll_fn,
+    io,
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use finchway_storage::DataDirectory;
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    net::{UnixListener, UnixStream},
+    task::JoinHandle,
+    time,
+};
+
+use super::socket::{Request, SOCKET_FILE_NAME, TRANSFER_TIMEOUT, call_with_socket_path};
+
+/// A further connection displaces those that stay open.
+const MAX_CONNECTIONS: usize = 8;
+const MAX_REQUEST_SIZE: u64 = 64;
+/// Enough for a connection and for the files that a reload reads.
+const RESERVED_DESCRIPTOR_COUNT: usize = 3;
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Descriptors that are held back, so that status and reload work at the descriptor limit.
+#[derive(Default)]
+pub struct DescriptorReserve(Mutex<Vec<File>>);
+
+impl DescriptorReserve {
+    /// Frees the descriptors during `operation`, and then takes back as many as are available.
+    pub fn lend_descriptors<T>(&self, operation: impl FnOnce() -> T) -> T {
+        let mut files = self.0.lock();
+        files.clear();
+        let output = operation();
+        files.extend((0..RESERVED_DESCRIPTOR_COUNT).flat_map(|_| File::open("/dev/null")));
+        output
+    }
+}
+
+/// Dropping the server removes its socket file.
+pub struct StatusServer {
+    data_directory: Arc<DataDirectory>,
+}
+
+impl StatusServer {
+    pub fn start(
+        data_directory: Arc<DataDirectory>,
+        reserve: Arc<DescriptorReserve>,
+        handle_request: impl Fn(Request) -> String + Send + Sync + 'static,
+    ) -> Result<Self> {
+        let server = Self { data_directory };
+        let path = server.get_socket_path();
+        // This process holds the directory's lock, so an existing socket is a dead daemon's.
+        let _ = fs::remove_file(&path);
+        let listener = call_with_socket_path(server.data_directory.get_path(), bind_private_socket)
+            .with_context(|| format!("cannot create status socket {}", path.display()))?;
+        tokio::spawn(accept_connections(
+            listener,
+            reserve,
+            Arc::new(handle_request),
+        ));
+        Ok(server)
+    }
+
+    fn get_socket_path(&self) -> PathBuf {
+        self.data_directory.get_path().join(SOCKET_FILE_NAME)
+    }
+}
+
+impl Drop for StatusServer {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(self.get_socket_path());
+    }
+}
+
+/// A client's report lists its paths, and a directory that the operator created may be public.
+fn bind_private_socket(path: PathBuf) -> io::Result<UnixListener> {
+    let listener = UnixListener::bind(&path)?;
+    fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o600))?;
+    Ok(listener)
+}
+
+type Handler = Arc<dyn Fn(Request) -> String + Send + Sync>;
+
+async fn accept_connections(
+    listener: UnixListener,
+    reserve: Arc<DescriptorReserve>,
+    handler: Handler,
+) {
+    let mut connections = Vec::<JoinHandle<()>>::new();
+    loop {
+        let result =
+            poll_fn(|context| reserve.lend_descriptors(|| listener.poll_accept(context))).await;
+        connections.retain(|connection| !connection.is_finished());
+        if result.is_err() || connections.len() >= MAX_CONNECTIONS {
+            // Connections that have sent a request finish in the meantime.
+            time::sleep(ACCEPT_RETRY_INTERVAL).await;
+            for connection in connections.drain(..) {
+                connection.abort();
+                let _ = connection.await;
+            }
+        }
+        if let Ok((stream, _)) = result {
+            let (reserve, handler) = (reserve.clone(), handler.clone());
+            connections.push(tokio::spawn(async move {
+                let _ =
+                    time::timeout(TRANSFER_TIMEOUT, serve_request(stream, &reserve, handler)).await;
+                reserve.lend_descriptors(|| ());
+            }));
+        }
+    }
+}
+
+async fn serve_request(
+    mut stream: UnixStream,
+    reserve: &DescriptorReserve,
+    handler: Handler,
+) -> io::Result<()> {
+    let mut line = String::new();
+    BufReader::new((&mut stream).take(MAX_REQUEST_SIZE))
+        .read_line(&mut line)
+        .await?;
+    let request = serde_json::from_str(&line)?;
+    let response = reserve.lend_descriptors(|| handler(request));
+    stream.write_all(response.as_bytes()).await
+}

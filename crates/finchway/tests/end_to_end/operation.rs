@@ -1,0 +1,115 @@
+//! A daemon stays operable with a blocked log and at its descriptor limit.
+
+use std::{
+    fs,
+    io::{self, BufRead, BufReader, Write},
+    net::TcpStream,
+    os::unix::net::UnixStream,
+    path::Path,
+    process::Command,
+};
+
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
+use tempfile::TempDir;
+
+use crate::support::*;
+
+fn create_reload_command(config_path: &Path) -> Command {
+    let mut command = create_command(FINCHWAY);
+    command.args(["reload", "--config"]).arg(config_path);
+    command
+}
+
+#[test]
+fn blocked_log_stops_nothing_and_repeated_warnings_are_limited() {
+    let (directory, port) = (TempDir::new().unwrap(), ReservedPort::reserve().unwrap());
+    let config_path = directory.path().join("relay.toml");
+    let config = format!(
+        "data_directory = 'data'\nlisten = '127.0.0.1:0'\nexit_policy = []\n\
+         authorities = [{{ address = '{}', identity = '{}' }}]\n",
+        port.address,
+        "1".repeat(64)
+    );
+    fs::write(&config_path, &config).unwrap();
+    let (reader, mut writer) = io::pipe().unwrap();
+    writer
+        .write_all(&vec![
+            b'\n';
+            rustix::pipe::fcntl_getpipe_size(&writer).unwrap()
+        ])
+        .unwrap();
+    let mut daemon = create_command(FINCHWAY)
+        .args(["relay", "--config"])
+        .arg(&config_path)
+        .env("JOURNAL_STREAM", "0:0")
+        .stderr(writer)
+        .spawn()
+        .unwrap();
+    wait_until("the daemon answers", || {
+        create_reload_command(&config_path)
+            .output()
+            .unwrap()
+            .status
+            .success()
+    });
+    for _ in 0..50 {
+        create_reload_command(&config_path).read_output();
+    }
+    fs::write(&config_path, config + "scheduler = 'fifo'").unwrap();
+    assert_contains(
+        &create_reload_command(&config_path).read_error(2),
+        "requires a restart",
+    );
+
+    let lines = BufReader::new(reader).lines().map(Result::unwrap);
+    let mut warning_count = 0;
+    let error_line = lines
+        .inspect(|line| {
+            warning_count += usize::from(line.starts_with("<4>") && line.contains("exit_policy"))
+        })
+        .find(|line| line.starts_with("<3>"));
+    assert_contains(&error_line.unwrap(), "keeping the previous configuration");
+    assert!((20..30).contains(&warning_count), "{warning_count}");
+    send_signal(daemon.id(), Signal::TERM);
+    daemon.wait().unwrap();
+}
+
+#[test]
+fn status_and_reload_work_at_the_descriptor_limit() {
+    let testnet = Testnet::start_minimal();
+    let authority = testnet.get_node("authority0");
+    let limit = Rlimit {
+        current: Some(24),
+        maximum: Some(24),
+    };
+    prlimit(Pid::from_raw(authority.pid as i32), Resource::Nofile, limit).unwrap();
+    let _silent_peers = [(); 40].map(|()| TcpStream::connect(authority.address.unwrap()).unwrap());
+    wait_until("no descriptor remains", || {
+        read_log(authority).contains("Too many open files")
+    });
+    let socket_path = authority.config.with_file_name("data/status.sock");
+    let _silent_operators = [(); 20].map(|()| UnixStream::connect(&socket_path).unwrap());
+    for _ in 0..5 {
+        assert_eq!(fetch_status(authority)["pid"], authority.pid);
+        create_reload_command(&authority.config).read_output();
+    }
+}
+
+#[test]
+fn metrics_have_weight_traffic_version_and_process_resources() {
+    let testnet = Testnet::start_minimal();
+    for name in [
+        "finchway_weight_bytes_per_second",
+        "finchway_received_bytes_total",
+        "finchway_build_info",
+        "process_cpu_seconds_total",
+        "process_resident_memory_bytes",
+        "process_open_fds",
+    ] {
+        wait_until(name, || {
+            let metrics =
+                finchway_metrics::fetch_metrics(testnet.get_node("guard0").metrics_address);
+            metrics.unwrap().sum_samples(name) > 0.0
+        });
+    }
+}
