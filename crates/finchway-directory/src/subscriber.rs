@@ -16,7 +16,8 @@ use tokio::{
 
 use self::round::{Rounds, STARTING_KIND};
 use crate::{
-    DirectoryError, DirectoryHandle, DirectorySettings, DirectoryStatus, NetworkView,
+    AuthorityAddress, DirectoryError, DirectoryHandle, DirectorySettings, DirectoryStatus,
+    NetworkView,
     store::ListStore,
     time::{CLIENT_DOWNLOAD_PHASE, RELAY_DOWNLOAD_PHASE, UnixTime, add_jitter, get_unix_time},
 };
@@ -115,6 +116,8 @@ impl Subscriber {
     pub fn is_current(&self) -> bool {
         let is_current = self.state.is_current();
         if !is_current {
+            // The caller now waits for a round, even if the cause is a clock that is then corrected.
+            *self.state.last_round_time.lock() = None;
             self.state.overdue_round.notify_waiters();
         }
         is_current
@@ -129,6 +132,11 @@ impl Subscriber {
     /// no further relay learns the client's address.
     pub fn prefer_caches(&self, guards: Vec<Identity>) {
         *self.state.preferred_caches.lock() = guards;
+    }
+
+    /// Returns the network's present authorities, which a successor can change.
+    pub fn get_authorities(&self) -> Vec<AuthorityAddress> {
+        self.state.store.get_settings().authorities.clone()
     }
 
     pub fn get_handle(&self) -> DirectoryHandle {
