@@ -3,11 +3,13 @@
 use std::{io, net::IpAddr, sync::Arc, time::Duration};
 
 use finchway_protocol::message::TargetKind;
-use socks5_proto::{Address, Reply};
 use tokio::{io::AsyncReadExt, net::TcpStream, time::timeout};
 
 use super::{
-    OpenError, Protocol, Request, reject_request, server::Server, socks4, socks5,
+    OpenError, Protocol, Request, reject_request,
+    server::Server,
+    socks4,
+    socks5::{self, Reply},
     target::parse_target,
 };
 
@@ -41,20 +43,14 @@ pub async fn serve_lookup(server: &Arc<Server>, socket: TcpStream, mut request: 
 /// A reply holds one address. IPv4 is preferred, because torsocks and SOCKS4 accept no other.
 fn encode_answer(protocol: Protocol, kind: TargetKind, lines: &[u8]) -> Option<Vec<u8>> {
     let mut lines = str::from_utf8(lines).ok()?.rsplit_once('\n')?.0.lines();
-    let address = if kind == TargetKind::ResolvePointer {
-        Address::DomainAddress(
-            parse_target(lines.next()?.as_bytes(), 0, kind)?.host.into(),
-            0,
-        )
+    let host = if kind == TargetKind::ResolvePointer {
+        parse_target(lines.next()?.as_bytes(), 0, kind)?.host
     } else {
         let addresses = lines.filter_map(|line| line.parse::<IpAddr>().ok());
-        Address::SocketAddress((addresses.min_by_key(IpAddr::is_ipv6)?, 0).into())
+        addresses.min_by_key(IpAddr::is_ipv6)?.to_string()
     };
-    match (protocol, address) {
-        (Protocol::Socks4, Address::SocketAddress(std::net::SocketAddr::V4(address))) => {
-            Some(socks4::encode_success(*address.ip()))
-        }
-        (Protocol::Socks4, _) => None,
-        (_, address) => Some(socks5::encode_reply(Reply::Succeeded, address)),
-    }
+    Some(match protocol {
+        Protocol::Socks4 => socks4::encode_success(host.parse().ok()?),
+        _ => socks5::encode_reply(Reply::Succeeded, &host),
+    })
 }

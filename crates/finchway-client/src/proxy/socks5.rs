@@ -1,36 +1,51 @@
 //! SOCKS5 (RFC 1928), with optional username and password (RFC 1929) and Tor's lookup commands.
 
-use std::net::{Ipv4Addr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use finchway_protocol::message::{Target, TargetKind};
-use socks5_proto::{
-    Address, Reply, Response,
-    handshake::{self, Method, password},
-};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::{Credentials, OpenError, RequestError, target::parse_target};
 
-/// Does not use the library's parser, which rejects the lookup commands before their address.
+const VERSION: u8 = 5;
+const PASSWORD_VERSION: u8 = 1;
+
+const METHOD_NONE: u8 = 0;
+const METHOD_PASSWORD: u8 = 2;
+const METHOD_UNACCEPTABLE: u8 = 0xff;
+
+const ADDRESS_IPV4: u8 = 1;
+const ADDRESS_NAME: u8 = 3;
+const ADDRESS_IPV6: u8 = 4;
+
+pub enum Reply {
+    Succeeded = 0,
+    GeneralFailure = 1,
+    ConnectionNotAllowed = 2,
+    HostUnreachable = 4,
+    ConnectionRefused = 5,
+    TtlExpired = 6,
+    CommandNotSupported = 7,
+    AddressTypeNotSupported = 8,
+}
+
+const UNSPECIFIED_HOST: &str = "0.0.0.0";
+
 pub async fn read_request(
     socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
 ) -> Result<(Credentials, Target), RequestError> {
     let credentials = read_credentials(socket).await?;
     let reject_with = |reply| RequestError::Rejected {
-        reply: encode_reply(reply, Address::unspecified()),
+        reply: encode_reply(reply, UNSPECIFIED_HOST),
     };
-    let [5, command, _reserved, address_type] = socket.read_u32().await?.to_be_bytes() else {
+    let [VERSION, command, _reserved, address_type] = socket.read_u32().await?.to_be_bytes() else {
         return Err(reject_with(Reply::GeneralFailure));
     };
     let kind = parse_command(command).ok_or_else(|| reject_with(Reply::CommandNotSupported))?;
     let host = match address_type {
-        1 => Ipv4Addr::from(socket.read_u32().await?).to_string().into(),
-        4 => Ipv6Addr::from(socket.read_u128().await?).to_string().into(),
-        3 => {
-            let mut name = vec![0; socket.read_u8().await?.into()];
-            socket.read_exact(&mut name).await?;
-            name
-        }
+        ADDRESS_IPV4 => Ipv4Addr::from(socket.read_u32().await?).to_string().into(),
+        ADDRESS_IPV6 => Ipv6Addr::from(socket.read_u128().await?).to_string().into(),
+        ADDRESS_NAME => read_field(socket).await?,
         _ => return Err(reject_with(Reply::AddressTypeNotSupported)),
     };
     let target = parse_target(&host, socket.read_u16().await?, kind);
@@ -54,27 +69,38 @@ pub fn parse_command(code: u8) -> Option<TargetKind> {
 async fn read_credentials(
     socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
 ) -> Result<Credentials, RequestError> {
-    let methods = handshake::Request::read_from(socket)
-        .await
-        .map_err(std::io::Error::from)?
-        .methods;
-    let Some(method) = [Method::PASSWORD, Method::NONE]
+    expect_version(socket, VERSION).await?;
+    let methods = read_field(socket).await?;
+    let Some(method) = [METHOD_PASSWORD, METHOD_NONE]
         .into_iter()
         .find(|method| methods.contains(method))
     else {
-        let mut reply = Vec::new();
-        handshake::Response::new(Method::UNACCEPTABLE).write_to_buf(&mut reply);
-        return Err(RequestError::Rejected { reply });
+        return Err(RequestError::Rejected {
+            reply: vec![VERSION, METHOD_UNACCEPTABLE],
+        });
     };
-    handshake::Response::new(method).write_to(socket).await?;
-    if method == Method::NONE {
+    socket.write_all(&[VERSION, method]).await?;
+    if method == METHOD_NONE {
         return Ok(Credentials::None);
     }
-    let password::Request { username, password } = password::Request::read_from(socket)
-        .await
-        .map_err(std::io::Error::from)?;
-    password::Response::new(true).write_to(socket).await?;
+    expect_version(socket, PASSWORD_VERSION).await?;
+    let (username, password) = (read_field(socket).await?, read_field(socket).await?);
+    socket
+        .write_all(&[PASSWORD_VERSION, Reply::Succeeded as u8])
+        .await?;
     Ok(Credentials::Socks5 { username, password })
+}
+
+async fn expect_version(socket: &mut (impl AsyncRead + Unpin), version: u8) -> io::Result<()> {
+    (socket.read_u8().await? == version)
+        .then_some(())
+        .ok_or(io::ErrorKind::InvalidData.into())
+}
+
+async fn read_field(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
+    let mut field = vec![0; socket.read_u8().await?.into()];
+    socket.read_exact(&mut field).await?;
+    Ok(field)
 }
 
 pub fn encode_result(result: Result<(), OpenError>) -> Vec<u8> {
@@ -86,11 +112,15 @@ pub fn encode_result(result: Result<(), OpenError>) -> Vec<u8> {
         Err(OpenError::ConnectionRefused) => Reply::ConnectionRefused,
         Err(OpenError::Timeout) => Reply::TtlExpired,
     };
-    encode_reply(reply, Address::unspecified())
+    encode_reply(reply, UNSPECIFIED_HOST)
 }
 
-pub fn encode_reply(reply: Reply, address: Address) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    Response::new(reply, address).write_to_buf(&mut bytes);
-    bytes
+/// `host` is an IP address, or a name of at most 255 bytes.
+pub fn encode_reply(reply: Reply, host: &str) -> Vec<u8> {
+    let address = match host.parse() {
+        Ok(IpAddr::V4(address)) => [&[ADDRESS_IPV4][..], &address.octets()].concat(),
+        Ok(IpAddr::V6(address)) => [&[ADDRESS_IPV6][..], &address.octets()].concat(),
+        Err(_) => [&[ADDRESS_NAME, host.len() as u8], host.as_bytes()].concat(),
+    };
+    [&[VERSION, reply as u8, 0], &address[..], &[0, 0]].concat()
 }
