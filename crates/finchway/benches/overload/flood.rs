@@ -1,6 +1,6 @@
 //! Floods the guard with circuit requests.
 
-use std::{collections::BTreeMap, hint, io, sync::LazyLock, time::Duration};
+use std::{collections::BTreeMap, hint, io, ops::Range, sync::LazyLock, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use finchway_protocol::{
@@ -114,7 +114,7 @@ impl Flood {
         for sender in senders {
             tasks.spawn_on(sender, FLOOD_RUNTIME.handle());
         }
-        tokio::try_join!(
+        let ((), pauses) = tokio::try_join!(
             bystanders.measure_service("during", FLOOD_DURATION),
             self.run_interference(network.manifest.relays[0].pid)
         )?;
@@ -123,10 +123,19 @@ impl Flood {
             .context("a request has no answer")?
         {
             for Exchange {
-                answer, latency, ..
+                answer,
+                latency,
+                sent_at,
             } in result?.0
             {
-                latencies.entry(answer).or_default().0.push(latency);
+                let overlaps = pauses
+                    .iter()
+                    .map(|pause| pause.end.min(sent_at + latency) - pause.start.max(sent_at));
+                latencies
+                    .entry(answer)
+                    .or_default()
+                    .0
+                    .push(latency - overlaps.sum());
             }
         }
         for (answer, durations) in latencies {
@@ -177,24 +186,30 @@ impl Flood {
         Ok((exchanges, link))
     }
 
-    async fn run_interference(self, guard_pid: u32) -> Result<()> {
+    /// Returns the periods in which the guard was stopped, which no latency includes.
+    async fn run_interference(self, guard_pid: u32) -> Result<Vec<Range<Instant>>> {
         let deadline = Instant::now() + FLOOD_DURATION;
         match self.interference {
             Some(Interference::Pauses) => pause_repeatedly(guard_pid, deadline).await,
-            Some(Interference::BusyThreads) => run_busy_threads(guard_pid, deadline).await,
-            None => Ok(()),
+            Some(Interference::BusyThreads) => run_busy_threads(guard_pid, deadline)
+                .await
+                .map(|()| Vec::new()),
+            None => Ok(Vec::new()),
         }
     }
 }
 
-async fn pause_repeatedly(pid: u32, deadline: Instant) -> Result<()> {
+async fn pause_repeatedly(pid: u32, deadline: Instant) -> Result<Vec<Range<Instant>>> {
+    let mut pauses = Vec::new();
     while Instant::now() < deadline {
-        for (signal, milliseconds) in [(Signal::STOP, 45), (Signal::CONT, 5)] {
-            send_signal(pid, signal)?;
-            sleep(Duration::from_millis(milliseconds)).await;
-        }
+        send_signal(pid, Signal::STOP)?;
+        let stopped_at = Instant::now();
+        sleep(Duration::from_millis(45)).await;
+        pauses.push(stopped_at..Instant::now());
+        send_signal(pid, Signal::CONT)?;
+        sleep(Duration::from_millis(5)).await;
     }
-    Ok(())
+    Ok(pauses)
 }
 
 /// The threads run on the CPUs of process `pid`.

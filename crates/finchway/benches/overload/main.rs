@@ -1,4 +1,4 @@
-//! Measures relay processes under overload and with stalled peers. `docs/limits.md` has the results.
+//! Measures relay processes under overload and with stalled peers. `docs/performance.md` has the results.
 //!
 //! `cargo bench --bench overload -- [--guard-cpu N] [CASE]...`
 
@@ -88,10 +88,10 @@ async fn run_case(case: Case, network: &Network) -> Result<()> {
         }
         Case::MaxCircuits => Flood::new("max_circuits = 500", 5000),
         Case::Bandwidth => Flood::new("", 17_430),
-        // One packet for each refusal would fill the uplink.
+        // Each refusal takes a packet of its own.
         Case::ManyLinks => Flood {
             link_count: 100,
-            ..Flood::new("bandwidth_rate = '10 Mbit/s'", 50_000)
+            ..Flood::new("", 50_000)
         },
         Case::Memory => Flood::new("max_queue_memory = '8 MiB'", 17_000),
         Case::InteractiveLoad => Flood {
