@@ -14,6 +14,7 @@ use finchway_protocol::{
     identity::Identity,
     message::ControlMessage,
     reason::{RefusalReason, ResetReason},
+    stream::DEFAULT_RESUME_TIMEOUT,
 };
 use finchway_storage::DataDirectory;
 use finchway_transport::{
@@ -50,12 +51,22 @@ pub struct EndpointSettings {
     pub forward: SocketAddr,
     pub authorized_clients: AuthorizedClients,
     pub max_circuits: Option<usize>,
+    pub resume_timeout: Option<Duration>,
     pub shutdown_timeout: Duration,
     pub testing_network: bool,
     pub data_path: DataPathSettings,
 }
 
 impl EndpointSettings {
+    /// Returns how long a detached stream is kept.
+    pub fn get_resume_timeout(&self) -> Duration {
+        self.resume_timeout
+            .unwrap_or(match self.authorized_clients {
+                AuthorizedClients::Everyone => DEFAULT_RESUME_TIMEOUT,
+                AuthorizedClients::Listed(_) => Duration::from_hours(24),
+            })
+    }
+
     /// Checks what can be checked without starting an endpoint.
     pub fn validate(&self) -> Result<(), DirectoryError> {
         if self.forward.port() == 0 || self.listen.contains(&self.forward) {
@@ -112,6 +123,10 @@ impl Endpoint {
             reloaded: Notify::new(),
             stream_owners: StreamOwners::default(),
         });
+        state
+            .server
+            .data_path
+            .set_resume_timeout(state.settings.read().get_resume_timeout());
         start_accepting(&state, listeners, &identity_key);
         Ok(Self(HopOwner(state)))
     }
@@ -136,6 +151,10 @@ impl Endpoint {
         self.0
             .server
             .reload_limits(&settings.data_path, settings.max_circuits);
+        self.0
+            .server
+            .data_path
+            .set_resume_timeout(settings.get_resume_timeout());
         let mut current_settings = self.0.settings.write();
         *current_settings = settings;
         self.0
@@ -167,11 +186,13 @@ impl EndpointState {
             return stream.reject(ResetReason::NotPermitted);
         }
         let connect =
-            connect_destination(self.settings.read().forward).map_err(|reason| match reason {
-                // No other exit would help.
-                ResetReason::EgressFailed => ResetReason::HostUnreachable,
-                reason => reason,
-            });
+            connect_destination(self.settings.read().forward, None).map_err(
+                |reason| match reason {
+                    // No other exit would help.
+                    ResetReason::EgressFailed => ResetReason::HostUnreachable,
+                    reason => reason,
+                },
+            );
         open_stream(
             &self.server,
             stream,

@@ -16,6 +16,7 @@ mod error;
 mod position;
 mod relay;
 mod server;
+mod throttle;
 
 pub use crate::{
     admission::AdmissionStatus,

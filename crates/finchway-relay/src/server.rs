@@ -41,11 +41,13 @@ pub use self::{
 use crate::{
     AdmissionStatus, DaemonError,
     admission::{Admission, Holder, LinkLeases, UplinkBound},
+    throttle::Throttle,
 };
 
 /// How long a daemon waits for its circuits to move and its streams to finish.
 pub const DEFAULT_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
 
+const STREAM_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What a relay and an endpoint do differently.
@@ -97,6 +99,7 @@ pub struct Server {
     /// Notified when [`Self::compute_required_rate`] may have risen.
     pub demand_increased: Notify,
     descriptors_scarce: Notify,
+    stream_sweeps: Throttle,
     tls_pacer: TlsPacer,
     pending_handshakes: Mutex<VecDeque<PendingHandshake>>,
     is_shutting_down: AtomicBool,
@@ -116,6 +119,7 @@ impl Server {
             tasks: Tasks::start(settings.worker_threads).map_err(DaemonError::Workers)?,
             demand_increased: Notify::new(),
             descriptors_scarce: Notify::new(),
+            stream_sweeps: Throttle::new(STREAM_SWEEP_INTERVAL),
             tls_pacer: TlsPacer::new(),
             pending_handshakes: Mutex::default(),
             is_shutting_down: AtomicBool::new(false),
@@ -152,6 +156,15 @@ impl Server {
         if self.admission.are_descriptors_scarce() {
             self.descriptors_scarce.notify_waiters();
         }
+    }
+
+    /// Gives up streams that have long been detached. Returns false if that was done only recently.
+    fn sweep_detached_streams(&self) -> bool {
+        let is_due = self.stream_sweeps.try_acquire();
+        if is_due {
+            self.data_path.close_expendable_streams();
+        }
+        is_due
     }
 
     pub fn is_shutting_down(&self) -> bool {

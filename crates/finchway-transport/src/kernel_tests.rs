@@ -19,7 +19,7 @@ use crate::{linux_socket::LinuxSocket, tcp_socket::connect_destination};
 /// Returns an exit's non-blocking socket, and the server's.
 async fn connect_pair() -> (LinuxSocket, TcpStream) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let socket = connect_destination(listener.local_addr().unwrap()).await;
+    let socket = connect_destination(listener.local_addr().unwrap(), None).await;
     (
         LinuxSocket(socket.unwrap().into_std().unwrap()),
         listener.accept().unwrap().0,

@@ -1,12 +1,19 @@
 //! Creates and configures the sockets that may become links or connect to destinations.
 
-use std::{io, net::SocketAddr, os::fd::AsFd};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    os::fd::AsFd,
+};
 
 use finchway_datapath::prepare_destination_socket;
 use socket2::SockRef;
 use tokio::net::{TcpSocket, TcpStream};
 
-use crate::linux_socket::{INITIAL_CONGESTION_CONTROL, LinuxSocket};
+use crate::{
+    linux_socket::{INITIAL_CONGESTION_CONTROL, LinuxSocket},
+    tcp_info::set_integer_option,
+};
 
 /// Creates a socket for the family of `address` that uses Reno, as do the connections it accepts.
 ///
@@ -22,9 +29,35 @@ pub fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
 }
 
 /// Connects to a stream's destination with a narrow receive window.
-pub async fn connect_destination(address: SocketAddr) -> io::Result<TcpStream> {
+pub async fn connect_destination(
+    address: SocketAddr,
+    source: Option<IpAddr>,
+) -> io::Result<TcpStream> {
     let socket = create_socket(address)?;
     prepare_destination_socket(&LinuxSocket(socket.as_fd()))?;
+    connect_from(socket, address, source).await
+}
+
+/// Connects a socket for [`Connector::connect_over`](crate::tls::Connector::connect_over).
+pub async fn connect_node(address: SocketAddr, source: Option<IpAddr>) -> io::Result<TcpStream> {
+    connect_from(create_socket(address)?, address, source).await
+}
+
+async fn connect_from(
+    socket: TcpSocket,
+    address: SocketAddr,
+    source: Option<IpAddr>,
+) -> io::Result<TcpStream> {
+    if let Some(source) = source {
+        // Otherwise each stream would take a local port for itself, whatever its destination.
+        set_integer_option(
+            socket.as_fd(),
+            libc::IPPROTO_IP,
+            libc::IP_BIND_ADDRESS_NO_PORT,
+            1,
+        )?;
+        socket.bind((source, 0).into())?;
+    }
     socket.connect(address).await
 }
 
@@ -48,7 +81,7 @@ mod tests {
     async fn both_ends_are_established_under_reno_and_can_restore_the_default() {
         let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
         let address = listener.local_addr().unwrap();
-        let connected = connect_destination(address).await.unwrap();
+        let connected = connect_destination(address, None).await.unwrap();
         let expected_default = read_congestion_control(&TcpSocket::new_v4().unwrap());
         for socket in [connected, listener.accept().await.unwrap().0] {
             assert_eq!(read_congestion_control(&socket), "reno");

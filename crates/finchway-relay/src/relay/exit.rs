@@ -32,6 +32,7 @@ use crate::{DaemonError, RelaySettings};
 pub struct Exit {
     policy: ExitPolicy,
     advertised_addresses: Vec<IpAddr>,
+    source_addresses: Vec<IpAddr>,
     host: Arc<ExitHost>,
 }
 
@@ -53,6 +54,10 @@ impl Exit {
                 .iter()
                 .map(SocketAddr::ip)
                 .collect(),
+            source_addresses: settings
+                .exit_source_addresses
+                .clone()
+                .unwrap_or_else(|| settings.listen.iter().map(SocketAddr::ip).collect()),
             host: host.clone(),
         })))
     }
@@ -107,6 +112,14 @@ impl Exit {
             .ok_or(ResetReason::NotPermitted)
     }
 
+    /// `None` leaves the choice to the kernel.
+    pub fn select_source(&self, destination: IpAddr) -> Option<IpAddr> {
+        let get_scope = |address: &IpAddr| (address.is_ipv4(), address.is_loopback());
+        let mut sources = self.source_addresses.iter().map(IpAddr::to_canonical);
+        sources
+            .find(|source| !source.is_unspecified() && get_scope(source) == get_scope(&destination))
+    }
+
     fn list_own_networks(&self, listed_addresses: &[IpAddr]) -> Vec<IpNet> {
         let addresses = self.advertised_addresses.iter().chain(listed_addresses);
         addresses
@@ -124,7 +137,8 @@ impl Exit {
     ) -> Result<TcpStream, ResetReason> {
         let addresses = self.resolve_allowed_addresses(&target.host, target.port, listed_addresses);
         let result = race_attempts(addresses.await?, |address| {
-            self.host.connect_address(address)
+            self.host
+                .connect_address(address, self.select_source(address.ip()))
         });
         result.await.map_err(select_failure)
     }
@@ -184,6 +198,7 @@ mod tests {
         let exit = Exit {
             policy: ExitPolicy::default(),
             advertised_addresses: vec![[11, 0, 0, 1].into()],
+            source_addresses: Vec::new(),
             host: Arc::new(ExitHost::register_in(&mut Default::default())),
         };
         let listed_addresses = [[11, 0, 0, 2].into()];

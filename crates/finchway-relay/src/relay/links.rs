@@ -11,6 +11,7 @@ use finchway_protocol::{identity::Identity, reason::ExtendFailure};
 use finchway_transport::{
     Link,
     connection_refusal::ConnectionRefusal,
+    tcp_socket::connect_node,
     tls::{Connector, Service, TlsStream},
 };
 use tokio::time::timeout;
@@ -94,7 +95,18 @@ impl RelayState {
         };
         let descriptor = descriptor.ok_or(ExtendFailure::Unreachable)?.into();
         charge_outgoing_handshake(self.server.data_path.get_uplink());
-        let connect = connector.connect(address, identity, Service::Link);
+        let exit = self
+            .exit
+            .read()
+            .clone()
+            .filter(|_| matches!(next_hop, NextHop::Endpoint(..)));
+        let source = exit.and_then(|exit| exit.select_source(address.ip()));
+        let connect = async {
+            let socket = connect_node(address, source).await?;
+            connector
+                .connect_over(socket, identity, Service::Link)
+                .await
+        };
         let stream = timeout(CONNECT_TIMEOUT, connect)
             .await
             .map_err(|_| ExtendFailure::Unreachable)?

@@ -1,4 +1,7 @@
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use finchway_directory::{
     DescriptorSettings, DirectoryError, DirectorySettings, ExitPolicy, FamilySecret, RelayDetails,
@@ -15,6 +18,8 @@ pub struct RelaySettings {
     pub advertised_addresses: Vec<SocketAddr>,
     pub roles: Roles,
     pub exit_policy: ExitPolicy,
+    /// Where an exit connects from. The default is the addresses of `listen`.
+    pub exit_source_addresses: Option<Vec<IpAddr>>,
     /// The path selection weight in bytes per second. The default is the observed capacity.
     pub advertised_bandwidth: Option<u64>,
     pub family_secret: Option<FamilySecret>,

@@ -94,6 +94,17 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
             {
                 server.admission.admit_resume_attempt().ok_or(reason)?
             }
+            Err(
+                reason @ (RefusalReason::Streams
+                | RefusalReason::Memory
+                | RefusalReason::Descriptors),
+            ) => {
+                // Strangers can fill a private endpoint with circuits, but not with streams.
+                if reason == RefusalReason::Streams || request.position != position::ENDPOINT {
+                    server.sweep_detached_streams();
+                }
+                return Err(reason);
+            }
             result => result?,
         };
         let permit: Permit = match request.purpose {

@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, ErrorKind},
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     time::Duration,
 };
 
@@ -44,6 +44,7 @@ pub fn open_stream(
         connecting,
     } = match server.admission.admit_stream(circuit) {
         Ok(leases) => leases,
+        Err(_) if server.sweep_detached_streams() => return stream.reject(ResetReason::Busy),
         Err(reason) => return stream.reject(reason),
     };
     let permit = StreamPermit {
@@ -64,8 +65,11 @@ pub fn open_stream(
     });
 }
 
-pub async fn connect_destination(address: SocketAddr) -> Result<TcpStream, ResetReason> {
-    finchway_transport::tcp_socket::connect_destination(address)
+pub async fn connect_destination(
+    address: SocketAddr,
+    source: Option<IpAddr>,
+) -> Result<TcpStream, ResetReason> {
+    finchway_transport::tcp_socket::connect_destination(address, source)
         .await
         .map_err(|error| classify_connect_error(&error))
 }

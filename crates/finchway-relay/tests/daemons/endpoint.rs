@@ -1,6 +1,6 @@
 //! An endpoint serves only its clients, and its streams outlive the exit.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use finchway_directory::{ExitPolicy, RelayRecord};
 use finchway_protocol::{
@@ -43,6 +43,7 @@ impl Fixture {
             forward: network.echo_address,
             authorized_clients: AuthorizedClients::Listed([client_key.get_identity()].into()),
             max_circuits: None,
+            resume_timeout: None,
             shutdown_timeout: DEFAULT_SHUTDOWN_TIMEOUT,
             testing_network: true,
             data_path: Default::default(),
@@ -230,4 +231,29 @@ async fn a_removed_client_loses_its_attached_and_detached_streams() {
         StreamEvent::Closed(Err(ResetReason::ConnectionReset))
     );
     other_stream.check_echo(100).await;
+}
+
+#[tokio::test]
+async fn a_detached_stream_is_kept_for_resume_timeout() {
+    let fixture = Fixture::start().await;
+    assert_eq!(
+        fixture.settings.get_resume_timeout(),
+        Duration::from_hours(24)
+    );
+    let resume_timeout = Some(Duration::from_secs(1));
+    fixture
+        .endpoint
+        .reload(EndpointSettings {
+            resume_timeout,
+            ..fixture.settings.clone()
+        })
+        .unwrap();
+    let circuit = fixture
+        .build_authenticated_circuit(&fixture.client_key)
+        .await;
+    let _stream = fixture.open_stream(&circuit).await.unwrap();
+    let get_stream_count = || fixture.endpoint.get_status().data_path.stream_count;
+    wait_until(|| get_stream_count() == 1).await;
+    circuit.close();
+    wait_until(|| get_stream_count() == 0).await;
 }

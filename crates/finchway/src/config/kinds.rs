@@ -32,6 +32,7 @@ pub struct RelayConfig {
     roles: Roles,
     #[serde(default)]
     exit_policy: ExitPolicy,
+    exit_source_addresses: Option<Vec<IpAddr>>,
     family_secret: Option<FamilySecret>,
     nickname: Option<String>,
     contact: Option<String>,
@@ -61,6 +62,7 @@ impl KindConfig for RelayConfig {
             advertised_addresses: relay.advertised_addresses.clone().unwrap_or_default().0,
             roles: relay.roles,
             exit_policy: relay.exit_policy.clone(),
+            exit_source_addresses: relay.exit_source_addresses.clone(),
             advertised_bandwidth: relay.advertised_bandwidth.map(Rate::as_bytes_per_second),
             family_secret: relay.family_secret.clone(),
             details: RelayDetails::new(
@@ -203,6 +205,7 @@ pub struct EndpointConfig {
     listen: AddressList,
     forward: Address,
     authorized_clients: AuthorizedClients,
+    resume_timeout: Option<TimeSpan>,
     max_circuits: Option<usize>,
     #[serde(default = "get_default_shutdown_timeout")]
     shutdown_timeout: TimeSpan,
@@ -219,6 +222,7 @@ impl KindConfig for EndpointConfig {
             forward: endpoint.forward.0,
             authorized_clients: endpoint.authorized_clients.clone(),
             max_circuits: endpoint.max_circuits,
+            resume_timeout: endpoint.resume_timeout.map(TimeSpan::as_duration),
             shutdown_timeout: endpoint.shutdown_timeout.as_duration(),
             testing_network: config.common.testing_network,
             data_path: config.data_path.create_settings(),

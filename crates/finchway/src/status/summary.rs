@@ -179,6 +179,16 @@ fn append_relay_rows(rows: &mut Vec<Row>, relay: &RelayStatus) {
     }
     append_directory_rows(rows, &publisher.directory);
     rows.push(create_admission_row(&relay.admission));
+    if let Some(exit) = &relay.exit {
+        if let Some(cause) = &exit.resolver_error {
+            rows.push(Row::new("Exit DNS", format!("failing ({cause})")).warn_if(true));
+        }
+        for port in &exit.blocked_ports {
+            rows.push(
+                Row::new("Exit", format!("outbound connections to port {port} fail")).warn_if(true),
+            );
+        }
+    }
     if let Some(quota) = relay.quota {
         let limit = Size(quota.limit_bytes);
         let percent = 100.0 * quota.used_bytes as f64 / quota.limit_bytes.max(1) as f64;

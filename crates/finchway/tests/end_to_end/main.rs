@@ -6,6 +6,8 @@ mod circuits;
 mod client_errors;
 mod config;
 mod connect;
+mod descriptor_limits;
+mod exits;
 mod faults;
 mod many_machines;
 mod membership;

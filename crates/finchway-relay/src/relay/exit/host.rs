@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     pin::pin,
     sync::Arc,
     time::{Duration, Instant},
@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{net::TcpStream, time::timeout};
 
 use super::{own_networks::read_interface_networks, port_health::PortHealth, resolver::Resolver};
-use crate::server::connect_destination;
+use crate::{server::connect_destination, throttle::Throttle};
 
 /// DHCP and IPv6 privacy extensions change addresses and name servers while the relay runs.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
@@ -44,8 +44,8 @@ pub struct ExitHost {
     interface_networks: Mutex<Vec<IpNet>>,
     port_health: Mutex<PortHealth>,
     failure_counts: Family<[(&'static str, &'static str); 1], Counter>,
-    refresh_due_at: Mutex<Instant>,
-    warning_due_at: Mutex<Instant>,
+    refreshes: Throttle,
+    warnings: Throttle,
 }
 
 impl ExitHost {
@@ -56,8 +56,8 @@ impl ExitHost {
             interface_networks: Mutex::default(),
             port_health: Mutex::new(PortHealth::new(now)),
             failure_counts: Family::default(),
-            refresh_due_at: Mutex::new(now),
-            warning_due_at: Mutex::new(now),
+            refreshes: Throttle::new(REFRESH_INTERVAL),
+            warnings: Throttle::new(WARNING_INTERVAL),
         };
         registry.register(
             "exit_stream_failures",
@@ -101,9 +101,13 @@ impl ExitHost {
     }
 
     /// The error satisfies [`ResetReason::is_exit_failure`] if this host's firewall may be the cause.
-    pub async fn connect_address(&self, destination: SocketAddr) -> Result<TcpStream, ResetReason> {
+    pub async fn connect_address(
+        &self,
+        destination: SocketAddr,
+        source: Option<IpAddr>,
+    ) -> Result<TcpStream, ResetReason> {
         let started_at = Instant::now();
-        let mut connect = pin!(connect_destination(destination));
+        let mut connect = pin!(connect_destination(destination, source));
         let is_port_open = || {
             self.port_health
                 .lock()
@@ -133,9 +137,7 @@ impl ExitHost {
         {
             return reason;
         }
-        if health.is_blocked(destination, now)
-            && try_restart_timer(&self.warning_due_at, WARNING_INTERVAL)
-        {
+        if health.is_blocked(destination, now) && self.warnings.try_acquire() {
             let (port, version) = (
                 destination.port(),
                 if destination.is_ipv4() { 4 } else { 6 },
@@ -153,19 +155,9 @@ impl ExitHost {
     }
 
     fn refresh_system_state(&self) {
-        if try_restart_timer(&self.refresh_due_at, REFRESH_INTERVAL) {
+        if self.refreshes.try_acquire() {
             // After an error the previous networks stay.
             let _ = self.read_system_state();
         }
     }
-}
-
-/// Returns false, and changes nothing, if `due_at` has not passed.
-fn try_restart_timer(due_at: &Mutex<Instant>, interval: Duration) -> bool {
-    let (mut due_at, now) = (due_at.lock(), Instant::now());
-    let has_expired = *due_at <= now;
-    if has_expired {
-        *due_at = now + interval;
-    }
-    has_expired
 }

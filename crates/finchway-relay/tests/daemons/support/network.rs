@@ -112,6 +112,7 @@ impl Network {
                 exit_policy: ["accept 127.0.0.1:*".parse().unwrap()]
                     .into_iter()
                     .collect(),
+                exit_source_addresses: None,
                 advertised_bandwidth: None,
                 family_secret: None,
                 details: Default::default(),

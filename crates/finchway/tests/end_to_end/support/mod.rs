@@ -1,6 +1,7 @@
 //! Fixtures: processes, a test network and destination servers.
 
 mod cut;
+mod namespace;
 mod process;
 mod servers;
 mod testnet;
@@ -15,7 +16,7 @@ use std::{
 pub use finchway_testnet::node::ReservedPort;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-pub use self::{cut::*, process::*, servers::*, testnet::*};
+pub use self::{cut::*, namespace::*, process::*, servers::*, testnet::*};
 
 /// Only bounds a failing test, so it is generous enough for an overloaded machine.
 pub const TIMEOUT: Duration = Duration::from_secs(90);

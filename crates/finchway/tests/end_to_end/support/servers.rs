@@ -27,7 +27,14 @@ const SCRIPT: &str = "document.body.append('result ' + 6 * 7)";
 pub fn start_tcp_server(
     handle_connection: impl Fn(TcpStream) + Clone + Send + 'static,
 ) -> SocketAddr {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    start_tcp_server_on("127.0.0.1", handle_connection)
+}
+
+fn start_tcp_server_on(
+    ip_address: &str,
+    handle_connection: impl Fn(TcpStream) + Clone + Send + 'static,
+) -> SocketAddr {
+    let listener = TcpListener::bind((ip_address, 0)).unwrap();
     let address = listener.local_addr().unwrap();
     thread::spawn(move || {
         for stream in listener.incoming().flatten() {
@@ -39,7 +46,13 @@ pub fn start_tcp_server(
 }
 
 pub fn start_echo_server() -> SocketAddr {
-    start_tcp_server(|stream| drop(io::copy(&mut &stream, &mut &stream)))
+    start_echo_server_on("127.0.0.1")
+}
+
+pub fn start_echo_server_on(ip_address: &str) -> SocketAddr {
+    start_tcp_server_on(ip_address, |stream| {
+        drop(io::copy(&mut &stream, &mut &stream))
+    })
 }
 
 /// Asserts that `stream`, which leads to an echo server, returns `bytes`.
@@ -90,6 +103,10 @@ pub struct SshServer {
 
 impl SshServer {
     pub fn start() -> Self {
+        Self::start_on("127.0.0.1")
+    }
+
+    pub fn start_on(ip_address: &str) -> Self {
         let directory = TempDir::new().unwrap();
         let [key_path, config_path] =
             ["key", "sshd_config"].map(|name| directory.path().join(name));
@@ -107,7 +124,7 @@ impl SshServer {
         if rustix::process::geteuid().is_root() {
             fs::create_dir_all("/run/sshd").unwrap();
         }
-        let address = start_tcp_server(move |stream| {
+        let address = start_tcp_server_on(ip_address, move |stream| {
             let socket = OwnedFd::from(stream);
             let mut command = create_command("/usr/sbin/sshd");
             command.args(["-i", "-f"]).arg(&config_path);

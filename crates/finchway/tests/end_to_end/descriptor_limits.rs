@@ -1,0 +1,68 @@
+//! Daemons at their file descriptor limit keep serving those whom they have admitted.
+
+use std::{
+    io::{Read, Write},
+    net::{SocketAddr, TcpStream},
+};
+
+use crate::support::*;
+
+fn open_silent_connections(address: SocketAddr) -> Vec<TcpStream> {
+    (0..150)
+        .map(|_| TcpStream::connect(address).unwrap())
+        .collect()
+}
+
+#[test]
+fn silent_connections_to_every_listener_disable_no_daemon() {
+    let server = start_echo_server();
+    let testnet = Testnet::start_with_endpoint(server);
+    let endpoint = &testnet.manifest.endpoints[0];
+    let mut processes = Vec::new();
+    for (kind, node) in [
+        ("relay", testnet.get_node("exit0")),
+        ("endpoint", endpoint),
+        ("client", testnet.get_node("client0")),
+    ] {
+        processes.push(restart_under(&["prlimit", "--nofile=128"], kind, node));
+        let config: toml::Table = finchway_config::load_file(&node.config).unwrap();
+        let listen = config.get("listen").or(config.get("socks_listen")).unwrap();
+        let _connections = [
+            node.metrics_address,
+            listen.as_str().unwrap().parse().unwrap(),
+        ]
+        .map(open_silent_connections);
+        for destination in [server.to_string(), "service.finch:7".into()] {
+            assert_echoes(&testnet.open_stream(destination), b"hello");
+        }
+        assert_eq!(fetch_status(node)["ready"], true);
+        assert!(finchway_metrics::is_ready(node.metrics_address));
+        assert!(
+            !processes
+                .last()
+                .unwrap()
+                .read_log()
+                .contains("Too many open files")
+        );
+    }
+}
+
+#[test]
+fn a_client_at_its_limit_rejects_requests_with_the_cause() {
+    let (server, testnet) = (start_echo_server(), Testnet::start_minimal());
+    let client = testnet.get_node("client0");
+    let _process = restart_under(&["prlimit", "--nofile=80"], "client", client);
+    let streams = [(); 24].map(|()| testnet.open_stream(server));
+    let (mut socket, mut response) = (
+        TcpStream::connect(testnet.get_proxy_address()).unwrap(),
+        String::new(),
+    );
+    write!(socket, "CONNECT {server} HTTP/1.1\r\n\r\n").unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    socket.read_to_string(&mut response).unwrap();
+    assert_contains(&response, "file descriptor limit");
+    assert_eq!(fetch_status(client)["ready"], true);
+    streams
+        .iter()
+        .for_each(|stream| assert_echoes(stream, b"hello"));
+}

@@ -1,0 +1,180 @@
+//! An exit's resolver, firewall and addresses, each test in namespaces of its own.
+
+use std::{
+    fs,
+    io::ErrorKind,
+    net::{TcpListener, UdpSocket},
+    path::Path,
+};
+
+use finchway_testnet::up::ManifestEntry;
+use rustix::process::Signal;
+
+use crate::support::*;
+
+/// An interface whose packets go nowhere.
+const CREATE_LINK: &str = "ip link add veth0 type veth peer name veth1; ip link set veth0 up arp off; ip link set veth1 up";
+
+fn restart_with_hosts(exit: &ManifestEntry, hosts_path: &Path) -> BackgroundProcess {
+    let script = format!(
+        "mount --bind {} /etc/hosts; exec \"$@\"",
+        hosts_path.display()
+    );
+    restart_under(
+        &["unshare", "--mount", "sh", "-ec", &script, "sh"],
+        "relay",
+        exit,
+    )
+}
+
+fn wait_for_policy(proxy_address: &str) {
+    let port = start_echo_server_on("192.0.2.1").port().to_string();
+    wait_until("the client's directory has the new exit policy", || {
+        let mut command = create_command(FINCHWAY);
+        command.args(["connect", "--socks", proxy_address, "192.0.2.1", &port]);
+        command.output().unwrap().status.success()
+    });
+}
+
+#[test]
+fn torsocks_proxychains_and_wget_leave_name_resolution_to_the_exit() {
+    run_in_namespaces(|| {
+        let name_server = UdpSocket::bind("127.0.0.1:53").unwrap();
+        // torsocks refuses loopback destinations.
+        run_script("ip address add 192.0.2.1/32 dev lo");
+        let url = format!(
+            "http://a_b.test:{}/payload",
+            start_http_server("192.0.2.1").port()
+        );
+        let (ssh_server, testnet) = (SshServer::start_on("192.0.2.1"), Testnet::start_minimal());
+        let (exit, client) = (testnet.get_node("exit0"), testnet.get_node("client0"));
+        let hosts_path = testnet.directory.path().join("hosts");
+        fs::write(&hosts_path, "192.0.2.1 a_b.test\n").unwrap();
+        edit_config(exit, "exit_policy = ['accept 192.0.2.1:*']");
+        let _exit = restart_with_hosts(exit, &hosts_path);
+        edit_config(client, "socks_listen = '127.0.0.1:9050'");
+        let _client = restart_under(&[], "client", client);
+        wait_for_policy("127.0.0.1:9050");
+
+        for program in [
+            "torsocks curl --disable --silent --show-error",
+            "torsocks wget -O -",
+            "proxychains4 curl --disable --silent --show-error",
+            "http_proxy=http://127.0.0.1:9050 wget -O -",
+        ] {
+            assert_is_payload(&run_script(&format!("{program} {url}")));
+        }
+        let ssh_config = ssh_server.write_client_config(testnet.get_proxy_address());
+        for wrapper in ["torsocks", "proxychains4"] {
+            let command = format!(
+                "{wrapper} ssh -o ProxyCommand=none -F {} a_b.test expr 6 + 36",
+                ssh_config.display()
+            );
+            assert_eq!(run_script(&command), b"42\n");
+        }
+        name_server.set_nonblocking(true).unwrap();
+        assert_eq!(
+            name_server.recv(&mut [0; 512]).unwrap_err().kind(),
+            ErrorKind::WouldBlock
+        );
+    });
+}
+
+#[test]
+fn requests_avoid_exits_with_a_broken_resolver_or_a_dropped_port_whose_operators_are_told() {
+    run_in_namespaces(|| {
+        run_script("ip address add 192.0.2.1/32 dev lo");
+        let port = start_echo_server_on("192.0.2.1").port();
+        let testnet = Testnet::start(&["--relays=9"]);
+        // Packets from exit1's address to `port` leave on the dead link instead of being delivered.
+        run_script(&format!(
+            "{CREATE_LINK}; ip address add 192.0.2.2/32 dev lo; ip route add default dev veth0 table 7
+             ip rule add priority 2 table local; ip rule del priority 0
+             ip rule add priority 1 from 192.0.2.2 dport {port} table 7"
+        ));
+        let exits = ["exit0", "exit1", "exit2"].map(|name| {
+            let (exit, hosts_path) = (
+                testnet.get_node(name),
+                testnet.directory.path().join(format!("{name}.hosts")),
+            );
+            // exit0 needs the name server, and none is running.
+            fs::write(
+                &hosts_path,
+                if name == "exit0" {
+                    ""
+                } else {
+                    "192.0.2.1 echo.test"
+                },
+            )
+            .unwrap();
+            let source = if name == "exit1" {
+                "192.0.2.2"
+            } else {
+                "192.0.2.1"
+            };
+            edit_config(
+                exit,
+                &format!(
+                    "exit_policy = ['accept 192.0.2.1:*']\nexit_source_addresses = ['{source}']"
+                ),
+            );
+            (exit, restart_with_hosts(exit, &hosts_path))
+        });
+        wait_for_policy(&testnet.get_proxy_address().to_string());
+        let get_exit_status = |index: usize| fetch_status(exits[index].0)["relay"]["exit"].take();
+        wait_until("both faulty exits have been tried", || {
+            testnet
+                .create_connect_command("echo.test", port)
+                .read_output();
+            get_exit_status(0)["resolver_error"].is_string()
+                && get_exit_status(1)["blocked_ports"][0] == port
+        });
+        for ((exit, process), expected) in
+            exits.iter().zip(["DNS".to_owned(), format!("port {port}")])
+        {
+            wait_until("the exit has logged its fault", || {
+                process.read_log().contains(&expected)
+            });
+            assert_contains(&create_status_command(&exit.config).read_text(), &expected);
+        }
+        assert_eq!(
+            get_exit_status(2),
+            serde_json::json!({"resolver_error": null, "blocked_ports": []})
+        );
+    });
+}
+
+#[test]
+fn an_exit_connects_from_its_listening_address_and_not_into_its_prefix() {
+    run_in_namespaces(|| {
+        run_script(&format!(
+            "{CREATE_LINK}; ip address add 2a00:1::1/64 dev veth0 nodad"
+        ));
+        let testnet = Testnet::start_minimal();
+        let exit = testnet.get_node("exit0");
+        edit_config(
+            exit,
+            "listen = '127.0.0.2:9001'\nexit_policy = ['accept 127.0.0.0/8:*', 'accept *:*']",
+        );
+        let process = restart_under(&[], "relay", exit);
+        let _client = restart_under(&[], "client", testnet.get_node("client0"));
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let find_source_address = || {
+            let _stream = testnet.open_stream(listener.local_addr().unwrap());
+            listener.accept().unwrap().1.ip().to_string()
+        };
+        assert_eq!(find_source_address(), "127.0.0.2");
+        assert_contains(
+            &testnet
+                .create_connect_command("2a00:1::2", 80)
+                .read_error(1),
+            "exit policy",
+        );
+
+        edit_config(exit, "exit_source_addresses = []");
+        send_signal(process.get_pid(), Signal::HUP);
+        wait_until("the kernel selects the address", || {
+            find_source_address() == "127.0.0.1"
+        });
+    });
+}

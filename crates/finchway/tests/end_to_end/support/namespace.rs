@@ -1,0 +1,71 @@
+//! Runs a test in network and mount namespaces of its own, which have no route to anything else.
+
+use std::{env, fs, process::Command, thread};
+
+use finchway_testnet::up::ManifestEntry;
+use rustix::process::{Signal, geteuid};
+use tempfile::NamedTempFile;
+
+use super::*;
+
+const MARKER_VARIABLE: &str = "FINCHWAY_TEST_NAMESPACE";
+
+/// Repeats the calling test in a child process, in which `test` may write `/etc/resolv.conf`.
+pub fn run_in_namespaces(test: impl FnOnce()) {
+    if env::var_os(MARKER_VARIABLE).is_some() {
+        let resolv_conf = NamedTempFile::new().unwrap();
+        fs::write(&resolv_conf, "nameserver 127.0.0.1\n").unwrap();
+        run_script(&format!(
+            "ip link set lo up; mount --bind {} /etc/resolv.conf",
+            resolv_conf.path().display()
+        ));
+        return test();
+    }
+    let create_unshare_command = || {
+        let mut command = create_command("unshare");
+        if !geteuid().is_root() {
+            command.args(["--map-current-user", "--keep-caps"]);
+        }
+        command.args(["--net", "--mount"]).env(MARKER_VARIABLE, "1");
+        command
+    };
+    if !create_unshare_command()
+        .arg("true")
+        .status()
+        .unwrap()
+        .success()
+    {
+        return eprintln!("skipped: this host permits no namespaces");
+    }
+    let mut command = create_unshare_command();
+    command.arg(env::current_exe().unwrap()).args([
+        "--exact",
+        "--nocapture",
+        thread::current().name().unwrap(),
+    ]);
+    assert_contains(&command.read_text(), "1 passed");
+}
+
+#[track_caller]
+pub fn run_script(script: &str) -> Vec<u8> {
+    create_command("sh")
+        .args(["-ec", &format!("PATH=$PATH:/usr/sbin:/sbin; {script}")])
+        .read_output()
+}
+
+/// Kills a daemon, and starts it again as the last arguments of the command `wrapper`.
+pub fn restart_under(wrapper: &[&str], kind: &str, node: &ManifestEntry) -> BackgroundProcess {
+    send_signal(node.pid, Signal::KILL);
+    wait_until("the daemon exits", || !is_running(node.pid));
+    let mut command = Command::new("env");
+    command
+        .args(wrapper)
+        .args([FINCHWAY, kind, "--config"])
+        .arg(&node.config);
+    let process = BackgroundProcess::spawn(&mut command);
+    wait_until("the daemon is ready", || {
+        process.assert_running();
+        finchway_metrics::is_ready(node.metrics_address)
+    });
+    process
+}
