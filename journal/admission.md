@@ -143,6 +143,44 @@ Lists differ between nodes, so trusting the client's address would fail fewer bu
 let anyone make a non-exit connect anywhere, and use an exit as a one-hop proxy. Relays use their own
 list, keep delisted relays for an hour, and download early after a miss.
 
+## Streams and standbys
+
+Circuits were a stand-in for streams only while each stream had its own. With one circuit per set of credentials, a
+10 Mbit/s exit's 348 circuits could hold 89,000 streams, and all may wake. Streams now have a pool of the same size. We
+considered one pool for circuits plus streams, but that halves the users of an exit whose circuits carry one stream each,
+and the cost of waking (a request, ACKs, a first cell) belongs to the stream. A pending connect holds its slot, since
+refusing after the TCP handshake would show the server a connection that the application never had.
+
+A standby takes a tenth of a lease. An explicit activation frame was our first proposal; a cheating client would never send
+it, so each hop counts bytes. At the far end both circuits of a moving stream count at once, and the client has no other
+exit to try, so refusing there at the ordinary limit would fail every failover of a full exit. It refuses at twice the limit.
+
+We expected to need a new rule for equal shares of a full guard, and sketched preemption of the largest holder's newest
+circuit. It was not needed: under `held <= 7 x free` a freed slot always goes to a smaller holder. Three greedy clients that
+start at 875, 109 and 14 of 1,000 all end between 305 and 333 (`shares_become_equal_as_leases_end`), and no admitted circuit is
+ever closed. Shares of the *bandwidth* are the scheduler's job.
+
+## Listeners
+
+A cap alone turns descriptor exhaustion into a lockout, and a timeout alone only sets the price of one. Every listener
+therefore evicts its oldest unfinished connection for a newcomer, once that is older than an honest handshake: 20 ms for
+metrics, 100 ms for the proxy, 500 ms for TLS. `TCP_DEFER_ACCEPT` would keep silent peers in the kernel, but one byte defeats it.
+
+Incoming connections could take 85% of the descriptors while streams stopped at 75%, so connections alone disabled an exit.
+They now get half at a node that serves streams.
+
+A full guard refused the authorities' tests like any connection, and was unlisted. It keeps four descriptors for their
+addresses, and peeks at the ClientHello's ALPN, because in a testing network every client has an authority's address.
+
+## Links
+
+An exit authenticated itself to endpoints. A client could name a forwarder to a relay as an "endpoint", and that relay took
+the link for the exit's. Tor accepts a link as canonical by its source address, which costs a second link for every relay behind
+NAT or with several addresses. An endpoint never used the exit's identity, so the exit now connects anonymously.
+
+A removed client could resume with its token alone. Checking each resume in the control plane would add a thread switch to
+every failover, and leave attached streams running. The endpoint resets the client's streams at the reload instead.
+
 ## Still open
 
 - Later work has its own entries: [a relay that has never saturated its uplink](uplink-test.md), and
