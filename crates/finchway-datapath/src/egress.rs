@@ -91,7 +91,6 @@ impl WriteGate {
     }
 
     /// Sets or removes the limit on bulk that the peer has announced, in bytes per second.
-    #[allow(dead_code)]
     pub fn set_peer_rate(&mut self, index: usize, rate: Option<u64>, now: Instant) {
         get_socket(&mut self.sockets, index)
             .window
@@ -99,7 +98,6 @@ impl WriteGate {
     }
 
     /// Reports the queueing delay of a frame from the peer. The link's ACKs share it.
-    #[allow(dead_code)]
     pub fn set_input_delay(&mut self, index: usize, delay: Duration, now: Instant) {
         get_socket(&mut self.sockets, index)
             .input_delay

@@ -19,7 +19,6 @@ mod channels;
 mod circuit_setup;
 mod client_streams;
 mod commands;
-mod downlink;
 mod eviction;
 mod failover;
 mod far_streams;
@@ -30,7 +29,6 @@ mod links;
 mod maintenance;
 mod multiplexing;
 mod padding;
-mod requests;
 mod sockets;
 mod stream_reads;
 mod stream_sockets;
@@ -47,7 +45,7 @@ use std::{
 };
 
 use finchway_protocol::message::StreamToken;
-use finchway_scheduler::{DownlinkQueueDetector, InvitedBytes, priority::Scheduler, shards::Shard};
+use finchway_scheduler::{priority::Scheduler, shards::Shard};
 use foldhash::HashMap;
 use rand::{SeedableRng, rngs::StdRng};
 
@@ -58,7 +56,7 @@ use crate::{
     effect::{CircuitUpdate, Effect},
     egress::{FlowOwner, WriteGate, teardown_pacer::TeardownPacer},
     history::History,
-    ingress::{grant_queue::GrantQueue, request_queue::RequestQueue},
+    ingress::Ingress,
     link::LinkState,
     memory::{Charge, MemoryAccount},
     settings::EngineSettings,
@@ -107,12 +105,7 @@ pub struct Engine {
     write_round: WriteRound,
 
     is_relay: bool,
-    queue_detector: DownlinkQueueDetector,
-    /// The part of `statistics.received_bytes` that the downlink budget knows of.
-    reported_bytes: u64,
-    granted_bytes: InvitedBytes,
-    request_queue: RequestQueue,
-    grant_queue: GrantQueue,
+    ingress: Ingress,
 
     effects: VecDeque<Effect>,
     /// Commands for each worker. This worker runs its own at the end of the current event.
@@ -159,11 +152,7 @@ impl Engine {
             shard_rate: shared.uplink.get_rate(),
             write_round: WriteRound::default(),
             is_relay: settings.is_relay,
-            queue_detector: DownlinkQueueDetector::default(),
-            reported_bytes: 0,
-            granted_bytes: InvitedBytes::default(),
-            request_queue: RequestQueue::new(now),
-            grant_queue: GrantQueue::default(),
+            ingress: Ingress::new(index, shared.downlink.clone(), settings.scheduler, now),
             effects: VecDeque::new(),
             outboxes: (0..settings.worker_count)
                 .map(|_| VecDeque::new())
@@ -204,9 +193,8 @@ impl Engine {
         self.synchronize_memory();
         self.run_deferred_teardowns();
         self.run_probe_timers();
-        self.serve_request_queue();
-        self.serve_grant_queue();
         self.finish_event();
+        self.serve_ingress();
         self.run_maintenance();
         self.start_write_round();
     }
@@ -254,6 +242,7 @@ impl Engine {
         while let Some(key) = self.links.pop_closed_key() {
             let link = self.links.remove(key);
             self.scheduler.remove_flow(link.control_flow);
+            self.ingress.remove_link(link.socket_index);
             self.deregister_socket(link.socket_index);
         }
     }

@@ -19,7 +19,7 @@ use finchway_protocol::{
     },
     reason::TeardownReason,
 };
-use finchway_scheduler::{OneWayDelay, priority::FlowId};
+use finchway_scheduler::priority::FlowId;
 use foldhash::HashMap;
 
 pub(crate) use self::tls_session::TlsSession;
@@ -45,7 +45,6 @@ pub(crate) struct LinkState {
     pub socket_index: usize,
     pub control_flow: FlowId,
     pub padding: Option<Padding>,
-    pub input_delay: OneWayDelay,
     pub idle_timeout: Duration,
     session: TlsSession,
     channels: HashMap<CircuitId, ChannelKey>,
@@ -83,7 +82,6 @@ impl LinkState {
             control_flow,
             padding: None,
             idle_timeout: DEFAULT_IDLE_TIMEOUT,
-            input_delay: OneWayDelay::default(),
             channels: HashMap::default(),
             peak_channel_count: 0,
             next_circuit_id: if session.is_initiator() { 1 } else { 2 },
@@ -284,9 +282,9 @@ impl LinkState {
         if self.is_peer_silent(now) {
             return Err(TeardownReason::LinkTimeout);
         }
-        let is_due =
-            now + lead_time >= self.heartbeats.get_due_time() && self.control_bytes.is_empty();
-        if is_due {
+        let is_due = now + lead_time >= self.heartbeats.get_due_time();
+        // Queued frames may be deferred, and their write includes the heartbeat.
+        if is_due && self.control_bytes.is_empty() {
             self.control_bytes.shrink_to(MAX_CONTROL_FRAME_SIZE);
             self.partial_frame.shrink_to_fit();
             self.queue_heartbeat(now);

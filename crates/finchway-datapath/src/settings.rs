@@ -9,7 +9,7 @@ pub struct EngineSettings {
     pub bandwidth_rate: Option<u64>,
     pub max_queue_memory: u64,
     pub worker_count: usize,
-    /// The node passes its input on over its uplink, so its writes determine what it receives.
+    /// Any other node wakes less often while it is idle.
     pub is_relay: bool,
     pub records_history: bool,
     /// Stream tokens derive from this, so outside tests it must be secret and random.

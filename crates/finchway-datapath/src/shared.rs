@@ -10,18 +10,17 @@ use finchway_protocol::{
     message::{CircuitToken, StreamToken},
     stream::DEFAULT_RESUME_TIMEOUT,
 };
-use finchway_scheduler::DownlinkBudget;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    egress::Uplink, memory::MemoryBudget, settings::EngineSettings, statistics::Statistics,
-    stream::registry::StreamRegistry, table::Address,
+    egress::Uplink, ingress::Downlink, memory::MemoryBudget, settings::EngineSettings,
+    statistics::Statistics, stream::registry::StreamRegistry, table::Address,
 };
 
 pub struct Shared {
     pub(crate) uplink: Arc<Uplink>,
-    pub(crate) downlink: DownlinkBudget,
+    pub(crate) downlink: Arc<Downlink>,
     pub(crate) memory: MemoryBudget,
     pub(crate) streams: Mutex<StreamRegistry>,
     /// At a far end: the standby of each circuit whose move request is unused.
@@ -68,7 +67,7 @@ impl Shared {
                 settings.bandwidth_rate,
                 now,
             )),
-            downlink: DownlinkBudget::new(now),
+            downlink: Arc::new(Downlink::new(settings.worker_count, now)),
             memory: MemoryBudget::new(settings.max_queue_memory),
             streams: Mutex::new(StreamRegistry::new(now)),
             standbys: Mutex::default(),
@@ -99,6 +98,10 @@ impl Shared {
 
     pub fn get_uplink(&self) -> &Uplink {
         &self.uplink
+    }
+
+    pub fn get_downlink(&self) -> &Arc<Downlink> {
+        &self.downlink
     }
 
     pub fn set_memory_limit(&self, max_queue_memory: u64) {

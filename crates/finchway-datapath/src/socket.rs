@@ -5,6 +5,7 @@ pub(crate) mod table;
 use std::{
     fmt::Debug,
     io::{self, IoSlice},
+    net::SocketAddr,
     sync::Arc,
     time::Duration,
 };
@@ -18,15 +19,14 @@ pub type Socket = Arc<dyn SocketIo>;
 pub trait SocketIo: Debug + Send + Sync {
     /// Identifies the socket to the driver.
     fn get_descriptor(&self) -> i32;
-    fn get_peer_port(&self) -> Option<u16>;
+    fn get_peer_address(&self) -> Option<SocketAddr>;
     fn read(&self, buffer: &mut [u8]) -> io::Result<usize>;
+    fn peek(&self, buffer: &mut [u8]) -> io::Result<usize>;
     fn write(&self, slices: &[IoSlice<'_>]) -> io::Result<usize>;
     fn shut_down_writes(&self) -> io::Result<()>;
     fn take_error(&self) -> Option<io::Error>;
     fn set_option(&self, option: SocketOption) -> io::Result<()>;
     fn read_tcp_info(&self) -> io::Result<TcpSample>;
-    /// Returns the window in the latest segment that the socket sent, or 0 before Linux 6.2.
-    fn read_advertised_window(&self) -> io::Result<usize>;
     fn read_receive_buffer_size(&self) -> io::Result<usize>;
     /// Returns the bytes that wait to be read.
     fn count_unread_bytes(&self) -> usize;
@@ -37,6 +37,8 @@ pub trait SocketIo: Debug + Send + Sync {
 #[derive(Clone, Copy, Debug)]
 pub enum SocketOption {
     NoDelay,
+    /// `SO_OOBINLINE`.
+    UrgentDataInline,
     /// Sends the ACK that TCP is delaying, if there is one.
     QuickAck,
     /// `SO_LINGER` with a timeout of zero.

@@ -185,14 +185,12 @@ impl EndpointState {
         if !self.is_authorized(client.as_ref()) {
             return stream.reject(ResetReason::NotPermitted);
         }
-        let connect =
-            connect_destination(self.settings.read().forward, None).map_err(
-                |reason| match reason {
-                    // No other exit would help.
-                    ResetReason::EgressFailed => ResetReason::HostUnreachable,
-                    reason => reason,
-                },
-            );
+        let connect = connect_destination(self.settings.read().forward, None, Default::default())
+            .map_err(|reason| match reason {
+                // No other exit would help.
+                ResetReason::EgressFailed => ResetReason::HostUnreachable,
+                reason => reason,
+            });
         open_stream(
             &self.server,
             stream,

@@ -91,7 +91,10 @@ impl Relay {
         )?;
         publisher.get_subscriber().register_metrics(registry);
 
-        let exit_host = Arc::new(ExitHost::register_in(registry));
+        let exit_host = Arc::new(ExitHost::register_in(
+            registry,
+            server.data_path.get_downlink().clone(),
+        ));
         let state = Arc::new(RelayState {
             identity: identity_key.get_identity(),
             connector: Connector::new(Some(&identity_key)),

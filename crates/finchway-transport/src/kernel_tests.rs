@@ -9,7 +9,7 @@ use std::{
 };
 
 use finchway_datapath::{
-    Pacing, SocketIo, Uplink,
+    SocketIo, Uplink,
     testing::{ReceiveBuffer, WriteGate},
 };
 use finchway_scheduler::{SchedulerKind, Urgency};
@@ -19,7 +19,8 @@ use crate::{linux_socket::LinuxSocket, tcp_socket::connect_destination};
 /// Returns an exit's non-blocking socket, and the server's.
 async fn connect_pair() -> (LinuxSocket, TcpStream) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let socket = connect_destination(listener.local_addr().unwrap(), None).await;
+    let socket =
+        connect_destination(listener.local_addr().unwrap(), None, Default::default()).await;
     (
         LinuxSocket(socket.unwrap().into_std().unwrap()),
         listener.accept().unwrap().0,
@@ -72,52 +73,49 @@ async fn a_destination_sends_ethernet_sized_segments_on_loopback() {
     assert!(LinuxSocket(server).read_tcp_info().unwrap().mss <= 1460);
 }
 
-#[tokio::test]
-async fn large_reads_of_a_backlog_do_not_enlarge_the_buffer() {
+/// Returns a socket whose server always has data, once the handshake's window is full.
+async fn connect_backlogged_socket() -> (LinuxSocket, ReceiveBuffer) {
     let (socket, mut server) = connect_pair().await;
-    thread::spawn(move || server.write_all(&[0; 1 << 20]).unwrap());
-    let mut buffer = ReceiveBuffer::new(&socket, Pacing::Paced, Instant::now());
-    let mut remaining_bytes = 1 << 20;
-    while remaining_bytes > 0 {
-        // A `peek` would autotune the buffer, as any unlocked read does.
-        wait_until(|| buffer.measure_unread_bytes(&socket) > 0);
-        let byte_count = buffer
-            .read_socket(&socket, &mut [0; 1 << 16], Instant::now())
-            .unwrap();
-        buffer.record_read(byte_count, Instant::now());
-        remaining_bytes -= byte_count;
-    }
-    // An overflow between two reads may add a little.
-    let buffer_size = socket.read_receive_buffer_size().unwrap();
-    assert!(buffer_size <= 48 * 1024, "buffer_size {buffer_size}");
+    thread::spawn(move || server.write_all(&vec![0; 8 << 20]));
+    let mut buffer = ReceiveBuffer::new(&socket);
+    wait_until_full(&socket, &mut buffer);
+    (socket, buffer)
+}
+
+fn wait_until_full(socket: &LinuxSocket, buffer: &mut ReceiveBuffer) {
+    wait_until(|| {
+        buffer.count_arrivals(socket) == 0 && buffer.get_unread_bytes() >= buffer.get_size() / 2
+    });
 }
 
 #[tokio::test]
-async fn the_window_grows_within_the_budget_and_shrinks_under_a_backlog() {
-    let (socket, mut server) = connect_pair().await;
-    let read_buffer_size = || socket.read_receive_buffer_size().unwrap();
-    let now = Instant::now();
-    let mut buffer = ReceiveBuffer::new(&socket, Pacing::Paced, now);
-    buffer.record_read(100_000, now);
-    buffer.record_read(100_000, now);
-    assert_eq!(
-        buffer.handle_underrun(&socket, Some(50_000), now).unwrap(),
-        50_000
-    );
-    buffer.handle_underrun(&socket, None, now).unwrap();
-    assert!(read_buffer_size() >= 400_000);
-
-    buffer.record_read(7_000, now + Duration::from_secs(60));
-    buffer.record_read(7_000, now + Duration::from_secs(120));
-    server.write_all(&[0]).unwrap();
-    wait_until(|| buffer.measure_unread_bytes(&socket) > 0);
-    if socket.read_advertised_window().unwrap() > 0 {
-        buffer.trim_size(&socket);
-        assert!(read_buffer_size() >= 400_000);
+async fn a_read_opens_the_window_by_about_the_buffer_size() {
+    let (socket, mut buffer) = connect_backlogged_socket().await;
+    let mut output = vec![0; 1 << 20];
+    let mut open_window = |size| {
+        buffer.set_size(&socket, size).unwrap();
+        buffer.read_bytes(&socket, &mut output, false).unwrap();
+        wait_until_full(&socket, &mut buffer);
+        buffer.get_unread_bytes()
+    };
+    for size in [42_240, 4224, 1408, 14_080] {
+        // The first bytes may still belong to the previous window.
+        let byte_counts = [(); 10].map(|()| open_window(size));
+        assert!(byte_counts[9] <= 2 * size + 1408, "{size}: {byte_counts:?}");
     }
+}
 
-    thread::spawn(move || server.write_all(&vec![0; 8 << 20]));
-    wait_until(|| socket.read_advertised_window().unwrap() == 0);
-    buffer.trim_size(&socket);
-    assert_eq!(read_buffer_size(), 2 * 7_000);
+#[tokio::test]
+async fn a_read_skips_the_bytes_that_a_peek_has_returned() {
+    let (socket, mut buffer) = connect_backlogged_socket().await;
+    let mut read_length = |length, is_peek| {
+        let mut output = vec![0; length];
+        let data = buffer.read_bytes(&socket, &mut output, is_peek);
+        data.unwrap().unwrap().len()
+    };
+    let reads = [(3000, true), (5000, true), (4000, false), (4000, false)];
+    assert_eq!(
+        reads.map(|(length, is_peek)| read_length(length, is_peek)),
+        [3000, 2000, 0, 3000]
+    );
 }

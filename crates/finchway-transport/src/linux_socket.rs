@@ -3,7 +3,7 @@
 use std::{
     fmt::Debug,
     io::{self, IoSlice, Read},
-    net::{Shutdown, TcpStream},
+    net::{Shutdown, SocketAddr, TcpStream},
     os::fd::{AsFd, AsRawFd},
     time::Duration,
 };
@@ -32,12 +32,16 @@ impl<T: AsFd + Debug + Send + Sync> SocketIo for LinuxSocket<T> {
         self.0.as_fd().as_raw_fd()
     }
 
-    fn get_peer_port(&self) -> Option<u16> {
-        Some(SockRef::from(&self.0).peer_addr().ok()?.as_socket()?.port())
+    fn get_peer_address(&self) -> Option<SocketAddr> {
+        SockRef::from(&self.0).peer_addr().ok()?.as_socket()
     }
 
     fn read(&self, buffer: &mut [u8]) -> io::Result<usize> {
         (&*SockRef::from(&self.0)).read(buffer)
+    }
+
+    fn peek(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        Ok(rustix::net::recv(&self.0, buffer, rustix::net::RecvFlags::PEEK)?.0)
     }
 
     /// Uses `sendmsg`, which skips the file permission checks of `writev`.
@@ -59,6 +63,7 @@ impl<T: AsFd + Debug + Send + Sync> SocketIo for LinuxSocket<T> {
             |level, name, value| tcp_info::set_integer_option(self.0.as_fd(), level, name, value);
         match option {
             SocketOption::NoDelay => socket.set_tcp_nodelay(true),
+            SocketOption::UrgentDataInline => socket.set_out_of_band_inline(true),
             SocketOption::QuickAck => socket.set_tcp_quickack(true),
             SocketOption::ResetOnClose(is_enabled) => {
                 socket.set_linger(is_enabled.then_some(Duration::ZERO))
@@ -93,10 +98,6 @@ impl<T: AsFd + Debug + Send + Sync> SocketIo for LinuxSocket<T> {
 
     fn read_tcp_info(&self) -> io::Result<TcpSample> {
         tcp_info::read_tcp_info(self.0.as_fd())
-    }
-
-    fn read_advertised_window(&self) -> io::Result<usize> {
-        tcp_info::read_advertised_window(self.0.as_fd())
     }
 
     fn read_receive_buffer_size(&self) -> io::Result<usize> {

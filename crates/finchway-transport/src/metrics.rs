@@ -22,6 +22,7 @@ impl Collector for MetricsCollector {
             ("links_open", "Open links", total.link_count),
             ("streams_open", "Streams that end here, attached or not", total.stream_count),
             ("uplink_estimate_bytes_per_second", "The uplink's estimated rate", uplink.get_rate()),
+            ("downlink_estimate_bytes_per_second", "The limit on input, or 0 until the downlink has held a queue", self.0.get_downlink().get_measured_rate().unwrap_or(0)),
             ("queue_memory_bytes", "Circuit queues and stream buffers", self.0.get_load().queue_memory),
             ("kernel_unsent_bytes", "Unsent bytes in kernel send buffers", total.kernel_unsent_bytes),
         ];

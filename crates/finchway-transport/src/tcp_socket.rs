@@ -6,7 +6,7 @@ use std::{
     os::fd::AsFd,
 };
 
-use finchway_datapath::prepare_destination_socket;
+use finchway_datapath::InitialWindow;
 use socket2::SockRef;
 use tokio::net::{TcpSocket, TcpStream};
 
@@ -28,13 +28,14 @@ pub fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
-/// Connects to a stream's destination with a narrow receive window.
+/// Connects to a stream's destination and offers it `window`.
 pub async fn connect_destination(
     address: SocketAddr,
     source: Option<IpAddr>,
+    window: InitialWindow,
 ) -> io::Result<TcpStream> {
     let socket = create_socket(address)?;
-    prepare_destination_socket(&LinuxSocket(socket.as_fd()))?;
+    window.prepare_socket(&LinuxSocket(socket.as_fd()))?;
     connect_from(socket, address, source).await
 }
 
@@ -81,7 +82,9 @@ mod tests {
     async fn both_ends_are_established_under_reno_and_can_restore_the_default() {
         let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
         let address = listener.local_addr().unwrap();
-        let connected = connect_destination(address, None).await.unwrap();
+        let connected = connect_destination(address, None, Default::default())
+            .await
+            .unwrap();
         let expected_default = read_congestion_control(&TcpSocket::new_v4().unwrap());
         for socket in [connected, listener.accept().await.unwrap().0] {
             assert_eq!(read_congestion_control(&socket), "reno");

@@ -14,6 +14,7 @@ use finchway_scheduler::priority::{Backlog, FlowId};
 use crate::{
     circuit::{cell_queue::CellQueue, multiplexer::Multiplexer},
     history::{CellDigests, ChannelName},
+    ingress::Transfer,
     memory::{Charge, MemoryAccount, Permit},
     table::{Address, LinkKey},
 };
@@ -32,6 +33,7 @@ pub(crate) struct Channel {
     pub queue: CellQueue,
     pub credit: SendCredit,
     pub window: ReceiveWindow,
+    pub transfer: Transfer,
     pub charge: Charge,
     pub is_draining: bool,
     /// When the stall notices from this link have been paid for, at one per interval.

@@ -210,7 +210,6 @@ impl Engine {
                 },
             );
         }
-        self.restore_idle_window(key);
     }
 
     fn handle_cells(
@@ -222,6 +221,13 @@ impl Engine {
         let channel = &mut self.channels[key];
         let byte_count = cells.iter().map(|cell| cell.len()).sum();
         channel.window.record_received(byte_count)?;
+        self.ingress.record_cells(
+            channel.socket_index,
+            &mut channel.transfer,
+            byte_count,
+            demand,
+            self.now,
+        );
         for cell in cells {
             self.history.record_cell(
                 channel.name,

@@ -276,6 +276,7 @@ impl Engine {
             charge: Default::default(),
             is_draining: false,
             notices_paid_at: self.now,
+            transfer: Default::default(),
             last_wait: Default::default(),
             digests: Default::default(),
             permit: None,

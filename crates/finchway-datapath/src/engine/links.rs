@@ -48,6 +48,7 @@ impl Engine {
                 .add_flow(socket_index, FlowClass::Control, FlowOwner::Socket);
         self.links
             .insert(LinkState::new(session, socket_index, control_flow, now));
+        self.ingress.add_link(socket_index, now);
         // Frames may have arrived together with the end of the TLS handshake.
         self.mark_link_readable(key);
         Ok(key)
@@ -159,6 +160,8 @@ impl Engine {
                 }
             }
         }
+        self.ingress.maintain_link(self.links[key].socket_index);
+        self.send_announcements();
         match self.links[key].run_timers(lead_time, self.now) {
             Ok(false) => {}
             Ok(true) => {
@@ -196,10 +199,8 @@ impl Engine {
         let (byte_count, has_more) =
             link.read_plaintext(&mut self.read_buffer, plaintext, self.now)?;
         self.statistics.received_bytes += byte_count as u64;
-        let uninvited_bytes = self.granted_bytes.record_arrival(byte_count);
-        self.shared
-            .downlink
-            .charge_arrival(uninvited_bytes, self.now);
+        self.ingress
+            .record_link_input(link.socket_index, byte_count, self.now);
         self.gate
             .record_read(link.socket_index, byte_count, self.now);
         if has_more {
@@ -210,14 +211,26 @@ impl Engine {
 
     fn handle_heartbeat(&mut self, key: LinkKey, elapsed_micros: u32) {
         self.links[key].record_heartbeat(elapsed_micros, self.now);
-        self.measure_downlink_delay(key, Duration::from_micros(elapsed_micros.into()));
+        let socket = self.links[key].socket_index;
+        let interval = Duration::from_micros(elapsed_micros.into());
+        let delay = self.ingress.record_heartbeat(socket, interval, self.now);
+        self.gate.set_input_delay(socket, delay, self.now);
     }
 
     fn handle_frames(&mut self, key: LinkKey, mut input: &[u8]) -> Result<(), ProtocolError> {
         while let Some(frame) = Frame::decode(&mut input)? {
             match frame {
                 Frame::Heartbeat { elapsed_micros } => self.handle_heartbeat(key, elapsed_micros),
-                Frame::Rate { .. } => {}
+                Frame::Rate {
+                    bytes_per_second, ..
+                } => {
+                    let (socket, rate) = (
+                        self.links[key].socket_index,
+                        (bytes_per_second < u32::MAX).then_some(bytes_per_second.max(4096).into()),
+                    );
+                    self.gate.set_peer_rate(socket, rate, self.now);
+                    self.unblock_socket(socket);
+                }
                 Frame::AckRequest => self.links[key].send_pending_ack(),
                 Frame::Create {
                     circuit_id,

@@ -99,7 +99,6 @@ impl Engine {
         if self.timer.was_active {
             self.timer.last_active_at = self.now;
         }
-        self.update_downlink_rate();
         self.flush_deferred_links();
         self.enforce_memory_limit();
         self.publish_statistics(TICK + lateness, lateness - slack);

@@ -1,31 +1,17 @@
-//! When and how much a stream's socket is read. That also sets when and how much its peer sends.
+//! Reads a stream's socket in the turns that [`Ingress`](crate::ingress::Ingress) gives it.
 
 use finchway_protocol::{
-    cell::CellSize,
     frame::Demand,
     stream::{ACKNOWLEDGEMENT_THRESHOLD, StreamSender},
 };
-use finchway_scheduler::{DownlinkBudget, Invitation, priority::Source};
+use finchway_scheduler::priority::Source;
 
 use super::{Engine, IO_BUFFER_SIZE};
 use crate::{
-    socket::{Pacing, SocketOption},
-    stream::{
-        connection::{Connection, ReadTotals},
-        state::StreamState,
-    },
+    socket::table::SocketOwner,
+    stream::{connection::Connection, state::StreamState},
     table::StreamKey,
 };
-
-/// The socket is read when fewer bytes than this are unsent, so a slow circuit slows the peer.
-const READ_THRESHOLD: usize = CellSize::Large.to_bytes();
-
-/// Fair queueing drains equal streams in step, and all their peers would send at once. So under the
-/// downlink budget a socket is read from this threshold on, at a moment when the budget has room.
-const EARLY_READ_THRESHOLD: usize = 16 * 1024;
-
-/// Reads follow the stream's rate, from this size up. The circuit's credit is no measure of it.
-const PREFERRED_READ_SIZE: usize = 32 * 1024;
 
 /// Four segments. Each read may cost the uplink a window update.
 const MIN_READ_SIZE: usize = 6 * 1024;
@@ -34,112 +20,118 @@ const MIN_READ_SIZE: usize = 6 * 1024;
 /// peer acknowledges that amount promptly.
 const MIN_RESEND_BUFFER: usize = ACKNOWLEDGEMENT_THRESHOLD as usize;
 
-/// Even one byte costs a whole cell, unless it joins bytes that are still unsent.
-const MIN_ARRIVAL_BYTES: usize = CellSize::Small.to_bytes();
-
 impl Engine {
-    /// Reads the socket if the stream needs data, and widens its window if there is none.
-    pub(super) fn read_stream_data(&mut self, key: StreamKey) {
-        let StreamState {
-            connection: Some(connection),
-            sender,
-            ..
-        } = &mut *self.streams[key]
-        else {
-            return;
-        };
-        if connection.is_read_finished || sender.get_unsent_bytes() >= EARLY_READ_THRESHOLD {
-            return;
-        }
-        let now = self.now;
-        let downlink = (connection.pacing == Pacing::Paced).then_some(&self.shared.downlink);
-        let budget = downlink.filter(|downlink| downlink.is_enforced());
-        let get_budget =
-            |invitation| budget.map(|budget| budget.get_available_bytes(invitation, now));
-        let recent_bytes = connection.receive_buffer.compute_recently_read_bytes(now) as usize;
-        // The peer answers a read with a burst of the same size.
-        let max_burst_bytes = downlink.map_or(usize::MAX, DownlinkBudget::get_step_bytes);
-        let max_size = recent_bytes.max(PREFERRED_READ_SIZE).min(max_burst_bytes);
-
-        let mut totals = ReadTotals::default();
-        let mut is_due = sender.get_unsent_bytes() < READ_THRESHOLD
-            || get_budget(Invitation::Prefetch) > Some(0);
-        while is_due
-            && connection.is_readable
-            && let Some(size) = compute_read_size(sender, max_size, self.memory.get_spare_bytes())
-        {
-            connection.read_into(sender, &mut self.read_buffer[..size], &mut totals, now);
-            is_due = !connection.is_read_finished && sender.get_unsent_bytes() < READ_THRESHOLD;
-        }
-        if !connection.is_readable && sender.get_unsent_bytes() < READ_THRESHOLD {
-            let max_growth = get_budget(Invitation::Underrun);
-            match connection
-                .receive_buffer
-                .handle_underrun(&*connection.socket, max_growth, now)
+    /// Sends the announcements and the requests, and opens the windows, that are due.
+    pub(super) fn serve_ingress(&mut self) {
+        self.ingress
+            .update_rates(self.shared.uplink.get_rate(), self.now);
+        self.send_announcements();
+        while let Some(key) = self.ingress.pop_request(self.now) {
+            if let Some((connection, _)) = self
+                .streams
+                .get_mut(key)
+                .and_then(|stream| split_stream(stream))
             {
-                Ok(growth) => totals.has_freed_space |= growth > 0,
-                Err(error) => connection.record_error(&error, now),
+                self.ingress
+                    .release_request(&mut connection.input, self.now);
+                self.deliver_stream_data(key);
             }
         }
-        // A peer without `TCP_NODELAY` holds its next small write until this data is acknowledged.
-        if !connection.is_readable && totals.has_freed_space {
-            let _ = connection.socket.set_option(SocketOption::QuickAck);
-        }
-        self.record_stream_arrival(key, totals.new_bytes);
-        if totals.has_freed_space {
-            self.charge_open_window(key);
+        self.finish_event();
+        while let Some((key, quantum)) = self.ingress.select_turn(self.now) {
+            self.take_turn(key, quantum);
+            self.update_stream(key);
+            self.finish_event();
         }
     }
 
-    fn charge_open_window(&mut self, key: StreamKey) {
-        if let Some(connection) = &mut self.streams[key].connection
-            && connection.pacing == Pacing::Paced
-        {
-            let downlink = &self.shared.downlink;
-            let byte_count = connection
-                .receive_buffer
-                .measure_invitation(&*connection.socket, downlink.is_enforced());
-            downlink.charge_window(byte_count, self.now);
+    pub(super) fn send_announcements(&mut self) {
+        while let Some(announcement) = self.ingress.pop_announcement() {
+            if let Some(SocketOwner::Link(key)) = self.sockets.get_owner(announcement.socket) {
+                self.send_control_frame_within(key, &announcement.frame, announcement.max_delay);
+            }
         }
+    }
+
+    /// Counts the socket's arrivals, and passes on as many as the stream needs.
+    pub(super) fn read_stream_data(&mut self, key: StreamKey) {
+        self.count_stream_arrivals(key);
+        while let Some((connection, sender)) = split_stream(&mut self.streams[key])
+            && !connection.is_read_finished
+            && let new_bytes @ 1.. = compute_read_size(sender, self.memory.get_spare_bytes())
+        {
+            let (input, unsent_bytes) = (&connection.input, sender.get_unsent_bytes());
+            let length = input.compute_read_length(new_bytes).min(IO_BUFFER_SIZE);
+            if connection.is_read_closed {
+                // No window is left to pace, and only a read finds the end of the stream.
+                let buffer = &mut self.read_buffer[..length.max(MIN_READ_SIZE)];
+                if unsent_bytes >= MIN_READ_SIZE
+                    || !connection.read_into(sender, buffer, false, self.now)
+                {
+                    return;
+                }
+            } else if input.is_paced() {
+                if self.ingress.schedule_stream(input, unsent_bytes, self.now) {
+                    connection.read_into(sender, &mut self.read_buffer[..length], true, self.now);
+                }
+                return;
+            } else if !input.needs_turn(unsent_bytes) || !self.take_turn(key, usize::MAX) {
+                return;
+            }
+        }
+    }
+
+    /// Opens the socket's window by about `quantum`. Returns whether that has read anything.
+    fn take_turn(&mut self, key: StreamKey, quantum: usize) -> bool {
+        let (connection, sender) =
+            split_stream(&mut self.streams[key]).expect("the stream has a socket");
+        let (mut result, now) = ((0, 0), self.now);
+        let limits = self.ingress.compute_limits(&connection.input, quantum, now);
+        if !connection.is_read_finished {
+            let new_bytes = compute_read_size(sender, self.memory.get_spare_bytes());
+            let length = connection
+                .input
+                .compute_read_length(new_bytes)
+                .min(IO_BUFFER_SIZE);
+            match connection
+                .input
+                .start_turn(&*connection.socket, limits, length, now)
+            {
+                Ok(byte_counts) => result = byte_counts,
+                Err(error) => connection.record_error(&error, now),
+            }
+        }
+        let buffer = &mut self.read_buffer[..result.0];
+        let has_read = !buffer.is_empty() && connection.read_into(sender, buffer, false, now);
+        self.ingress
+            .finish_turn(&mut connection.input, limits, result, now);
+        has_read
     }
 
     /// Counts bytes when they reach the kernel, not when they are read: that is when their ACKs
     /// leave, and the rate at which a backlogged stream is read says nothing about its demand.
-    pub(super) fn count_unread_bytes(&mut self, key: StreamKey) {
-        if let Some(connection) = self
-            .streams
-            .get_mut(key)
-            .and_then(|stream| stream.connection.as_mut())
-            && connection.is_readable
-            && !connection.is_read_finished
-        {
-            let new_bytes = connection
-                .receive_buffer
-                .measure_unread_bytes(&*connection.socket);
-            self.record_stream_arrival(key, new_bytes);
+    fn count_stream_arrivals(&mut self, key: StreamKey) {
+        let stream = &mut *self.streams[key];
+        let Some((connection, sender)) = split_stream(stream) else {
+            return;
+        };
+        if !std::mem::take(&mut connection.is_readable) || connection.is_read_finished {
+            return;
         }
-    }
-
-    fn record_stream_arrival(&mut self, key: StreamKey, byte_count: usize) {
+        let (input, unsent_bytes) = (&mut connection.input, sender.get_unsent_bytes());
+        let byte_count = input.count_arrivals(&*connection.socket, unsent_bytes);
         if byte_count == 0 {
             return;
         }
-        let stream = &mut *self.streams[key];
-        let mut source = Source::Local;
-        if let Some(Connection {
-            ref mut receive_buffer,
-            registration: Some((index, Some(_))),
-            ..
-        }) = stream.connection
+        let source = match self
+            .ingress
+            .record_stream_input(input, byte_count, self.now)
         {
+            Demand::Low => Source::Local,
+            demand => Source::Declared(demand),
+        };
+        if let Some((index, Some(_))) = connection.registration {
             self.statistics.received_bytes += byte_count as u64;
-            let downlink = &self.shared.downlink;
-            downlink.charge_arrival(receive_buffer.record_arrival(byte_count), self.now);
-            if downlink.is_enforced()
-                && receive_buffer.is_limiting_peer(stream.sender.get_unsent_bytes())
-            {
-                source = Source::Declared(Demand::NEW_BACKLOG);
-            }
             self.gate.record_read(index, byte_count, self.now);
         }
         if let Some(channel) = stream
@@ -147,12 +139,6 @@ impl Engine {
             .as_ref()
             .map(|attachment| attachment.channel)
         {
-            let starts_cell = stream.sender.get_unsent_bytes() == byte_count;
-            let byte_count = if starts_cell {
-                byte_count.max(MIN_ARRIVAL_BYTES)
-            } else {
-                byte_count
-            };
             self.scheduler.record_arrival(
                 self.channels[channel].flow,
                 byte_count,
@@ -164,13 +150,17 @@ impl Engine {
     }
 }
 
-/// Returns `None` if `spare_memory` admits no read.
-fn compute_read_size(sender: &StreamSender, max_size: usize, spare_memory: usize) -> Option<usize> {
+fn split_stream(stream: &mut StreamState) -> Option<(&mut Connection, &mut StreamSender)> {
+    Some((stream.connection.as_mut()?, &mut stream.sender))
+}
+
+/// Returns how many bytes `spare_memory` admits into the resend buffer.
+fn compute_read_size(sender: &StreamSender, spare_memory: usize) -> usize {
     let affordable = sender.get_affordable_bytes(spare_memory);
     let guaranteed = MIN_RESEND_BUFFER.saturating_sub(sender.get_buffered_bytes());
-    (affordable >= MIN_READ_SIZE || guaranteed > 0).then(|| {
-        max_size
-            .min(affordable.max(guaranteed))
-            .clamp(MIN_READ_SIZE, IO_BUFFER_SIZE)
-    })
+    if affordable >= MIN_READ_SIZE || guaranteed > 0 {
+        affordable.max(guaranteed).max(MIN_READ_SIZE)
+    } else {
+        0
+    }
 }

@@ -9,7 +9,7 @@ use super::Engine;
 use crate::{
     egress::FlowOwner,
     socket::{Pacing, Readiness, allow_would_block, table::SocketOwner},
-    stream::connection::{Connection, MAX_SPACED_BYTES, Request},
+    stream::connection::Connection,
     table::StreamKey,
 };
 
@@ -33,6 +33,15 @@ impl Engine {
                         .add_flow(index, FlowClass::Destination, FlowOwner::Socket)
                 });
                 connection.registration = Some((index, flow));
+                if flow.is_some()
+                    && !connection
+                        .socket
+                        .get_peer_address()
+                        .is_some_and(|address| address.ip().is_loopback())
+                {
+                    self.ingress
+                        .add_stream(key, &mut connection.input, &*connection.socket);
+                }
                 self.streams[key].connection = Some(connection);
                 true
             }
@@ -49,8 +58,7 @@ impl Engine {
         if let Some(connection) = &mut self.streams[key].connection
             && let Some((index, flow)) = connection.registration.take()
         {
-            // The request queue does not follow a stream to another worker.
-            (connection.request, connection.spaced_request_count) = (Request::Released, 0);
+            self.ingress.remove_stream(&mut connection.input);
             if let Some(flow) = flow {
                 self.scheduler.remove_flow(flow);
             }
@@ -70,6 +78,7 @@ impl Engine {
             .as_mut()
             .expect("the socket is registered");
         connection.is_readable |= readiness.is_readable || readiness.is_read_closed;
+        connection.is_read_closed |= readiness.is_read_closed;
         connection.is_writable |= readiness.is_writable;
         if readiness.has_error
             && let Some(error) = connection.socket.take_error()
@@ -77,7 +86,6 @@ impl Engine {
             connection.record_error(&error, self.now);
         }
         self.deliver_stream_data(key);
-        self.count_unread_bytes(key);
     }
 
     /// Writes received data to an unpaced socket, or schedules it for a paced one.
@@ -86,11 +94,10 @@ impl Engine {
             return;
         };
         if let Some(connection) = &mut stream.connection
-            && connection.request == Request::Absent
             && stream.receiver.get_undelivered_bytes() > 0
         {
-            connection.request = Request::Queued;
-            self.request_queue.push_stream(key);
+            self.ingress
+                .handle_request(key, &mut connection.input, self.now);
         }
         match stream.connection.as_ref().and_then(Connection::get_flow) {
             Some(flow) if stream.can_deliver_data() => self.scheduler.mark_ready(flow, self.now),
@@ -129,12 +136,6 @@ impl Engine {
                 .receiver
                 .record_delivered(byte_count, spare_memory, self.now);
             stream.last_progress_at = self.now;
-            if connection.spaced_request_count > 0
-                && stream.receiver.get_undelivered_bytes() == 0
-                && stream.receiver.get_delivered_offset() < MAX_SPACED_BYTES
-            {
-                connection.request = Request::Absent;
-            }
         }
         if stream.receiver.take_end()
             && let Err(error) = connection.socket.shut_down_writes()

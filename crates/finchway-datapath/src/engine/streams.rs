@@ -318,9 +318,10 @@ impl Engine {
         let charge = Charge {
             used: stream.sender.get_allocated_bytes()
                 + stream.receiver.get_allocated_bytes()
-                + stream.connection.as_ref().map_or(0, |connection| {
-                    connection.receive_buffer.get_chargeable_bytes()
-                }),
+                + stream
+                    .connection
+                    .as_ref()
+                    .map_or(0, |connection| connection.input.get_chargeable_bytes()),
             reserved: stream.receiver.get_reserved_bytes(self.now),
             standing: 0,
         };
@@ -357,9 +358,6 @@ impl Engine {
             stream.last_progress_at = now;
         }
         stream.update_keepalive(now);
-        if let Some(connection) = &mut stream.connection {
-            connection.trim_receive_buffer();
-        }
         stream.maintain_buffers(now);
         if let Side::Far(far_end) = &mut stream.side {
             far_end.expire_reservation(stream.detached_since, now);

@@ -6,7 +6,7 @@ use finchway_protocol::{
     frame::{Frame, MAX_FRAME_SIZE},
     reason::TeardownReason,
 };
-use finchway_scheduler::{Invitation, Urgency, priority::Backlog};
+use finchway_scheduler::{Urgency, priority::Backlog};
 
 use super::{Engine, IO_BUFFER_SIZE};
 use crate::{
@@ -52,7 +52,7 @@ impl Engine {
             self.unblock_socket(socket);
         }
         let flow_count = self.scheduler.get_ready_flow_count();
-        self.shard_rate = self.shard.share_rate(self.compute_write_rate(), flow_count);
+        self.shard_rate = self.shard.share_rate(self.gate.get_rate(), flow_count);
         self.scheduler
             .promote_overdue_flows(self.shard_rate, self.now);
     }
@@ -73,8 +73,7 @@ impl Engine {
                 .get_first_retry_timer()
                 .map(|(retry_at, _)| retry_at),
             self.scheduler.get_next_timeout(),
-            self.grant_queue.get_retry_time(self.now),
-            self.request_queue.get_retry_time(self.now),
+            self.ingress.get_next_timeout(self.now),
         ];
         timeouts.into_iter().flatten().min()
     }
@@ -132,9 +131,6 @@ impl Engine {
     /// Returns the size of the next write, or the time at which to ask again.
     fn check_pacer(&mut self, urgency: Urgency) -> Result<usize, Instant> {
         let result = self.gate.check_pacer(urgency, self.now);
-        if self.is_limited_by_downlink() && !self.has_downlink_budget(Invitation::Write(urgency)) {
-            return result.and(Err(self.now + TIMER_RESOLUTION));
-        }
         if urgency != Urgency::Bulk {
             return result;
         }
@@ -269,6 +265,7 @@ impl Engine {
     }
 
     fn count_write(&mut self, byte_count: usize) {
+        self.ingress.record_write(byte_count, self.now);
         self.statistics.socket_write_count += 1;
         self.statistics.sent_bytes += byte_count as u64;
     }

@@ -9,17 +9,12 @@ use finchway_protocol::{reason::ResetReason, stream::StreamSender};
 use finchway_scheduler::priority::FlowId;
 
 use crate::{
-    ingress::receive_buffer::{KERNEL_BUFFER_BYTES, ReceiveBuffer},
+    ingress::{KERNEL_BUFFER_BYTES, StreamInput},
     socket::{Pacing, Socket, SocketOption, allow_would_block},
 };
 
 /// Below the 60 s after which some firewalls forget an idle connection.
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
-
-/// A download begins with one of a stream's first requests: a TLS handshake precedes it with one or two.
-/// A stream that sends more bytes than those requests have is an upload.
-const SPACED_REQUEST_COUNT: u8 = 3;
-pub(crate) const MAX_SPACED_BYTES: u64 = 4 * 1024;
 
 pub(crate) struct Connection {
     pub socket: Socket,
@@ -28,21 +23,12 @@ pub(crate) struct Connection {
     pub registration: Option<(usize, Option<FlowId>)>,
     pub is_readable: bool,
     pub is_writable: bool,
+    /// An end of file or an error follows the unread bytes, and will raise no further event.
+    pub is_read_closed: bool,
     pub is_read_finished: bool,
     has_keepalive: bool,
-    pub request: Request,
-    /// How many more requests pass through the request queue.
-    pub spaced_request_count: u8,
     pub failure: Option<(Failure, Instant)>,
-    pub receive_buffer: ReceiveBuffer,
-}
-
-/// Where the undelivered bytes are, relative to the request queue.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Request {
-    Absent,
-    Queued,
-    Released,
+    pub input: StreamInput,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,19 +46,15 @@ pub(crate) enum Failure {
 impl Connection {
     pub fn new(socket: Socket, pacing: Pacing, now: Instant) -> Self {
         Self {
-            receive_buffer: ReceiveBuffer::new(&*socket, pacing, now),
+            input: StreamInput::new(&*socket, now),
             socket,
             pacing,
             registration: None,
             is_readable: false,
             is_writable: true,
+            is_read_closed: false,
             is_read_finished: false,
             has_keepalive: false,
-            request: match pacing {
-                Pacing::Paced => Request::Absent,
-                Pacing::Unpaced => Request::Released,
-            },
-            spaced_request_count: u8::from(pacing == Pacing::Paced) * SPACED_REQUEST_COUNT,
             failure: None,
         }
     }
@@ -81,19 +63,12 @@ impl Connection {
         self.failure.is_some()
     }
 
-    pub fn release_request(&mut self, is_enforced: bool, now: Instant) {
-        self.request = Request::Released;
-        self.spaced_request_count = self.spaced_request_count.saturating_sub(1);
-        self.receive_buffer
-            .expect_answer(&*self.socket, is_enforced, now);
-    }
-
     pub fn get_flow(&self) -> Option<FlowId> {
         self.registration?.1
     }
 
     pub fn get_peer_port(&self) -> Option<u16> {
-        self.socket.get_peer_port()
+        Some(self.socket.get_peer_address()?.port())
     }
 
     /// Returns the written bytes, and the FIN, that the peer's TCP has not acknowledged.
@@ -127,10 +102,6 @@ impl Connection {
                 .is_ok();
     }
 
-    pub fn trim_receive_buffer(&self) {
-        self.receive_buffer.trim_size(&*self.socket);
-    }
-
     pub fn close_gracefully(self) {
         // If this fails the socket is already broken, and closing it is all that is left.
         let _ = self.socket.set_option(SocketOption::ResetOnClose(false));
@@ -151,46 +122,35 @@ impl Connection {
         self.failure
             .take_if(|(failure, _)| matches!(failure, Failure::Remote(_)));
         self.failure.get_or_insert((failure, now));
-        self.is_readable = true;
+        (self.is_readable, self.is_read_closed) = (true, true);
         self.is_writable = false;
     }
-}
 
-/// The effect of some reads.
-#[derive(Default)]
-pub(crate) struct ReadTotals {
-    /// Bytes that had not been counted as arrived.
-    pub new_bytes: usize,
-    /// The peer may be permitted to send more.
-    pub has_freed_space: bool,
-}
-
-impl Connection {
-    /// Reads once, through `buffer` into `sender`.
+    /// Reads or peeks once, through `buffer` into `sender`. Returns whether the socket had data.
     pub fn read_into(
         &mut self,
         sender: &mut StreamSender,
         buffer: &mut [u8],
-        totals: &mut ReadTotals,
+        is_peek: bool,
         now: Instant,
-    ) {
-        match allow_would_block(self.receive_buffer.read_socket(&*self.socket, buffer, now)) {
-            Ok(None) => self.is_readable = false,
-            Ok(Some(0)) => {
+    ) -> bool {
+        match allow_would_block(self.input.read_bytes(&*self.socket, buffer, is_peek)) {
+            Ok(None) => {}
+            Ok(Some(None)) => {
                 self.is_read_finished = true;
                 if !matches!(self.failure, Some((Failure::Local, _))) {
                     sender.push_end();
                 }
             }
-            Ok(Some(byte_count)) => {
-                sender.push_data(&buffer[..byte_count]);
-                totals.new_bytes += self.receive_buffer.record_read(byte_count, now);
-                totals.has_freed_space = true;
+            Ok(Some(Some(data))) => {
+                sender.push_data(data);
+                return true;
             }
             Err(error) => {
                 self.is_read_finished = true;
                 self.record_error(&error, now);
             }
         }
+        false
     }
 }

@@ -21,7 +21,7 @@ use crate::{
     stream::{
         attachment::Attachment,
         client_end::ClientEnd,
-        connection::{Connection, Failure, Request},
+        connection::{Connection, Failure},
         far_end::FarEnd,
         traffic::StreamTraffic,
     },
@@ -314,13 +314,13 @@ impl StreamState {
             && self
                 .connection
                 .as_ref()
-                .is_some_and(|connection| connection.receive_buffer.get_unread_bytes() > 0)
+                .is_some_and(|connection| connection.input.get_pending_bytes() > 0)
     }
 
     pub fn can_deliver_data(&self) -> bool {
         self.receiver.get_undelivered_bytes() > 0
             && self.connection.as_ref().is_some_and(|connection| {
-                connection.is_writable && connection.request == Request::Released
+                connection.is_writable && !connection.input.is_request_held()
             })
     }
 }

@@ -7,6 +7,7 @@ use std::{
     collections::VecDeque,
     io::{self, ErrorKind, IoSlice, Read},
     mem,
+    net::SocketAddr,
     sync::Arc,
     time::Duration,
 };
@@ -148,7 +149,7 @@ impl SocketIo for MemorySocket {
         self.descriptor
     }
 
-    fn get_peer_port(&self) -> Option<u16> {
+    fn get_peer_address(&self) -> Option<SocketAddr> {
         None
     }
 
@@ -165,6 +166,10 @@ impl SocketIo for MemorySocket {
                 error => Err(error.unwrap_or(ErrorKind::WouldBlock).into()),
             }
         })
+    }
+
+    fn peek(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.access_end(|end, _| (&*end.unread.make_contiguous()).read(buffer))
     }
 
     fn write(&self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
@@ -223,10 +228,6 @@ impl SocketIo for MemorySocket {
                 ..TcpSample::default()
             })
         })
-    }
-
-    fn read_advertised_window(&self) -> io::Result<usize> {
-        self.access_end(|end, _| Ok(end.capacity - end.unread.len()))
     }
 
     fn read_receive_buffer_size(&self) -> io::Result<usize> {

@@ -24,8 +24,8 @@ use super::{
     node::Node,
 };
 use crate::{
-    Address, CircuitCommand, CircuitUpdate, Command, Effect, EngineSettings, LinkKey, Pacing,
-    Socket, StreamCommand, prepare_destination_socket,
+    Address, CircuitCommand, CircuitUpdate, Command, Effect, EngineSettings, InitialWindow,
+    LinkKey, Pacing, Socket, StreamCommand,
     tls_config::{OptionalClientKey, Service, create_client_config, create_server_config},
 };
 
@@ -324,7 +324,7 @@ impl Network {
                 .post_to_stream(token, StreamCommand::Close(ResetReason::Overloaded));
         }
         let ([socket, destination], port) = (self.create_socket_pair(), usize::from(target.port));
-        prepare_destination_socket(&*socket).unwrap();
+        InitialWindow::default().prepare_socket(&*socket).unwrap();
         match self.transfer_sizes.get(port) {
             Some(&(request_size, response_size)) => {
                 let mut server = Application::new(

@@ -6,7 +6,7 @@ use std::{
 };
 
 use finchway_protocol::credit::{
-    CIRCUIT_WINDOW, IDLE_TIMEOUT, MAX_WINDOW, MIN_PACED_STEP, ReceiveWindow, SendCredit,
+    CIRCUIT_WINDOW, IDLE_TIMEOUT, MAX_WINDOW, ReceiveWindow, SendCredit,
 };
 use proptest::{collection::vec, prelude::*, sample::select};
 
@@ -19,7 +19,6 @@ enum Operation {
     DeliverGrants,
     Drain(usize),
     Advance(Duration),
-    SetPacedStep(Option<usize>),
 }
 
 enum ForwardFrame {
@@ -33,8 +32,6 @@ struct Hop {
     round_trip: Duration,
     /// Memory for queued cells and reserved credit together.
     memory_budget: usize,
-    paced_step: Option<usize>,
-    was_last_drain_paced: bool,
     sender: SendCredit,
     receiver: ReceiveWindow,
     forward_frames: VecDeque<ForwardFrame>,
@@ -50,8 +47,6 @@ impl Hop {
             now,
             round_trip,
             memory_budget,
-            paced_step: None,
-            was_last_drain_paced: false,
             sender: SendCredit::new(CIRCUIT_WINDOW, now),
             receiver: ReceiveWindow::new(CIRCUIT_WINDOW, now),
             forward_frames: VecDeque::new(),
@@ -71,7 +66,6 @@ impl Hop {
             Operation::DeliverGrants => self.deliver_grants(),
             Operation::Drain(cell_count) => self.drain_cells(cell_count),
             Operation::Advance(duration) => self.advance_time(duration),
-            Operation::SetPacedStep(step) => self.paced_step = step,
         }
     }
 
@@ -113,13 +107,10 @@ impl Hop {
                 .record_drained(size, self.round_trip, self.now);
             let used_memory = self.queued_bytes + self.receiver.get_reserved_bytes(self.now);
             let spare_memory = self.memory_budget.saturating_sub(used_memory);
-            self.was_last_drain_paced = self.paced_step.is_some();
-            self.grants.extend(match self.paced_step {
-                Some(step) => self
-                    .receiver
-                    .take_paced_grant(spare_memory, self.round_trip, step),
-                None => self.receiver.take_grant(spare_memory),
-            });
+            self.grants.extend(
+                self.receiver
+                    .take_hop_grant(spare_memory, size, self.round_trip),
+            );
         }
     }
 
@@ -157,8 +148,6 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
         ),
         generate_count().prop_map(Operation::DeliverToReceiver),
         Just(Operation::DeliverGrants),
-        select(&[None, Some(MIN_PACED_STEP), Some(30_000), Some(1 << 22)][..])
-            .prop_map(Operation::SetPacedStep),
         generate_count().prop_map(Operation::Drain),
         milliseconds.prop_map(|count| Operation::Advance(Duration::from_millis(count))),
     ]
@@ -169,19 +158,22 @@ fn generate_round_trip() -> impl Strategy<Value = Duration> {
 }
 
 #[test]
-fn paced_grants_leave_the_sender_little_credit_until_it_is_idle() {
-    let (now, round_trip) = (Instant::now(), Duration::from_millis(10));
-    let mut window = ReceiveWindow::new(CIRCUIT_WINDOW, now);
-    window.record_received(CIRCUIT_WINDOW as usize).unwrap();
-    window.record_drained(CIRCUIT_WINDOW as usize - 2_000, round_trip, now);
-    let now = now + 100 * round_trip;
-    window.record_drained(2_000, round_trip, now);
-
-    let grants = [(); 4].map(|()| window.take_paced_grant(usize::MAX, round_trip, 4_100));
-    assert_eq!(grants, [Some(4_100), Some(4_100), Some(2_992), None]);
-    assert_eq!(window.take_idle_grant(now), None);
-    window.take_idle_grant(now + IDLE_TIMEOUT).unwrap();
-    assert_eq!(window.get_outstanding_credit(), CIRCUIT_WINDOW);
+fn a_slow_circuit_queues_little_and_regains_the_initial_window() {
+    let mut hop = Hop::new(Duration::from_millis(25), usize::MAX);
+    for step in 0..200 {
+        hop.send_cells(LARGE_CELL_SIZE, 100);
+        hop.deliver_frames(usize::MAX);
+        hop.advance_time(Duration::from_millis(50));
+        hop.drain_cells(1);
+        hop.deliver_grants();
+        assert!(
+            step < 50 || (1..14_000).contains(&hop.queued_bytes),
+            "{}",
+            hop.queued_bytes
+        );
+    }
+    hop.flush_all();
+    assert!(hop.sender.get_available() >= 20 * 1024);
 }
 
 proptest! {
@@ -191,10 +183,8 @@ proptest! {
     fn memory_is_bounded_and_no_credit_is_lost(
         round_trip in generate_round_trip(),
         memory_budget in prop_oneof![Just(0), 0..1usize << 20],
-        mut operations in vec(generate_operation(), 1..400),
-        may_pace: bool,
+        operations in vec(generate_operation(), 1..400),
     ) {
-        operations.retain(|operation| may_pace || !matches!(operation, Operation::SetPacedStep(_)));
         let mut hop = Hop::new(round_trip, memory_budget);
         for operation in &operations {
             hop.apply_operation(operation);
@@ -205,11 +195,6 @@ proptest! {
         let available = hop.sender.get_available();
         prop_assert_eq!(available, hop.receiver.get_outstanding_credit() as usize);
         prop_assert!(available >= LARGE_CELL_SIZE);
-        if hop.was_last_drain_paced {
-            hop.grants.extend(hop.receiver.take_idle_grant(hop.now + IDLE_TIMEOUT));
-            hop.deliver_grants();
-        }
-        let available = hop.sender.get_available();
         prop_assert!(available >= 20 * 1024, "an interactive burst must not wait for credit");
         prop_assert!(hop.receiver.record_received(available + 1).is_err());
         prop_assert!(hop.receiver.record_returned(available as u32 + 1).is_err());

@@ -199,7 +199,13 @@ mod tests {
             policy: ExitPolicy::default(),
             advertised_addresses: vec![[11, 0, 0, 1].into()],
             source_addresses: Vec::new(),
-            host: Arc::new(ExitHost::register_in(&mut Default::default())),
+            host: Arc::new(ExitHost::register_in(
+                &mut Default::default(),
+                Arc::new(finchway_transport::Downlink::new(
+                    1,
+                    std::time::Instant::now(),
+                )),
+            )),
         };
         let listed_addresses = [[11, 0, 0, 2].into()];
         for host in [

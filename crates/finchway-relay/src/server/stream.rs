@@ -7,7 +7,7 @@ use std::{
 };
 
 use finchway_protocol::reason::ResetReason;
-use finchway_transport::{Pacing, PendingStream, Permit, Reservation};
+use finchway_transport::{InitialWindow, Pacing, PendingStream, Permit, Reservation};
 use rustix::io::Errno;
 use tokio::{net::TcpStream, time::timeout};
 
@@ -68,8 +68,9 @@ pub fn open_stream(
 pub async fn connect_destination(
     address: SocketAddr,
     source: Option<IpAddr>,
+    window: InitialWindow,
 ) -> Result<TcpStream, ResetReason> {
-    finchway_transport::tcp_socket::connect_destination(address, source)
+    finchway_transport::tcp_socket::connect_destination(address, source, window)
         .await
         .map_err(|error| classify_connect_error(&error))
 }

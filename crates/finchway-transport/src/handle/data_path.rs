@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_datapath::{Command, DataPathStatus, Engine, EngineSettings, Load, Uplink};
+use finchway_datapath::{Command, DataPathStatus, Downlink, Engine, EngineSettings, Load, Uplink};
 use finchway_protocol::{
     message::{MAX_HOST_LENGTH, Target},
     random::generate_secret,
@@ -35,7 +35,7 @@ pub struct DataPathSettings {
     pub bandwidth_rate: Option<u64>,
     pub max_queue_memory: u64,
     pub worker_threads: usize,
-    /// The node passes its input on over its uplink, so its writes determine what it receives.
+    /// Any other node wakes less often while it is idle.
     pub is_relay: bool,
     /// Where to append [`history`](crate::history) records. Only for testing networks.
     pub history_file: Option<PathBuf>,
@@ -207,6 +207,10 @@ impl DataPath {
 
     pub fn get_uplink(&self) -> &Uplink {
         self.0.inboxes.shared.get_uplink()
+    }
+
+    pub fn get_downlink(&self) -> &Arc<Downlink> {
+        self.0.inboxes.shared.get_downlink()
     }
 
     /// Cheap enough to call for every circuit request, also from a [`CircuitAcceptor`].

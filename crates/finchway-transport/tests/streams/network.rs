@@ -167,7 +167,7 @@ impl Relay {
                     drop(self.connect_lock.lock().await);
                     let address =
                         SocketAddr::new(pending.target.host.parse().unwrap(), pending.target.port);
-                    match connect_destination(address, None).await {
+                    match connect_destination(address, None, Default::default()).await {
                         Ok(socket) => pending.accept(socket, Pacing::Paced, Box::new(())).unwrap(),
                         Err(_) => pending.reject(ResetReason::ConnectionRefused),
                     }

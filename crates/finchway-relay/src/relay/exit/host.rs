@@ -9,6 +9,7 @@ use std::{
 };
 
 use finchway_protocol::reason::ResetReason;
+use finchway_transport::Downlink;
 use ipnet::IpNet;
 use parking_lot::Mutex;
 use prometheus_client::{
@@ -40,6 +41,7 @@ pub struct ExitStatus {
 
 /// Lasts across reloads.
 pub struct ExitHost {
+    downlink: Arc<Downlink>,
     resolver: Resolver,
     interface_networks: Mutex<Vec<IpNet>>,
     port_health: Mutex<PortHealth>,
@@ -49,9 +51,10 @@ pub struct ExitHost {
 }
 
 impl ExitHost {
-    pub fn register_in(registry: &mut Registry) -> Self {
+    pub fn register_in(registry: &mut Registry, downlink: Arc<Downlink>) -> Self {
         let now = Instant::now();
         let host = Self {
+            downlink,
             resolver: Resolver::default(),
             interface_networks: Mutex::default(),
             port_health: Mutex::new(PortHealth::new(now)),
@@ -107,7 +110,12 @@ impl ExitHost {
         source: Option<IpAddr>,
     ) -> Result<TcpStream, ResetReason> {
         let started_at = Instant::now();
-        let mut connect = pin!(connect_destination(destination, source));
+        let window = (!destination.ip().is_loopback()).then(|| self.downlink.reserve_window());
+        let mut connect = pin!(connect_destination(
+            destination,
+            source,
+            window.unwrap_or_default()
+        ));
         let is_port_open = || {
             self.port_health
                 .lock()

@@ -1,0 +1,44 @@
+//! Divides the bulk part of the downlink among sources: links, and each worker's servers.
+
+/// What one source asks for. Rates are in wire bytes per second.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Claim {
+    pub bulk_rate: f64,
+    pub flow_count: f64,
+    /// The sum of the flows' weights.
+    pub weight: f64,
+    /// A transfer has just started, so `bulk_rate` says little about the demand.
+    pub is_starting: bool,
+}
+
+/// Returns the weighted max-min share of each claim. The shares add up to `total_rate`.
+pub(super) fn divide_rate(total_rate: f64, claims: &[Claim]) -> Vec<f64> {
+    let total_weight: f64 = claims.iter().map(|claim| claim.weight).sum();
+    let total_count: f64 = claims.iter().map(|claim| claim.flow_count).sum();
+    let headroom = tunable!("HEADROOM", 0.1) * total_rate / claims.len() as f64;
+    let mut demands: Vec<_> = (claims.iter().enumerate())
+        .map(|(index, claim)| {
+            // As in the scheduler, long transfers keep half of an equal share beside new ones.
+            let fraction = (claim.weight / total_weight + claim.flow_count / total_count) / 2.0;
+            let gain = if claim.is_starting {
+                tunable!("START_GAIN", 3.0)
+            } else {
+                tunable!("DEMAND_GAIN", 1.2)
+            };
+            (gain * (claim.bulk_rate + headroom), fraction, index)
+        })
+        .collect();
+    demands.sort_unstable_by(|a, b| (a.0 / a.1).total_cmp(&(b.0 / b.1)));
+
+    let mut shares = vec![0.0; claims.len()];
+    let (mut remaining_rate, mut remaining_fraction) = (total_rate, 1.0_f64);
+    for &(demand, fraction, index) in &demands {
+        shares[index] = demand.min(remaining_rate * fraction / remaining_fraction.max(fraction));
+        remaining_rate -= shares[index];
+        remaining_fraction -= fraction;
+    }
+    for (_, fraction, index) in demands {
+        shares[index] += remaining_rate * fraction;
+    }
+    shares
+}

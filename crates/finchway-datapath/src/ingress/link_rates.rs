@@ -1,0 +1,197 @@
+//! The input of a worker's links, and the rates that it announces to their peers.
+
+use std::time::{Duration, Instant};
+
+use finchway_protocol::{
+    cell::CellSize,
+    frame::{Demand, Frame},
+};
+
+use super::{
+    division::Claim,
+    downlink::{Budget, DelaySample, SourceId},
+    meter::{DelayMeter, SourceMeter, Transfer},
+};
+
+/// A small change waits this long for another write to its link.
+const MAX_ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(300);
+
+/// A [`Frame::Rate`] to be written to `socket` within `max_delay`.
+pub(crate) struct Announcement {
+    pub socket: usize,
+    pub frame: Frame<'static>,
+    pub max_delay: Duration,
+}
+
+/// Methods that take a `socket` panic unless a link has that socket index.
+#[derive(Default)]
+pub(super) struct LinkRates {
+    links: Vec<Option<Box<LinkInput>>>,
+    /// The sockets of the links that have a recent delay sample, and of those that have bulk flows.
+    sampled_sockets: Vec<usize>,
+    bulk_sockets: Vec<usize>,
+    announcements: Vec<Announcement>,
+}
+
+struct LinkInput {
+    meter: SourceMeter,
+    delay: DelayMeter,
+    announced_rate: f64,
+    is_sampled: bool,
+    has_bulk: bool,
+}
+
+impl LinkRates {
+    pub fn add_link(&mut self, socket: usize, now: Instant) {
+        self.links
+            .resize_with(self.links.len().max(socket + 1), || None);
+        self.links[socket] = Some(Box::new(LinkInput {
+            meter: SourceMeter::new(now),
+            delay: DelayMeter::new(now),
+            announced_rate: u32::MAX.into(),
+            is_sampled: false,
+            has_bulk: false,
+        }));
+    }
+
+    pub fn remove_link(&mut self, socket: usize) {
+        self.links[socket] = None;
+        self.sampled_sockets.retain(|&other| other != socket);
+        self.bulk_sockets.retain(|&other| other != socket);
+    }
+
+    pub fn record_input(&mut self, socket: usize, wire_bytes: f64, now: Instant) {
+        get_link(&mut self.links, socket)
+            .meter
+            .record_input(wire_bytes, now);
+    }
+
+    /// Returns whether the link had no bulk flow.
+    pub fn record_bulk(
+        &mut self,
+        socket: usize,
+        transfer: &mut Transfer,
+        wire_bytes: f64,
+        demand: Demand,
+        now: Instant,
+    ) -> bool {
+        let link = get_link(&mut self.links, socket);
+        link.meter.record_bulk(transfer, wire_bytes, demand, now);
+        let was_idle = !std::mem::replace(&mut link.has_bulk, true);
+        self.bulk_sockets.extend(was_idle.then_some(socket));
+        was_idle
+    }
+
+    pub fn record_heartbeat(&mut self, socket: usize, interval: Duration, now: Instant) -> f64 {
+        let link = get_link(&mut self.links, socket);
+        if !std::mem::replace(&mut link.is_sampled, true) {
+            self.sampled_sockets.push(socket);
+        }
+        link.delay.record_heartbeat(interval, now)
+    }
+
+    pub fn collect_samples(&mut self, worker: usize, now: Instant) -> Vec<DelaySample> {
+        let mut samples = Vec::new();
+        self.sampled_sockets.retain(|&socket| {
+            let link = get_link(&mut self.links, socket);
+            let sample = link.delay.get_delay(now).map(|delay| DelaySample {
+                source: SourceId {
+                    worker,
+                    socket: Some(socket),
+                },
+                delay,
+                rate: link.meter.get_rate(now),
+            });
+            samples.extend(sample);
+            link.is_sampled = sample.is_some();
+            link.is_sampled
+        });
+        samples
+    }
+
+    pub fn collect_claims(&mut self, now: Instant) -> Vec<Claim> {
+        let mut claims = Vec::new();
+        self.bulk_sockets.retain(|&socket| {
+            let link = get_link(&mut self.links, socket);
+            let claim = link.meter.compute_claim(now);
+            claims.extend(claim);
+            link.has_bulk = claim.is_some();
+            link.has_bulk
+        });
+        claims
+    }
+
+    /// Takes the `shares` of the claims that [`Self::collect_claims`] has just returned.
+    pub fn assign_shares(&mut self, shares: &[f64], worker: usize, budget: &Budget, now: Instant) {
+        for (&socket, share) in self.bulk_sockets.iter().zip(shares) {
+            let link = get_link(&mut self.links, socket);
+            // The peer counts its low-rate writes too, so that bulk yields to their bursts.
+            let rate = if budget.is_measured {
+                share + link.meter.compute_low_rate(now)
+            } else {
+                u32::MAX.into()
+            };
+            let rate = match budget.dominant_limit {
+                Some((source, limit))
+                    if source
+                        == (SourceId {
+                            worker,
+                            socket: Some(socket),
+                        }) =>
+                {
+                    rate.min(limit)
+                }
+                _ => rate,
+            };
+            self.announcements
+                .extend(link.change_rate(socket, rate, budget));
+        }
+    }
+
+    /// Gives a link without bulk flows a rate that does not depend on the load.
+    pub fn assign_idle_rate(&mut self, socket: usize, budget: &Budget) {
+        let link = get_link(&mut self.links, socket);
+        let rate = if budget.is_measured {
+            budget.rate * tunable!("IDLE_SHARE", 0.04)
+        } else {
+            u32::MAX.into()
+        };
+        if !link.has_bulk && !(0.5..2.0).contains(&(link.announced_rate / rate)) {
+            let rate = rate.log2().round().exp2();
+            self.announcements
+                .extend(link.change_rate(socket, rate, budget));
+        }
+    }
+
+    pub fn pop_announcement(&mut self) -> Option<Announcement> {
+        self.announcements.pop()
+    }
+}
+
+impl LinkInput {
+    /// Returns `None` if the change is too small to matter to the link or to the downlink.
+    fn change_rate(&mut self, socket: usize, rate: f64, budget: &Budget) -> Option<Announcement> {
+        let change = (rate - self.announced_rate).abs();
+        let significance =
+            (change / (0.005 * budget.rate)).max(change / (0.1 * self.announced_rate));
+        if significance < 1.0 {
+            return None;
+        }
+        self.announced_rate = rate;
+        let burst_bytes = (budget.rate * tunable!("BURST", 0.0001)) as usize;
+        Some(Announcement {
+            socket,
+            frame: Frame::Rate {
+                bytes_per_second: rate as u32,
+                burst_bytes: burst_bytes.max(CellSize::Large.to_bytes()) as u32,
+            },
+            max_delay: MAX_ANNOUNCEMENT_DELAY * u32::from(significance < 8.0 || !self.has_bulk),
+        })
+    }
+}
+
+fn get_link(links: &mut [Option<Box<LinkInput>>], socket: usize) -> &mut LinkInput {
+    links[socket]
+        .as_mut()
+        .expect("socket must have been registered with add_link")
+}

@@ -1,0 +1,236 @@
+//! The input of one stream's socket: when it needs a turn, and how far a turn opens its window.
+
+use std::{
+    io, mem,
+    time::{Duration, Instant},
+};
+
+use finchway_protocol::cell::CellSize;
+use finchway_scheduler::{RateMeter, priority::FlowId};
+
+use super::{
+    InitialWindow,
+    initial_window::{BURST_WINDOW_BYTES, MAX_WINDOW_BYTES},
+    meter::Transfer,
+    receive_buffer::{ReceiveBuffer, SEGMENT_BYTES},
+};
+use crate::socket::{SocketIo, SocketOption};
+
+/// The kernel's buffer for each direction of a stream's socket, outside `max_queue_memory`.
+/// Unread bytes beyond it are charged to the stream.
+pub(crate) const KERNEL_BUFFER_BYTES: usize = 256 * 1024;
+
+/// With fewer unsent bytes, a stream is starved: it cannot fill its next cell.
+const STARVED_BYTES: usize = CellSize::Large.to_bytes();
+
+/// Added to the RTT: the time for which this process or its peer may be busy with other sockets.
+const READ_DELAY: Duration = Duration::from_millis(1);
+
+/// What one turn of a stream may do.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct TurnLimits {
+    /// The bytes to read, unless the stream is starved.
+    pub(super) read_bytes: usize,
+    /// The most by which the window opens.
+    pub(super) grant_bytes: usize,
+    pub(super) min_window_bytes: usize,
+    /// The window of a starved stream grows to this multiple of one round trip's bytes.
+    pub(super) window_gain: f64,
+    /// No window grows beyond what this rate needs, in bytes per second.
+    pub(super) max_rate: f64,
+}
+
+impl TurnLimits {
+    /// For a socket whose traffic does not cross the downlink.
+    pub const UNPACED: Self = Self {
+        read_bytes: 32 * 1024,
+        grant_bytes: MAX_WINDOW_BYTES,
+        min_window_bytes: KERNEL_BUFFER_BYTES / 2,
+        window_gain: 6.0,
+        max_rate: f64::INFINITY,
+    };
+}
+
+#[derive(Debug)]
+pub(crate) struct StreamInput {
+    pub(super) buffer: ReceiveBuffer,
+    /// The buffer size that further turns approach.
+    pub(super) target_bytes: usize,
+    pub(super) min_rtt: Duration,
+    /// Bytes read, with one round trip as time constant.
+    reads: RateMeter,
+    /// Since the latest read, bytes have arrived while the stream was starved.
+    was_starved: bool,
+    /// When a closed window was opened, and how many bytes complete the delay sample.
+    pub(super) opening: Option<(Instant, usize)>,
+    /// Present while the worker paces the socket's window.
+    pub(super) pacing: Option<Box<PacedInput>>,
+}
+
+/// The state that [`ServerWindows`](super::server_windows::ServerWindows) keeps for one stream.
+#[derive(Debug)]
+pub(super) struct PacedInput {
+    pub flow: FlowId,
+    pub transfer: Transfer,
+    /// Bytes that were charged when their window opened, and have not arrived.
+    pub prepaid_bytes: usize,
+    pub received_bytes: usize,
+    pub initial_window: Option<InitialWindow>,
+    /// The time of the latest request or arrival.
+    pub active_at: Option<Instant>,
+    pub is_request_held: bool,
+    /// Once `received_bytes` exceeds this count, a round trip has passed since this time.
+    pub round_trip_mark: Option<(usize, Instant)>,
+}
+
+impl StreamInput {
+    pub fn new(socket: &dyn SocketIo, now: Instant) -> Self {
+        // Otherwise an urgent byte hides all later ones from `count_unread_bytes`.
+        let _ = socket.set_option(SocketOption::UrgentDataInline);
+        let min_rtt = socket
+            .read_tcp_info()
+            .map_or(Duration::ZERO, |sample| sample.min_rtt);
+        Self {
+            buffer: ReceiveBuffer::new(socket),
+            target_bytes: 0,
+            min_rtt,
+            reads: RateMeter::new(min_rtt + READ_DELAY, now),
+            was_starved: false,
+            opening: None,
+            pacing: None,
+        }
+    }
+
+    pub fn is_paced(&self) -> bool {
+        self.pacing.is_some()
+    }
+
+    /// Returns whether the data for the server waits until the downlink has room for an answer.
+    pub fn is_request_held(&self) -> bool {
+        self.pacing
+            .as_ref()
+            .is_some_and(|pacing| pacing.is_request_held)
+    }
+
+    /// Returns the bytes in the kernel that have not been passed on.
+    pub fn get_pending_bytes(&self) -> usize {
+        self.buffer.get_unread_bytes() - self.buffer.get_peeked_bytes()
+    }
+
+    pub fn get_chargeable_bytes(&self) -> usize {
+        self.buffer
+            .get_unread_bytes()
+            .saturating_sub(KERNEL_BUFFER_BYTES)
+    }
+
+    /// Returns the bytes that have arrived since the previous call.
+    pub fn count_arrivals(&mut self, socket: &dyn SocketIo, unsent_bytes: usize) -> usize {
+        let is_starved = unsent_bytes + self.get_pending_bytes() < STARVED_BYTES;
+        let new_bytes = self.buffer.count_arrivals(socket);
+        self.was_starved |= is_starved && new_bytes > 0;
+        // Without an ACK, a server that has filled its window sends a loss probe, and Nagle's
+        // algorithm holds back the rest of a message.
+        let is_closing =
+            self.is_paced() && self.buffer.is_full() && tunable!("QUICK_ACK", 1.0) > 0.0;
+        if new_bytes > 0 && (is_closing || (is_starved && !new_bytes.is_multiple_of(SEGMENT_BYTES)))
+        {
+            let _ = socket.set_option(SocketOption::QuickAck);
+        }
+        new_bytes
+    }
+
+    /// Returns the time beyond the RTT that the first bytes of a window took, and their number.
+    pub(super) fn take_delay_sample(&mut self, now: Instant) -> Option<(Duration, usize)> {
+        let unread_bytes = self.buffer.get_unread_bytes();
+        let (opened_at, _) = self
+            .opening
+            .take_if(|(_, byte_count)| unread_bytes >= *byte_count)?;
+        self.min_rtt = self.min_rtt.min(now - opened_at);
+        Some((now - opened_at - self.min_rtt, unread_bytes))
+    }
+
+    pub fn needs_turn(&self, unsent_bytes: usize) -> bool {
+        let size = self.buffer.get_size();
+        size < self.target_bytes
+            || (self.buffer.get_unread_bytes() > 0
+                && unsent_bytes < STARVED_BYTES + if self.is_paced() { size / 2 } else { 0 })
+    }
+
+    pub fn needs_peek(&self, unsent_bytes: usize) -> bool {
+        unsent_bytes < STARVED_BYTES && self.get_pending_bytes() > 0
+    }
+
+    /// Sizes the buffer for a turn that reads at most `max_bytes` beyond those already passed on.
+    /// Returns the bytes to read, and the bytes by which that opens the window.
+    pub fn start_turn(
+        &mut self,
+        socket: &dyn SocketIo,
+        limits: TurnLimits,
+        max_bytes: usize,
+        now: Instant,
+    ) -> io::Result<(usize, usize)> {
+        let (size, unread_bytes) = (self.buffer.get_size(), self.buffer.get_unread_bytes());
+        let recent_bytes = self.reads.get_sum(now);
+        let read_bytes = if self.was_starved {
+            unread_bytes
+        } else if self.is_paced() {
+            limits.read_bytes.max(self.buffer.get_peeked_bytes())
+        } else {
+            limits.read_bytes.max(recent_bytes as usize)
+        };
+        // A rest would keep the memory of its whole segment.
+        let read_bytes = if unread_bytes < read_bytes + SEGMENT_BYTES {
+            unread_bytes
+        } else {
+            read_bytes
+        };
+        let read_bytes = read_bytes.min(max_bytes);
+        if read_bytes > 0 {
+            let needed_bytes = if mem::take(&mut self.was_starved) {
+                let grown_bytes = limits.window_gain * (recent_bytes + read_bytes as f64);
+                let max_bytes = limits.max_rate * (self.min_rtt + READ_DELAY).as_secs_f64();
+                let burst_bytes = BURST_WINDOW_BYTES * usize::from(self.buffer.is_full());
+                (grown_bytes.min(max_bytes) as usize)
+                    .max(size)
+                    .max(burst_bytes)
+            } else {
+                limits.min_window_bytes + (tunable!("KEEP_GAIN", 1.25) * recent_bytes) as usize
+            };
+            let target_bytes = needed_bytes.clamp(limits.min_window_bytes, MAX_WINDOW_BYTES);
+            self.target_bytes = target_bytes - target_bytes % SEGMENT_BYTES;
+            // Each change costs up to four system calls.
+            if self.target_bytes.abs_diff(size) < size / 8 {
+                self.target_bytes = size - size % SEGMENT_BYTES;
+            }
+            self.reads.record_amount(read_bytes as f64, now);
+        }
+        let kept_bytes = size.max(unread_bytes) - read_bytes;
+        let max_size = kept_bytes + limits.grant_bytes;
+        let new_size = self.target_bytes.min(max_size - max_size % SEGMENT_BYTES);
+        // Shrinking withdraws no window that is open.
+        let new_size = new_size.max(size.saturating_sub(unread_bytes));
+        if read_bytes == unread_bytes && self.buffer.is_full() {
+            // Behind a queue per flow, only the second segment waits.
+            self.opening = Some((now, (new_size / 2).min(SEGMENT_BYTES + 1)));
+        } else if read_bytes > 0 {
+            self.opening = None;
+        }
+        self.buffer.set_size(socket, new_size)?;
+        Ok((read_bytes, new_size.saturating_sub(kept_bytes)))
+    }
+
+    /// See [`ReceiveBuffer::read_bytes`].
+    pub fn read_bytes<'a>(
+        &mut self,
+        socket: &dyn SocketIo,
+        buffer: &'a mut [u8],
+        is_peek: bool,
+    ) -> io::Result<Option<&'a [u8]>> {
+        self.buffer.read_bytes(socket, buffer, is_peek)
+    }
+
+    /// Returns the length of a read or a peek that passes on up to `new_bytes`.
+    pub fn compute_read_length(&self, new_bytes: usize) -> usize {
+        self.buffer.get_peeked_bytes() + new_bytes.min(self.get_pending_bytes())
+    }
+}
