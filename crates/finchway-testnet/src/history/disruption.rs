@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use finchway_protocol::stream::RESUME_WINDOW;
+use finchway_protocol::stream::{DEFAULT_RESUME_TIMEOUT, RESUME_WINDOW};
 use finchway_transport::history::StreamChange;
 
 use super::{
@@ -141,7 +141,8 @@ impl Disruption<'_> {
 
     fn is_fatal(&self) -> bool {
         let duration = self.fault.period.end - self.fault.period.start;
-        self.is_at_stream_end && (self.fault.kind.ends_process() || duration >= RESUME_WINDOW)
+        let timeout = if self.position == 0 { DEFAULT_RESUME_TIMEOUT } else { RESUME_WINDOW };
+        self.is_at_stream_end && (self.fault.kind.ends_process() || duration >= timeout)
     }
 
     fn cuts_destination_connection(&self) -> bool {
