@@ -181,6 +181,8 @@ pub struct OpenRequest {
     /// last handshake. A far end whose memory of tokens begins later may have delivered that data
     /// already, so it does not connect.
     pub send_time_ms: i64,
+    /// The circuit's round trip as the client has measured it, for the far end's first probe timeout.
+    pub round_trip_ms: u16,
 }
 
 /// Where a receiver expects its peer to continue on a new circuit.

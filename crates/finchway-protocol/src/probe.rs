@@ -19,6 +19,7 @@ use self::round_trip::RoundTrip;
 pub use self::slowdown::{SlowdownAction, SlowdownDetector};
 use crate::{
     ProtocolError,
+    liveness::compute_delay_allowance,
     message::{CellContent, Message, PayloadWriter},
 };
 
@@ -30,13 +31,13 @@ const MIN_BULK_GAP: Duration = Duration::from_millis(100);
 
 /// Every circuit moves once a second, so a longer gap was a fault and predicts nothing.
 const MAX_BULK_GAP: Duration = Duration::from_secs(1);
-const BULK_GAP_TIME_CONSTANT: Duration = Duration::from_secs(4);
+const BULK_GAP_TIME_CONSTANT: Duration = Duration::from_millis(1500);
 
 /// Tolerates a pause of 2 s, and ends within 5 s of a fault whose stall notice took 2 s to arrive.
 const TEARDOWN_TIMEOUT: Duration = Duration::from_millis(2800);
 
-/// On a path with a longer probe timeout, the teardown also waits for several loss recoveries.
-const SLOW_PATH_TIMEOUT: Duration = Duration::from_millis(500);
+/// On a path with a longer round trip, a teardown also waits for several loss recoveries.
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(300);
 
 /// Further probes are sent without being timed.
 const MAX_TIMED_PROBES: usize = 16;
@@ -64,7 +65,7 @@ pub struct Prober {
     is_receipt_due: bool,
     last_input_at: Instant,
     is_receiving_bulk: bool,
-    /// The longest recent gap between bulk cells.
+    /// The gap between bulk cells, averaged over time.
     bulk_gap: Duration,
     last_bulk_at: Option<Instant>,
 
@@ -97,7 +98,7 @@ impl Prober {
 
     /// Sets the round trip that is assumed until the first receipt.
     pub fn assume_round_trip(&mut self, round_trip: Duration) {
-        self.round_trip = RoundTrip::from_assumption(round_trip);
+        self.round_trip.assume_mean(round_trip);
     }
 
     pub fn get_round_trip(&self) -> Duration {
@@ -240,8 +241,8 @@ impl Prober {
         if self.is_receiving_bulk {
             self.last_bulk_at = Some(now);
             if was_bulk && !gap.is_zero() && gap < MAX_BULK_GAP {
-                let decay = 1.0 - gap.div_duration_f32(BULK_GAP_TIME_CONSTANT);
-                self.bulk_gap = self.bulk_gap.mul_f32(decay).max(gap);
+                let weight = gap.div_duration_f32(BULK_GAP_TIME_CONSTANT);
+                self.bulk_gap = self.bulk_gap.mul_f32(1.0 - weight) + gap.mul_f32(weight);
             }
         }
     }
@@ -271,11 +272,13 @@ impl Prober {
     /// Returns when a stalled circuit counts as dead.
     pub fn get_teardown_time(&self) -> Option<Instant> {
         let silent_since = self.get_silence_start().filter(|_| self.is_stalled)?;
-        let excess = self
-            .round_trip
-            .compute_timeout()
-            .saturating_sub(SLOW_PATH_TIMEOUT);
-        Some(silent_since + TEARDOWN_TIMEOUT + 3 * excess)
+        let round_trip = self.get_round_trip();
+        Some(
+            silent_since
+                + TEARDOWN_TIMEOUT
+                + 4 * round_trip.saturating_sub(SLOW_ROUND_TRIP)
+                + compute_delay_allowance(round_trip),
+        )
     }
 
     fn get_receipt_time(&self) -> Option<Instant> {
@@ -285,12 +288,14 @@ impl Prober {
 
     fn get_gap_time(&self) -> Option<Instant> {
         (self.is_receiving_bulk && self.get_silence_start().is_none())
-            .then(|| self.last_input_at + self.bulk_gap.max(MIN_BULK_GAP))
+            .then(|| self.last_input_at + MIN_BULK_GAP.max(self.bulk_gap * 3 / 2))
     }
 
     fn get_stall_time(&self) -> Option<Instant> {
         let silent_since = self.get_silence_start().filter(|_| !self.is_stalled)?;
-        Some(silent_since + self.round_trip.compute_timeout() + RECEIPT_DELAY)
+        // Seconds of queue are on the client's own line, where a move only adds a round trip.
+        let allowance = compute_delay_allowance(self.get_round_trip());
+        Some(silent_since + self.round_trip.compute_timeout() + RECEIPT_DELAY + allowance / 8)
     }
 
     /// Any cell restarts the wait, because the receipt may be queued behind it.

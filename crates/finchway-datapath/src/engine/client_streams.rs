@@ -234,6 +234,13 @@ impl Engine {
             send_time_ms: target
                 .as_ref()
                 .map_or(0, |_| subtract_times(sent_at, multiplexer.handshake_at)),
+            round_trip_ms: multiplexer
+                .monitor
+                .prober
+                .get_round_trip()
+                .as_millis()
+                .try_into()
+                .unwrap_or(u16::MAX),
             target,
         };
         let id = StreamId(multiplexer.next_stream_id);

@@ -1,5 +1,7 @@
 //! Passes the messages that the end of a circuit receives to its streams.
 
+use std::time::Duration;
+
 use finchway_protocol::{
     ProtocolError,
     cell::CellSize,
@@ -84,6 +86,10 @@ impl Engine {
             }
             Message::Stream(id, StreamMessage::Open(request)) if !is_client => {
                 multiplexer.check_vacancy(id)?;
+                multiplexer
+                    .monitor
+                    .prober
+                    .assume_round_trip(Duration::from_millis(request.round_trip_ms.into()));
                 let handshake_at = multiplexer.handshake_at;
                 self.handle_open(key, id, request, handshake_at)?;
             }

@@ -265,5 +265,6 @@ pub(super) fn create_open(resume_point: ResumePoint) -> OpenRequest {
         target: Some(Target::new("server", u16::MAX)),
         send_offset: 0,
         send_time_ms: 0,
+        round_trip_ms: 100,
     }
 }

@@ -2,41 +2,27 @@
 
 use std::time::Duration;
 
-/// A far end has no sample until the receipt of its first cell.
-const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(200);
-
 /// The queueing delay that a relay may add without having failed (promise P3).
 const MIN_MARGIN: Duration = Duration::from_millis(50);
 
+#[derive(Default)]
 pub(super) struct RoundTrip {
     mean: Duration,
     deviation: Duration,
     has_sample: bool,
 }
 
-impl Default for RoundTrip {
-    fn default() -> Self {
-        Self::from_assumption(DEFAULT_ROUND_TRIP)
-    }
-}
-
 impl RoundTrip {
-    pub fn from_assumption(mean: Duration) -> Self {
-        Self {
-            mean,
-            deviation: mean / 8,
-            has_sample: false,
+    /// Has no effect after the first sample.
+    pub fn assume_mean(&mut self, mean: Duration) {
+        if !self.has_sample {
+            (self.mean, self.deviation) = (mean, mean / 8);
         }
     }
 
     pub fn record_sample(&mut self, sample: Duration) {
-        if !self.has_sample {
-            *self = Self {
-                has_sample: true,
-                ..Self::from_assumption(sample)
-            };
-            return;
-        }
+        self.assume_mean(sample);
+        self.has_sample = true;
         // Only a late sample calls for a longer timeout.
         self.deviation = (3 * self.deviation + sample.saturating_sub(self.mean)) / 4;
         self.mean = (7 * self.mean + sample) / 8;

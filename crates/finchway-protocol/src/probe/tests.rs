@@ -24,6 +24,7 @@ impl Path {
             cell_count: 0,
         };
         for sender in [0, 1] {
+            path.ends[sender].assume_round_trip(Duration::from_millis(100));
             path.send_cell(sender, Some(false));
             assert_eq!(path.find_stall(200), None);
         }

@@ -127,7 +127,7 @@ prop_compose! {
         host_length in proptest::option::of(prop_oneof![0..MAX_HOST_LENGTH, Just(MAX_HOST_LENGTH)]),
     ) -> OpenRequest {
         let target = host_length.map(|length| Target::new("a".repeat(length), port));
-        OpenRequest { token: StreamToken(token), epoch, resume_point, send_offset, target, send_time_ms }
+        OpenRequest { token: StreamToken(token), epoch, resume_point, send_offset, target, send_time_ms, round_trip_ms: port }
     }
 }
 

@@ -183,6 +183,7 @@ fn stream_messages_match_their_vectors() {
         target: Some(Target::new("a.b", 443)),
         send_offset: 5,
         send_time_ms: -5,
+        round_trip_ms: 80,
     };
     for (message, vector) in [
         (StreamMessage::Data(b"abc"), "02 07 00 03 616263"),
@@ -204,7 +205,7 @@ fn stream_messages_match_their_vectors() {
         (StreamMessage::Seek(offset), "02 07 07 80*5 01"),
         (
             StreamMessage::Open(request),
-            "02 07 04 cd*16 03 80*5 01 808004 05 01 03 612e62 bb03 00 09",
+            "02 07 04 cd*16 03 80*5 01 808004 05 01 03 612e62 bb03 00 09 50",
         ),
         (
             StreamMessage::Opened(resume_point),

@@ -89,6 +89,7 @@ fn create_open(network: &Network, id: u32, host: &str) -> Message<'static> {
         target: Some(Target::new(host, network.echo_address.port())),
         send_offset: 0,
         send_time_ms: 0,
+        round_trip_ms: 100,
     };
     Message::Stream(StreamId(id), StreamMessage::Open(request))
 }

@@ -141,7 +141,11 @@ impl Disruption<'_> {
 
     fn is_fatal(&self) -> bool {
         let duration = self.fault.period.end - self.fault.period.start;
-        let timeout = if self.position == 0 { DEFAULT_RESUME_TIMEOUT } else { RESUME_WINDOW };
+        let timeout = if self.position == 0 {
+            DEFAULT_RESUME_TIMEOUT
+        } else {
+            RESUME_WINDOW
+        };
         self.is_at_stream_end && (self.fault.kind.ends_process() || duration >= timeout)
     }
 

@@ -194,6 +194,7 @@ fn queue_download(
         target: Some(Target::new(server.ip().to_string(), server.port())),
         send_offset: 0,
         send_time_ms: 0,
+        round_trip_ms: 100,
     });
     let request = encode_download_request(0);
     let messages =
