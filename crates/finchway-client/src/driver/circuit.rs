@@ -22,8 +22,8 @@ use crate::{
     route::{ENDPOINT_POSITION, GUARD_POSITION, Hop, MIDDLE_POSITION},
 };
 
-/// Is added to the stall timeout. It covers a round trip that has just grown to several seconds.
-const HOP_TIMEOUT: Duration = Duration::from_secs(10);
+/// Is added to the stall timeout. It covers a retransmission at a round trip of several seconds.
+const HOP_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub struct CircuitTask {
     pub order: BuildOrder,

@@ -32,7 +32,7 @@ pub fn attribute_teardown(route: &Route, report: Report) -> Option<(Step, Cause)
     ))
 }
 
-/// The latest result of each recent pair of a guard and a middle.
+/// The latest result of each recent pair of a guard and a middle, newest first.
 ///
 /// A guard that fails the circuits to all but its own middles learns the client's exits.
 #[derive(Default)]
@@ -41,7 +41,15 @@ pub struct PathBias(VecDeque<PairResult>);
 struct PairResult {
     guard: Identity,
     middle: Identity,
-    is_success: bool,
+    outcome: Outcome,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Outcome {
+    Success,
+    Failure,
+    /// The guard says that the middle has refused.
+    Refusal,
 }
 
 impl PathBias {
@@ -50,7 +58,7 @@ impl PathBias {
     /// The share of failed circuits at which Tor's path bias detector gives its first notice.
     const MIN_FAILURE_PERCENT: usize = 30;
 
-    pub fn record_result(&mut self, route: &Route, is_success: bool) {
+    pub fn record_result(&mut self, route: &Route, outcome: Outcome) {
         let [guard, middle] =
             [GUARD_POSITION, MIDDLE_POSITION].map(|position| route.relays[position].identity);
         self.0
@@ -58,25 +66,23 @@ impl PathBias {
         self.0.push_front(PairResult {
             guard,
             middle,
-            is_success,
+            outcome,
         });
         self.0.truncate(Self::MAX_PAIR_COUNT);
     }
 
     /// If `guard` fails selectively, returns its numbers of failed and of all recent middles.
-    /// A middle that another guard cannot reach either does not count.
     pub fn detect_bias(&self, guard: Identity) -> Option<(usize, usize)> {
-        let iter_failures = || self.0.iter().filter(|result| !result.is_success);
-        let failure_count = iter_failures()
-            .filter(|result| result.guard == guard)
-            .filter(|result| {
-                iter_failures()
-                    .filter(|other| other.middle == result.middle)
-                    .count()
-                    == 1
-            })
+        let results = self
+            .0
+            .iter()
+            .enumerate()
+            .filter(|(_, result)| result.guard == guard);
+        let failure_count = results
+            .clone()
+            .filter(|(index, _)| self.is_guard_at_fault(*index))
             .count();
-        let middle_count = self.0.iter().filter(|result| result.guard == guard).count();
+        let middle_count = results.count();
         (failure_count >= Self::MIN_FAILURE_COUNT
             && 100 * failure_count >= Self::MIN_FAILURE_PERCENT * middle_count)
             .then_some((failure_count, middle_count))
@@ -84,5 +90,24 @@ impl PathBias {
 
     pub fn retain_middles(&mut self, is_listed: impl Fn(&Identity) -> bool) {
         self.0.retain(|result| is_listed(&result.middle));
+    }
+
+    /// A failure counts unless another guard has one with the same middle. A refusal counts only
+    /// if the middle has since admitted another guard's circuit.
+    fn is_guard_at_fault(&self, index: usize) -> bool {
+        let PairResult {
+            middle, outcome, ..
+        } = self.0[index];
+        let count_results = |end_index, outcome| {
+            let results = self.0.range(..end_index);
+            results
+                .filter(|result| (result.middle, result.outcome) == (middle, outcome))
+                .count()
+        };
+        match outcome {
+            Outcome::Success => false,
+            Outcome::Failure => count_results(self.0.len(), Outcome::Failure) == 1,
+            Outcome::Refusal => count_results(index, Outcome::Success) > 0,
+        }
     }
 }

@@ -21,6 +21,9 @@ const MIDDLE_COUNT: usize = 3;
 const MIN_USABLE_MIDDLE_COUNT: usize = 2;
 /// Further exits serve the destinations that the first cannot.
 const MAX_EXIT_COUNT: usize = 8;
+/// A destination can make any exit appear to lack a service. If more of a path's exits do, that is
+/// ignored, or the destination could move the path from exit to exit until it reaches its own.
+const MAX_LACKING_EXIT_COUNT: usize = 2;
 
 /// The limit on a path's exits and replacement middles.
 const DRAW_BURST_SIZE: f64 = 16.0;
@@ -108,13 +111,21 @@ impl Path {
             ..
         } = context;
         let is_failing = |exit| health.is_failing(EXIT_POSITION, exit, now) && !has_circuit(exit);
+        let lacks_service = |exit| health.lacks_service(exit, target);
+        let lacking_count = self
+            .exits
+            .iter()
+            .filter(|exit| lacks_service(**exit))
+            .count();
         let rate_exit = |exit: &RelayRecord| match exit.identity {
             exit if rejected_exits.contains(&exit) => Suitability::None,
             _ if !target.may_be_allowed_by(exit) => Suitability::None,
             identity if is_failing(identity) || context.conflicts_with_all_guards(exit) => {
                 Suitability::Allowed
             }
-            exit if health.lacks_service(exit, target) => Suitability::Healthy,
+            exit if lacking_count <= MAX_LACKING_EXIT_COUNT && lacks_service(exit) => {
+                Suitability::Healthy
+            }
             _ if !target.is_likely_served_by(exit) => Suitability::HasServices,
             _ => Suitability::Likely,
         };

@@ -11,7 +11,7 @@ use finchway_protocol::{
 use rand::seq::SliceRandom;
 
 use super::{
-    blame::{PathBias, attribute_teardown},
+    blame::{Outcome, PathBias, attribute_teardown},
     guard_sample::GuardSample,
     guards::{Guards, LinkState, Outage},
     health::{Cause, ExitService, Health},
@@ -183,7 +183,7 @@ impl Policy {
     }
 
     pub fn record_circuit(&mut self, route: &Route) {
-        self.path_bias.record_result(route, true);
+        self.path_bias.record_result(route, Outcome::Success);
     }
 
     pub fn record_build_failure(
@@ -292,8 +292,12 @@ impl Policy {
     }
 
     fn record_route_failure(&mut self, route: &Route, step: Step, cause: Cause, now: Instant) {
-        if step.position == MIDDLE_POSITION && cause.get_refusal().is_none() {
-            self.path_bias.record_result(route, false);
+        let refusal = cause.get_refusal();
+        if step.position == MIDDLE_POSITION && !refusal.is_some_and(RefusalReason::is_momentary) {
+            self.path_bias.record_result(
+                route,
+                refusal.map_or(Outcome::Failure, |_| Outcome::Refusal),
+            );
         }
         self.record_failure(step, cause, now);
     }

@@ -258,7 +258,7 @@ fn handle_health(tables: &mut Tables, group_id: GroupId, id: CircuitId, health: 
         && let Some(entry) = tables.paths.get_mut(&group.path_id)
         && entry.path.try_slow_move(tables.now)
     {
-        std::mem::swap(primary, standby);
+        (primary.was_slow, standby.was_slow) = (true, false);
     }
     update_group(tables, group_id, None);
 }

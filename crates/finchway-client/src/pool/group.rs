@@ -80,6 +80,8 @@ pub struct Circuit {
     pub health: CircuitHealth,
     /// A hop is shutting down, or the guard is no longer in use.
     pub is_obsolete: bool,
+    /// The streams have left the circuit as slow, and return only while the other one is stalled.
+    pub was_slow: bool,
     built_at: Instant,
 }
 
@@ -164,6 +166,7 @@ impl Group {
             route,
             health: CircuitHealth::Responsive,
             is_obsolete: false,
+            was_slow: false,
             built_at: now,
         }
     }
@@ -292,10 +295,14 @@ impl Priority {
 
 impl Circuit {
     pub fn is_sound(&self) -> bool {
-        self.get_defects() == (false, false)
+        matches!(self.get_defects(), (false, false, _))
     }
 
-    fn get_defects(&self) -> (bool, bool) {
-        (self.health == CircuitHealth::Stalled, self.is_obsolete)
+    fn get_defects(&self) -> (bool, bool, bool) {
+        (
+            self.health == CircuitHealth::Stalled,
+            self.is_obsolete,
+            self.was_slow,
+        )
     }
 }

@@ -184,3 +184,15 @@ fn endpoint_failures_name_their_cause() {
         }
     }
 }
+
+#[test]
+fn destination_that_fails_selectively_moves_a_path_through_few_exits() {
+    let mut simulation = Simulation::start([2, 3, 200]);
+    for _ in 0..100 {
+        let index = simulation.open_stream(0);
+        let exit = simulation.get_relays(index)[2];
+        simulation.open_failures = [(exit, ResetReason::ResolverFailed)].into();
+    }
+    // Two belong to the spares.
+    assert!(simulation.collect_hops(2).len() <= 4 + 2);
+}

@@ -82,6 +82,23 @@ fn path_leaves_a_slow_circuit_twice_in_ten_minutes() {
 }
 
 #[test]
+fn stream_returns_to_a_slow_circuit_only_during_a_stall() {
+    let mut simulation = Simulation::start([2, 3, 1]);
+    let index = simulation.open_stream(0);
+    let slow_id = simulation.streams[index].circuit_id.unwrap();
+    simulation.send_circuit_event(index, CircuitEvent::Health(CircuitHealth::Slow));
+    let fast_id = simulation.streams[index].circuit_id.unwrap();
+    assert_ne!(slow_id, fast_id);
+    for (health, expected_id) in [
+        (CircuitHealth::Stalled, slow_id),
+        (CircuitHealth::Responsive, fast_id),
+    ] {
+        simulation.send_event(Event::Circuit(fast_id, CircuitEvent::Health(health)));
+        assert_eq!(simulation.streams[index].circuit_id, Some(expected_id));
+    }
+}
+
+#[test]
 fn teardowns_that_an_exit_provokes_reach_no_further_relay() {
     use TeardownReason::{Finished, LinkClosed, Neighbor, ProbeTimeout, ProtocolViolation};
 
