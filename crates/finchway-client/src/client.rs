@@ -95,7 +95,6 @@ impl Client {
                 pool.list_caches(),
             )?,
             connector: Connector::new(None),
-            authorities: settings.directory.authorities.clone().into(),
         };
         services.data_path.register_metrics(registry);
         services.subscriber.register_metrics(registry);

@@ -62,7 +62,9 @@ pub enum StreamError {
     ConnectionReset,
     #[error("the connection to the destination timed out")]
     Timeout,
-    #[error("max_queue_memory was reached at the client or at the far end")]
+    #[error("this client has reached its max_queue_memory")]
+    ClientMemoryLimit,
+    #[error("the exit or endpoint has reached its memory limit")]
     MemoryLimit,
     #[error("the exit or endpoint no longer has the stream after a restart, suspend or outage")]
     Expired,
@@ -81,6 +83,7 @@ impl StreamError {
             ResetReason::ConnectionRefused => Self::ConnectionRefused,
             ResetReason::ConnectTimeout | ResetReason::EgressTimeout => Self::Timeout,
             ResetReason::ConnectionReset | ResetReason::Completed => Self::ConnectionReset,
+            ResetReason::ClientMemoryLimit => Self::ClientMemoryLimit,
             ResetReason::MemoryLimit => Self::MemoryLimit,
             ResetReason::UnknownToken | ResetReason::ResumeTimeout => Self::Expired,
         }

@@ -1,6 +1,6 @@
 //! What the clients of one process can share. Guards, links and circuits are never shared.
 
-use finchway_directory::{AuthorityAddress, Subscriber};
+use finchway_directory::Subscriber;
 use finchway_transport::{DataPath, tls::Connector};
 
 use crate::error::StreamError;
@@ -10,7 +10,6 @@ pub struct ClientServices {
     pub(crate) data_path: DataPath,
     pub subscriber: Subscriber,
     pub(crate) connector: Connector,
-    pub(crate) authorities: std::sync::Arc<[AuthorityAddress]>,
 }
 
 impl ClientServices {

@@ -27,15 +27,24 @@ struct Candidates {
 }
 
 impl PositionWeights {
-    pub fn new(entries: &[Entry]) -> Self {
-        let split = Split::new(entries);
+    /// A relay that is not eligible as a guard gives that share of its weight to its other roles.
+    pub fn new(entries: &[Entry], is_guard_eligible: impl Fn(&Entry) -> bool) -> Self {
+        let get_roles = |entry: &Entry| {
+            let roles = entry.record.roles;
+            let has_other_role = roles.middle || roles.exit;
+            Roles {
+                guard: roles.guard && (is_guard_eligible(entry) || !has_other_role),
+                ..roles
+            }
+        };
+        let split = Split::new(entries, get_roles);
         Self(Role::ALL.map(|role| {
             let candidates = entries
                 .iter()
                 .enumerate()
                 .filter(|(_, entry)| entry.record.roles.contains(role));
             let weights = candidates.map(|(index, entry)| {
-                let share = split.get_share(entry.record.roles, role).max(MIN_SHARE);
+                let share = split.get_share(get_roles(entry), role).max(MIN_SHARE);
                 (index, f64::from(entry.weight.max(1)) * share)
             });
             let weights: Vec<_> = weights.collect();
@@ -86,11 +95,11 @@ struct Split {
 }
 
 impl Split {
-    fn new(entries: &[Entry]) -> Self {
+    fn new(entries: &[Entry], get_roles: impl Fn(&Entry) -> Roles) -> Self {
         let sum_weights = |split: Self, role| -> f64 {
             let weights = entries
                 .iter()
-                .map(|entry| f64::from(entry.weight) * split.get_share(entry.record.roles, role));
+                .map(|entry| f64::from(entry.weight) * split.get_share(get_roles(entry), role));
             weights.sum()
         };
         let total: f64 = entries.iter().map(|entry| f64::from(entry.weight)).sum();

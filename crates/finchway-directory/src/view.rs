@@ -65,9 +65,12 @@ impl NetworkView {
 
     fn from_entries(mut entries: Vec<Entry>, time: UnixTime, testing_network: bool) -> Self {
         entries.sort_unstable_by_key(|entry| entry.record.identity);
+        let guard_thresholds = GuardThresholds::new(&entries, (time / HOUR_SECONDS) as u32);
         Self {
-            position_weights: PositionWeights::new(&entries),
-            guard_thresholds: GuardThresholds::new(&entries, (time / HOUR_SECONDS) as u32),
+            position_weights: PositionWeights::new(&entries, |entry| {
+                guard_thresholds.is_eligible(entry)
+            }),
+            guard_thresholds,
             entries,
             testing_network,
             time: AtomicU64::new(time),

@@ -136,6 +136,8 @@ pub enum ResetReason {
     EgressFailed,
     /// No answer, and the exit cannot tell its own firewall from a dead destination.
     EgressTimeout,
+    /// Like `MemoryLimit`, at the client.
+    ClientMemoryLimit,
 }
 
 impl ResetReason {

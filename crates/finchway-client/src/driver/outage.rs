@@ -34,7 +34,7 @@ pub async fn wait_for_network(
 ) {
     sleep(outage.delay).await;
     let start_time = Instant::now();
-    let authorities = services.authorities.iter();
+    let authorities = services.subscriber.get_authorities().into_iter();
     let mut authorities: Vec<_> = authorities
         .map(|server| (server.address, server.identity))
         .collect();

@@ -127,9 +127,10 @@ impl Engine {
             }
             match holder.owner {
                 Owner::Channel(key) => self.tear_down_circuit(key, TeardownReason::MemoryLimit),
-                Owner::ClientStream(key) | Owner::FarStream(key) => {
-                    self.close_stream(key, Err(ResetReason::MemoryLimit))
+                Owner::ClientStream(key) => {
+                    self.close_stream(key, Err(ResetReason::ClientMemoryLimit))
                 }
+                Owner::FarStream(key) => self.close_stream(key, Err(ResetReason::MemoryLimit)),
             }
             excess_bytes = excess_bytes.saturating_sub(holder.used_bytes);
         }

@@ -54,3 +54,9 @@ fn new_or_small_network_has_guards_at_once() {
         [true; 2]
     );
 }
+
+#[test]
+fn light_guards_stay_eligible_if_the_network_needs_their_capacity() {
+    let groups = [(4, 0, 375, 0), (4, 0, 875, 0), (2, 0, 1875, 0)];
+    assert_eq!(find_eligible_groups(groups), [true; 3]);
+}

@@ -41,3 +41,18 @@ fn only_surplus_exits_serve_in_other_positions() {
         }
     }
 }
+
+#[test]
+fn relay_that_is_too_light_for_a_guard_serves_as_a_middle_with_all_its_weight() {
+    let records = (0..40).map(|index| {
+        let record = RelayRecord {
+            roles: Roles::default(),
+            ..create_record(index)
+        };
+        (record, if index < 10 { 75 } else { 975 })
+    });
+    let view = NetworkView::from_records(records, false);
+    let is_light = |relay: &RelayRecord| !view.is_guard_eligible(&relay.identity);
+    assert!(measure_share(&view, Role::Guard, is_light) < 0.001);
+    assert!((0.04..0.06).contains(&measure_share(&view, Role::Middle, is_light)));
+}

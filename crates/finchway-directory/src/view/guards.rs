@@ -11,6 +11,8 @@ const SUFFICIENT_AGE_HOURS: u32 = 8 * 24;
 const SUFFICIENT_WEIGHT: u32 = 2000;
 /// No threshold reduces the choice below this number of relays.
 const MIN_ELIGIBLE_COUNT: usize = 3;
+/// The share of the guards' capacity that the weight threshold should leave unused at most.
+const MAX_EXCLUDED_WEIGHT_PERCENT: u64 = 4;
 
 #[derive(Debug)]
 pub struct GuardThresholds {
@@ -42,11 +44,20 @@ impl GuardThresholds {
         guards.retain(|entry| entry.first_listed_hour <= max_first_listed_hour);
         guards.sort_unstable_by_key(|entry| std::cmp::Reverse(entry.weight));
         let median_weight = select_entry(&guards, guards.len() / 2).map_or(0, |entry| entry.weight);
+        let total_weight: u64 = guards.iter().map(|entry| u64::from(entry.weight)).sum();
+        let mut excluded_weight = 0;
+        let required_guard = guards.iter().rfind(|entry| {
+            excluded_weight += u64::from(entry.weight);
+            100 * excluded_weight > MAX_EXCLUDED_WEIGHT_PERCENT * total_weight
+        });
         Self {
             requires_stability,
             max_first_listed_hour,
-            // Half of the median, so that relays of nearly equal weight are all eligible.
-            min_weight: (median_weight / 2).min(SUFFICIENT_WEIGHT),
+            // Relays of nearly equal weight are all eligible.
+            min_weight: required_guard
+                .map_or(0, |entry| entry.weight)
+                .clamp(median_weight / 8, median_weight / 2)
+                .min(SUFFICIENT_WEIGHT),
         }
     }
 
