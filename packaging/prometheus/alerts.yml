@@ -78,3 +78,16 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The node is out of service. `finchway status` shows the cause.
+
+      - alert: FinchwayExitImpaired
+        expr: finchway_exit_resolver_up == 0 or finchway_exit_blocked_ports > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The exit cannot resolve names or reach a port. `finchway status` shows which.
+
+      - alert: FinchwayQuotaNearlyUsed
+        expr: finchway_quota_used_bytes / (finchway_quota_limit_bytes > 0) > 0.9
+        labels: { severity: warning }
+        annotations:
+          summary: The relay has used 90% of monthly_quota.

@@ -140,9 +140,14 @@ impl ConfigFile {
         let line = converted
             .line
             .and_then(|number| self.text.lines().nth(number - 1));
-        let assignment = line.and_then(|line| line.split_once('='));
+        let assignment = line
+            .filter(|line| !line.starts_with('#'))
+            .and_then(|line| line.split_once('='));
         converted.key =
             assignment.map(|(key, _)| format!("{:.60}", key.trim().replace(char::is_control, " ")));
+        if line.is_some_and(|line| line.starts_with("```")) {
+            converted.cause += "; remove the Markdown code fence";
+        }
         if let Some(lookalike) = line.and_then(find_lookalike) {
             converted.cause = format!(
                 "{}; replace the {lookalike} with an ASCII one",
@@ -265,6 +270,7 @@ mod tests {
     #[test]
     fn names_characters_that_only_look_like_syntax() {
         for (text, expected) in [
+            ("```toml\nrate = '1 Mbps'\n```", "Markdown code fence"),
             ("rate =\u{a0}'1 Mbps'", "no-break space"),
             (
                 "rate = \u{201c}1 Mbps\u{201d}",

@@ -5,7 +5,7 @@ use std::{
     env,
     io::{self, IsTerminal, Write},
     sync::{
-        OnceLock,
+        LazyLock, OnceLock,
         atomic::{AtomicUsize, Ordering},
         mpsc::{self, SyncSender},
     },
@@ -37,7 +37,7 @@ pub fn initialize_logging(level: LevelFilter) {
         .with_ansi(io::stderr().is_terminal() && env::var_os("NO_COLOR").is_none())
         .with_target(false);
     // journald adds its own timestamps.
-    let layer = if is_journal() {
+    let layer = if *IS_JOURNAL {
         layer.without_time().boxed()
     } else {
         layer.boxed()
@@ -83,15 +83,17 @@ pub fn flush_log() {
     }
 }
 
-/// A terminal's shell can inherit the variable from a desktop session.
-fn is_journal() -> bool {
-    env::var_os("JOURNAL_STREAM").is_some() && !io::stderr().is_terminal()
-}
+/// A process whose standard error is redirected can inherit the variable, so its value must match.
+static IS_JOURNAL: LazyLock<bool> = LazyLock::new(|| {
+    rustix::fs::fstat(io::stderr()).is_ok_and(|status| {
+        env::var("JOURNAL_STREAM") == Ok(format!("{}:{}", status.st_dev, status.st_ino))
+    })
+});
 
 fn write_line(level: Level, text: &str) {
     // The syslog priorities of sd-daemon(3).
     let prefix = match level {
-        _ if !is_journal() => "",
+        _ if !*IS_JOURNAL => "",
         Level::ERROR => "<3>",
         Level::WARN => "<4>",
         Level::INFO => "<6>",

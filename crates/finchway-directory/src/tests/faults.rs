@@ -178,3 +178,36 @@ async fn skewed_clock_is_reported() {
         assert_eq!(client.get_view().get_relay_count(), 0);
     }
 }
+
+#[tokio::test]
+async fn client_with_expired_lists_contacts_no_relay_but_its_guard() {
+    let network = Network::new(1, 2);
+    let (store, now) = (create_store(&network.settings), get_unix_time());
+    deliver_lists(&store, &network.sign_lists(0, now - 2 * DAY_SECONDS), now);
+    let [guard, other_relay] = [0, 1]
+        .map(|index| std::net::TcpListener::bind(network.relay_hosts[index].address).unwrap());
+    for listener in [&guard, &other_relay] {
+        listener.set_nonblocking(true).unwrap();
+    }
+    let client = Subscriber::start_with_store(store, None);
+    client.prefer_caches(vec![network.relay_hosts[0].key.get_identity()]);
+    for _ in 0..2 {
+        wait_until("the client contacts its guard", || guard.accept().is_ok()).await;
+    }
+    other_relay.accept().unwrap_err();
+}
+
+#[tokio::test]
+async fn mistyped_authority_identity_is_named() {
+    let mut network = Network::new(1, 0);
+    let _authority = network.start_authority(0).await;
+    let actual_identity = network.settings.authorities[0].identity;
+    network.settings.authorities[0].identity.0[5] ^= 1;
+    let client = network.start_client();
+    wait_until("the first round has ended", || client.is_current()).await;
+    let problem = client.get_status().problem.unwrap();
+    assert!(
+        problem.contains(&format!("has identity {actual_identity}, expected")),
+        "{problem}"
+    );
+}

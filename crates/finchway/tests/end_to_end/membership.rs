@@ -4,7 +4,6 @@ use std::{fs, process::Command};
 
 use finchway_directory::RelaySummary;
 use finchway_testnet::up::ManifestEntry;
-use rustix::process::Signal;
 
 use crate::support::*;
 
@@ -121,10 +120,7 @@ fn running_nodes_adopt_new_authorities_that_a_majority_has_signed() {
         fs::read_to_string(&network_path).unwrap().trim()
     );
 
-    for node in authorities.iter().chain([client]) {
-        send_signal(node.pid, Signal::KILL);
-        wait_until("the node exits", || !is_running(node.pid));
-    }
+    authorities.iter().chain([client]).for_each(kill_node);
     fs::remove_file(client.config.with_file_name("data/relay-lists.bin")).unwrap();
     let _client = BackgroundProcess::start_daemon("client", &client.config);
     wait_until("the client is ready with its old configuration", || {

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    io::{self, BufRead, BufReader, Write},
+    io::{self, BufRead, BufReader, Read, Write},
     net::TcpStream,
     os::unix::net::UnixStream,
     path::Path,
@@ -38,10 +38,14 @@ fn blocked_log_stops_nothing_and_repeated_warnings_are_limited() {
             rustix::pipe::fcntl_getpipe_size(&writer).unwrap()
         ])
         .unwrap();
+    let status = rustix::fs::fstat(&writer).unwrap();
     let mut daemon = create_command(FINCHWAY)
         .args(["relay", "--config"])
         .arg(&config_path)
-        .env("JOURNAL_STREAM", "0:0")
+        .env(
+            "JOURNAL_STREAM",
+            format!("{}:{}", status.st_dev, status.st_ino),
+        )
         .stderr(writer)
         .spawn()
         .unwrap();
@@ -112,4 +116,66 @@ fn metrics_have_weight_traffic_version_and_process_resources() {
             metrics.unwrap().sum_samples(name) > 0.0
         });
     }
+}
+
+#[test]
+fn silent_connections_do_not_exclude_clients_from_an_authority() {
+    let testnet = Testnet::start_minimal();
+    let [authority, client] = ["authority0", "client0"].map(|name| testnet.get_node(name));
+    [authority, client].into_iter().for_each(kill_node);
+    let authority_process = BackgroundProcess::spawn(
+        Command::new("prlimit")
+            .args(["--nofile=256", FINCHWAY, "directory", "--config"])
+            .arg(&authority.config),
+    );
+    wait_until("the authority is ready", || {
+        finchway_metrics::is_ready(authority.metrics_address)
+    });
+    let connect = || TcpStream::connect(authority.address.unwrap()).unwrap();
+    let mut silent_peers = [(); 300].map(|()| connect());
+
+    fs::remove_dir_all(client.config.with_file_name("data")).unwrap();
+    let _client = BackgroundProcess::start_daemon("client", &client.config);
+    wait_until("the client is ready", || {
+        finchway_metrics::is_ready(client.metrics_address)
+    });
+    assert_eq!(silent_peers[0].read(&mut [0]).unwrap(), 0);
+    assert!(!authority_process.read_log().contains("Too many open files"));
+}
+
+#[test]
+fn wildcard_relay_publishes_its_new_address() {
+    let directory = TempDir::new().unwrap();
+    let create_isolated_command = || {
+        let mut command = create_command("unshare");
+        command
+            .args([
+                "--map-root-user",
+                "--net",
+                "--pid",
+                "--kill-child",
+                "timeout",
+                "60",
+            ])
+            .current_dir(&directory);
+        command
+    };
+    if !create_isolated_command()
+        .args(["ip", "link", "set", "lo", "up"])
+        .status()
+        .unwrap()
+        .success()
+    {
+        return eprintln!("skipped: cannot create a network namespace");
+    }
+    let output = create_isolated_command()
+        .args([
+            "bash",
+            "-c",
+            include_str!("address_change.sh"),
+            "bash",
+            FINCHWAY,
+        ])
+        .read_text();
+    assert_contains(&output, "10.0.0.2:9001");
 }

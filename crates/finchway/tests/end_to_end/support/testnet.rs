@@ -180,3 +180,8 @@ pub fn restart_relay(relay: &ManifestEntry) -> BackgroundProcess {
     });
     process
 }
+
+pub fn kill_node(node: &ManifestEntry) {
+    super::send_signal(node.pid, rustix::process::Signal::KILL);
+    wait_until("the node exits", || !super::is_running(node.pid));
+}
