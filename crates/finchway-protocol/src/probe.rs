@@ -4,6 +4,7 @@
 //! bulk cells would cost several percent of them, so there the receiver probes when the cells stop.
 //! See `journal/failover.md`.
 
+mod bulk_gaps;
 mod round_trip;
 mod slowdown;
 #[cfg(test)]
@@ -15,8 +16,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use self::round_trip::RoundTrip;
 pub use self::slowdown::{SlowdownAction, SlowdownDetector};
+use self::{bulk_gaps::BulkGaps, round_trip::RoundTrip};
 use crate::{
     ProtocolError,
     liveness::compute_delay_allowance,
@@ -25,13 +26,6 @@ use crate::{
 
 /// How long a receipt waits for an answer to share a cell with.
 const RECEIPT_DELAY: Duration = Duration::from_millis(25);
-
-/// The shortest gap in bulk cells after which the receiver probes.
-const MIN_BULK_GAP: Duration = Duration::from_millis(100);
-
-/// Every circuit moves once a second, so a longer gap was a fault and predicts nothing.
-const MAX_BULK_GAP: Duration = Duration::from_secs(1);
-const BULK_GAP_TIME_CONSTANT: Duration = Duration::from_millis(1500);
 
 /// Tolerates a pause of 2 s, and ends within 5 s of a fault whose stall notice took 2 s to arrive.
 const TEARDOWN_TIMEOUT: Duration = Duration::from_millis(2800);
@@ -65,9 +59,7 @@ pub struct Prober {
     is_receipt_due: bool,
     last_input_at: Instant,
     is_receiving_bulk: bool,
-    /// The gap between bulk cells, averaged over time.
-    bulk_gap: Duration,
-    last_bulk_at: Option<Instant>,
+    bulk_gaps: BulkGaps,
 
     is_stalled: bool,
     /// Stalls since the last receipt that came in time.
@@ -89,8 +81,7 @@ impl Prober {
             is_receipt_due: false,
             last_input_at: now,
             is_receiving_bulk: false,
-            bulk_gap: Duration::ZERO,
-            last_bulk_at: None,
+            bulk_gaps: BulkGaps::default(),
             is_stalled: false,
             stall_count: 0,
         }
@@ -135,6 +126,11 @@ impl Prober {
         }
     }
 
+    /// Records that relays may queue this circuit's cells as bulk for a while.
+    pub fn expect_bulk(&mut self, now: Instant) {
+        self.bulk_gaps.record_bulk(now);
+    }
+
     /// Sends a probe, unless one is unanswered.
     pub fn request_probe(&mut self, now: Instant) {
         if self.timed_probes.is_empty() {
@@ -146,6 +142,7 @@ impl Prober {
     pub fn declare_stall(&mut self, now: Instant) {
         let is_new = !mem::replace(&mut self.is_stalled, true);
         self.stall_count = self.stall_count.saturating_add(is_new.into());
+        self.bulk_gaps.forget_gaps();
         self.request_probe(now);
     }
 
@@ -187,7 +184,7 @@ impl Prober {
             self.is_sending_bulk = is_bulk;
         }
         if is_bulk {
-            self.last_bulk_at = Some(now);
+            self.expect_bulk(now);
         }
     }
 
@@ -219,9 +216,7 @@ impl Prober {
         let delay = Duration::from_micros(delay_micros.into()).min(RECEIPT_DELAY);
         let sample = (now - sent_at).saturating_sub(delay);
         let is_timely = sample <= self.round_trip.compute_timeout();
-        let is_near_bulk = self
-            .last_bulk_at
-            .is_some_and(|time| sent_at - time < MAX_BULK_GAP);
+        let is_near_bulk = self.bulk_gaps.is_recent(sent_at);
         // One stall is a fault, and must not slow the detection of the next. Two show a slower path.
         if is_timely || self.stall_count >= 2 {
             self.round_trip.record_sample(sample);
@@ -239,10 +234,9 @@ impl Prober {
             content.has_data && is_backlogged,
         );
         if self.is_receiving_bulk {
-            self.last_bulk_at = Some(now);
-            if was_bulk && !gap.is_zero() && gap < MAX_BULK_GAP {
-                let weight = gap.div_duration_f32(BULK_GAP_TIME_CONSTANT);
-                self.bulk_gap = self.bulk_gap.mul_f32(1.0 - weight) + gap.mul_f32(weight);
+            self.bulk_gaps.record_bulk(now);
+            if was_bulk {
+                self.bulk_gaps.record_gap(gap);
             }
         }
     }
@@ -288,11 +282,14 @@ impl Prober {
 
     fn get_gap_time(&self) -> Option<Instant> {
         (self.is_receiving_bulk && self.get_silence_start().is_none())
-            .then(|| self.last_input_at + MIN_BULK_GAP.max(self.bulk_gap * 3 / 2))
+            .then(|| self.last_input_at + self.bulk_gaps.compute_tolerated_gap())
     }
 
     fn get_stall_time(&self) -> Option<Instant> {
         let silent_since = self.get_silence_start().filter(|_| !self.is_stalled)?;
+        let silent_since = self
+            .bulk_gaps
+            .postpone_wait(silent_since, self.last_input_at);
         // Seconds of queue are on the client's own line, where a move only adds a round trip.
         let allowance = compute_delay_allowance(self.get_round_trip());
         Some(silent_since + self.round_trip.compute_timeout() + RECEIPT_DELAY + allowance / 8)

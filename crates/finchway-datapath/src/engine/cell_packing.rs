@@ -32,9 +32,13 @@ impl Engine {
     pub(super) fn enqueue_stream(&mut self, key: StreamKey, channel: ChannelKey) {
         let now = self.now;
         let recent_bytes = self.streams[key].traffic.compute_recent_bytes(now);
+        let is_bulk = self.scheduler.is_bulk(self.channels[channel].flow, now);
         if let Some(multiplexer) = self.get_multiplexer(channel) {
             multiplexer.send_queue.insert_stream(key, recent_bytes);
             multiplexer.monitor.prober.expect_write(now);
+            if is_bulk {
+                multiplexer.monitor.prober.expect_bulk(now);
+            }
             self.update_monitor(channel);
         }
     }

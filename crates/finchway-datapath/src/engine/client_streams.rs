@@ -246,6 +246,9 @@ impl Engine {
         let id = StreamId(multiplexer.next_stream_id);
         multiplexer.next_stream_id += 1;
         multiplexer.input_filter.record_open();
+        if stream.traffic.is_transfer() {
+            multiplexer.monitor.prober.expect_bulk(self.now);
+        }
         self.attach_stream(
             key,
             channel,

@@ -115,6 +115,11 @@ impl StreamTraffic {
             .saturating_sub((idle_seconds * LOW_RATE_BYTES_PER_SECOND as f64) as usize)
     }
 
+    /// Returns whether the stream's latest data belonged to more than a low-rate burst.
+    pub fn is_transfer(&self) -> bool {
+        self.run.is_some() && self.low_rate_since.is_none()
+    }
+
     pub fn get_demand(&self) -> Demand {
         self.demand
     }

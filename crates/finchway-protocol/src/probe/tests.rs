@@ -121,15 +121,32 @@ fn cell_that_cannot_be_written_is_a_stall() {
 
 #[test]
 fn bulk_needs_one_receipt_and_its_receiver_notices_a_loss_but_not_its_end() {
-    for (delay_ms, expected_stall) in [(None, Some((1, 245))), (Some(40), None)] {
+    for (delay_ms, expected_stall) in [(None, Some((1, 275))), (Some(40), None)] {
         let mut path = Path::new();
-        for _ in 0..100 {
+        for _ in 0..300 {
             path.send_cell(0, Some(true));
-            assert_eq!(path.find_stall(50), None);
+            assert_eq!(path.find_stall(20), None);
         }
-        assert_eq!(path.cell_count, 101);
+        assert_eq!(path.cell_count, 301);
         path.delay_ms = delay_ms;
         assert_eq!(path.find_stall(1000), expected_stall);
+    }
+}
+
+#[test]
+fn download_that_starts_fast_and_then_crawls_is_no_stall() {
+    let mut path = Path::new();
+    for gap_ms in [
+        [2; 100],
+        [[900, 250, 250, 800]; 25]
+            .as_flattened()
+            .try_into()
+            .unwrap(),
+    ]
+    .concat()
+    {
+        path.send_cell(0, Some(true));
+        assert_eq!(path.find_stall(gap_ms), None);
     }
 }
 

@@ -1,0 +1,67 @@
+//! How long a bulk circuit may be silent without having failed.
+//!
+//! A saturated relay may serve it only once a second. So a circuit starts with that tolerance, and
+//! earns a shorter one by some seconds of short gaps.
+
+use std::time::{Duration, Instant};
+
+const MIN_TOLERATED_GAP: Duration = Duration::from_millis(100);
+const MAX_TOLERATED_GAP: Duration = Duration::from_millis(1200);
+const TOLERANCE_FACTOR: u32 = 3;
+
+const INITIAL_MEAN_GAP: Duration = Duration::from_millis(800);
+const TIME_CONSTANT: Duration = Duration::from_secs(1);
+
+/// Relays may still treat a circuit as bulk for this long after its last bulk cell.
+const BULK_MEMORY: Duration = Duration::from_secs(2);
+
+pub(super) struct BulkGaps {
+    /// Each gap is weighted by its length.
+    mean_gap: Duration,
+    /// In either direction.
+    last_bulk_at: Option<Instant>,
+}
+
+impl Default for BulkGaps {
+    fn default() -> Self {
+        Self {
+            mean_gap: INITIAL_MEAN_GAP,
+            last_bulk_at: None,
+        }
+    }
+}
+
+impl BulkGaps {
+    pub fn record_bulk(&mut self, now: Instant) {
+        self.last_bulk_at = Some(now);
+    }
+
+    pub fn record_gap(&mut self, gap: Duration) {
+        if !gap.is_zero() {
+            let weight = gap.div_duration_f32(TIME_CONSTANT).min(1.0);
+            self.mean_gap = self.mean_gap.mul_f32(1.0 - weight) + gap.mul_f32(weight);
+        }
+    }
+
+    pub fn forget_gaps(&mut self) {
+        self.mean_gap = INITIAL_MEAN_GAP;
+    }
+
+    pub fn is_recent(&self, time: Instant) -> bool {
+        self.last_bulk_at
+            .is_some_and(|bulk_at| time - bulk_at < BULK_MEMORY)
+    }
+
+    pub fn compute_tolerated_gap(&self) -> Duration {
+        (TOLERANCE_FACTOR * self.mean_gap).clamp(MIN_TOLERATED_GAP, MAX_TOLERATED_GAP)
+    }
+
+    /// Returns from when a wait that began at `started_at` counts toward a stall.
+    pub fn postpone_wait(&self, started_at: Instant, last_input_at: Instant) -> Instant {
+        match self.last_bulk_at.filter(|_| self.is_recent(started_at)) {
+            Some(bulk_at) => started_at
+                .max(bulk_at.min(started_at).max(last_input_at) + self.compute_tolerated_gap()),
+            None => started_at,
+        }
+    }
+}
