@@ -14,6 +14,7 @@ use finchway_protocol::{
     onion::{Onion, SealedReport},
     reason::{RefusalReason, ResetReason, TeardownReason},
 };
+use finchway_scheduler::priority::ClientShare;
 
 use crate::{
     circuit::cell_queue::CellBatch,
@@ -122,6 +123,10 @@ pub(crate) enum WorkerCommand {
         outbound: Option<(Address, ChannelName)>,
         reply: HandshakeReply,
     },
+    /// At a guard, the outbound channel counts toward its client's share like the inbound one.
+    AssignClient(ChannelKey, ClientShare),
+    /// This many of the channel's queued bytes exceed the window of the other channel.
+    Expedite(ChannelKey, usize),
     /// The circuit's other channel has closed.
     TearDown {
         key: ChannelKey,

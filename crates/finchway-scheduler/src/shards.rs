@@ -10,6 +10,10 @@ use std::sync::{
     atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
 };
 
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::priority::CommonState;
+
 const NOT_WAITING: u64 = u64::MAX;
 
 /// Bounds the tolerated lead where few flows make a round long.
@@ -19,6 +23,7 @@ const MAX_LEAD_BYTES: usize = 256 * 1024;
 #[derive(Debug)]
 pub struct Shard {
     slots: Arc<[Slot]>,
+    common_state: Arc<Mutex<CommonState>>,
     index: usize,
     /// Added to this shard's virtual time, so that it gains no claim while it has no demand.
     offset_bytes: u64,
@@ -41,8 +46,10 @@ impl Shard {
             flow_count: 0.into(),
         };
         let slots: Arc<[_]> = (0..count).map(create_slot).collect();
+        let common_state = Arc::default();
         (0..count).map(move |index| Self {
             slots: slots.clone(),
+            common_state: Arc::clone(&common_state),
             index,
             offset_bytes: 0,
         })
@@ -94,6 +101,10 @@ impl Shard {
         self.slots[self.index]
             .waiting_progress_bytes
             .store(NOT_WAITING, Relaxed);
+    }
+
+    pub(crate) fn lock_common_state(&self) -> MutexGuard<'_, CommonState> {
+        self.common_state.lock()
     }
 
     fn iter_other_slots(&self) -> impl Iterator<Item = &Slot> {

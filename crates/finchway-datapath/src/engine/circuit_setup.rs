@@ -159,6 +159,12 @@ impl Engine {
         };
         self.history
             .record_event(|| Event::Joined { channel, next });
+        if let Some(client) = self.scheduler.get_client(self.channels[key].flow) {
+            self.send_command(
+                outbound.worker,
+                WorkerCommand::AssignClient(outbound.key, client),
+            );
+        }
         self.send_control_message(key, ControlMessage::Extended(reply));
     }
 
@@ -188,16 +194,17 @@ impl Engine {
         request: CreateRequest,
     ) -> Result<(), ProtocolError> {
         self.links[link_key].accept_circuit_id(circuit_id)?;
-        if request.position == 0 {
-            self.scheduler
-                .mark_client_socket(self.links[link_key].socket_index, self.now);
-        }
         if usize::from(request.position) >= MAX_HOP_COUNT {
             self.send_refusal(link_key, circuit_id, RefusalReason::Role);
             return Ok(());
         }
         let role = Role::End(Box::new(Multiplexer::new(false, self.now)));
         let key = self.insert_channel(link_key, circuit_id, role);
+        if request.position == 0 {
+            let (flow, control_flow) = (self.channels[key].flow, self.links[link_key].control_flow);
+            self.scheduler
+                .assign_link_client(flow, control_flow, self.now);
+        }
         self.effects.push_back(Effect::CircuitRequested {
             link: link_key,
             key,

@@ -57,6 +57,16 @@ impl Engine {
                 outbound,
                 reply,
             } => self.join_inbound_channel(key, outbound, reply),
+            WorkerCommand::AssignClient(key, client) => {
+                if let Some(channel) = self.channels.get(key) {
+                    self.scheduler.assign_client(channel.flow, client);
+                }
+            }
+            WorkerCommand::Expedite(key, byte_count) => {
+                if let Some(channel) = self.channels.get(key) {
+                    self.scheduler.expedite_bytes(channel.flow, byte_count);
+                }
+            }
             WorkerCommand::TearDown {
                 key,
                 reason,

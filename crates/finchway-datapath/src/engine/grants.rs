@@ -5,7 +5,7 @@ use std::time::Duration;
 use finchway_protocol::frame::Frame;
 
 use super::Engine;
-use crate::table::ChannelKey;
+use crate::{circuit::channel::Role, command::WorkerCommand, table::ChannelKey};
 
 /// Added to a link's minimum RTT to size windows: the time that a grant and the cells it releases
 /// spend in the two event loops and uplinks.
@@ -45,7 +45,13 @@ impl Engine {
             .window
             .take_hop_grant(spare_memory, byte_count, round_trip);
         channel.update_charge(&mut self.memory, self.now);
+        if let Role::Forwarding(other) = channel.role
+            && let Some(byte_count) = channel.window.take_surplus(round_trip)
+        {
+            self.send_command(other.worker, WorkerCommand::Expedite(other.key, byte_count));
+        }
         if let Some(byte_count) = grant {
+            let channel = &self.channels[key];
             let (link, circuit_id) = (channel.link, channel.get_circuit_id());
             let delay = (next_wait * 2 / 3).saturating_sub(round_trip);
             let frame = Frame::Credit {

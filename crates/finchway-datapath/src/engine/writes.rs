@@ -52,7 +52,10 @@ impl Engine {
             self.unblock_socket(socket);
         }
         let flow_count = self.scheduler.get_ready_flow_count();
-        self.shard_rate = self.shard.share_rate(self.gate.get_rate(), flow_count);
+        let rate = self.gate.get_rate();
+        self.shard_rate = self.shard.share_rate(rate, flow_count);
+        self.scheduler
+            .merge_common_state(&self.shard, rate, self.now);
         self.scheduler
             .promote_overdue_flows(self.shard_rate, self.now);
     }

@@ -11,13 +11,13 @@ use super::client_end::StreamEvent;
 const BURST_BYTES: usize = 16 * 1024;
 
 /// A run of this size and duration is sustained bulk. Most objects of a page finish earlier.
-const SUSTAINED_BYTES: usize = 3 * BURST_BYTES;
+const SUSTAINED_BYTES: usize = 2 * BURST_BYTES;
 const SUSTAINED_DURATION: Duration = Duration::from_millis(350);
 
-/// A longer gap between cells of a backlogged circuit ends a run.
+/// A request after a longer gap ends a run. A gap alone does not, since a slow download has them too.
 const MAX_RUN_GAP: Duration = Duration::from_millis(500);
 
-/// A stream is low-rate once its data spans this time without a run of over [`BURST_BYTES`].
+/// A stream is low-rate once its low-rate cells span this time without a run of over [`BURST_BYTES`].
 const MIN_LOW_RATE_DURATION: Duration = Duration::from_secs(2);
 
 /// A stream without data for this long is not worth a move.
@@ -32,7 +32,8 @@ pub(crate) struct StreamTraffic {
     demand: Demand,
     run: Option<Run>,
     low_rate_since: Option<Instant>,
-    last_data_at: Instant,
+    /// When the stream last had data in a cell of a low-rate circuit.
+    low_rate_at: Instant,
     last_event: Option<StreamEvent>,
     /// `last_event` belongs to the current attachment.
     is_reported: bool,
@@ -54,7 +55,7 @@ impl StreamTraffic {
             demand: Demand::Low,
             run: None,
             low_rate_since: None,
-            last_data_at: now,
+            low_rate_at: now,
             last_event: None,
             is_reported: false,
         }
@@ -66,9 +67,10 @@ impl StreamTraffic {
 
     /// Records `byte_count` bytes of data that were received or sent in a cell of `demand`.
     pub fn record_data(&mut self, byte_count: usize, demand: Demand, now: Instant) {
-        self.last_data_at = now;
-        self.low_rate_since.get_or_insert(now);
         if demand == Demand::Low {
+            self.low_rate_at = now;
+            self.low_rate_since.get_or_insert(now);
+            self.run.take_if(|run| now - run.updated_at > MAX_RUN_GAP);
             return;
         }
         let previous = self.get_current_run(now);
@@ -135,12 +137,13 @@ impl StreamTraffic {
         let was_low_rate = self.last_event == Some(StreamEvent::LowRate);
         let is_sustained = |run: Run| {
             run.byte_count >= SUSTAINED_BYTES
+                && now - run.updated_at <= MAX_RUN_GAP
                 && (was_low_rate || run.updated_at - run.started_at >= SUSTAINED_DURATION)
         };
         let event = if self.get_current_run(now).is_some_and(is_sustained) {
             StreamEvent::SustainedBulk
-        } else if self.last_data_at - self.low_rate_since? >= MIN_LOW_RATE_DURATION
-            && now - self.last_data_at < IDLE_TIMEOUT
+        } else if self.low_rate_at - self.low_rate_since? >= MIN_LOW_RATE_DURATION
+            && now - self.low_rate_at < IDLE_TIMEOUT
             && now - circuit_backlogged_at? <= MAX_RUN_GAP
         {
             StreamEvent::LowRate
@@ -153,7 +156,7 @@ impl StreamTraffic {
     }
 
     fn get_current_run(&self, now: Instant) -> Option<Run> {
-        self.run.filter(|run| now - run.updated_at <= MAX_RUN_GAP)
+        self.run.filter(|run| now - run.updated_at < IDLE_TIMEOUT)
     }
 }
 
@@ -164,12 +167,15 @@ mod tests {
     const INTERVAL: Duration = Duration::from_millis(100);
 
     /// Receives one of `byte_counts` per [`INTERVAL`] on a backlogged circuit, and returns each
-    /// event with the index at which it occurred.
+    /// event with the index at which it occurred. Up to 100 bytes are the answer to a request.
     fn collect_events(byte_counts: impl IntoIterator<Item = usize>) -> Vec<(usize, StreamEvent)> {
         let mut now = Instant::now();
         let mut traffic = StreamTraffic::new(now);
         let receive_bytes = |(index, byte_count)| {
             now += INTERVAL;
+            if (1..=100).contains(&byte_count) {
+                traffic.record_sent(1, 0, Demand::Low, now);
+            }
             if byte_count > 0 {
                 traffic.record_data(byte_count, Demand::NEW_BACKLOG, now);
             }
@@ -188,6 +194,28 @@ mod tests {
             collect_events([20_000; 100]),
             [(4, StreamEvent::SustainedBulk)]
         );
+    }
+
+    #[test]
+    fn a_download_with_long_gaps_is_not_low_rate() {
+        let byte_counts = (0..200).map(|index| if index % 10 == 0 { 2048 } else { 0 });
+        assert_eq!(
+            collect_events(byte_counts),
+            [(150, StreamEvent::SustainedBulk)]
+        );
+    }
+
+    #[test]
+    fn a_stream_declares_its_own_age_on_its_next_circuit() {
+        let mut now = Instant::now();
+        let mut traffic = StreamTraffic::new(now);
+        for expected_demand in [Demand::Backlogged { age_seconds: 14 }, Demand::MAX] {
+            for _ in 0..150 {
+                now += INTERVAL;
+                traffic.record_sent(2000, 2000, Demand::MAX, now);
+            }
+            assert_eq!(traffic.get_demand(), expected_demand);
+        }
     }
 
     #[test]

@@ -11,7 +11,8 @@ pub const LOW_RATE_BYTES_PER_SECOND: u64 = 40_000;
 pub const LOW_RATE_CELL_BYTES_PER_SECOND: u64 = 2 * LOW_RATE_BYTES_PER_SECOND;
 
 /// The depth of both leaky buckets: a 16 KiB burst with slack, at the payload rate.
-pub(super) const BURST_DURATION: Micros = 512_000;
+const BURST_DURATION: Micros = 512_000;
+pub(super) const BURST_SECONDS: f64 = BURST_DURATION as f64 / 1e6;
 
 /// From about 6 kB, a burst is low-rate only while few others are.
 const LARGE_BURST_DURATION: Micros = 150_000;

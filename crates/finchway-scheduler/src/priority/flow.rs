@@ -3,7 +3,8 @@
 use finchway_protocol::{cell::CellSize, frame::Demand};
 
 use super::{
-    Micros, activity::Activity, decayed_count::DecayedCount, sockets::Rank, weight::FlowUsage,
+    ClientShare, Micros, activity::Activity, decayed_count::DecayedCount, sockets::Rank,
+    weight::FlowUsage,
 };
 
 /// Three small cells build a circuit and open its first stream.
@@ -27,6 +28,7 @@ pub(super) struct Flow<T> {
     pub owner: T,
     pub socket: usize,
     pub class: FlowClass,
+    pub client: Option<ClientShare>,
     pub activity: Activity,
     pub usage: FlowUsage,
     pub decayed_count: DecayedCount,
@@ -47,7 +49,7 @@ pub(super) struct QueueEntry {
     pub rank: Rank,
     pub waiting_since: Micros,
     /// Zero unless the flow was queued as bulk.
-    pub weight: f32,
+    pub weight: u32,
 }
 
 impl<T> Flow<T> {
@@ -56,6 +58,7 @@ impl<T> Flow<T> {
             owner,
             socket,
             class,
+            client: None,
             activity: Activity::default(),
             usage: FlowUsage::default(),
             decayed_count: DecayedCount::default(),
@@ -66,6 +69,11 @@ impl<T> Flow<T> {
             entry: None,
             timeout_at: None,
         }
+    }
+
+    pub fn advance_time(&mut self, now: Micros) {
+        self.usage
+            .advance_time(self.activity.is_queued(), self.setup_bytes == 0, now);
     }
 
     pub fn get_demand(&self, now: Micros) -> Demand {

@@ -3,11 +3,10 @@
 //! Bulk flows use start-time fair queueing. Each socket has its own virtual time, which is the
 //! global one minus an offset. Time that a socket spends blocked is added to its offset, so its
 //! flows keep their order and weights among themselves and gain no claim against other sockets.
-//! The offset also grows when a socket is served beyond the limit on its total weight.
 
 use std::collections::BTreeSet;
 
-use super::{ESCALATED_RANK, FlowId, Micros, flow::QueueEntry, share::ClientShare};
+use super::{ESCALATED_RANK, FlowId, Micros};
 use crate::Urgency;
 
 /// Virtual time per byte at weight 1. It overflows after 29 years at 10 Gbit/s.
@@ -54,8 +53,6 @@ pub(super) struct SocketQueues {
     floor_sockets: BTreeSet<(Rank, usize)>,
     virtual_time: u64,
     flow_count: usize,
-    /// The sockets whose `total_weight` is positive.
-    backlogged_count: usize,
 }
 
 #[derive(Debug, Default)]
@@ -63,11 +60,6 @@ struct SocketQueue {
     /// Ranked in the socket's virtual time.
     flows: BTreeSet<(Rank, FlowId)>,
     virtual_offset: u64,
-    /// The start of the latest service beyond the weight limit. No flow starts before it.
-    min_start: u64,
-    /// The sum of the rounded weights of `flows`.
-    total_weight: u32,
-    client_share: Option<Box<ClientShare>>,
     blocked_urgency: Option<Urgency>,
     /// The socket's entry in `ready_sockets`.
     global_rank: Option<Rank>,
@@ -91,47 +83,14 @@ impl SocketQueues {
         }
     }
 
-    pub fn move_flow(
-        &mut self,
-        socket: usize,
-        id: FlowId,
-        from: Option<QueueEntry>,
-        to: Option<QueueEntry>,
-    ) {
-        let queue = &mut self.queues[socket];
-        self.backlogged_count -= usize::from(queue.total_weight > 0);
-        if let Some(entry) = from {
-            queue.flows.remove(&(entry.rank, id));
-            queue.total_weight -= (entry.weight + 0.5) as u32;
-            self.flow_count -= 1;
+    pub fn move_flow(&mut self, socket: usize, id: FlowId, from: Option<Rank>, to: Option<Rank>) {
+        let flows = &mut self.queues[socket].flows;
+        if let Some(rank) = from {
+            flows.remove(&(rank, id));
         }
-        if let Some(entry) = to {
-            queue.flows.insert((entry.rank, id));
-            queue.total_weight += (entry.weight + 0.5) as u32;
-            self.flow_count += 1;
-        }
-        self.backlogged_count += usize::from(queue.total_weight > 0);
+        self.flow_count = self.flow_count + usize::from(to.is_some()) - usize::from(from.is_some());
+        flows.extend(to.map(|rank| (rank, id)));
         self.update_global_rank(socket);
-    }
-
-    /// Delays the socket as if its flows together had at most `max_weight`, and returns the factor
-    /// by which that scales their weights. Call this before the served flow is moved.
-    pub fn record_bulk_service(
-        &mut self,
-        socket: usize,
-        start: u64,
-        byte_count: usize,
-        max_weight: f32,
-    ) -> f32 {
-        let queue = &mut self.queues[socket];
-        let total_weight = queue.total_weight as f32;
-        if total_weight <= max_weight {
-            return 1.0;
-        }
-        queue.min_start = start;
-        queue.virtual_offset +=
-            compute_cost(byte_count, max_weight) - compute_cost(byte_count, total_weight);
-        max_weight / total_weight
     }
 
     pub fn set_blocked(&mut self, socket: usize, urgency: Option<Urgency>) {
@@ -156,14 +115,6 @@ impl SocketQueues {
             Some(&(Rank::Deadline(deadline), _)) => deadline,
             _ => Micros::MAX,
         }
-    }
-
-    pub fn get_client_share(&mut self, socket: usize) -> &mut Option<Box<ClientShare>> {
-        &mut self.queues[socket].client_share
-    }
-
-    pub fn get_backlogged_count(&self) -> usize {
-        self.backlogged_count
     }
 
     pub fn get_served_bytes(&self) -> u64 {
@@ -196,10 +147,7 @@ impl SocketQueues {
     /// Returns the virtual time at which a bulk flow that becomes ready on the socket starts.
     pub fn get_local_time(&self, socket: usize) -> u64 {
         let queue = &self.queues[socket];
-        let global_time = self
-            .virtual_time
-            .saturating_sub(queue.virtual_offset)
-            .max(queue.min_start);
+        let global_time = self.virtual_time - queue.virtual_offset;
         let mut bulk_flows = queue.flows.range((Rank::VirtualTime(0), FlowId(0))..);
         match bulk_flows.next() {
             Some(&(Rank::VirtualTime(start), _)) => start.min(global_time),

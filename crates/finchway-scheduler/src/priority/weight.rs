@@ -4,28 +4,33 @@
 //! What a flow receives beyond the service of weight 1 is its *excess*. One limit on all weights
 //! holds the total excess to a share of the service, so the rest is divided equally.
 
+use std::time::Instant;
+
 use finchway_protocol::frame::Demand;
 
 use super::{LOW_RATE_BYTES_PER_SECOND, Micros};
 
 /// Base 2. A new flow has this exponent beside a flow of [`MAX_AGE_SECONDS`].
-pub(super) const MAX_EXPONENT: f32 = 10.0;
+const MAX_EXPONENT: f32 = 10.0;
 const MAX_AGE_SECONDS: f32 = Demand::MAX_AGE_SECONDS as f32;
 
 /// An empty queue halves a flow's age in this time.
 const AGE_HALF_LIFE_SECONDS: f32 = 2.0;
 
-/// Leaves every backlogged flow 45% of an equal share.
-const MAX_EXCESS_SHARE: f32 = 0.55;
+/// Leaves every backlogged flow 43% of an equal share.
+const MAX_EXCESS_SHARE: f32 = 0.57;
 
-/// The bytes, in seconds of the uplink, by which traffic may run ahead of a share.
-pub(super) const SHARE_BURST_SECONDS: f32 = 2.0;
+/// A limit's exponent falls by this for each second of the uplink that is served beyond a share.
+const EXPONENT_PER_SECOND: f32 = 7.5;
+
+/// Even before the limit acts, no flow weighs less than this fraction of the mean.
+pub(super) const MIN_RELATIVE_WEIGHT: f32 = 0.17;
 
 /// The first bytes of a flow, or after a pause, have a higher limit, so that a small object passes
 /// large ones. The allowance grows at the low rate while the queue is empty.
 const INITIAL_BURST_BYTES: f32 = 64.0 * 1024.0;
 const MAX_BURST_BYTES: f32 = 256.0 * 1024.0;
-const BURST_EXPONENT: f32 = 5.0;
+const BURST_EXPONENT: f32 = 8.0;
 
 /// Each byte that is served as low-rate permits one bulk byte at the highest weight, so a backlog
 /// from a stall or a surge clears even if an equal share is below the flow's rate. The count starts
@@ -55,16 +60,27 @@ impl Default for FlowUsage {
 }
 
 impl FlowUsage {
-    /// `was_queued` says whether the queue has been non-empty since the previous call.
-    pub fn advance_time(&mut self, was_queued: bool, now: Micros) {
-        let seconds = take_elapsed_seconds(&mut self.updated_at, now);
+    /// `was_queued` says whether the queue has been non-empty since the previous call. A circuit that
+    /// was built in advance and not `is_in_use` yet gains no allowance.
+    pub fn advance_time(&mut self, was_queued: bool, is_in_use: bool, now: Micros) {
+        let seconds = now.saturating_sub(self.updated_at.replace(now).unwrap_or(now)) as f32 / 1e6;
         if was_queued {
             // The extra second keeps a download at weight 1 if its queue empties briefly.
             self.age_seconds = (self.age_seconds + seconds).min(MAX_AGE_SECONDS + 1.0);
         } else {
             self.age_seconds *= (-seconds / AGE_HALF_LIFE_SECONDS).exp2();
+        }
+        if is_in_use && !was_queued {
             self.burst_bytes = (self.burst_bytes + seconds * LOW_RATE_BYTES_PER_SECOND as f32)
                 .min(MAX_BURST_BYTES);
+        }
+    }
+
+    /// Permits `byte_count` bulk bytes at the highest weight, unless the flow is young. The windows of
+    /// young flows collapse whenever the limit slows them, and this would bypass it.
+    pub fn expedite_bytes(&mut self, byte_count: usize) {
+        if self.age_seconds >= AGE_HALF_LIFE_SECONDS {
+            self.recovery_bytes = self.recovery_bytes.max(byte_count as f32);
         }
     }
 
@@ -74,12 +90,17 @@ impl FlowUsage {
 
     pub fn record_service(&mut self, byte_count: usize, is_bulk: bool) {
         let byte_count = byte_count as f32;
+        self.burst_bytes = (self.burst_bytes - byte_count).max(0.0);
         if is_bulk {
-            self.burst_bytes = (self.burst_bytes - byte_count).max(0.0);
             self.recovery_bytes = (self.recovery_bytes - byte_count).max(INITIAL_RECOVERY_BYTES);
         } else {
             self.recovery_bytes = (self.recovery_bytes + byte_count).min(MAX_RECOVERY_BYTES);
         }
+    }
+
+    /// Returns whether the flow's low-rate bytes may still be the start of a transfer.
+    pub fn is_in_first_flight(&self) -> bool {
+        self.recovery_bytes < 0.0
     }
 
     /// Returns the demand that the flow declares while it is backlogged.
@@ -90,24 +111,27 @@ impl FlowUsage {
     }
 }
 
-/// The state that the weights of all flows share.
-#[derive(Debug, Default)]
-pub(super) struct WeightLimit {
-    /// The highest age among recently served flows, less the time since that service.
+/// The state that the weights of all flows share. Each worker updates its own copy, and merges it
+/// into a common one.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct WeightLimit {
+    /// The highest age among recently served flows, less the time from that service to `updated_at`.
     max_age_seconds: f32,
-    /// The excess beyond its share, as a fraction of [`SHARE_BURST_SECONDS`].
-    fill_fraction: f32,
-    updated_at: Option<Micros>,
+    updated_at: Option<Instant>,
+    /// How far the limit's exponent is below [`MAX_EXPONENT`].
+    reduction: f32,
+    /// `reduction` after the latest merge.
+    merged_reduction: f32,
 }
 
 impl WeightLimit {
-    pub fn compute_weight(&self, usage: &FlowUsage) -> f32 {
+    pub(super) fn compute_weight(&self, usage: &FlowUsage) -> f32 {
         if usage.recovery_bytes > 0.0 {
             return MAX_EXPONENT.exp2();
         }
         let age_difference = self.max_age_seconds.min(MAX_AGE_SECONDS) - usage.age_seconds;
-        let burst_limit = (MAX_EXPONENT + BURST_EXPONENT) * (1.0 - self.fill_fraction);
-        let limit = burst_limit - BURST_EXPONENT * f32::from(usage.burst_bytes == 0.0);
+        let limit =
+            MAX_EXPONENT + BURST_EXPONENT * f32::from(usage.burst_bytes > 0.0) - self.reduction;
         (MAX_EXPONENT * age_difference / MAX_AGE_SECONDS)
             .min(limit)
             .max(0.0)
@@ -115,22 +139,38 @@ impl WeightLimit {
     }
 
     /// Records a bulk service at `weight` that takes `uplink_seconds`.
-    pub fn record_service(
+    pub(super) fn record_service(
         &mut self,
         usage: &FlowUsage,
         weight: f32,
         uplink_seconds: f32,
-        now: Micros,
+        now: Instant,
     ) {
-        let seconds = take_elapsed_seconds(&mut self.updated_at, now);
-        self.max_age_seconds = (self.max_age_seconds - seconds).max(usage.age_seconds);
+        self.record_age(usage.age_seconds, now);
         let excess_share = 1.0 - 1.0 / weight.max(1.0);
-        let change = (excess_share - MAX_EXCESS_SHARE) * uplink_seconds / SHARE_BURST_SECONDS;
-        self.fill_fraction = (self.fill_fraction + change).clamp(0.0, 1.0);
+        self.add_reduction(
+            (excess_share - MAX_EXCESS_SHARE) * uplink_seconds * EXPONENT_PER_SECOND,
+        );
     }
-}
 
-/// Advances `updated_at` to `now`, and returns the difference.
-fn take_elapsed_seconds(updated_at: &mut Option<Micros>, now: Micros) -> f32 {
-    now.saturating_sub(updated_at.replace(now).unwrap_or(now)) as f32 / 1e6
+    /// Adds the changes since the previous merge to `common`, and adopts the result.
+    pub(crate) fn merge_with(&mut self, common: &mut Self, now: Instant) {
+        self.record_age(0.0, now);
+        common.record_age(self.max_age_seconds, now);
+        common.add_reduction(self.reduction - self.merged_reduction);
+        *self = Self {
+            merged_reduction: common.reduction,
+            ..*common
+        };
+    }
+
+    fn record_age(&mut self, age_seconds: f32, now: Instant) {
+        let elapsed = now - self.updated_at.unwrap_or(now);
+        self.updated_at = self.updated_at.max(Some(now));
+        self.max_age_seconds = (self.max_age_seconds - elapsed.as_secs_f32()).max(age_seconds);
+    }
+
+    fn add_reduction(&mut self, change: f32) {
+        self.reduction = (self.reduction + change).clamp(0.0, MAX_EXPONENT + BURST_EXPONENT);
+    }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use fast_socks5::util::target_addr::TargetAddr;
+use fast_socks5::{ReplyError, SocksError};
 use finchway_protocol::identity::Identity;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
@@ -19,6 +20,8 @@ use super::stream::Stream;
 use crate::network::{Host, Port};
 use crate::records::ProxyConnection;
 use crate::scenario::Credentials;
+
+const REFUSAL_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// One of a workload's `count` flows.
 #[derive(Clone)]
@@ -74,6 +77,21 @@ impl Flow {
 
     /// Opens a stream. Streams of one flow share a circuit if their `circuit_index` is equal.
     pub async fn connect(&self, circuit_index: usize) -> Result<Stream> {
+        loop {
+            let result = self.connect_once(circuit_index).await;
+            let socks_error = result.as_ref().err().and_then(|error| error.downcast_ref());
+            let is_refused = matches!(
+                socks_error,
+                Some(SocksError::ReplyError(ReplyError::GeneralFailure))
+            );
+            if !(is_refused && self.recorder.workload.retry_refusals) {
+                return result;
+            }
+            tokio::time::sleep(REFUSAL_RETRY_DELAY).await;
+        }
+    }
+
+    async fn connect_once(&self, circuit_index: usize) -> Result<Stream> {
         if self.is_direct {
             return connect_directly(&self.source, self.destination)
                 .await

@@ -31,6 +31,8 @@ pub struct Workload {
     pub warm_up: TimeSpan,
     /// Schedules no exchange in the warm-up phase.
     pub skip_warm_up: bool,
+    /// Repeats a SOCKS request that fails because no relay has room.
+    pub retry_refusals: bool,
     pub request_size: Bounds<Size>,
     pub response_size: Bounds<Size>,
     /// The time between the starts of consecutive exchanges or fetches of one flow.
@@ -68,6 +70,7 @@ impl Default for Workload {
             stop: None,
             warm_up: TimeSpan::default(),
             skip_warm_up: false,
+            retry_refusals: false,
             request_size: Bounds(Size(100), Size(500)),
             response_size: Bounds(Size(1000), Size(4000)),
             interval: Bounds(

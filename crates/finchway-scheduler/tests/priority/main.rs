@@ -1,0 +1,6 @@
+//! Tests of the priority order, on a simulated uplink in virtual time.
+
+mod classes;
+mod properties;
+mod simulation;
+mod weights;
