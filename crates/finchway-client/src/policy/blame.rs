@@ -57,6 +57,7 @@ impl PathBias {
     const MIN_FAILURE_COUNT: usize = 5;
     /// The share of failed circuits at which Tor's path bias detector gives its first notice.
     const MIN_FAILURE_PERCENT: usize = 30;
+    const MIN_FAILURE_RATIO: usize = 6;
 
     pub fn record_result(&mut self, route: &Route, outcome: Outcome) {
         let [guard, middle] =
@@ -72,24 +73,37 @@ impl PathBias {
     }
 
     /// If `guard` fails selectively, returns its numbers of failed and of all recent middles.
+    /// Failing middles affect all guards alike, so it has to fail far more often than the others.
     pub fn detect_bias(&self, guard: Identity) -> Option<(usize, usize)> {
-        let results = self
-            .0
-            .iter()
-            .enumerate()
-            .filter(|(_, result)| result.guard == guard);
-        let failure_count = results
-            .clone()
-            .filter(|(index, _)| self.is_guard_at_fault(*index))
-            .count();
-        let middle_count = results.count();
-        (failure_count >= Self::MIN_FAILURE_COUNT
-            && 100 * failure_count >= Self::MIN_FAILURE_PERCENT * middle_count)
+        let (failure_count, middle_count) = self.count_failures(|other| other == guard);
+        if failure_count < Self::MIN_FAILURE_COUNT
+            || 100 * failure_count < Self::MIN_FAILURE_PERCENT * middle_count
+        {
+            return None;
+        }
+        let (other_failure_count, other_count) = self.count_failures(|other| other != guard);
+        (failure_count * other_count
+            >= Self::MIN_FAILURE_RATIO * other_failure_count * middle_count)
             .then_some((failure_count, middle_count))
     }
 
     pub fn retain_middles(&mut self, is_listed: impl Fn(&Identity) -> bool) {
         self.0.retain(|result| is_listed(&result.middle));
+    }
+
+    /// Returns the numbers of failures and of all results of the selected guards. Those after the
+    /// latest success may belong to a general outage, and are left out.
+    fn count_failures(&self, is_selected: impl Fn(Identity) -> bool) -> (usize, usize) {
+        let results = self
+            .0
+            .iter()
+            .enumerate()
+            .skip_while(|(_, result)| result.outcome != Outcome::Success)
+            .filter(|(_, result)| is_selected(result.guard));
+        let failures = results
+            .clone()
+            .filter(|(index, _)| self.is_guard_at_fault(*index));
+        (failures.count(), results.count())
     }
 
     /// A failure counts unless another guard has one with the same middle. A refusal counts only

@@ -147,11 +147,7 @@ pub fn plan_next_build(tables: &mut Tables) -> bool {
         tables.request_build(id);
         return true;
     };
-    let start_time = if is_standby {
-        group.retry_time.max(group.standby_time)
-    } else {
-        group.retry_time
-    };
+    let start_time = group.get_build_time(priority);
     if start_time > tables.now {
         tables
             .timers
@@ -280,8 +276,9 @@ fn remove_failed_circuit(tables: &mut Tables, group_id: GroupId, id: CircuitId, 
 
 /// Puts the group's streams on its best circuit, and requests the circuit that it then lacks.
 fn update_group(tables: &mut Tables, id: GroupId, new_circuit: Option<Circuit>) {
+    let now = tables.now;
     let group = tables.get_group_mut(id);
-    let surplus_circuits = group.rank_circuits(new_circuit);
+    let surplus_circuits = group.rank_circuits(new_circuit, now);
     if group.has_sound_primary() {
         // A detached stream says whether it is active, and then raises the priority.
         group.priority = Priority::IdleResume;

@@ -23,6 +23,10 @@ pub type PathId = u64;
 const MAX_STREAM_COUNT: usize = MAX_STREAMS_PER_CIRCUIT / 2;
 /// As many as two guards and three middles have links.
 const MAX_RACING_BUILD_COUNT: usize = 6;
+/// Two circuits over the same three relays fail together.
+const MAX_SHARED_RELAY_COUNT: usize = 2;
+/// How long a former primary serves as the standby before a new one replaces it.
+const STANDBY_REPLACEMENT_DELAY: Duration = Duration::from_secs(60);
 
 /// A relay can force a rebuild, and each one shows the guard a pattern of handshakes.
 const CIRCUIT_BURST_SIZE: f64 = 16.0;
@@ -82,6 +86,8 @@ pub struct Circuit {
     pub is_obsolete: bool,
     /// The streams have left the circuit as slow, and return only while the other one is stalled.
     pub was_slow: bool,
+    /// When the circuit was last the primary. Relays may count it in full if it ever was.
+    active_at: Option<Instant>,
     built_at: Instant,
 }
 
@@ -167,13 +173,17 @@ impl Group {
             health: CircuitHealth::Responsive,
             is_obsolete: false,
             was_slow: false,
+            active_at: None,
             built_at: now,
         }
     }
 
     /// Makes the best circuit the primary, and the one that is least likely to fail with it the
     /// standby. Returns the remaining circuits.
-    pub fn rank_circuits(&mut self, new_circuit: Option<Circuit>) -> Vec<Circuit> {
+    pub fn rank_circuits(&mut self, new_circuit: Option<Circuit>, now: Instant) -> Vec<Circuit> {
+        if let Some(primary) = &mut self.primary {
+            primary.active_at = Some(now);
+        }
         let circuits = [self.primary.take(), self.standby.take(), new_circuit];
         let mut circuits: Vec<_> = circuits.into_iter().flatten().collect();
         if circuits.is_empty() {
@@ -185,6 +195,7 @@ impl Group {
             (
                 circuit.get_defects(),
                 circuit.route.count_shared_relays(&primary.route),
+                circuit.active_at,
             )
         });
         if circuits
@@ -210,9 +221,20 @@ impl Group {
             }
             (false, false) => Some(self.priority),
             (false, true) => {
-                (self.count_shared_relays() > min_shared_count).then_some(Priority::Standby)
+                (self.get_max_shared_count() >= Some(min_shared_count)).then_some(Priority::Standby)
             }
         }
+    }
+
+    /// Returns the earliest time for a build of `priority`.
+    pub fn get_build_time(&self, priority: Priority) -> Instant {
+        if priority != Priority::Standby {
+            return self.retry_time;
+        }
+        let active_at = self.standby.as_ref().and_then(|standby| standby.active_at);
+        let standby_time =
+            active_at.map_or(self.standby_time, |time| time + STANDBY_REPLACEMENT_DELAY);
+        self.retry_time.max(standby_time)
     }
 
     /// A new standby has to improve on the current one, and any circuit has to differ from those
@@ -229,9 +251,9 @@ impl Group {
             rotation: self.rotation,
             avoided_routes: avoided_circuits.map(|circuit| &circuit.route).collect(),
             max_shared_count: if is_standby {
-                self.count_shared_relays() - 1
+                self.get_max_shared_count().unwrap_or(0)
             } else {
-                2
+                MAX_SHARED_RELAY_COUNT
             },
             failed_route: self.failed_route.as_ref(),
             stalled_steps: self
@@ -278,12 +300,15 @@ impl Group {
             })
     }
 
-    /// Returns the number of relays whose failure would leave the group without a circuit.
-    fn count_shared_relays(&self) -> usize {
-        match (&self.primary, &self.standby) {
-            (Some(primary), Some(standby)) => primary.route.count_shared_relays(&standby.route),
-            _ => 3,
-        }
+    /// Returns how many relays a standby that is better than the current one may share with the
+    /// primary. An equal route is better than an activated circuit, which takes a user's capacity.
+    fn get_max_shared_count(&self) -> Option<usize> {
+        let (Some(primary), Some(standby)) = (&self.primary, &self.standby) else {
+            return Some(MAX_SHARED_RELAY_COUNT);
+        };
+        let shared_count = primary.route.count_shared_relays(&standby.route);
+        let max_count = shared_count.checked_sub(usize::from(standby.active_at.is_none()))?;
+        Some(max_count.min(MAX_SHARED_RELAY_COUNT))
     }
 }
 

@@ -38,6 +38,20 @@ fn stalled_stream_moves_at_once_to_another_guard_and_middle() {
 }
 
 #[test]
+fn former_primary_is_replaced_by_a_standby_that_relays_count_as_a_tenth() {
+    let mut simulation = Simulation::start([2, 2, 1]);
+    let index = simulation.open_stream(0);
+    let id = simulation.streams[index].circuit_id.unwrap();
+    for health in [CircuitHealth::Stalled, CircuitHealth::Responsive] {
+        simulation.send_event(Event::Circuit(id, CircuitEvent::Health(health)));
+    }
+    simulation.routes.clear();
+    simulation.advance_time(300.0);
+    assert!(!simulation.circuits.contains_key(&id));
+    assert_eq!(simulation.routes.len(), 1);
+}
+
+#[test]
 fn network_with_one_route_has_no_standby_and_rebuilds_only_after_a_teardown() {
     let mut simulation = Simulation::start([1, 1, 1]);
     let index = simulation.open_stream(0);

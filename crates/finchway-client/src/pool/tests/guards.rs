@@ -122,6 +122,21 @@ fn only_a_guard_that_fails_circuits_selectively_gets_a_warning() {
 }
 
 #[test]
+fn failure_of_many_middles_gives_no_guard_a_warning() {
+    let mut simulation = Simulation::start([2, 60, 5]);
+    (0..100).for_each(|user_index| _ = simulation.open_stream(user_index));
+    (0..40).for_each(|index| simulation.fail_node(get_identity(Role::Middle, index), STOPPED));
+    simulation.advance_time(5.0);
+    assert!(
+        simulation
+            .pool
+            .list_guards()
+            .iter()
+            .all(|guard| guard.warning.is_none())
+    );
+}
+
+#[test]
 fn clients_with_the_same_configured_guards_prefer_different_caches() {
     let guards = (0..4)
         .map(|index| get_identity(Role::Guard, index))
