@@ -246,7 +246,7 @@ fn handle_health(tables: &mut Tables, group_id: GroupId, id: CircuitId, health: 
         circuit.health = health;
     }
     if health == CircuitHealth::Stalled {
-        group.priority = Priority::Resume;
+        group.priority = group.priority.min(Priority::Open);
     }
     if let (Some(primary), Some(standby)) = (&mut group.primary, &mut group.standby)
         && (primary.health, standby.health) == (CircuitHealth::Slow, CircuitHealth::Responsive)
@@ -275,7 +275,7 @@ fn remove_failed_circuit(tables: &mut Tables, group_id: GroupId, id: CircuitId, 
 }
 
 /// Puts the group's streams on its best circuit, and requests the circuit that it then lacks.
-fn update_group(tables: &mut Tables, id: GroupId, new_circuit: Option<Circuit>) {
+pub fn update_group(tables: &mut Tables, id: GroupId, new_circuit: Option<Circuit>) {
     let now = tables.now;
     let group = tables.get_group_mut(id);
     let surplus_circuits = group.rank_circuits(new_circuit, now);
@@ -287,6 +287,7 @@ fn update_group(tables: &mut Tables, id: GroupId, new_circuit: Option<Circuit>) 
         && group.kind != GroupKind::Spare
         && group.builds.is_empty()
         && !group.has_sound_primary();
+    let move_time = group.get_move_time(now);
     if let (Some(primary), Some(standby)) = (&group.primary, &group.standby) {
         let effect = Effect::SetStandby {
             primary: primary.id,
@@ -294,6 +295,7 @@ fn update_group(tables: &mut Tables, id: GroupId, new_circuit: Option<Circuit>) 
         };
         tables.effects.push_back(effect);
     }
+    tables.timers.set_deadline(Timer::Move(id), move_time);
     streams::update_group_streams(tables, id);
     for circuit in surplus_circuits {
         tables.release_circuit(circuit.id);

@@ -110,6 +110,7 @@ impl Pool {
             match timer {
                 Timer::Maintenance => self.run_maintenance(now),
                 Timer::Stream(id) => streams::update_stream(&mut self.tables, id),
+                Timer::Move(id) => circuits::update_group(&mut self.tables, id, None),
                 Timer::Build(id) => self.tables.request_build(id),
             }
         }

@@ -31,6 +31,9 @@ const STANDBY_REPLACEMENT_DELAY: Duration = Duration::from_secs(60);
 /// A relay can force a rebuild, and each one shows the guard a pattern of handshakes.
 const CIRCUIT_BURST_SIZE: f64 = 16.0;
 const CIRCUITS_PER_SECOND: f64 = 1.0;
+/// Each move resends data. Without a limit, a congested far end would provoke ever more of them.
+const MOVE_BURST_SIZE: f64 = 2.0;
+const MOVES_PER_SECOND: f64 = 0.5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GroupKind {
@@ -76,6 +79,7 @@ pub struct Group {
     pub obstacle: Option<StreamError>,
     rotation: usize,
     circuit_limit: TokenBucket,
+    move_limit: TokenBucket,
 }
 
 pub struct Circuit {
@@ -123,6 +127,7 @@ impl Group {
             obstacle: None,
             rotation,
             circuit_limit: TokenBucket::new(CIRCUITS_PER_SECOND, CIRCUIT_BURST_SIZE, now),
+            move_limit: TokenBucket::new(MOVES_PER_SECOND, MOVE_BURST_SIZE, now),
         }
     }
 
@@ -184,12 +189,18 @@ impl Group {
         if let Some(primary) = &mut self.primary {
             primary.active_at = Some(now);
         }
+        let previous_id = self.primary.as_ref().map(|primary| primary.id);
         let circuits = [self.primary.take(), self.standby.take(), new_circuit];
         let mut circuits: Vec<_> = circuits.into_iter().flatten().collect();
         if circuits.is_empty() {
             return circuits;
         }
-        circuits.sort_by_key(Circuit::get_defects);
+        if previous_id.is_none() || self.move_limit.get_tokens(now) >= 1.0 {
+            circuits.sort_by_key(Circuit::get_defects);
+        }
+        if previous_id.is_some_and(|id| id != circuits[0].id) {
+            self.move_limit.charge_tokens(1.0, now);
+        }
         let primary = self.primary.insert(circuits.remove(0));
         circuits.sort_by_key(|circuit| {
             (
@@ -207,6 +218,13 @@ impl Group {
         circuits
     }
 
+    /// Returns when the streams may move, if only the rate limit keeps them from a better circuit.
+    pub fn get_move_time(&self, now: Instant) -> Option<Instant> {
+        let is_standby_better =
+            self.standby.as_ref()?.get_defects() < self.primary.as_ref()?.get_defects();
+        is_standby_better.then(|| self.move_limit.compute_ready_time(1.0, now))
+    }
+
     /// Returns why the group needs another build, unless one is under way and not overdue.
     pub fn get_need(&self) -> Option<Priority> {
         if self.builds.len() >= MAX_RACING_BUILD_COUNT
@@ -218,6 +236,16 @@ impl Group {
         match (self.streams.is_empty(), self.has_sound_primary()) {
             (true, is_sound) => {
                 (self.kind == GroupKind::Spare && !is_sound).then_some(Priority::Spare)
+            }
+            // The cause is probably at an end, where a third circuit would only add load.
+            (false, false)
+                if self
+                    .iter_circuits()
+                    .filter(|circuit| !circuit.is_obsolete)
+                    .count()
+                    == 2 =>
+            {
+                None
             }
             (false, false) => Some(self.priority),
             (false, true) => {

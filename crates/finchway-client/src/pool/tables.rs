@@ -93,6 +93,7 @@ pub enum Timer {
     Maintenance,
     Stream(StreamId),
     Build(GroupId),
+    Move(GroupId),
 }
 
 impl Tables {
@@ -187,6 +188,7 @@ impl Tables {
         self.idle_groups.retain(|(_, other_id)| *other_id != id);
         self.blocked_groups.remove(&id);
         self.timers.set_deadline(Timer::Build(id), None);
+        self.timers.set_deadline(Timer::Move(id), None);
         self.update_path(group.path_id, |entry| _ = entry.groups.remove(&id));
     }
 

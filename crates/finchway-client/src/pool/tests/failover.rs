@@ -38,6 +38,28 @@ fn stalled_stream_moves_at_once_to_another_guard_and_middle() {
 }
 
 #[test]
+fn congested_far_end_provokes_few_moves_and_no_build() {
+    let mut simulation = Simulation::start([2, 3, 1]);
+    let index = simulation.open_stream(0);
+    simulation.routes.clear();
+    let mut ids = vec![simulation.streams[index].circuit_id.unwrap()];
+    for _ in 0..100 {
+        simulation.send_circuit_event(index, CircuitEvent::Health(CircuitHealth::Stalled));
+        simulation.advance_time(0.1);
+        if let [.., previous_id, _] = ids[..] {
+            simulation.send_event(Event::Circuit(
+                previous_id,
+                CircuitEvent::Health(CircuitHealth::Responsive),
+            ));
+        }
+        ids.extend(simulation.streams[index].circuit_id);
+        ids.dedup();
+    }
+    assert!((6..=7).contains(&(ids.len() - 1)), "{ids:?}");
+    assert!(simulation.routes.is_empty());
+}
+
+#[test]
 fn former_primary_is_replaced_by_a_standby_that_relays_count_as_a_tenth() {
     let mut simulation = Simulation::start([2, 2, 1]);
     let index = simulation.open_stream(0);
@@ -103,6 +125,7 @@ fn stream_returns_to_a_slow_circuit_only_during_a_stall() {
     simulation.send_circuit_event(index, CircuitEvent::Health(CircuitHealth::Slow));
     let fast_id = simulation.streams[index].circuit_id.unwrap();
     assert_ne!(slow_id, fast_id);
+    simulation.advance_time(5.0);
     for (health, expected_id) in [
         (CircuitHealth::Stalled, slow_id),
         (CircuitHealth::Responsive, fast_id),
