@@ -37,6 +37,10 @@ const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_CONTROL_BYTES: usize = 32 * 1024;
 const MAX_CONTROL_BYTES_PER_CIRCUIT: usize = 256;
 
+/// Closes the link to a peer that sends heartbeats and does not read. `TCP_USER_TIMEOUT` would also
+/// close a working link that stays in loss recovery behind a long queue.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+
 /// No control frame is longer.
 const MAX_CONTROL_FRAME_SIZE: usize = MAX_HANDSHAKE_SIZE + 16;
 
@@ -118,7 +122,7 @@ impl LinkState {
 
     pub fn insert_channel(&mut self, circuit_id: CircuitId, key: ChannelKey, now: Instant) {
         if self.channels.is_empty() {
-            self.peer = PeerLiveness::new(now);
+            (self.peer, self.last_written_at) = (PeerLiveness::new(now), now);
         }
         self.last_used_at = now;
         self.channels.insert(circuit_id, key);
@@ -279,7 +283,9 @@ impl LinkState {
             return Ok(false);
         }
         self.last_used_at = now;
-        if self.is_peer_silent(now) {
+        let is_blocked =
+            self.has_control_bytes() && self.has_passed(self.last_written_at + WRITE_TIMEOUT, now);
+        if self.is_peer_silent(now) || is_blocked {
             return Err(TeardownReason::LinkTimeout);
         }
         let is_due = now + lead_time >= self.heartbeats.get_due_time();

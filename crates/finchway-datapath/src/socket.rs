@@ -43,7 +43,6 @@ pub enum SocketOption {
     QuickAck,
     /// `SO_LINGER` with a timeout of zero.
     ResetOnClose(bool),
-    UserTimeout(Duration),
     /// Starts keepalive probes after this idle time, and repeats a lost one after a third of it.
     Keepalive(Duration),
     MaxSegmentSize(usize),

@@ -13,6 +13,7 @@ mod tests;
 use std::{
     collections::VecDeque,
     mem,
+    ops::Range,
     time::{Duration, Instant},
 };
 
@@ -52,6 +53,8 @@ pub struct Prober {
     is_probe_due: bool,
     /// The last cell sent was bulk, so the peer notices if no more arrive.
     is_sending_bulk: bool,
+    /// The probes that follow bulk cells, which may keep them queued for seconds.
+    queued_probes: Range<u64>,
 
     received_probe_count: u64,
     /// When the first and the last probe without a receipt arrived.
@@ -76,6 +79,7 @@ impl Prober {
             blocked_since: None,
             is_probe_due: false,
             is_sending_bulk: false,
+            queued_probes: 0..0,
             received_probe_count: 0,
             unanswered_arrivals: None,
             is_receipt_due: false,
@@ -185,6 +189,11 @@ impl Prober {
         }
         if is_bulk {
             self.expect_bulk(now);
+            let number = self.get_next_probe_number();
+            if self.queued_probes.end <= self.answered_probe_count + 1 {
+                self.queued_probes.start = number;
+            }
+            self.queued_probes.end = number + 1;
         }
     }
 
@@ -263,9 +272,18 @@ impl Prober {
         }
     }
 
-    /// Returns when a stalled circuit counts as dead.
+    /// Returns whether the oldest unanswered probe, or else the next, may be queued behind bulk cells.
+    pub fn is_behind_bulk(&self) -> bool {
+        self.queued_probes
+            .contains(&(self.answered_probe_count + 1))
+            && self
+                .get_oldest_wait()
+                .is_some_and(|time| self.bulk_gaps.is_recent(time))
+    }
+
+    /// Returns when a circuit that owes a receipt counts as dead.
     pub fn get_teardown_time(&self) -> Option<Instant> {
-        let silent_since = self.get_silence_start().filter(|_| self.is_stalled)?;
+        let silent_since = self.get_silence_start()?;
         let round_trip = self.get_round_trip();
         Some(
             silent_since
@@ -287,6 +305,10 @@ impl Prober {
 
     fn get_stall_time(&self) -> Option<Instant> {
         let silent_since = self.get_silence_start().filter(|_| !self.is_stalled)?;
+        // The peer notices if the bulk cells stop. With bulk in both directions, one end has to act.
+        if self.is_behind_bulk() && !self.is_receiving_bulk {
+            return None;
+        }
         let silent_since = self
             .bulk_gaps
             .postpone_wait(silent_since, self.last_input_at);
@@ -297,7 +319,11 @@ impl Prober {
 
     /// Any cell restarts the wait, because the receipt may be queued behind it.
     fn get_silence_start(&self) -> Option<Instant> {
+        Some(self.get_oldest_wait()?.max(self.last_input_at))
+    }
+
+    fn get_oldest_wait(&self) -> Option<Instant> {
         let oldest_probe = self.timed_probes.front().map(|&(_, sent_at)| sent_at);
-        Some(oldest_probe.or(self.blocked_since)?.max(self.last_input_at))
+        oldest_probe.or(self.blocked_since)
     }
 }

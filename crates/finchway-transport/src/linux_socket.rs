@@ -68,7 +68,6 @@ impl<T: AsFd + Debug + Send + Sync> SocketIo for LinuxSocket<T> {
             SocketOption::ResetOnClose(is_enabled) => {
                 socket.set_linger(is_enabled.then_some(Duration::ZERO))
             }
-            SocketOption::UserTimeout(timeout) => socket.set_tcp_user_timeout(Some(timeout)),
             SocketOption::Keepalive(idle_time) => socket.set_tcp_keepalive(
                 &TcpKeepalive::new()
                     .with_time(idle_time)

@@ -16,7 +16,8 @@ use crate::table::Address;
 /// How long a circuit stays [`CircuitHealth::Slow`] after one comparison with its standby.
 const SLOW_DURATION: Duration = Duration::from_secs(1);
 
-/// How often a far end repeats the search for a stalled circuit's standby.
+/// How often a far end repeats the search for a stalled circuit's standby, and how often a teardown
+/// that a slow link has deferred is reconsidered.
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -182,17 +183,20 @@ impl Monitor {
         Ok(None)
     }
 
-    /// Returns whether the circuit has been silent for long enough to be torn down. A far end cannot
-    /// tell a slow client's line from a fault, so it also needs a relay's notice.
-    pub fn handle_timeout(&mut self, now: Instant) -> bool {
+    /// Returns the time for a teardown, if that has passed.
+    pub fn handle_timeout(&mut self, now: Instant) -> Option<Instant> {
         self.checked_at = now;
         self.slow_until.take_if(|time| *time <= now);
         self.prober.handle_timeout(now);
-        (self.is_client || self.is_suspect)
-            && self
-                .prober
-                .get_teardown_time()
-                .is_some_and(|time| time <= now)
+        self.get_teardown_time().filter(|&time| time <= now)
+    }
+
+    /// A far end cannot tell a slow client's line from a fault, nor can any end time a probe behind
+    /// its own bulk cells. They also need a relay's notice.
+    pub fn get_teardown_time(&self) -> Option<Instant> {
+        let is_failing = self.is_suspect
+            || (self.is_client && self.prober.is_stalled() && !self.prober.is_behind_bulk());
+        is_failing.then(|| self.prober.get_teardown_time())?
     }
 
     pub fn take_health_change(&mut self) -> Option<CircuitHealth> {
@@ -219,11 +223,17 @@ impl Monitor {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let teardown_at = self.prober.get_teardown_time();
-        let check_at = teardown_at
-            .filter(|&time| self.is_client || self.is_suspect || time > self.checked_at)
-            .map(|_| self.checked_at + STALL_CHECK_INTERVAL);
-        let teardown_at = teardown_at.filter(|&time| time > self.checked_at);
+        let is_searching =
+            self.prober.is_stalled() && self.prober.get_teardown_time() > Some(self.checked_at);
+        let next_check_at = self.checked_at + STALL_CHECK_INTERVAL;
+        let check_at = is_searching.then_some(next_check_at);
+        let teardown_at = self.get_teardown_time().map(|time| {
+            if time > self.checked_at {
+                time
+            } else {
+                next_check_at
+            }
+        });
         [
             self.prober.poll_timeout(),
             self.slow_until,

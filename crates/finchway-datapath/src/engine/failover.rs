@@ -183,13 +183,13 @@ impl Engine {
         };
         monitor.disarm_timer(time);
         if monitor.poll_timeout().is_some_and(|due_at| due_at <= now) {
-            let is_dead = monitor.handle_timeout(now);
-            if let Some(teardown_at) = monitor.prober.get_teardown_time() {
+            let dead_since = monitor.handle_timeout(now);
+            if monitor.prober.is_stalled() {
                 self.request_move(key, true);
-                let link = &self.links[self.channels[key].link];
-                if is_dead && now >= teardown_at + link.read_delay_allowance() {
-                    self.tear_down_circuit(key, TeardownReason::ProbeTimeout);
-                }
+            }
+            let link = &self.links[self.channels[key].link];
+            if dead_since.is_some_and(|time| now >= time + link.read_delay_allowance()) {
+                self.tear_down_circuit(key, TeardownReason::ProbeTimeout);
             }
         }
         self.update_monitor(key);

@@ -19,14 +19,10 @@ use crate::{
     effect::Effect,
     egress::FlowOwner,
     link::{LinkState, TlsSession},
-    socket::{Pacing, Readiness, Socket, SocketOption, table::SocketOwner},
+    socket::{Pacing, Readiness, Socket, table::SocketOwner},
     table::LinkKey,
     timer::TICK,
 };
-
-/// Closes the link to a peer that sends heartbeats and does not read. A working line with seconds
-/// of queue can need a minute for a few retransmissions.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(90);
 
 impl Engine {
     /// Takes over a `socket` whose TLS handshake is complete.
@@ -37,7 +33,6 @@ impl Engine {
         now: Instant,
     ) -> io::Result<LinkKey> {
         self.now = now;
-        socket.set_option(SocketOption::UserTimeout(WRITE_TIMEOUT))?;
         let session = TlsSession::new(socket, connection)?;
         let key = self.links.peek_next_key();
         let socket_index =

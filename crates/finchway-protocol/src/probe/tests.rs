@@ -46,6 +46,7 @@ impl Path {
         if let Some(delay) = self.delay_ms.map(Duration::from_millis) {
             self.cells
                 .push_back((self.now + delay, 1 - sender, payload, is_bulk));
+            self.cells.make_contiguous().sort_by_key(|cell| cell.0);
         }
     }
 
@@ -148,6 +149,17 @@ fn download_that_starts_fast_and_then_crawls_is_no_stall() {
         path.send_cell(0, Some(true));
         assert_eq!(path.find_stall(gap_ms), None);
     }
+}
+
+#[test]
+fn probe_behind_the_queue_of_a_slow_upload_is_no_stall() {
+    let mut path = Path::new();
+    for index in 0..20 {
+        path.delay_ms = Some(40 + 300 * index);
+        path.send_cell(0, Some(index < 19));
+    }
+    path.delay_ms = Some(40);
+    assert_eq!(path.find_stall(7000), None);
 }
 
 #[test]
