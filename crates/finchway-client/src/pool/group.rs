@@ -64,6 +64,8 @@ pub struct Group {
     /// The group takes no further stream.
     pub is_retired: bool,
     pub streams: BTreeSet<StreamId>,
+    /// Includes the streams that have left.
+    pub total_stream_count: u64,
     /// The priority of the next primary circuit.
     pub priority: Priority,
     /// No standby is built before this time.
@@ -116,6 +118,7 @@ impl Group {
             kind,
             is_retired: false,
             streams: BTreeSet::new(),
+            total_stream_count: 0,
             priority: Priority::Open,
             standby_time: now,
             primary: None,

@@ -195,6 +195,7 @@ fn set_group(tables: &mut Tables, id: StreamId, group_id: Option<GroupId>) {
         let standby_time = tables.now + STANDBY_DELAY;
         let group = tables.get_group_mut(group_id);
         group.streams.insert(id);
+        group.total_stream_count += 1;
         if group.streams.len() == 1 {
             (group.standby_time, group.priority) = (standby_time, Priority::Open);
             tables
@@ -378,7 +379,9 @@ fn separate_stream(tables: &mut Tables, id: StreamId, kind: GroupKind) {
         return;
     };
     let group = tables.get_group_mut(group_id);
-    if group.kind == kind {
+    // A slow download can pass for a low-rate stream beside its own bulk cells.
+    let is_alone = group.kind == GroupKind::Bulk || group.total_stream_count == 1;
+    if group.kind == kind || (kind == GroupKind::LowRate && is_alone) {
         return;
     }
     if kind == GroupKind::Bulk && group.streams.len() == 1 {

@@ -100,7 +100,13 @@ fn download_that_is_alone_keeps_its_circuit_to_itself() {
     let mut simulation = Simulation::start([1, 1, 1]);
     let download = simulation.open_stream(0);
     let circuit_id = simulation.streams[download].circuit_id;
-    simulation.send_stream_event(download, StreamEvent::SustainedBulk);
+    for event in [
+        StreamEvent::LowRate,
+        StreamEvent::SustainedBulk,
+        StreamEvent::LowRate,
+    ] {
+        simulation.send_stream_event(download, event);
+    }
     let chat = simulation.open_stream(0);
     assert_eq!(simulation.streams[download].circuit_id, circuit_id);
     assert_ne!(simulation.streams[chat].circuit_id, circuit_id);
