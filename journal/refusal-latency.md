@@ -174,3 +174,21 @@ segment of the window, and the excess waits a round trip. The p99 stays at 25-34
 
 Not built: combining small writes when the window is nearly used. It would delay every interactive cell on such a link a little, to
 spare some of them a round trip.
+
+## At 50 Mbit/s, with the rate controllers
+
+Two of the misses were properties of the benchmark. `many-links` asked for more packets than 10 Mbit/s carries, and
+`event-loop-lag` counted the time in which the guard was stopped. The first now runs at 50 Mbit/s with the same 10,000 requests a
+second, and the second subtracts the pauses. So these figures are not a gain over the earlier ones. One run each, on a busy shared host:
+
+| Case | Refusals | p99, ms |
+|---|--:|--:|
+| `many-links` | 48,292 | 4.2 |
+| `event-loop-lag` | 3,789 | 2.8 |
+| `max-circuits` | 4,541 | 2.3 |
+| `descriptors` | 2,388 | 2.2 |
+
+A full exit on a symmetric 50 Mbit/s line still misses. In virtual time, before the downlink controller, two seeds gave 26 and 32 ms
+against 37 and 70 for the first release; in the one that we traced, requests were late by up to 49 ms while the exit's downlink FIFO held up to 36. With that controller, three runs in real time gave
+13, 21 and 23 ms, the first two with a late delay line. In two of them most slow refusals fall in the first half second, as 300 circuits are requested at once, and lose up to 31 ms
+on the way *to* the exit and at most 8 on the way back. That is about one round trip, which again suggests the middle's congestion window. We did not confirm it.
