@@ -178,3 +178,59 @@ The independent check woke 300 downloads on cold 4 and 10 Mbit/s relays: added p
 the longest gap from about 1 s to 2.5 s. The bound also applied during a drain, so the relay could not empty its own queue,
 never measured a capacity, and kept the bound. Its count of flows was also too high with several workers. No run had shown a
 gain, so we reverted it. A next attempt must end at the first sign of a queue, and needs a reproduction of the burst first.
+
+## Uplinks alone, with a saturated subset
+
+These runs preceded symmetric lines and free path choice. Bulk flows and probes used only the slowest 9% of the relays.
+
+6,500 relays and 60,000 clients on virtual machines of 8 cores, one run for each column. The first
+is at commit `ef0c6d4` on 188 machines, and the others at `bee00e8` on 200. The machines reach each other through user-space tunnels, and their speeds
+differ by up to a factor of 2. The first two columns use `--seed 72`. In the last (`--external-failures`,
+`--seed 71`), 10 real machines were killed under load, then 10 were paused for 10 s, and then 10 were
+cut off for 10 s.
+
+| | Bound | `paced` | `--scheduler kist` | `paced`, with failures |
+|---|---|---|---|---|
+| Last client ready | 120 s | 46 s | 46 s | 46 s |
+| Wrong cells (P1) | 0 | 0 of 12.6 million | 0 of 13.5 million | 0 of 18.5 million |
+| Resumes that lost or repeated a byte (P2) | 0 | 0 of 396 | 0 of 1,160 | 0 of 27,319 |
+| Streams that could have resumed and did not (P2) | 0 | 0 | 0 | 0 |
+| Slowest teardown (P2) | 5 s | 0.21 s | 1.25 s | 4.98 s |
+| Added p99 across saturated relays (P3) | 50 ms | 36 ms | **3,893 ms** | 34 ms |
+| Its two terms: loaded and idle p99 | | 55, 19 ms | 3,904, 11 ms | 47, 13 ms |
+| Added p99 across 0, 1, 2 and 3 saturated relays | | 19, 28, 40, 37 ms | 48, 1,065, 4,521, 5,475 ms | 21, 27, 36, 40 ms |
+| Added median across three saturated relays | | 10 ms | 996 ms | 10 ms |
+| Longest wait of a circuit for a write (P4) | 1 s | **1.29 s** | **19.6 s** | **1.16 s** |
+| The same at the second-worst relay that never had a fault | | 0.58 s | | 0.89 s |
+| Longest gap of a bulk flow that no fault explains (P4) | 1 s | 0.52 s | **17.7 s** | 0.75 s |
+| Slowest admission (P5) | 1 s | 0.71 s | **4.4 s** | **1.14 s** |
+| Refusal over the link's round trip, median and p99 (P5) | p99 10 ms | 1.1, **60 ms** | no refusals | 1.1, **46 ms** |
+| Links torn down without a fault | 0 | 0 | **889** | 0 |
+| Median use of the saturated subset's uplinks | | 97% | 99% | 89% |
+| Bulk goodput | | 581 Mbit/s | 687 Mbit/s | 493 Mbit/s |
+| Mean CPU load, median and busiest machine | 80% | 35%, 69% | 34%, 61% | 35%, 73% |
+| Steal time, median and worst machine | | 4%, 36% | 4%, 30% | 4%, 42% |
+| Tunnel lateness p99, for each packet | 10 ms | 6.3 ms | 4.2 ms | 5.8 ms |
+
+Bold figures miss their bound. P1 to P3 hold, the teardown after a cut only narrowly; after a kill or
+pause it took at most 4.35 s. **P4 and P5 are missed:**
+
+- One 84 Mbit/s exit kept circuits waiting for up to 1.29 s when the 55,000 chat streams opened, probably
+  behind its cold estimate. The start of the 4,800 bulk flows, which causes both misses of about 1.15 s in the
+  last column, now stays within 0.58 and 0.71 s.
+- A refusal crosses up to two saturated 5 Mbit/s uplinks, where one large cell takes 3.4 ms. At `bee00e8` the slowest
+  came when the bulk flows started, and under steady load the p99 was still 7 to 21 ms.
+
+Bulk goodput varies with the cold start. Clients build their first circuits from an incomplete list, so the
+relays that are listed last get almost no bulk flows. The sections above have the
+analysis and the earlier runs, including one that a starved machine made invalid.
+
+### Other sizes
+
+One run each unless stated, on the same kind of machine.
+
+| Options of `generate` | Machines | Commit | Result |
+|---|---|---|---|
+| `--relays 500 --clients 100` | 1 | `bee00e8` | Ready after 23 s, in 4.1 GiB. P1, P2, P4 and P5 hold. At 79% CPU the delay line is 31 ms late, so P3 (252 ms) is no result. With 1,000 clients the machine is overloaded and streams fail |
+| None: `scenarios/crowded-network.toml` | 12 | `e9ad6fe` | Three runs. 150 slow relays get twice the bulk flows of the generated network. The longest wait is 0.56 to 0.74 s and the slowest admission 0.61 s. The refusal p99 is 52 to 69 ms |
+| `--clients-per-process 1` | 180 | `ebb2dc1` | Each of 60,000 clients downloads its own directory, and the last is ready after 110 s. 510 links were torn down without a fault, most of them on two machines |

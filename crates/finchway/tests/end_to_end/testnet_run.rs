@@ -1,4 +1,4 @@
-//! `testnet run`, `testnet plot` and `demo`. Every bound holds however slow the machine is.
+//! `testnet run`, `testnet sweep`, `testnet plot` and `demo`. Every bound holds however slow the machine is.
 
 use std::fs;
 use std::process::Command;
@@ -78,10 +78,48 @@ fn run_applies_shaping_and_reports_a_missed_target() {
 
     let page = read_file("report.html");
     assert!(page.contains("<svg") && page.contains("&lt;script&gt;") && !page.contains("<script"));
+    assert!(page.contains("warm-up"));
+    assert!(
+        page.contains(
+            "<td></td><td>P2: history.teardown.max_ms &lt;= 5000</td><td>nothing to check"
+        )
+    );
     assert!(
         run_testnet(["plot", "--workload=chat", "."])
             .stdout
             .starts_with(b"<svg")
+    );
+}
+
+#[test]
+fn shards_of_a_sweep_are_summarized_together() {
+    let directory = TempDir::new().unwrap();
+    fs::write(directory.path().join("line.toml"), SCENARIO).unwrap();
+    let run_testnet = |arguments: &str| {
+        let mut command = create_command(FINCHWAY);
+        command.current_dir(&directory).arg("testnet");
+        let output = command.args(arguments.split(' ')).output().unwrap();
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    for index in 0..2 {
+        let summary = run_testnet(&format!(
+            "sweep line.toml:phases.loaded=2s --kernels host --seeds 1 --variant this \
+             --variant broken=/bin/false --shard {index}/2 --output-directory part{index}"
+        ));
+        if summary.contains("cannot create a user namespace") {
+            return eprintln!("skipped: {summary}");
+        }
+    }
+    let summary = run_testnet("summarize part0 part1 --metric latency.chat.loaded_ms.sample_count");
+    let row = summary.lines().nth(1).unwrap();
+    assert!(
+        row.contains("host this") && row.ends_with("20.0 (20.0..20.0)"),
+        "{summary}"
+    );
+    assert!(
+        summary.contains("host broken: authority0 exited"),
+        "{summary}"
     );
 }
 
