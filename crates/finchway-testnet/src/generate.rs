@@ -11,8 +11,8 @@ use clap::builder::RangedU64ValueParser;
 use finchway_config::{Rate, Size, TimeSpan};
 
 use crate::scenario::{
-    Bounds, FaultKind, MachineFault, NodeGroup, NodeKind, RandomFaults, Role, Scenario, Workload,
-    WorkloadKind,
+    Bounds, FaultKind, MachineFault, NodeGroup, NodeKind, RandomFaults, Role, Scenario, Target,
+    Workload, WorkloadKind,
 };
 
 /// Relay capacity in Mbit/s by quantile, interpolated on a logarithmic scale.
@@ -46,6 +46,7 @@ const CHAT_BYTE_SHARE: f64 = 0.12;
 const PAYLOAD_SHARE: f64 = 0.8;
 /// Keeps a chat flow low-rate in a network with few clients.
 const MIN_CHAT_INTERVAL_SECONDS: f64 = 0.5;
+const MAX_STANDBY_STALL_MS: f64 = 1000.0;
 const CLIENTS_PER_FETCH_FLOW: usize = 100;
 const RELAYS_PER_SERVER: usize = 13;
 
@@ -112,6 +113,13 @@ fn generate_scenario(arguments: &GenerateArguments) -> Scenario {
     scenario.external_machine_faults = arguments.external_failures;
     if arguments.machine_failures.is_some() || arguments.external_failures {
         scenario.phases.loaded = from_seconds(75.0);
+        let target = Target {
+            max: Some(MAX_STANDBY_STALL_MS),
+            ..Target::default()
+        };
+        scenario
+            .targets
+            .insert("history.standby_stall_ms.p99".to_owned(), target);
     } else {
         add_fetches(&mut scenario, arguments);
     }

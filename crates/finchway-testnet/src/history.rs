@@ -9,6 +9,7 @@ mod exclusion;
 mod failover;
 mod integrity;
 mod paths;
+mod standby;
 #[cfg(test)]
 mod tests;
 mod timing;
@@ -29,6 +30,7 @@ pub use self::{
     disruption::FlowName, exclusion::exclude_periods, paths::FlowPaths, topology::get_backoff_end,
 };
 use crate::records::{Records, WorkloadRecords};
+use crate::statistics::Distribution;
 
 /// The `history` object of `report.json`.
 #[derive(Debug, Serialize)]
@@ -45,6 +47,8 @@ pub struct HistoryReport {
     #[serde(flatten)]
     pub faults: FaultTiming,
     pub failover: FailoverReport,
+    /// Beyond a round trip, for the streams whose ends and standby a fault has spared.
+    pub standby_stall_ms: Distribution,
     #[serde(flatten)]
     pub links: LinkTiming,
     /// For each workload that a fault hit, its records without the periods of disruption.
@@ -72,6 +76,7 @@ impl HistoryReport {
             integrity: IntegrityReport::new(&topology, records),
             faults: FaultTiming::new(&disruptions, &records.faults),
             failover: FailoverReport::new(&disruptions, records),
+            standby_stall_ms: standby::measure_standby_stalls(&topology, &disruptions, records),
             links: LinkTiming::new(&topology),
             undisrupted_workloads,
         })

@@ -47,15 +47,14 @@ pub fn record_outages(experiment: &Experiment, records: &mut Records) {
             }
         }
     }
-    let last_start_time =
-        Timeline::new(&experiment.scenario.phases).loaded.end - Duration::from_nanos(1);
+    let timeline = Timeline::new(&experiment.scenario.phases);
     for workload in &experiment.scenario.workloads {
         let [sources, destinations] = [&workload.from, &workload.to].map(|selector| {
             let nodes = nodes.iter().filter(|node| node.matches(selector));
             Vec::from_iter(nodes.map(|node| get_outages(node.index)))
         });
         let records = records.workloads.entry(workload.name.clone()).or_default();
-        exclude_failed_flow_ends(workload, records, &sources, &destinations, last_start_time);
+        exclude_failed_flow_ends(workload, records, &sources, &destinations, &timeline);
     }
 }
 
@@ -65,8 +64,12 @@ fn exclude_failed_flow_ends(
     records: &mut WorkloadRecords,
     sources: &[&Outages],
     destinations: &[&Outages],
-    last_start_time: Duration,
+    timeline: &Timeline,
 ) {
+    let last_start_time = timeline.loaded.end - Duration::from_nanos(1);
+    let last_open_time = workload
+        .start
+        .map(|_| timeline.get_transfer_start(workload, workload.count));
     let list_outages = |flow_index: usize| {
         let source_outages = sources[flow_index % sources.len()].iter();
         // The history checker excludes the cut of a client.
@@ -79,7 +82,11 @@ fn exclude_failed_flow_ends(
     let recorded_flows: HashSet<_> = transfers.map(|transfer| transfer.flow_index).collect();
     let mut periods = HashMap::new();
     for flow_index in 0..workload.count {
-        if sources[flow_index % sources.len()].iter().any(is_kill) {
+        let mut kills = sources[flow_index % sources.len()]
+            .iter()
+            .copied()
+            .filter(is_kill);
+        if kills.any(|kill| Some(kill.period.start) > last_open_time) {
             *records.errors.entry(LOST_CLIENT_ERROR.into()).or_default() += 1;
         }
         if workload.kind.is_bulk()

@@ -37,6 +37,8 @@ pub struct Disruption<'a> {
     pub fault: &'a FaultRecord,
     /// Where the fault is on the circuit: 0 is the client, 1 the guard.
     pub position: usize,
+    /// The circuit's nodes, from the client on.
+    pub path: Vec<&'a str>,
     pub node: &'a str,
     pub stream: &'a StreamRecord,
     /// No other path avoids the fault, because it is at the client or the far end.
@@ -273,6 +275,7 @@ impl<'a> Attachment<'a> {
         Disruption {
             fault,
             position,
+            path: self.path.clone(),
             node: self.node,
             stream: self.stream,
             is_at_stream_end: fault.peer.is_none()

@@ -474,3 +474,44 @@ fn partial_records_of_a_killed_process_are_skipped_and_other_versions_rejected()
     assert!(read_history(1).is_ok());
     assert!(read_history(2).is_err());
 }
+
+#[test]
+fn stall_counts_only_for_a_stream_whose_standby_is_intact() {
+    let mut records = load_records();
+    for stream in records.histories["client0"].streams.clone() {
+        add_connection(&mut records, stream.application_port.unwrap());
+    }
+    add_exchange(&mut records, 5, 2570);
+    let measure_stalls = |records: &Records| HistoryReport::new(records).unwrap().standby_stall_ms;
+    assert_eq!(measure_stalls(&records).sample_count, 0);
+
+    // Copies each circuit through `middle0` to other links, another guard and another middle.
+    for (original, copy) in [
+        ("client0", "client0"),
+        ("guard0", "guard1"),
+        ("middle0", "middle2"),
+        ("exit0", "exit0"),
+    ] {
+        for mut channel in records.histories[original].channels.clone() {
+            channel.teardown = None;
+            channel.name.link ^= 1;
+            channel
+                .joined_channel
+                .iter_mut()
+                .for_each(|name| name.link ^= 1);
+            records
+                .histories
+                .entry(copy.to_owned())
+                .or_default()
+                .channels
+                .push(channel);
+        }
+    }
+    assert_eq!(measure_stalls(&records).max, 2500.0);
+
+    records.faults.push(FaultRecord {
+        node: "middle2".to_owned(),
+        ..records.faults[0].clone()
+    });
+    assert_eq!(measure_stalls(&records).sample_count, 0);
+}

@@ -46,6 +46,8 @@ pub struct NetworkReport {
     pub earlier_drop_count: Distribution,
     /// Over the relays that have each label.
     pub uplink_use_percent: BTreeMap<String, Distribution>,
+    /// Every interactive flow that has an idle latency.
+    pub all_flows: ExcessLatency,
     /// Interactive flows that cross at least one saturated relay.
     pub saturation: ExcessLatency,
     /// The same flows in the first 15 s of the loaded phase.
@@ -122,6 +124,7 @@ impl NetworkReport {
                 (tunnel.cold_start_drop_count + tunnel.earlier_frames.drop_count) as f64
             }),
             uplink_use_percent: summarize_by_label(&run.nodes, &run.uplink_use),
+            all_flows: ExcessLatency::new(&Vec::from_iter(&flows), run.loaded.end),
             saturation: ExcessLatency::new(&saturated_flows, run.loaded.end),
             opening: ExcessLatency::new(&saturated_flows, run.loaded.start + OPENING_DURATION),
             by_saturated_relay_count: groups

@@ -37,7 +37,8 @@ impl Machines {
         }
         let processes = [0, 1, 2].map(|index| {
             machines.start_testnet(&format!(
-                "run scenario.toml --machines=machines --machine-index={index} \
+                "run scenario.toml:workloads.*.start=none:workloads.*.start_spread=none \
+                 --machines=machines --machine-index={index} \
                  --output-directory={index} --idle=2s --warm-up=1s --loaded={loaded_seconds}s"
             ))
         });

@@ -1,0 +1,123 @@
+//! How long streams stall when a fault spares their ends and their standby.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
+use std::time::Duration;
+
+use super::disruption::{Disruption, Disruptions, FlowName};
+use super::topology::{Topology, get_effect_end};
+use crate::records::{NEVER, Records};
+use crate::statistics::{Distribution, to_milliseconds};
+
+struct Circuit<'a> {
+    /// From the client on.
+    path: Vec<&'a str>,
+    lifetime: Range<Duration>,
+}
+
+/// Returns, for each such stream and fault, the longest wait of the application during that fault,
+/// less the flow's shortest round trip if it measures any. A stream that did not wait has no sample.
+pub fn measure_standby_stalls(
+    topology: &Topology,
+    disruptions: &Disruptions,
+    records: &Records,
+) -> Distribution {
+    let circuits = index_circuits(topology, records);
+    let mut waits = HashMap::<FlowName, Vec<_>>::new();
+    let mut round_trips = HashMap::<FlowName, Duration>::new();
+    for (name, workload) in &records.workloads {
+        for exchange in &workload.exchanges {
+            let flow = (name.as_str(), exchange.flow_index);
+            let end_time = exchange
+                .timing
+                .map_or(NEVER, |timing| timing.first_byte_time);
+            waits
+                .entry(flow)
+                .or_default()
+                .push(exchange.scheduled_time..end_time);
+            if let Some(timing) = exchange.timing {
+                let round_trip = round_trips.entry(flow).or_insert(NEVER);
+                *round_trip = end_time.saturating_sub(timing.start_time).min(*round_trip);
+            }
+        }
+        for gap in &workload.gaps {
+            waits
+                .entry((name, gap.flow_index))
+                .or_default()
+                .push(gap.period.clone());
+        }
+    }
+    let stalls = disruptions.0.iter().filter_map(|disruption| {
+        let flow = disruption
+            .flow
+            .filter(|_| has_intact_standby(disruption, &circuits, topology))?;
+        let outage = disruption.get_wait_period();
+        let longest_wait = waits
+            .get(&flow)?
+            .iter()
+            .filter(|wait| outage.start < wait.end && wait.start < outage.end)
+            .map(|wait| wait.end.saturating_sub(wait.start.max(outage.start)))
+            .max()?;
+        let round_trip = round_trips.get(&flow).copied().unwrap_or_default();
+        Some((
+            (flow, outage.start),
+            longest_wait.saturating_sub(round_trip),
+        ))
+    });
+    BTreeMap::from_iter(stalls)
+        .into_values()
+        .map(to_milliseconds)
+        .collect()
+}
+
+/// Returns the circuits of clients, by client and exit.
+fn index_circuits<'a>(
+    topology: &Topology<'a>,
+    records: &Records,
+) -> HashMap<[&'a str; 2], Vec<Circuit<'a>>> {
+    let mut circuits = HashMap::<_, Vec<_>>::new();
+    let histories = records.histories.values();
+    let clients = histories.filter(|history| history.streams.iter().any(|stream| stream.is_client));
+    for channel in clients.flat_map(|history| &history.channels) {
+        let path = topology.trace_path(channel.name, true);
+        if let [client, _, _, exit, ..] = path[..]
+            && let Some(start_time) = topology.find_completion_time(channel.name, true)
+        {
+            let lifetime = start_time..channel.teardown.map_or(NEVER, |teardown| teardown.time);
+            circuits
+                .entry([client, exit])
+                .or_default()
+                .push(Circuit { path, lifetime });
+        }
+    }
+    circuits
+}
+
+/// A history does not say which circuit is a stream's standby, so every candidate has to be intact.
+/// The answer does not depend on what the stream did after the fault.
+fn has_intact_standby(
+    disruption: &Disruption,
+    circuits: &HashMap<[&str; 2], Vec<Circuit>>,
+    topology: &Topology,
+) -> bool {
+    /// The faults of one machine's nodes start within this time of each other.
+    const SIMULTANEITY: Duration = Duration::from_secs(1);
+
+    let ([client, guard, _, exit, ..], false) = (&disruption.path[..], disruption.is_at_stream_end)
+    else {
+        return false;
+    };
+    let time = disruption.fault.period.start;
+    let mut candidates = circuits
+        .get(&[*client, *exit])
+        .into_iter()
+        .flatten()
+        .filter(|circuit| circuit.lifetime.contains(&time) && circuit.path[1] != *guard)
+        .peekable();
+    candidates.peek().is_some()
+        && candidates
+            .flat_map(|circuit| topology.list_faults_on_path(&circuit.path))
+            .all(|(_, fault)| {
+                time + SIMULTANEITY < fault.period.start || get_effect_end(fault) < time
+            })
+}

@@ -1,0 +1,59 @@
+# Measuring in virtual time
+
+## The problem
+
+The list of performance runs took 10 hours, each run needed quiet cores, and two runs of one binary often differed by a factor of two.
+Mechanisms were therefore kept on two runs a side; the [ablation](ablation.md) later found that six of them did nothing. The machine's
+kernel also lacked netem, fq_codel and CAKE, and was much newer than what volunteers run. Behind those queues, and on Linux 6.1, the
+relay was several times slower than we had published.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| More machines in real time | Each run needs about four quiet cores, and virtual machines delay packets by milliseconds. It remains the way to measure CPU and scheduling noise |
+| A model of TCP | The estimator's simulation was one, and failed on 18 of 20 seeds that it was not tuned on. A model has none of the kernel's differences, such as 6.1's missing `tcpi_rcv_wnd` |
+| QEMU with a stock kernel | It [checked netem's function](many-machines.md#netem), but not its timing |
+| **User-Mode Linux with `time-travel=inf-cpu`** | The real kernel as one process on one core. Computing takes almost no guest time, so the host's load has no effect. The binary is unmodified |
+
+A prototype showed that virtual and real time agree: `saturated-path` added 4-8 ms against 3-15, `home-relay` 8-13 against 6-10, and
+`symmetric-slow-exit` 60-87 against 55-76.
+
+## Wall time of a run
+
+One run of a 10 Mbit/s scenario with 36 s of guest time, on one core of a shared machine, with the daemon of `f228ea7`:
+
+| Kernel | Wall time |
+|---|---|
+| `defconfig`, as in the prototype | 48 s (one run) |
+| A minimal configuration, with clocks in the vDSO | 29 to 35 s (three runs, two of them under `perf`) |
+
+The two changes were not timed separately. Three fifths of the time is the host's `ptrace`, which handles each system call of the guest.
+User-Mode Linux's vDSO turns every clock reading into one. Virtual time cannot advance in user mode, so our patch stores the clocks in
+the vDSO page before each return there. Two readings with no system call between them are then equal. Tor, which reads the clock
+constantly, had seemed to hang without the patch.
+
+We expected the harness's polling and its `ss` processes to matter, and were wrong. Of the 600,000 remaining system calls, the load
+generator and monitors make under a tenth. The daemons make most: 26% are their `epoll_wait`, 20% their `getsockopt` and 23% their
+socket reads and writes. So the harness stayed as it was, apart from writing its files to the guest's tmpfs. Skipping the transfer of
+unchanged floating-point registers could save 11% more, but a mistake there would corrupt cryptography silently.
+
+100 runs of five 10 Mbit/s scenarios, on both kernels, take 161 s on 32 cores.
+
+## Statistics
+
+A sweep reports medians, because one run in ten can be several times the others, or infinite. The interval of a change is a percentile
+bootstrap. Runs are not paired by seed: the daemons draw their own random numbers, so equal seeds share only the load's schedule.
+
+Added p99 used to pool all exchanges. Where paths differ, that describes only the longest: a large network read 8 ms, and 45 with each
+flow's idle median subtracted. That median rests on about twenty samples and adds noise of its own, so it is used only where paths can differ.
+
+## Scenario parameters
+
+Declared parameters with `$name` substitution would have needed an edit of the file for each new question. A dotted assignment can
+change any key from the command line, and `cases` and `extends` are only stored lists of such assignments.
+
+## System call crates
+
+The daemons use `rustix` alone. The testnet uses `nix` alone: `rustix` has no receive timestamps, `getifaddrs` or other processes' CPU
+clocks, and its `unshare` is unsafe. `nix` in turn would need unsafe code for `FIONREAD`. Other dependencies bring in both.
