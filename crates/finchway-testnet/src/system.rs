@@ -1,30 +1,20 @@
 //! Starts the relay implementation under test on an emulated network.
 
+mod daemon;
 mod finchway;
 mod tor;
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 
 use crate::experiment::{Experiment, System};
 use crate::network::{Host, Network};
 use crate::node::Node;
-use crate::scenario::{NodeKind, Role};
-
-const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
-const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(50);
-
-/// A daemon and the host that it runs on. Dropping it kills the process.
-pub struct Daemon<'a> {
-    pub host: &'a Host,
-    pub node: Node,
-    /// Measured in a cold start.
-    ready_time: Option<Duration>,
-}
+use crate::scenario::NodeKind;
+pub use daemon::Daemon;
 
 /// Starts a daemon for every node except servers, and waits until all clients are ready.
 pub fn start_daemons<'a>(
@@ -93,62 +83,4 @@ pub fn collect_ready_times(daemons: &[Daemon]) -> BTreeMap<String, Duration> {
         .iter()
         .filter_map(|daemon| Some((daemon.node.name.clone(), daemon.ready_time?)))
         .collect()
-}
-
-impl Daemon<'_> {
-    pub fn start(&mut self) -> Result<()> {
-        self.host.enter(|| self.node.start())
-    }
-
-    pub fn get_kind(&self) -> NodeKind {
-        self.host.node.group.kind
-    }
-
-    /// Waits until this Finchway daemon is ready and knows `relay_count` relays.
-    pub fn wait_until_ready(&mut self, relay_count: usize) -> Result<()> {
-        self.wait_until("ready", |daemon| finchway::is_ready(daemon, relay_count))
-    }
-
-    /// Polls `condition`. `description` completes the sentence "NAME is not ...".
-    pub fn wait_until(
-        &mut self,
-        description: &str,
-        condition: impl Fn(&Self) -> bool,
-    ) -> Result<()> {
-        let deadline = Instant::now() + STARTUP_TIMEOUT;
-        while !condition(self) {
-            self.node.check_running()?;
-            ensure!(
-                Instant::now() < deadline,
-                "{} is not {description} after {STARTUP_TIMEOUT:?}:\n{}",
-                self.node.name,
-                self.node.read_log_tail()
-            );
-            thread::sleep(STARTUP_POLL_INTERVAL);
-        }
-        Ok(())
-    }
-}
-
-fn select_daemons<'a, 'b>(
-    daemons: &'a mut [Daemon<'b>],
-    kind: NodeKind,
-) -> impl Iterator<Item = &'a mut Daemon<'b>> {
-    daemons
-        .iter_mut()
-        .filter(move |daemon| daemon.get_kind() == kind)
-}
-
-/// Returns the indices in `daemons` of the relays that `client` may use as `role`.
-fn list_allowed_relays(
-    daemons: &[Daemon],
-    client: &Host,
-    role: Role,
-) -> impl Iterator<Item = usize> {
-    (0..daemons.len()).filter(move |&index| {
-        client
-            .node
-            .group
-            .allows_relay(role, &daemons[index].host.node)
-    })
 }

@@ -231,7 +231,13 @@ mod tests {
                 period: to_time(11)..to_time(30),
             }));
             let destinations = [&vec![&outage], &vec![]];
-            exclude_failed_flow_ends(&workload, &mut records, &[&vec![]], &destinations, NEVER);
+            exclude_failed_flow_ends(
+                &workload,
+                &mut records,
+                &[&vec![]],
+                &destinations,
+                &Timeline::new(&Default::default()),
+            );
             let start_times = records.gaps.iter().map(|gap| gap.period.start.as_millis());
             assert_eq!(Vec::from_iter(start_times), [expected_ms, 11_000]);
         }

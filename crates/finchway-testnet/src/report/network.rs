@@ -2,25 +2,22 @@
 
 mod flows;
 mod outliers;
+mod view;
 
 use std::collections::{BTreeMap, HashMap};
-use std::ops::Range;
 use std::time::Duration;
 
 use serde::Serialize;
 
 use crate::experiment::Experiment;
-use crate::experiment::Placement;
-use crate::history::{FlowPaths, HistoryReport};
+use crate::history::HistoryReport;
 use crate::records::{DelayLineRecords, MachineOutage, MachineRecords, Records};
-use crate::scenario::{Node, NodeKind, Workload};
+use crate::scenario::{Node, NodeKind};
 use crate::statistics::Distribution;
-use crate::timeline::Timeline;
-use flows::{ExcessLatency, FlowLatency, measure_flows};
+use flows::{ExcessLatency, measure_flows};
 use outliers::Outliers;
+use view::{RunView, compute_mean};
 
-/// A relay is saturated if it has used this share of its uplink over the whole loaded phase.
-const MIN_SATURATED_PERCENT: f64 = 80.0;
 /// The start of the loaded phase in which a generated network opens its streams and settles.
 const OPENING_DURATION: Duration = Duration::from_secs(15);
 
@@ -56,21 +53,6 @@ pub struct NetworkReport {
     pub outliers: Outliers,
     /// Empty without `external_machine_faults`.
     pub outages: Vec<MachineOutage>,
-}
-
-/// What the parts of the report are computed from.
-struct RunView<'a> {
-    records: &'a Records,
-    history: Option<&'a HistoryReport>,
-    paths: FlowPaths<'a>,
-    nodes: Vec<Node>,
-    workloads: &'a [Workload],
-    placement: Placement,
-    loaded: Range<Duration>,
-    /// The machines without an outage.
-    machines: Vec<&'a MachineRecords>,
-    /// In percent, for each shaped relay that ran throughout the loaded phase.
-    uplink_use: HashMap<String, f64>,
 }
 
 impl NetworkReport {
@@ -135,90 +117,6 @@ impl NetworkReport {
             outages: records.outages.clone(),
         }
     }
-}
-
-impl<'a> RunView<'a> {
-    fn new(
-        experiment: &'a Experiment,
-        records: &'a Records,
-        history: Option<&'a HistoryReport>,
-    ) -> Self {
-        let nodes = experiment.scenario.list_nodes();
-        let loaded = Timeline::new(&experiment.scenario.phases).loaded;
-        let mut machines = Vec::from_iter(&records.machines);
-        for outage in &records.outages {
-            machines.retain(|machine| machine.index != outage.machine_index);
-        }
-        Self {
-            records,
-            history,
-            paths: FlowPaths::new(records),
-            placement: experiment.get_placement(),
-            uplink_use: measure_uplink_use(
-                &nodes,
-                records,
-                (loaded.end - loaded.start).as_secs_f64(),
-            ),
-            nodes,
-            workloads: &experiment.scenario.workloads,
-            loaded,
-            machines,
-        }
-    }
-
-    fn summarize_ready_times(&self, kind: NodeKind) -> Distribution {
-        let nodes = self.nodes.iter().filter(|node| node.group.kind == kind);
-        nodes
-            .filter_map(|node| self.records.ready_times.get(&node.name))
-            .map(Duration::as_secs_f64)
-            .collect()
-    }
-
-    /// Converts the loaded phase's part of `shares`, which has one element for each second.
-    fn select_percents(&self, shares: &[f32]) -> Vec<f64> {
-        let shares = shares.iter().skip(self.loaded.start.as_secs() as usize);
-        shares.map(|&share| 100.0 * f64::from(share)).collect()
-    }
-
-    /// Groups `flows` by the number of saturated relays on their path.
-    fn group_by_saturation<'b>(
-        &self,
-        flows: &'b [FlowLatency],
-    ) -> BTreeMap<usize, Vec<&'b FlowLatency<'b>>> {
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for flow in flows {
-            let percents = flow
-                .path
-                .iter()
-                .filter_map(|&node| self.uplink_use.get(node));
-            let saturated = percents.filter(|&&percent| percent >= MIN_SATURATED_PERCENT);
-            groups.entry(saturated.count()).or_default().push(flow);
-        }
-        groups
-    }
-}
-
-fn compute_mean(samples: Vec<f64>) -> f64 {
-    samples.iter().sum::<f64>() / samples.len() as f64
-}
-
-fn measure_uplink_use(
-    nodes: &[Node],
-    records: &Records,
-    loaded_seconds: f64,
-) -> HashMap<String, f64> {
-    let relays = nodes
-        .iter()
-        .filter(|node| node.group.kind == NodeKind::Relay);
-    let entries = relays.filter_map(|node| {
-        let capacity_bytes = node.group.uplink?.as_bytes_per_second() as f64 * loaded_seconds;
-        let sent_bytes = records.processes.get(&node.name)?.uplink_bytes?;
-        Some((
-            node.name.clone(),
-            100.0 * sent_bytes as f64 / capacity_bytes,
-        ))
-    });
-    entries.collect()
 }
 
 fn summarize_by_label(

@@ -1,19 +1,18 @@
 //! Checks on a scenario that its types cannot express.
 
-use std::collections::HashSet;
-use std::fmt::Display;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use finchway_config::{Rate, Size, TimeSpan};
 
-use super::{
-    Bounds, Change, Fault, FaultKind, MachineFault, Node, NodeGroup, NodeKind, RandomFaults,
-    RegionDelay, Role, SCENARIO_VERSION, Scenario, Workload, WorkloadKind,
+use super::rejection::{
+    Rejection, find_node, require, require_bounds, require_name, require_range, require_unique,
+    validate_each,
 };
-
-/// The dotted path of the offending key, and the cause.
-type Rejection = (String, String);
+use super::{
+    Change, Fault, FaultKind, MachineFault, Node, NodeGroup, NodeKind, RandomFaults, RegionDelay,
+    Role, SCENARIO_VERSION, Scenario, Workload, WorkloadKind,
+};
 
 const NODE_COUNT_RANGE: RangeInclusive<usize> = 1..=100_000;
 /// Every node has its own address, in which 18 bits number it.
@@ -395,81 +394,4 @@ fn validate_fault_target(
         key,
         format_args!("{kind} does not apply to the {node_kind} {selector:?}"),
     )
-}
-
-/// Validates every table of the array `array_key`, and prefixes a rejected key with its table.
-fn validate_each<T>(
-    array_key: &str,
-    tables: &[T],
-    validate_table: impl Fn(&T) -> Result<(), Rejection>,
-) -> Result<(), Rejection> {
-    tables.iter().enumerate().try_for_each(|(index, table)| {
-        validate_table(table).map_err(|(key, cause)| (format!("{array_key}[{index}].{key}"), cause))
-    })
-}
-
-fn find_node<'a>(key: &str, selector: &str, nodes: &'a [Node]) -> Result<&'a Node, Rejection> {
-    let node = nodes.iter().find(|node| node.matches(selector));
-    node.ok_or_else(|| {
-        (
-            key.to_owned(),
-            format!("{selector:?} names no node or node group"),
-        )
-    })
-}
-
-/// Names become file names and parts of dotted report paths, hence the narrow alphabet.
-fn require_name(name: &str) -> Result<(), Rejection> {
-    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
-    require(
-        (1..=64).contains(&name.len()) && name.bytes().all(is_allowed),
-        "name",
-        format_args!("expected 1 to 64 ASCII letters, digits, `-` or `_`, found {name:?}"),
-    )
-}
-
-fn require_unique<'a>(
-    key: &str,
-    mut names: impl Iterator<Item = &'a String>,
-) -> Result<(), Rejection> {
-    let mut seen_names = HashSet::new();
-    names.try_for_each(|name| {
-        require(
-            seen_names.insert(name),
-            key,
-            format_args!("the name {name:?} occurs twice"),
-        )
-    })
-}
-
-fn require_bounds<T: Ord + Display>(
-    key: &str,
-    bounds: Bounds<T>,
-    lowest: T,
-) -> Result<(), Rejection> {
-    require(
-        lowest <= bounds.0 && bounds.0 <= bounds.1,
-        key,
-        format_args!("expected [minimum, maximum] with {lowest} <= minimum <= maximum"),
-    )
-}
-
-fn require_range<T: PartialOrd + Display>(
-    key: &str,
-    value: Option<T>,
-    range: RangeInclusive<T>,
-) -> Result<(), Rejection> {
-    require(
-        value.is_none_or(|value| range.contains(&value)),
-        key,
-        format_args!("expected a value from {} to {}", range.start(), range.end()),
-    )
-}
-
-fn require(condition: bool, key: &str, cause: impl Display) -> Result<(), Rejection> {
-    if condition {
-        Ok(())
-    } else {
-        Err((key.to_owned(), cause.to_string()))
-    }
 }

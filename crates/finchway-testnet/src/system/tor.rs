@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 
-use super::{Daemon, list_allowed_relays, select_daemons};
+use super::daemon::{Daemon, list_allowed_relays, select_daemons};
 use crate::experiment::System;
 use crate::network::Port;
 use crate::scenario::{NodeKind, Role};

@@ -7,7 +7,7 @@ use finchway_metrics::Metrics;
 use serde::Serialize;
 
 use super::flows::FlowLatency;
-use super::{RunView, compute_mean};
+use super::view::{RunView, compute_mean};
 use crate::history::FlowName;
 use crate::records::MachineRecords;
 use crate::report::check::MAX_ADDED_LATENCY_MS;
