@@ -183,6 +183,7 @@ fn add_clients(scenario: &mut Scenario, arguments: &GenerateArguments) {
             kind,
             count,
             from: label,
+            retry_refusals: true,
             start: Some(TimeSpan::default()),
             start_spread: Some(from_seconds(OPENING_SECONDS)),
             ..Workload::default()

@@ -9,6 +9,10 @@ ulimit -n 1000000
 cd "$output_directory" || exit
 mount -t tmpfs tmpfs "$output_directory"
 cp ./*.toml "$output_directory"
-env --ignore-environment --chdir="$working_directory" "$@" >>output.log 2>&1
-cp --recursive "$output_directory/." .
-sync
+# This script contains the environment, and an interrupted sweep would leave it behind.
+{
+    rm --recursive "${0%/*}"
+    env --ignore-environment --chdir="$working_directory" "$@" >>output.log 2>&1
+    cp --recursive "$output_directory/." .
+    sync
+}
