@@ -99,9 +99,7 @@ impl WriteGate {
 
     /// Reports the queueing delay of a frame from the peer. The link's ACKs share it.
     pub fn set_input_delay(&mut self, index: usize, delay: Duration, now: Instant) {
-        get_socket(&mut self.sockets, index)
-            .input_delay
-            .record_sample(delay, now);
+        get_socket(&mut self.sockets, index).input_delay = (delay, now);
     }
 
     /// Returns whether the worker should wake once per tick, and not for every event.

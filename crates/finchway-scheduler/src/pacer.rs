@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use crate::{TokenBucket, Urgency};
 
 /// While writes wait for a rate limit, a worker wakes once per tick and not for every packet.
-pub const TICK: Duration = Duration::from_micros(1500);
+pub const TICK: Duration = Duration::from_micros(700);
 /// Unused time that a bucket retains: one tick, and one late wake-up.
 pub(crate) const BUCKET_DEPTH: Duration = Duration::from_micros(2500);
 /// One large cell. It exceeds a segment, so the peer acknowledges it without delay.

@@ -18,6 +18,8 @@ const BURST_BYTES: usize = 16 * 1024;
 /// Age at which a sample stops granting bulk bytes: TCP shrinks the window of an idle socket
 /// after one retransmission timeout, which is at least 200 ms.
 const MAX_SAMPLE_AGE: Duration = Duration::from_millis(200);
+/// The queue that one socket's bulk may build before the rate controller has noticed it.
+const MAX_EXCESS_DELAY: f64 = 0.015;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Why and until when a socket accepts no write.
@@ -38,6 +40,7 @@ pub struct SocketWindow {
     sampled_at: Instant,
     written_bytes: usize,
     written_segments: usize,
+    max_in_flight_bytes: usize,
     blocked_since: Option<Instant>,
     peer_bucket: Option<TokenBucket>,
 }
@@ -49,6 +52,7 @@ impl SocketWindow {
             sampled_at: now,
             written_bytes: 0,
             written_segments: 0,
+            max_in_flight_bytes: usize::MAX,
             blocked_since: None,
             peer_bucket: None,
         }
@@ -57,6 +61,13 @@ impl SocketWindow {
     pub fn handle_sample(&mut self, sample: TcpSample, now: Instant) {
         (self.sample, self.sampled_at) = (sample, now);
         (self.written_bytes, self.written_segments) = (0, 0);
+    }
+
+    /// Bounds the bulk in flight by what an uplink of `rate` needs when round trips are `delay` longer than their minimum.
+    pub fn limit_in_flight_bytes(&mut self, rate: u64, delay: Duration) {
+        let byte_count =
+            rate as f64 * ((self.sample.min_rtt + delay).as_secs_f64() + MAX_EXCESS_DELAY);
+        self.max_in_flight_bytes = byte_count as usize + 2 * self.sample.mss;
     }
 
     pub fn get_sample(&self) -> &TcpSample {
@@ -121,7 +132,15 @@ impl SocketWindow {
             }
             _ => free_bytes + slack_bytes,
         };
-        limit_bytes.saturating_sub(sample.unsent_bytes + self.written_bytes)
+        let in_flight_limit = if urgency == Urgency::Bulk {
+            self.max_in_flight_bytes
+                .saturating_sub(sample.compute_in_flight_bytes())
+        } else {
+            usize::MAX
+        };
+        limit_bytes
+            .min(in_flight_limit)
+            .saturating_sub(sample.unsent_bytes + self.written_bytes)
     }
 
     /// Schedules the next check after a new sample granted nothing.

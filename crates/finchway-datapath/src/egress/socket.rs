@@ -8,7 +8,7 @@ use std::{
 
 use finchway_scheduler::{
     AckPredictor, CongestionControl, CongestionControlSelector, SchedulerKind, SocketWindow, TICK,
-    TimeoutRecovery, UNSENT_LOW_WATER_BYTES, WindowedMinimum,
+    TimeoutRecovery, UNSENT_LOW_WATER_BYTES,
 };
 
 use super::Uplink;
@@ -16,14 +16,15 @@ use crate::socket::{Socket, SocketOption};
 
 const MAX_RETRANSMISSION_AGE: Duration = Duration::from_secs(1);
 /// Covers several heartbeats of a busy link.
-const INPUT_DELAY_WINDOW: Duration = Duration::from_millis(20);
+const MAX_INPUT_DELAY_AGE: Duration = Duration::from_millis(20);
 
 #[derive(Debug)]
 pub(super) struct GatedSocket {
     stream: Socket,
     pub window: SocketWindow,
     pub acks: AckPredictor,
-    pub input_delay: WindowedMinimum<Duration>,
+    /// The queueing delay of the latest heartbeat, and when it arrived.
+    pub input_delay: (Duration, Instant),
     timeout_recovery: TimeoutRecovery,
     pub selector: CongestionControlSelector,
 }
@@ -34,7 +35,7 @@ impl GatedSocket {
             window: SocketWindow::new(stream.read_tcp_info()?, now),
             stream,
             acks: AckPredictor::default(),
-            input_delay: WindowedMinimum::new(INPUT_DELAY_WINDOW, now),
+            input_delay: (Duration::ZERO, now),
             timeout_recovery: TimeoutRecovery::default(),
             selector: CongestionControlSelector::default(),
         };
@@ -83,6 +84,10 @@ impl GatedSocket {
                 .set_option(SocketOption::MinRetransmissionTimeout(timeout));
         }
         self.window.handle_sample(sample, now);
+        self.window.limit_in_flight_bytes(
+            uplink.get_rate(),
+            uplink.get_foreign_delay() + self.get_ack_delay(now),
+        );
     }
 
     /// Returns whether the unsent bytes are already in the uplink's queue. Reno does not pace, so
@@ -95,10 +100,12 @@ impl GatedSocket {
     /// Returns how long ACKs queue on their way back. Unlike them, a heartbeat also waits for the
     /// rest of its write and for this worker's tick.
     pub fn get_ack_delay(&self, now: Instant) -> Duration {
-        self.input_delay
-            .get_minimum(now)
-            .unwrap_or_default()
-            .saturating_sub(TICK)
+        let (delay, measured_at) = self.input_delay;
+        if now - measured_at < MAX_INPUT_DELAY_AGE {
+            delay.saturating_sub(TICK)
+        } else {
+            Duration::ZERO
+        }
     }
 
     fn set_congestion_control(&self, selection: CongestionControl) {

@@ -20,6 +20,7 @@ pub struct Uplink {
     pub(super) kind: SchedulerKind,
     pub(super) tcp_info_read_count: AtomicU64,
     rate: AtomicU64,
+    foreign_delay_micros: AtomicU64,
     state: Mutex<State>,
 }
 
@@ -40,6 +41,7 @@ impl Uplink {
             kind,
             tcp_info_read_count: AtomicU64::new(0),
             rate: AtomicU64::new(0),
+            foreign_delay_micros: AtomicU64::new(0),
             state: Mutex::new(State {
                 pacer: Pacer::new(UNLIMITED_RATE, now),
                 controller: RateController::new(now),
@@ -93,6 +95,11 @@ impl Uplink {
             .lock()
             .pacer
             .charge_unpaced_traffic(byte_count, now);
+    }
+
+    /// See [`RateController::get_foreign_delay`].
+    pub(super) fn get_foreign_delay(&self) -> Duration {
+        Duration::from_micros(self.foreign_delay_micros.load(Relaxed))
     }
 
     pub(super) fn has_ceiling(&self) -> bool {
@@ -169,6 +176,9 @@ impl Uplink {
         state.pacer.set_rate(pacing_rate, now);
         state.updated_at = now;
         self.rate.store(rate, Relaxed);
+        let delay = state.controller.get_foreign_delay();
+        self.foreign_delay_micros
+            .store(delay.as_micros() as u64, Relaxed);
     }
 }
 

@@ -4,13 +4,15 @@ use std::collections::VecDeque;
 
 /// Samples in a batch. Their mean resolves delays well below the event loop's tick.
 const BATCH_SAMPLE_COUNT: usize = 8;
+/// The seconds that a batch takes at one sample per tick.
+pub(super) const BATCH_DURATION: f64 = 0.012;
 /// A batch of a slow line ends after this many seconds.
-const MAX_BATCH_DURATION: f64 = 0.03;
+const MAX_BATCH_DURATION: f64 = 0.012;
 /// A sample counts up to this many thresholds above its batch's median. Links with less than a
 /// quarter of the bytes therefore cannot signal a queue, whatever their delay.
 const MAX_OUTLIER_THRESHOLDS: f64 = 4.0;
 /// Rates are measured over the samples that arrived within this many seconds.
-const RATE_WINDOW: f64 = 0.25;
+const RATE_WINDOW: f64 = 0.4;
 
 /// One sample, or the mean of several. Times are in seconds.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,6 +32,8 @@ pub(super) struct Rates {
     pub delivered: f64,
     /// The end of the measurement.
     pub last: Point,
+    /// Whether the latest samples all have about the same delay, as behind a FIFO.
+    pub is_uniform: bool,
 }
 
 #[derive(Debug, Default)]
@@ -71,8 +75,17 @@ impl DelayFilter {
 
     /// Compares the earliest and the latest samples of the window. They are ordered by the time
     /// at which they left the queue, so links of any RTT can be mixed.
-    pub fn compute_rates(&self) -> Option<Rates> {
-        let mut points: Vec<_> = self.history.iter().map(|(_, point)| *point).collect();
+    pub fn compute_rates(&self, since: f64) -> Option<Rates> {
+        let mut points: Vec<_> = self
+            .history
+            .iter()
+            .enumerate()
+            .filter(|(index, (time, _))| {
+                *time >= since || index + 2 * BATCH_SAMPLE_COUNT >= self.history.len()
+            })
+            .map(|(_, entry)| entry)
+            .map(|(_, point)| *point)
+            .collect();
         points.sort_by(|left, right| {
             (left.sent_at + left.delay).total_cmp(&(right.sent_at + right.delay))
         });
@@ -89,6 +102,11 @@ impl DelayFilter {
             sent: byte_count / duration,
             delivered: byte_count / (duration + last.delay - first.delay).max(0.0),
             last,
+            is_uniform: points
+                .iter()
+                .rev()
+                .take(BATCH_SAMPLE_COUNT)
+                .all(|point| point.delay > last.delay / 2.0),
         })
     }
 }

@@ -209,7 +209,7 @@ impl Simulation {
         self.queued_bytes = backlog_bytes.min(self.fifo_seconds * self.link_rate);
         let loss_ratio = (backlog_bytes - self.queued_bytes) / arriving_bytes;
         if let Some(window_bytes) = &mut self.greedy_window_bytes {
-            *window_bytes += 1500.0 * STEP.div_duration_f64(loaded_rtt);
+            *window_bytes += *window_bytes * 0.05 * STEP.as_secs_f64();
             if loss_ratio > 0.0 && self.now > self.greedy_recovery_end {
                 *window_bytes *= 0.7;
                 self.greedy_recovery_end = self.now + loaded_rtt;
