@@ -265,6 +265,7 @@ async fn the_uplink_limits_the_streams_of_an_exit() {
     let (mut circuits, mut streams) = (Vec::new(), Vec::new());
     while streams.len() < 50 {
         let circuit = network.build_circuit(3).await;
+        let mut was_busy = false;
         let reason = loop {
             match network
                 .client
@@ -272,6 +273,8 @@ async fn the_uplink_limits_the_streams_of_an_exit() {
                 .await
             {
                 Ok(stream) if streams.len() < 50 => streams.push(stream),
+                // The exit first looks for detached streams to give up.
+                Err(ResetReason::Busy) if !std::mem::replace(&mut was_busy, true) => {}
                 result => break result.err(),
             }
         };
