@@ -188,7 +188,7 @@ second, and the second subtracts the pauses. So these figures are not a gain ove
 | `max-circuits` | 4,541 | 2.3 |
 | `descriptors` | 2,388 | 2.2 |
 
-A full exit on a symmetric 50 Mbit/s line still misses. In virtual time, before the downlink controller, two seeds gave 26 and 32 ms
-against 37 and 70 for the first release; in the one that we traced, requests were late by up to 49 ms while the exit's downlink FIFO held up to 36. With that controller, three runs in real time gave
+A full exit on a symmetric 50 Mbit/s line still misses. In virtual time, before the downlink controller, four seeds gave 26, 32, 85 and 134 ms
+against 37 to 72 for the first release; in the one that we traced, requests were late by up to 49 ms while the exit's downlink FIFO held up to 36. With that controller, three runs in real time gave
 13, 21 and 23 ms, the first two with a late delay line. In two of them most slow refusals fall in the first half second, as 300 circuits are requested at once, and lose up to 31 ms
 on the way *to* the exit and at most 8 on the way back. That is about one round trip, which again suggests the middle's congestion window. We did not confirm it.
