@@ -90,11 +90,10 @@ impl WriteGate {
         self.meter.remove_socket(index);
     }
 
-    /// Sets or removes the limit on bulk that the peer has announced, in bytes per second.
-    pub fn set_peer_rate(&mut self, index: usize, rate: Option<u64>, now: Instant) {
-        get_socket(&mut self.sockets, index)
-            .window
-            .set_peer_rate(rate, now);
+    /// Applies the peer's `Rate` frame.
+    pub fn set_peer_rate(&mut self, index: usize, rate: u32, burst_bytes: u32, now: Instant) {
+        let window = &mut get_socket(&mut self.sockets, index).window;
+        window.peer_rate.set_rate(rate, burst_bytes, now);
     }
 
     /// Reports the queueing delay of a frame from the peer. The link's ACKs share it.

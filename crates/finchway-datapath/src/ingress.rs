@@ -89,7 +89,7 @@ pub(crate) struct Ingress {
 
 impl Ingress {
     pub fn new(worker: usize, downlink: Arc<Downlink>, kind: SchedulerKind, now: Instant) -> Self {
-        trace!("start");
+        let _ = *EPOCH;
         Self {
             worker,
             is_enabled: kind == SchedulerKind::Paced,
@@ -287,6 +287,7 @@ impl Ingress {
     }
 }
 
-fn to_wire_bytes(byte_count: usize) -> f64 {
+/// Adds the headers of full-sized packets to `byte_count`.
+pub fn to_wire_bytes(byte_count: usize) -> f64 {
     (byte_count + byte_count.div_ceil(SEGMENT_PAYLOAD_BYTES) * PACKET_HEADER_BYTES) as f64
 }

@@ -37,7 +37,7 @@ pub use command::{CircuitCommand, Command, CommandBatch, LinkCommand, NewStream,
 pub use effect::{CircuitUpdate, Effect};
 pub use egress::{PACKET_HEADER_BYTES, Uplink};
 pub use engine::Engine;
-pub use ingress::{Downlink, InitialWindow};
+pub use ingress::{Downlink, InitialWindow, to_wire_bytes};
 pub use memory::{CIRCUIT_STATE_BYTES, LINK_STATE_BYTES, Permit, Reservation, STREAM_STATE_BYTES};
 pub use settings::EngineSettings;
 pub use shared::{DataPathStatus, Load, Shared};

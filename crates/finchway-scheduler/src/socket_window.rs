@@ -2,10 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::{
-    TICK, TcpSample, TokenBucket, Urgency,
-    pacer::{MIN_BATCH_BYTES, check_bucket, compute_depth},
-};
+use crate::{PeerRate, TICK, TcpSample, Urgency, pacer::MIN_BATCH_BYTES};
 
 /// `TCP_NOTSENT_LOWAT`. The kernel reports `EPOLLOUT` below half of this value.
 pub const UNSENT_LOW_WATER_BYTES: usize = 2 * MIN_BATCH_BYTES;
@@ -42,7 +39,7 @@ pub struct SocketWindow {
     written_segments: usize,
     max_in_flight_bytes: usize,
     blocked_since: Option<Instant>,
-    peer_bucket: Option<TokenBucket>,
+    pub peer_rate: PeerRate,
 }
 
 impl SocketWindow {
@@ -54,7 +51,7 @@ impl SocketWindow {
             written_segments: 0,
             max_in_flight_bytes: usize::MAX,
             blocked_since: None,
-            peer_bucket: None,
+            peer_rate: PeerRate::default(),
         }
     }
 
@@ -83,27 +80,11 @@ impl SocketWindow {
         self.written_bytes
     }
 
-    /// Sets or removes the limit on bulk that the peer has announced, in bytes per second.
-    pub fn set_peer_rate(&mut self, rate: Option<u64>, now: Instant) {
-        self.peer_bucket = rate.map(|rate| {
-            let mut bucket = self.peer_bucket.unwrap_or(TokenBucket::new(0.0, 0.0, now));
-            bucket.set_rate(
-                rate as f64,
-                compute_depth(rate as f64) + MIN_BATCH_BYTES as f64,
-                now,
-            );
-            bucket
-        });
-    }
-
     /// Returns the size of the next write that the peer's rate allows, or the time at which to ask again.
     pub fn check_peer_rate(&self, urgency: Urgency, now: Instant) -> Result<usize, Instant> {
-        match (&self.peer_bucket, urgency) {
-            (None, _) | (_, Urgency::Interactive) => Ok(usize::MAX),
-            (Some(bucket), Urgency::Floor) => check_bucket(bucket, BURST_BYTES as f64 / 3.0, now),
-            (Some(bucket), Urgency::Bulk) => check_bucket(bucket, 0.0, now),
-        }
-        .map_err(|ready_at| ready_at.min(now + MAX_RETRY_INTERVAL))
+        self.peer_rate
+            .check_write(urgency, now)
+            .map_err(|ready_at| ready_at.min(now + MAX_RETRY_INTERVAL))
     }
 
     /// Returns the bytes that the sample still grants to `urgency`.
@@ -162,10 +143,7 @@ impl SocketWindow {
         self.written_bytes += byte_count;
         self.written_segments += byte_count.div_ceil(self.sample.mss);
         self.blocked_since = None;
-        if let Some(bucket) = &mut self.peer_bucket {
-            let max_charge = (bucket.get_tokens(now) + BURST_BYTES as f64).max(0.0);
-            bucket.charge_tokens(max_charge.min(wire_bytes as f64), now);
-        }
+        self.peer_rate.charge_write(wire_bytes, now);
     }
 }
 
@@ -255,7 +233,7 @@ mod tests {
     fn peer_rate_bounds_the_sum_of_all_writes_and_delays_no_interactive_one() {
         let start = Instant::now();
         let mut window = SocketWindow::new(TcpSample::with_window(10, 0), start);
-        window.set_peer_rate(Some(1_000_000), start);
+        window.peer_rate.set_rate(1_000_000, 0, start);
         for now in (0..1000).map(|elapsed_ms| start + Duration::from_millis(elapsed_ms)) {
             while let Ok(byte_count) = window.check_peer_rate(Urgency::Bulk, now) {
                 window.record_write(byte_count, byte_count, now);

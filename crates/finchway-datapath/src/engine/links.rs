@@ -217,13 +217,12 @@ impl Engine {
             match frame {
                 Frame::Heartbeat { elapsed_micros } => self.handle_heartbeat(key, elapsed_micros),
                 Frame::Rate {
-                    bytes_per_second, ..
+                    bytes_per_second,
+                    burst_bytes,
                 } => {
-                    let (socket, rate) = (
-                        self.links[key].socket_index,
-                        (bytes_per_second < u32::MAX).then_some(bytes_per_second.max(4096).into()),
-                    );
-                    self.gate.set_peer_rate(socket, rate, self.now);
+                    let socket = self.links[key].socket_index;
+                    self.gate
+                        .set_peer_rate(socket, bytes_per_second, burst_bytes, self.now);
                     self.unblock_socket(socket);
                 }
                 Frame::AckRequest => self.links[key].send_pending_ack(),

@@ -15,17 +15,19 @@ pub(super) struct Claim {
 pub(super) fn divide_rate(total_rate: f64, claims: &[Claim]) -> Vec<f64> {
     let total_weight: f64 = claims.iter().map(|claim| claim.weight).sum();
     let total_count: f64 = claims.iter().map(|claim| claim.flow_count).sum();
-    let headroom = tunable!("HEADROOM", 0.1) * total_rate / claims.len() as f64;
+    let mean_rate = total_rate / claims.len() as f64;
     let mut demands: Vec<_> = (claims.iter().enumerate())
         .map(|(index, claim)| {
             // As in the scheduler, long transfers keep half of an equal share beside new ones.
             let fraction = (claim.weight / total_weight + claim.flow_count / total_count) / 2.0;
-            let gain = if claim.is_starting {
-                tunable!("START_GAIN", 3.0)
+            let demand = if claim.is_starting {
+                tunable!("START_GAIN", 2.0)
+                    * (claim.bulk_rate + tunable!("START_HEADROOM", 0.2) * mean_rate)
             } else {
-                tunable!("DEMAND_GAIN", 1.2)
+                tunable!("DEMAND_GAIN", 1.06) * claim.bulk_rate
+                    + tunable!("HEADROOM", 0.03) * mean_rate
             };
-            (gain * (claim.bulk_rate + headroom), fraction, index)
+            (demand, fraction, index)
         })
         .collect();
     demands.sort_unstable_by(|a, b| (a.0 / a.1).total_cmp(&(b.0 / b.1)));

@@ -159,7 +159,11 @@ impl State {
         let largest = samples.iter().max_by(|a, b| a.rate.total_cmp(&b.rate));
         let others = (samples.iter())
             .filter(|sample| largest.is_some_and(|largest| largest.source != sample.source));
-        let delay = find_median_delay(samples.iter()).min(find_median_delay(others));
+        let delays = [find_median_delay(samples.iter()), find_median_delay(others)];
+        // Behind a queue per flow, sources wait for unequal times.
+        let delay = delays[0]
+            .max(delays[1])
+            .min(tunable!("AGREE", 2.0) * delays[0].min(delays[1]));
         self.shared
             .update_limit(&self.history, (samples.len() > 1).then_some(delay), elapsed);
 

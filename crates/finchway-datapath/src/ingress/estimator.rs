@@ -57,6 +57,8 @@ pub(super) struct Estimator {
 struct Probe {
     age: f64,
     period: f64,
+    /// The capacity has just fallen sharply. Unless a queue confirms that, it returns even while unused.
+    is_tentative: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -64,6 +66,7 @@ struct Queue {
     age: f64,
     /// The time in which input has followed the limit. A real queue drains faster than that.
     obedient_duration: f64,
+    is_standing: bool,
     max_delay: f64,
     arrival_rate: f64,
     /// A much slower downlink would have built a longer queue.
@@ -120,7 +123,7 @@ impl Estimator {
             return self.drain_queue(history, delay, elapsed);
         }
         if let Some(queue) = self.queue.take() {
-            self.accept_measurement(queue);
+            self.accept_measurement(queue, history.compute_rate(LONG_WINDOW));
         }
         self.raise_limit(history, elapsed);
     }
@@ -129,19 +132,30 @@ impl Estimator {
         let queue = self.queue.get_or_insert(Queue {
             age: 0.0,
             obedient_duration: 0.0,
+            is_standing: false,
             max_delay: delay,
             arrival_rate: 0.0,
             min_capacity: self.capacity,
             previous_limit: self.limit,
         });
         queue.max_delay = queue.max_delay.max(delay);
-        queue.min_capacity *= (-delay * elapsed / tunable!("EVIDENCE", 0.015)).exp();
-        queue.arrival_rate = history
-            .compute_rate((SHORT_WINDOW + queue.age).min(LONG_WINDOW))
-            .min(queue.previous_limit.max(self.capacity));
+        // Bursts cause short queues at any load, between which the downlink idles.
+        queue.is_standing |=
+            queue.age + tunable!("DEEP", 5.0) * delay >= tunable!("STANDING", 0.15);
+        if queue.is_standing {
+            queue.min_capacity *= (-delay * elapsed / tunable!("EVIDENCE", 0.01)).exp();
+        }
+        // The end of a queue shows late, when the downlink is idle already.
+        if delay >= 0.8 * queue.max_delay {
+            queue.arrival_rate = history.compute_rate((SHORT_WINDOW + queue.age).min(LONG_WINDOW));
+        }
         queue.age += elapsed;
         let drain_share = (delay / tunable!("DRAIN_TIME", 0.15)).min(0.3);
-        self.limit = queue.arrival_rate.max(queue.min_capacity).max(MIN_RATE)
+        self.limit = queue
+            .arrival_rate
+            .min(queue.previous_limit)
+            .max(queue.min_capacity)
+            .max(MIN_RATE)
             * (1.0 - tunable!("MARGIN", 0.03) - drain_share);
         if history.compute_rate(0.1) < 1.2 * self.limit {
             queue.obedient_duration += elapsed;
@@ -152,22 +166,41 @@ impl Estimator {
         }
     }
 
-    fn accept_measurement(&mut self, queue: Queue) {
-        let is_standing = queue.age >= tunable!("STANDING", 0.06);
-        if queue.arrival_rate < 0.9 * queue.min_capacity || (self.probe.is_none() && !is_standing) {
+    fn accept_measurement(&mut self, queue: Queue, load_rate: f64) {
+        let is_probed = self.probe.is_some()
+            && queue.previous_limit
+                > self
+                    .capacity
+                    .max(tunable!("PROBED", 0.97) * queue.arrival_rate);
+        let is_first = self.probe.is_none() && queue.age >= 2.0 * SHORT_WINDOW;
+        if queue.arrival_rate < 0.9 * queue.min_capacity
+            || !(queue.is_standing || is_probed || is_first)
+        {
             return self.limit = queue.previous_limit;
         }
-        let capacity = queue.arrival_rate.max(queue.min_capacity).max(MIN_RATE);
+        let max_capacity = if queue.is_standing {
+            f64::INFINITY
+        } else {
+            queue.previous_limit
+        };
+        let capacity = queue
+            .arrival_rate
+            .min(max_capacity)
+            .max(queue.min_capacity)
+            .max(MIN_RATE);
         let is_consistent = (capacity / self.capacity - 1.0).abs() < tunable!("CONSISTENT", 0.06);
         let period = match self.probe {
             Some(probe) if is_consistent => {
-                (probe.period + probe.age).min(tunable!("MAX_PERIOD", 8.0))
+                (probe.period + probe.age).min(tunable!("MAX_PERIOD", 4.0))
             }
-            _ => tunable!("MIN_PERIOD", 0.5),
+            _ => tunable!("MIN_PERIOD", 0.3),
         };
-        if is_standing || queue.previous_limit > self.capacity {
-            self.probe = Some(Probe { age: 0.0, period });
-        }
+        self.probe = Some(Probe {
+            age: 0.0,
+            period,
+            is_tentative: capacity < 0.8 * self.capacity
+                || (!is_consistent && load_rate < capacity / 2.0),
+        });
         self.capacity = capacity;
     }
 
@@ -176,13 +209,24 @@ impl Estimator {
         self.capacity = self.capacity.max(arrival_rate);
         let search_gain = tunable!("SEARCH_GAIN", 1.5);
         let Some(probe) = &mut self.probe else {
-            self.limit = (search_gain * history.compute_rate(SHORT_WINDOW)).max(self.limit);
+            let rate = history.compute_rate(SHORT_WINDOW);
+            let growth = if rate > tunable!("SEARCH_USED", 0.85) * self.limit {
+                tunable!("SEARCH_GROWTH", 5.0)
+            } else if arrival_rate > self.capacity / 2.0 {
+                -tunable!("SEARCH_DECAY", 0.5)
+            } else {
+                0.0
+            };
+            self.limit = (self.limit * (1.0 + growth * elapsed))
+                .max(INITIAL_RATE)
+                .max(1.1 * self.capacity)
+                .max(0.8 * rate);
             return;
         };
         let is_used = history.compute_rate(0.2)
             > (tunable!("USED", 0.95) - 0.05 / probe.period) * self.limit.min(1.05 * self.capacity);
         probe.age = (probe.age
-            + if is_used || probe.period <= tunable!("MIN_PERIOD", 0.5) {
+            + if is_used || probe.is_tentative {
                 elapsed
             } else {
                 -elapsed
@@ -191,7 +235,7 @@ impl Estimator {
         let gain = 1.0 + tunable!("MARGIN", 0.03) * ((probe.age / probe.period).powi(3) - 1.0);
         self.limit = gain * self.capacity;
         if gain > search_gain {
-            self.probe = None;
+            (self.probe, self.limit) = (None, 1.1 * self.capacity.max(history.compute_rate(0.1)));
         }
     }
 }

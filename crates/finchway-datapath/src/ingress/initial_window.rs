@@ -43,7 +43,7 @@ impl Downlink {
                 ORDINARY_WINDOW_BYTES
             } else if reserved_seconds < tunable!("WIDE", 0.2) {
                 BURST_WINDOW_BYTES
-            } else if reserved_seconds < tunable!("NARROW", 0.5) {
+            } else if reserved_seconds < tunable!("NARROW", 0.6) {
                 3 * SEGMENT_BYTES
             } else {
                 SEGMENT_BYTES

@@ -2,14 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use finchway_protocol::{
-    cell::CellSize,
-    frame::{Demand, Frame},
-};
+use finchway_protocol::frame::{Demand, Frame};
 
 use super::{
     division::Claim,
     downlink::{Budget, DelaySample, SourceId},
+    initial_window::BURST_WINDOW_BYTES,
     meter::{DelayMeter, SourceMeter, Transfer},
 };
 
@@ -131,6 +129,20 @@ impl LinkRates {
             } else {
                 u32::MAX.into()
             };
+            if tunable!("TRACE", 0.0) > 0.0 {
+                let c = link.meter.compute_claim(now).unwrap();
+                let l = format!(
+                    "L {:.2} s{socket} rate {:.2} bulk {:.2} low {:.2} n {:.1} w {:.4} {}\n",
+                    super::EPOCH.elapsed().as_secs_f64(),
+                    rate * 8e-6,
+                    c.bulk_rate * 8e-6,
+                    link.meter.compute_low_rate(now) * 8e-6,
+                    c.flow_count,
+                    c.weight,
+                    c.is_starting as u8
+                );
+                eprint!("{l}");
+            }
             let rate = match budget.dominant_limit {
                 Some((source, limit))
                     if source
@@ -178,12 +190,14 @@ impl LinkInput {
             return None;
         }
         self.announced_rate = rate;
-        let burst_bytes = (budget.rate * tunable!("BURST", 0.0001)) as usize;
+        // A small object need not wait for its link's share, and a fast downlink absorbs large writes.
+        let burst_bytes = ((budget.rate * tunable!("BURST", 0.0001)) as usize)
+            .max(usize::from(!self.has_bulk) * BURST_WINDOW_BYTES);
         Some(Announcement {
             socket,
             frame: Frame::Rate {
                 bytes_per_second: rate as u32,
-                burst_bytes: burst_bytes.max(CellSize::Large.to_bytes()) as u32,
+                burst_bytes: burst_bytes as u32,
             },
             max_delay: MAX_ANNOUNCEMENT_DELAY * u32::from(significance < 8.0 || !self.has_bulk),
         })

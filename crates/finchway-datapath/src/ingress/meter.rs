@@ -56,7 +56,7 @@ impl SourceMeter {
     ) {
         self.bulk_input.record_amount(wire_bytes, now);
         let pause = (transfer.counted_at.replace(now)).map_or(FLOW_TIMEOUT, |time| now - time);
-        if pause >= FLOW_TIMEOUT {
+        if demand == Demand::NEW_BACKLOG {
             self.transfer_started_at = now;
         }
         let duration = pause.min(FLOW_TIMEOUT).as_secs_f64();

@@ -70,7 +70,7 @@ impl ServerWindows {
         self.bucket
             .set_rate(rate, rate * tunable!("DEPTH", 0.002), now);
         self.growth_bucket.set_rate(
-            rate * tunable!("GROWTH_SHARE", 0.5),
+            rate * tunable!("GROWTH_SHARE", 0.25),
             ORDINARY_WINDOW_BYTES as f64 * tunable!("GROWTH_DEPTH", 0.5),
             now,
         );
@@ -92,6 +92,7 @@ impl ServerWindows {
             transfer: Default::default(),
             prepaid_bytes: 0,
             received_bytes: 0,
+            answer_bytes: 0,
             initial_window: Some(window),
             active_at: None,
             round_trip_mark: None,
@@ -129,6 +130,7 @@ impl ServerWindows {
             self.answer_delay.record_sample(delay.as_secs_f64(), now);
         }
         pacing.active_at = Some(now);
+        pacing.answer_bytes = (pacing.answer_bytes + byte_count).min(BURST_WINDOW_BYTES);
         pacing
             .initial_window
             .take_if(|_| pacing.received_bytes >= BURST_WINDOW_BYTES);
@@ -136,7 +138,10 @@ impl ServerWindows {
         pacing.prepaid_bytes -= prepaid_bytes;
         self.charge_input(to_wire_bytes(byte_count - prepaid_bytes), now);
 
-        let source = if input.buffer.is_full() {
+        // Many first answers at once are the starts of downloads, and must not delay low-rate streams.
+        let is_surge = pacing.received_bytes == pacing.answer_bytes
+            && !self.growth_bucket.try_charge_tokens(byte_count as f64, now);
+        let source = if input.buffer.is_full() || is_surge {
             Source::Declared(Demand::NEW_BACKLOG)
         } else {
             Source::Local
@@ -300,7 +305,16 @@ impl ServerWindows {
         {
             pacing.is_request_held = true;
             self.requests.push_back((now, key));
+        } else if pacing.answer_bytes > 0
+            && !self.turns.is_bulk(pacing.flow, now)
+            && tunable!("PREPAY", 1.0) > 0.0
+        {
+            // The turns leave a gap for an answer like the previous one.
+            let byte_count = pacing.answer_bytes.saturating_sub(pacing.prepaid_bytes);
+            pacing.prepaid_bytes += byte_count;
+            self.charge_input(to_wire_bytes(byte_count), now);
         }
+        pacing.answer_bytes = 0;
     }
 
     /// Returns a stream whose request is due. The newest goes first, so that a burst of requests
@@ -329,8 +343,6 @@ impl ServerWindows {
         if self.requests.len() >= tunable!("SURGE", 8.0) as usize {
             pacing.prepaid_bytes = input.buffer.get_size().min(BURST_WINDOW_BYTES);
             self.charge_input(to_wire_bytes(pacing.prepaid_bytes), now);
-            self.turns
-                .record_arrival(pacing.flow, 0, Source::Declared(Demand::NEW_BACKLOG), now);
         }
     }
 

@@ -75,6 +75,8 @@ pub(super) struct PacedInput {
     /// Bytes that were charged when their window opened, and have not arrived.
     pub prepaid_bytes: usize,
     pub received_bytes: usize,
+    /// The bytes since the latest request.
+    pub answer_bytes: usize,
     pub initial_window: Option<InitialWindow>,
     /// The time of the latest request or arrival.
     pub active_at: Option<Instant>,

@@ -9,9 +9,11 @@ use finchway_protocol::cell::CellSize;
 use finchway_protocol::credit::{CIRCUIT_WINDOW, ReceiveWindow, SendCredit};
 use finchway_protocol::frame::{CircuitId, CreateRequest, Demand, Frame, MAX_FRAME_SIZE};
 use finchway_protocol::liveness::HeartbeatSender;
+use finchway_scheduler::{PeerRate, Urgency};
 use finchway_transport::tcp_info::read_tcp_info;
 use finchway_transport::tcp_socket::send_pending_ack;
 use finchway_transport::tls::TlsStream;
+use finchway_transport::to_wire_bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
@@ -54,6 +56,9 @@ pub struct PeerLink<'a> {
     timers: BTreeSet<(Instant, CircuitId, TimerAction)>,
     output: Output,
     heartbeats: HeartbeatSender,
+    rate: PeerRate,
+    /// The first ready channel is bulk, and waits for `rate` until this time.
+    paced_until: Option<Instant>,
     round_trip: Duration,
     now: Instant,
 }
@@ -130,6 +135,8 @@ impl<'a> PeerLink<'a> {
             ready_channels: VecDeque::new(),
             timers: BTreeSet::new(),
             output: Output::default(),
+            rate: PeerRate::default(),
+            paced_until: None,
             heartbeats: HeartbeatSender::new(Instant::now()),
             now: Instant::now(),
         })
@@ -140,7 +147,9 @@ impl<'a> PeerLink<'a> {
         let mut input = Vec::new();
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         loop {
-            let has_output = self.output.length > 0 || !self.ready_channels.is_empty();
+            let has_output = self.output.length > 0
+                || (!self.ready_channels.is_empty() && self.paced_until.is_none());
+            let paced_until = self.paced_until.unwrap_or(self.now);
             tokio::select! {
                 biased;
                 Some(command) = self.commands.recv() => self.handle_command(command)?,
@@ -154,6 +163,7 @@ impl<'a> PeerLink<'a> {
                 }
                 () = &mut timer => timer.as_mut().reset(self.run_timers().into()),
                 () = tokio::task::consume_budget(), if has_output => self.write_output().await?,
+                () = tokio::time::sleep_until(paced_until.into()), if self.paced_until.is_some() => self.paced_until = None,
             }
         }
     }
@@ -189,13 +199,22 @@ impl<'a> PeerLink<'a> {
 
     async fn write_output(&mut self) -> Result<()> {
         self.now = Instant::now();
+        let bulk_bytes = self.rate.check_write(Urgency::Bulk, self.now);
         while self.output.length < MAX_WRITE_BYTES
             && let Some(id) = self.ready_channels.pop_front()
         {
             let Some(channel) = self.channels.get_mut(&id) else {
                 continue;
             };
-            let limit = self.output.length + QUANTUM_BYTES;
+            let mut limit = self.output.length + QUANTUM_BYTES;
+            if channel.end.is_bulk() {
+                limit = limit.min(bulk_bytes.unwrap_or(0));
+                if self.output.length >= limit {
+                    self.paced_until = bulk_bytes.err();
+                    self.ready_channels.push_front(id);
+                    break;
+                }
+            }
             while channel.is_ready && self.output.length < limit {
                 channel.is_ready = channel.send_cell(id, &mut self.output, self.now)?;
             }
@@ -205,6 +224,8 @@ impl<'a> PeerLink<'a> {
             self.push_heartbeat();
         }
         let length = std::mem::take(&mut self.output.length);
+        self.rate
+            .charge_write(to_wire_bytes(length) as usize, self.now);
         self.stream.write_all(&self.output.bytes[..length]).await?;
         Ok(self.stream.flush().await?)
     }
@@ -250,6 +271,14 @@ impl<'a> PeerLink<'a> {
     fn handle_frame(&mut self, frame: Frame<'_>) -> Result<()> {
         if frame == Frame::AckRequest {
             send_pending_ack(self.stream.get_ref().0);
+        }
+        if let Frame::Rate {
+            bytes_per_second,
+            burst_bytes,
+        } = frame
+        {
+            self.rate.set_rate(bytes_per_second, burst_bytes, self.now);
+            self.paced_until = None;
         }
         let Some(id) = frame.get_circuit_id() else {
             return Ok(());
@@ -335,6 +364,7 @@ impl<'a> PeerLink<'a> {
                 self.ready_channels.push_back(id);
             } else {
                 self.ready_channels.push_front(id);
+                self.paced_until = None;
             }
         }
     }
