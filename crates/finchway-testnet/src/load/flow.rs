@@ -13,7 +13,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
 
 use super::connection::{connect_directly, connect_through_proxy, connect_to_client};
-use super::peers::Peers;
+use super::peers::{FlowEnds, Peers};
 use super::recorder::Recorder;
 use super::request::Request;
 use super::stream::Stream;
@@ -99,7 +99,13 @@ impl Flow {
         }
         if let Some(peers) = &self.peers {
             let seed = self.rng.clone().random::<u64>() ^ circuit_index as u64;
-            let (receiver, sender) = Box::pin(peers.open_circuit(self, seed)).await?;
+            let ends = FlowEnds {
+                source: self.source.address.into(),
+                destination: self.destination,
+                kind: self.recorder.workload.kind,
+                index: self.index,
+            };
+            let (receiver, sender) = Box::pin(peers.open_circuit(&ends, seed)).await?;
             return Ok(Stream::Emulated(receiver, sender));
         }
         let workload = &self.recorder.workload;

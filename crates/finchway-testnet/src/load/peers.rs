@@ -26,7 +26,6 @@ use rand::{RngExt, SeedableRng};
 use tokio::sync::{Semaphore, SetOnce, mpsc};
 
 use super::connection::connect_directly;
-use super::flow::Flow;
 use super::tasks::Tasks;
 use crate::network::{Host, Network};
 use crate::records::TeardownRecords;
@@ -60,6 +59,14 @@ struct PeerGroup {
     listing: Option<Listing>,
     links: Vec<SetOnce<mpsc::UnboundedSender<Command>>>,
     pause_time: Option<Duration>,
+}
+
+/// The flow for which a peer opens a circuit.
+pub struct FlowEnds {
+    pub source: IpAddr,
+    pub destination: SocketAddr,
+    pub kind: WorkloadKind,
+    pub index: usize,
 }
 
 impl Peers {
@@ -125,11 +132,11 @@ impl Peers {
     /// Builds a circuit for `flow`, with the relay in the position that the flow's ends imply.
     pub(super) async fn open_circuit(
         &self,
-        flow: &Flow,
+        flow: &FlowEnds,
         seed: u64,
     ) -> Result<(ResponseReceiver, RequestSender)> {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
-        let source = &self.groups[&flow.source.address.into()];
+        let source = &self.groups[&flow.source];
         let source_index = source.select_peer(flow, &mut rng);
         let destination = self.groups.get(&flow.destination.ip());
         let will_fail = source.pause_time.is_some()
@@ -150,7 +157,7 @@ impl Peers {
                 (u8::from(source.listing.is_some()), Some(extend))
             }
             // Like a client's spare circuit, it costs the exit no descriptor.
-            _ if flow.recorder.workload.kind == WorkloadKind::Idle => (2, None),
+            _ if flow.kind == WorkloadKind::Idle => (2, None),
             _ => (2, Some(circuit::create_open(flow.destination))),
         };
         let link = source.links[source_index].wait().await;
@@ -183,8 +190,8 @@ impl Peers {
 impl PeerGroup {
     /// Idle circuits cover all links evenly. Of the others, the first 1% of the links carry 10%,
     /// and the first quarter carries half.
-    fn select_peer(&self, flow: &Flow, rng: &mut Xoshiro256PlusPlus) -> usize {
-        match flow.recorder.workload.kind {
+    fn select_peer(&self, flow: &FlowEnds, rng: &mut Xoshiro256PlusPlus) -> usize {
+        match flow.kind {
             WorkloadKind::Idle => flow.index % self.links.len(),
             _ => (rng.random::<f64>().powi(2) * self.links.len() as f64) as usize,
         }

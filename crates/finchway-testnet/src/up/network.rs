@@ -7,7 +7,10 @@ use finchway_config::NodeKind;
 use nix::sys::signal::Signal;
 use serde_json::json;
 
-use super::{Manifest, ManifestEntry, UpArguments};
+use super::{
+    arguments::UpArguments,
+    manifest::{Manifest, ManifestEntry},
+};
 use crate::node::{Node, ReservedPort, stop_nodes};
 
 const ROLES: [&str; 3] = ["guard", "middle", "exit"];
