@@ -65,17 +65,23 @@ fn find_source_address(destination: SocketAddr) -> Option<IpAddr> {
     Some(socket.local_addr().ok()?.as_socket()?.ip())
 }
 
-/// Asks one authority that sees the relay through NAT, if there is one.
+/// Asks one authority that sees the relay through NAT, if there is one. The address must be the
+/// listed one, or a lying authority could make every relay publish to all others again and again.
 async fn has_translated_address_changed(
     state: &PublisherState,
     source_addresses: &[IpAddr],
 ) -> bool {
+    let view = state.store.get_view();
+    let record = view.get_relay(&state.identity_key.get_identity());
+    let listed_address = record.map(|record| record.addresses[0].ip());
     let translation = state
         .publications
         .lock()
         .iter()
         .filter_map(|(authority, result)| Some((*authority, result.as_ref().ok()?.address)))
-        .filter(|(_, address)| !source_addresses.contains(address))
+        .filter(|(_, address)| {
+            Some(*address) == listed_address && !source_addresses.contains(address)
+        })
         .choose(&mut rand::rng());
     let Some((authority, accepted_address)) = translation else {
         return false;
