@@ -105,3 +105,43 @@ is now scaled to the pacing rate; we have not repeated the run since.
 
 Path selection does not break: 5 µs at 6,500 relays and 8 µs at 65,000, by weighted draws with
 rejection. Its worst measured case, a port that no exit allows, scans all exits in 0.9 ms.
+
+## Figures of version 1
+
+All are from an AMD EPYC virtual machine with 32 cores, in three runs.
+
+A generated network with 9 authorities, in which each hour 2% of the relays are replaced and 10%
+change their weight. Sizes exclude TLS and TCP. Times are medians, on one core.
+
+```sh
+cargo test --release --lib -p finchway-directory benchmark -- --ignored --nocapture
+```
+
+| | 6,500 relays | 65,000 relays |
+|---|---|---|
+| First download | 1.13 MB | 13.4 MB |
+| Updates per hour | 48 kB | 417 kB |
+| Sign a list | 4.7 ms | 85 ms |
+| Serve an update | 0.26 ms | 3.8 ms |
+| Serve and apply an update | 28 ms | 565 ms |
+| Serve a first download | 29 ms | 456 ms |
+| Serve and apply a first download | 61 ms | 1.1 s |
+| Select a path | 5 µs | 8 µs |
+
+A cold start of a testing network on loopback. Three authorities and one relay are ordinary daemons.
+Another 6,500 relays and 1,000 clients run only their directory code, in 20 processes, each node
+with its own lists. Caches serve as on a 5 Mbit/s uplink.
+
+```sh
+crates/finchway-directory/examples/measure-cold-start.sh
+```
+
+| | Range |
+|---|---|
+| Every relay is listed after | 32 to 33 s |
+| Every client has a usable directory after | 38 to 41 s |
+| Idle relay | 16 to 17 MiB RSS, 0.3% of a core |
+| Authority during the start | 54 to 72 s of CPU, 1.1 to 1.5 GB sent, peak RSS 96 to 132 MiB |
+| Authority afterwards | 14 to 17% of a core |
+
+At `a1b9a4b`, in one run on 8 cores with the arguments `3 6500 20`, the idle relay had 19 to 21 MiB.

@@ -79,3 +79,30 @@ A wildcard relay looks up its route to the authorities every 2 s, which sends no
 listed address is not local asks an authority. Publishing at once was not enough for the target of a minute:
 30 s to the signature, then up to 37 s for a guard and 37 s for its client. In a network of up to 150 relays,
 downloads now happen in fixed phases of the epoch, which bounds the sum at 53 s with no more requests.
+
+## Measured
+
+`measure-cold-start.sh 3 6500 500`, each run on its own machine with 8 cores, which the start saturates:
+
+| | Before, 2 runs | After, 4 runs |
+|---|---|---|
+| Smallest first view of a client, of 6,501 relays | 456 and 5,694 | 6,501 in each |
+| The last client is ready after | 82 and 84 s | 52 to 91 s |
+| An authority's CPU until then | 53 and 58 s | 26 to 43 s |
+| An authority at rest | 18 to 20% of a core | 17 to 20%, in two runs |
+
+In three of the four runs, an authority used 53 to 90% of a core for 40 s after the start. Relays then
+held two lists of three, and the bytes served fit each of them fetching the third once.
+
+Three authorities, three or four relays and a client as processes in one network namespace, one run each:
+
+| Case | Testing periods | Public periods |
+|---|---|---|
+| Cold start until the client is ready | 4.1 s | 54 s |
+| The only middle changes its address, until a request succeeds | 3.1 s | 31 s |
+| The same behind NAT | 4.1 s | 24 s |
+| All authorities restart empty beside a new relay: failed requests | 0 of 18 | 0 of 33 |
+
+Under `libfaketime`, the authorities, the relays, the client or all of them were set a year ahead, a
+year behind or 50 minutes ahead for 3 s. In all 12 cases, with testing periods, a request succeeded within 0.6 s of
+the correction, and a changed descriptor then reached the client within 1.6 s.

@@ -30,3 +30,6 @@ documents, the descriptor and the list header, are kept as raw signed bytes.
 
 Version 1 signatures cover the old encoding and cannot be converted. Such lists are verified by the old
 rule, used locally, and never served. Discarding them would have restarted every relay's weight ramp.
+
+With 6,500 generated relays and 9 authorities, the new fields, including a nickname and a contact for
+each relay, raise a first download from 1.13 to 1.20 MB, and an hour's updates from 48 to 52 kB.
