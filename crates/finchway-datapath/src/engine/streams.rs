@@ -248,12 +248,7 @@ impl Engine {
                     && let Some(attachment) = &stream.attachment
                 {
                     let flow = self.channels[attachment.channel].flow;
-                    self.scheduler.record_arrival(
-                        flow,
-                        0,
-                        Source::Declared(Demand::NEW_BACKLOG),
-                        self.now,
-                    );
+                    self.scheduler.record_hidden_backlog(flow, self.now);
                 }
             }
             StreamMessage::ReturnCredit {

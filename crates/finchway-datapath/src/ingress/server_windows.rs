@@ -30,6 +30,9 @@ const DOWNLINK: usize = 0;
 /// After this long without traffic, a stream's next request may start a download.
 const IDLE_DURATION: Duration = Duration::from_secs(2);
 
+/// A server that refills a closed window within this time beyond the RTT was waiting for it.
+const MAX_REFILL_DELAY: Duration = Duration::from_millis(30);
+
 /// A request is held no longer, so that its answer can begin within a second.
 const MAX_REQUEST_DELAY: Duration = Duration::from_millis(700);
 
@@ -114,6 +117,9 @@ impl ServerWindows {
         now: Instant,
     ) -> Demand {
         if let Some((delay, byte_count)) = input.take_delay_sample(now) {
+            if let Some(pacing) = input.pacing.as_ref().filter(|_| delay < MAX_REFILL_DELAY) {
+                self.turns.record_hidden_backlog(pacing.flow, now);
+            }
             let transmission_time = to_wire_bytes(byte_count) / self.bucket.get_rate();
             self.delay_samples
                 .push_back((now, (delay.as_secs_f64() - transmission_time).max(0.0)));

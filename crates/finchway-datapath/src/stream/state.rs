@@ -30,6 +30,9 @@ use crate::{
 /// How long data that preceded a failure may wait to be passed on before the reset follows.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The same for a download that its server resets while the circuit limits its rate.
+const TRANSFER_FLUSH_TIMEOUT: Duration = Duration::from_millis(200);
+
 /// A client looks for its application's socket once the stream has not moved for this long.
 const BLOCKED_STREAM_DELAY: Duration = Duration::from_secs(20);
 
@@ -287,6 +290,12 @@ impl StreamState {
                 && !self.sender.has_messages();
             let has_timed_out = match (failure, &self.side) {
                 (Failure::Aborted, _) => true,
+                // The server's reset has discarded what it had not sent, so the rest is incomplete.
+                (Failure::Local, Side::Far(_))
+                    if self.traffic.is_long_transfer() && self.sender.has_messages() =>
+                {
+                    now - failed_at >= TRANSFER_FLUSH_TIMEOUT
+                }
                 (Failure::Local, Side::Client(_)) => now - failed_at >= FLUSH_TIMEOUT,
                 _ => stalled_duration >= RESUME_WINDOW,
             };

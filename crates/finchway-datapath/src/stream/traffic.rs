@@ -122,6 +122,11 @@ impl StreamTraffic {
         self.run.is_some() && self.low_rate_since.is_none()
     }
 
+    /// Returns whether the stream is still backlogged, and has been so for seconds.
+    pub fn is_long_transfer(&self) -> bool {
+        self.demand > Demand::Backlogged { age_seconds: 1 }
+    }
+
     pub fn get_demand(&self) -> Demand {
         self.demand
     }

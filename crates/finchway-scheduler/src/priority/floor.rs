@@ -4,17 +4,15 @@ use finchway_protocol::cell::CellSize;
 
 use super::{Micros, ROUND_DURATION};
 
-/// After a flow was served, its wait starts counting this much later. The delay runs from the flow's
-/// last output and not from its input, so the delays of several hops do not add up.
-const SERVICE_DELAY: Micros = 200_000;
+/// A flow is promoted this long after its last service, once it has waited for half a round. Only
+/// that wait adds up over the hops of a circuit, so three of them leave a gap of 700 ms at most.
+const SERVICE_INTERVAL: Micros = 450_000;
 
 /// This long after its promotion, a flow may pass low-rate flows too.
 const ESCALATION_WAIT: Micros = 100_000;
 
-/// Returns when a bulk flow is promoted. Three hops in a row may each hold a circuit for a round,
-/// and it still moves once a second.
 pub(super) fn compute_promotion_time(waiting_since: Micros, served_at: Option<Micros>) -> Micros {
-    waiting_since.max(served_at.map_or(0, |time| time + SERVICE_DELAY)) + ROUND_DURATION
+    (waiting_since + ROUND_DURATION / 2).max(served_at.map_or(0, |time| time + SERVICE_INTERVAL))
 }
 
 /// When low-rate flows fill the uplink or a socket, promoted flows match them byte for byte.

@@ -71,11 +71,6 @@ impl<T> Flow<T> {
         }
     }
 
-    pub fn advance_time(&mut self, now: Micros) {
-        self.usage
-            .advance_time(self.activity.is_queued(), self.setup_bytes == 0, now);
-    }
-
     pub fn get_demand(&self, now: Micros) -> Demand {
         if self.activity.is_backlogged(now) {
             self.usage.get_demand()

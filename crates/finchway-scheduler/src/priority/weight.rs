@@ -6,7 +6,7 @@
 
 use std::time::Instant;
 
-use finchway_protocol::frame::Demand;
+use finchway_protocol::{cell::CellSize, frame::Demand};
 
 use super::{LOW_RATE_BYTES_PER_SECOND, Micros};
 
@@ -14,8 +14,15 @@ use super::{LOW_RATE_BYTES_PER_SECOND, Micros};
 const MAX_EXPONENT: f32 = 10.0;
 const MAX_AGE_SECONDS: f32 = Demand::MAX_AGE_SECONDS as f32;
 
+/// Declared ages are rounded down to this, so a smaller difference gives no weight.
+const AGE_RESOLUTION_SECONDS: f32 = 1.0;
+
 /// An empty queue halves a flow's age in this time.
 const AGE_HALF_LIFE_SECONDS: f32 = 2.0;
+
+/// Over many short pauses the age approaches this instead of zero, so that a call or a feed in
+/// progress stays ahead of downloads that start later.
+const STEADY_AGE_SECONDS: f32 = -10.0;
 
 /// Leaves every backlogged flow 43% of an equal share.
 const MAX_EXCESS_SHARE: f32 = 0.57;
@@ -43,6 +50,7 @@ const MAX_RECOVERY_BYTES: f32 = 128.0 * 1024.0;
 pub(super) struct FlowUsage {
     /// Recent time with a non-empty queue, as of `updated_at`.
     age_seconds: f32,
+    served_bytes: usize,
     burst_bytes: f32,
     recovery_bytes: f32,
     updated_at: Option<Micros>,
@@ -52,6 +60,7 @@ impl Default for FlowUsage {
     fn default() -> Self {
         Self {
             age_seconds: 0.0,
+            served_bytes: 0,
             burst_bytes: INITIAL_BURST_BYTES,
             recovery_bytes: INITIAL_RECOVERY_BYTES,
             updated_at: None,
@@ -60,17 +69,20 @@ impl Default for FlowUsage {
 }
 
 impl FlowUsage {
-    /// `was_queued` says whether the queue has been non-empty since the previous call. A circuit that
-    /// was built in advance and not `is_in_use` yet gains no allowance.
-    pub fn advance_time(&mut self, was_queued: bool, is_in_use: bool, now: Micros) {
+    /// `was_queued` says whether the queue has been non-empty since the previous call.
+    pub fn advance_time(&mut self, was_queued: bool, now: Micros) {
         let seconds = now.saturating_sub(self.updated_at.replace(now).unwrap_or(now)) as f32 / 1e6;
         if was_queued {
-            // The extra second keeps a download at weight 1 if its queue empties briefly.
-            self.age_seconds = (self.age_seconds + seconds).min(MAX_AGE_SECONDS + 1.0);
-        } else {
-            self.age_seconds *= (-seconds / AGE_HALF_LIFE_SECONDS).exp2();
+            self.age_seconds =
+                (self.age_seconds + seconds).min(MAX_AGE_SECONDS + AGE_RESOLUTION_SECONDS);
+            return;
         }
-        if is_in_use && !was_queued {
+        // A circuit or stream that was opened in advance gains nothing from its idle time.
+        let is_in_use = self.served_bytes > CellSize::Large.to_bytes();
+        let min_age = STEADY_AGE_SECONDS * f32::from(is_in_use && seconds < AGE_RESOLUTION_SECONDS);
+        self.age_seconds =
+            min_age + (self.age_seconds - min_age) * (-seconds / AGE_HALF_LIFE_SECONDS).exp2();
+        if is_in_use {
             self.burst_bytes = (self.burst_bytes + seconds * LOW_RATE_BYTES_PER_SECOND as f32)
                 .min(MAX_BURST_BYTES);
         }
@@ -85,10 +97,13 @@ impl FlowUsage {
     }
 
     pub fn raise_age(&mut self, age_seconds: u8) {
-        self.age_seconds = self.age_seconds.max(age_seconds.into());
+        if age_seconds > 0 {
+            self.age_seconds = self.age_seconds.max(age_seconds.into());
+        }
     }
 
     pub fn record_service(&mut self, byte_count: usize, is_bulk: bool) {
+        self.served_bytes = self.served_bytes.saturating_add(byte_count);
         let byte_count = byte_count as f32;
         self.burst_bytes = (self.burst_bytes - byte_count).max(0.0);
         if is_bulk {
@@ -129,12 +144,12 @@ impl WeightLimit {
         if usage.recovery_bytes > 0.0 {
             return MAX_EXPONENT.exp2();
         }
-        let age_difference = self.max_age_seconds.min(MAX_AGE_SECONDS) - usage.age_seconds;
+        let age_difference = self.max_age_seconds - AGE_RESOLUTION_SECONDS - usage.age_seconds;
         let limit =
             MAX_EXPONENT + BURST_EXPONENT * f32::from(usage.burst_bytes > 0.0) - self.reduction;
         (MAX_EXPONENT * age_difference / MAX_AGE_SECONDS)
             .min(limit)
-            .max(0.0)
+            .clamp(0.0, MAX_EXPONENT)
             .exp2()
     }
 

@@ -76,6 +76,7 @@ fn a_low_rate_flow_clears_its_backlog_among_new_downloads() {
 fn a_low_rate_flow_that_becomes_a_download_leads_by_128_kib() {
     let mut uplink = Uplink::new(SchedulerKind::Paced, 1_250_000, 1);
     uplink.run_for(Duration::from_secs(60), 0..1);
+    uplink.run_for(Duration::from_secs(10), 0..0);
     let earlier_cell_count = uplink.flows[&0].sent_cell_count;
     (0..10).for_each(|index| uplink.enqueue_cells(index, ENDLESS_CELL_COUNT));
     uplink.run_for(Duration::from_secs(1), 0..0);

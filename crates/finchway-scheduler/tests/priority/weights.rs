@@ -126,6 +126,18 @@ fn a_feed_stays_fast_on_one_circuit() {
 }
 
 #[test]
+fn a_feed_in_progress_stays_ahead_of_new_downloads() {
+    let mut uplink = start_downloads(0, Duration::ZERO);
+    let mut browsers = [Browser::new(100, 100_000, 2 * ROUND_TRIP)];
+    run_browsers(&mut uplink, &mut browsers, 10 * SECOND);
+    (0..30).for_each(|index| uplink.enqueue_cells(index, ENDLESS_CELL_COUNT));
+    let [feed] = browsers;
+    // An equal share takes 1.5 s.
+    let time = measure_longest_fetch(&mut uplink, feed, &mut [], 30 * SECOND);
+    assert!(time <= SECOND / 4, "{time:?}");
+}
+
+#[test]
 fn a_large_object_has_most_of_the_uplink() {
     let mut uplink = start_downloads(60, 20 * SECOND);
     let browser = Browser::new(100, 5_000_000, 60 * SECOND);
