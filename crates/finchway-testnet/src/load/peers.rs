@@ -35,7 +35,8 @@ use crate::timeline::{Clock, Timeline};
 use circuit::ClientEnd;
 pub use circuit::{RequestSender, ResponseReceiver};
 
-use link::{Command, PeerLink};
+use circuit::Command;
+use link::PeerLink;
 use listing::Listing;
 
 /// Below the relay's backlogs for TLS and circuit handshakes, so that setup causes no refusal.

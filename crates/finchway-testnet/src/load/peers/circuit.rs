@@ -20,7 +20,6 @@ use finchway_protocol::stream::{
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::link::Command;
 use crate::load::payload::{CorruptPayload, Payload};
 use crate::load::request::Request;
 
@@ -29,6 +28,15 @@ const STREAM_ID: StreamId = StreamId(0);
 const MAX_BURST_BYTES: u64 = 20 * 1024;
 /// The tags of three hops.
 const CELL_OVERHEAD: usize = 3 * TAG_SIZE;
+
+/// A request to a peer's link.
+pub enum Command {
+    Create(CreateRequest, Box<ClientEnd>),
+    Send(CircuitId, Request),
+    Close(CircuitId),
+    /// For a circuit without a stream. A link closes all such circuits that are due in one write.
+    CloseAt(CircuitId, Instant),
+}
 
 /// A flow's handle for sending requests. Dropping it closes the circuit.
 pub struct RequestSender {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use finchway_protocol::cell::CellSize;
 use finchway_protocol::credit::{CIRCUIT_WINDOW, ReceiveWindow, SendCredit};
-use finchway_protocol::frame::{CircuitId, CreateRequest, Demand, Frame, MAX_FRAME_SIZE};
+use finchway_protocol::frame::{CircuitId, Demand, Frame, MAX_FRAME_SIZE};
 use finchway_protocol::liveness::HeartbeatSender;
 use finchway_scheduler::{PeerRate, Urgency};
 use finchway_transport::tcp_info::read_tcp_info;
@@ -19,8 +19,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
 
-use super::circuit::{CircuitEnd, ClientEnd};
-use crate::load::request::Request;
+use super::circuit::{CircuitEnd, Command};
 use crate::records::TeardownRecords;
 use crate::timeline::Clock;
 
@@ -29,14 +28,6 @@ const MAX_WRITE_BYTES: usize = 128 * 1024;
 const QUANTUM_BYTES: usize = 64 * 1024;
 /// The data path adds the same time to a link's RTT to size its windows.
 const CREDIT_LOOP_DELAY: Duration = Duration::from_millis(5);
-
-pub enum Command {
-    Create(CreateRequest, Box<ClientEnd>),
-    Send(CircuitId, Request),
-    Close(CircuitId),
-    /// For a circuit without a stream. A link closes all such circuits that are due in one write.
-    CloseAt(CircuitId, Instant),
-}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum TimerAction {
