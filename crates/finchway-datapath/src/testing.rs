@@ -18,6 +18,8 @@ mod peer;
 mod stream_tests;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod traffic_tests;
 
 pub use self::case::{run_case, run_seeded_case};
 pub use crate::{egress::WriteGate, ingress::receive_buffer::ReceiveBuffer};

@@ -239,3 +239,27 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_collapsed_window_has_a_surplus_whose_drain_invites_nothing() {
+    let (mut now, round_trip) = (Instant::now(), Duration::from_millis(25));
+    let mut window = ReceiveWindow::new(CIRCUIT_WINDOW, now);
+    let mut drain_cell = |window: &mut ReceiveWindow, milliseconds| {
+        window
+            .record_received(window.get_outstanding_credit() as usize)
+            .unwrap();
+        now += Duration::from_millis(milliseconds);
+        window.record_drained(LARGE_CELL_SIZE, round_trip, now);
+        window.take_hop_grant(usize::MAX, LARGE_CELL_SIZE, round_trip)
+    };
+    for _ in 0..2000 {
+        drain_cell(&mut window, 1);
+        assert_eq!(window.take_surplus(round_trip), None);
+    }
+    drain_cell(&mut window, 200);
+    let surplus = window.take_surplus(round_trip).unwrap();
+    assert!(surplus > 100_000, "{surplus}");
+    for _ in 0..surplus / LARGE_CELL_SIZE {
+        assert_eq!(drain_cell(&mut window, 1), None);
+    }
+}

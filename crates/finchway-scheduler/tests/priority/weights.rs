@@ -6,6 +6,7 @@ use finchway_protocol::frame::Demand;
 use finchway_scheduler::{
     SchedulerKind,
     priority::{FlowClass, Source},
+    shards::Shard,
 };
 
 use crate::simulation::{CELL_SIZE, ENDLESS_CELL_COUNT, STEP, Uplink};
@@ -231,4 +232,31 @@ fn a_client_with_many_circuits_leaves_others_half_an_equal_share() {
         let wait = uplink.find_longest_wait(indexes);
         assert!(wait < SECOND, "{wait:?}");
     }
+}
+
+#[test]
+fn a_new_flow_has_weight_beside_the_downloads_of_another_worker() {
+    let mut uplinks = [(20, 25 * SECOND), (1, Duration::ZERO)]
+        .map(|(count, duration)| start_downloads(count, duration));
+    let now = uplinks[0].now;
+    for (uplink, shard) in uplinks.iter_mut().zip(Shard::create_all(2)) {
+        uplink.scheduler.merge_common_state(&shard, RATE, now);
+    }
+    assert_eq!(
+        uplinks.map(|uplink| uplink
+            .scheduler
+            .get_weight(uplink.flows[&0].id)
+            .log2()
+            .round()),
+        [0.0, 10.0]
+    );
+}
+
+#[test]
+fn a_download_keeps_a_sixth_of_an_equal_share_when_many_start() {
+    let mut uplink = start_downloads(1, 25 * SECOND);
+    (1..20).for_each(|index| uplink.enqueue_cells(index, ENDLESS_CELL_COUNT));
+    uplink.run_for(SECOND / 2, 0..0);
+    let share = measure_share(&mut uplink, 0..1, |uplink| uplink.run_for(SECOND, 0..0));
+    assert!(20.0 * share > 0.15, "{share}");
 }

@@ -1,0 +1,108 @@
+//! What the service of a flow is charged to.
+
+use std::time::Instant;
+
+use finchway_protocol::cell::CellSize;
+
+use super::{
+    Backlog, ESCALATED_RANK, FlowId, Micros, Scheduler,
+    flow::QueueEntry,
+    sockets::{Rank, compute_cost},
+    weight::MIN_RELATIVE_WEIGHT,
+};
+use crate::SchedulerKind;
+
+impl<T: Copy> Scheduler<T> {
+    /// Charges the flow for `byte_count` bytes.
+    pub fn record_service(
+        &mut self,
+        id: FlowId,
+        byte_count: usize,
+        backlog: Backlog,
+        now: Instant,
+    ) {
+        let (scaled_bytes, time) = (self.scale_bytes(id, byte_count), self.to_micros(now));
+        let flow = &mut self.flows[id.0];
+        let (socket, entry) = (flow.socket, flow.entry);
+        flow.usage.advance_time(flow.activity.is_queued(), time);
+        flow.usage
+            .record_service(scaled_bytes, entry.is_some_and(|entry| entry.weight > 0));
+        flow.activity
+            .record_service(scaled_bytes, backlog == Backlog::Empty, time);
+        (flow.served_at, flow.last_service_bytes) = (Some(time), byte_count);
+        flow.setup_bytes = flow.setup_bytes.saturating_sub(byte_count);
+        match (self.kind, entry) {
+            (SchedulerKind::Paced, Some(entry)) => self.charge_shares(id, entry, byte_count, now),
+            (SchedulerKind::Kist, _) => flow.decayed_count.add_bytes(byte_count, time),
+            _ => {}
+        }
+        match backlog {
+            Backlog::Ready => self.enqueue_flow(id, time, now),
+            Backlog::Empty | Backlog::Blocked => self.set_entry(id, None, None),
+        }
+        if entry.is_some_and(|entry| entry.rank.is_low_rate()) {
+            self.escalate_displaced_flows(socket, byte_count, time);
+        }
+    }
+
+    /// Charges the flow's virtual time, its client's share and the weight limit.
+    fn charge_shares(&mut self, id: FlowId, entry: QueueEntry, byte_count: usize, now: Instant) {
+        let mean_weight = self.total_weight as f32 / self.get_ready_flow_count() as f32;
+        let min_weight = (MIN_RELATIVE_WEIGHT * mean_weight).max(1.0);
+        let (weight, rate) = (
+            self.get_weight(id).max(min_weight),
+            self.total_rate.max(self.rate),
+        );
+        let (flow, user_count) = (
+            &mut self.flows[id.0],
+            self.common.user_count.max(0) as usize,
+        );
+        let factor = flow.client.as_ref().map_or(1.0, |client| {
+            client.record_service(byte_count, entry.rank.get_urgency(), rate, user_count, now)
+        });
+        let cost = compute_cost(byte_count, weight * factor);
+        let effective_weight = match entry.rank {
+            Rank::VirtualTime(start) => {
+                flow.virtual_finish = start + cost;
+                // The factor changes no ratio between the flows of a client that is alone.
+                if user_count > 1 {
+                    weight * factor
+                } else {
+                    weight
+                }
+            }
+            // A cell from the floor replaces the flow's next turn, but builds up no debt.
+            _ if entry.weight > 0 => {
+                flow.virtual_finish = self.sockets.get_local_time(flow.socket) + cost;
+                1.0
+            }
+            _ if user_count > 0
+                && byte_count >= CellSize::Large.to_bytes()
+                && flow.usage.is_in_first_flight() =>
+            {
+                f32::MAX
+            }
+            _ => return,
+        };
+        let uplink_seconds = (byte_count as f64 / rate) as f32;
+        self.common.weight_limit.record_service(
+            &flow.usage,
+            effective_weight / min_weight,
+            uplink_seconds,
+            now,
+        );
+    }
+
+    fn escalate_displaced_flows(&mut self, socket: usize, low_rate_bytes: usize, time: Micros) {
+        self.escalation_credit
+            .record_low_rate_service(low_rate_bytes);
+        while let Some((promoted_at, id)) = self.sockets.find_displaced_flow(socket)
+            && self.escalation_credit.take_escalation(
+                time.saturating_sub(promoted_at),
+                self.flows[id.0].last_service_bytes,
+            )
+        {
+            self.promote_flow(id, ESCALATED_RANK);
+        }
+    }
+}
