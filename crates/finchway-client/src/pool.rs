@@ -9,7 +9,6 @@ mod event;
 mod group;
 mod links;
 mod paths;
-mod stall_filter;
 mod streams;
 mod tables;
 #[cfg(test)]

@@ -247,11 +247,6 @@ fn handle_health(tables: &mut Tables, group_id: GroupId, id: CircuitId, health: 
     }
     if health == CircuitHealth::Stalled {
         group.priority = group.priority.min(Priority::Open);
-        if group.kind == GroupKind::Bulk && !group.streams.is_empty() {
-            group.move_time = group
-                .move_time
-                .max(tables.stall_filter.record_stall(tables.now));
-        }
     }
     if let (Some(primary), Some(standby)) = (&mut group.primary, &mut group.standby)
         && (primary.health, standby.health) == (CircuitHealth::Slow, CircuitHealth::Responsive)
@@ -292,7 +287,7 @@ pub fn update_group(tables: &mut Tables, id: GroupId, new_circuit: Option<Circui
         && group.kind != GroupKind::Spare
         && group.builds.is_empty()
         && !group.has_sound_primary();
-    let move_time = group.get_move_time();
+    let move_time = group.get_move_time(now);
     if let (Some(primary), Some(standby)) = (&group.primary, &group.standby) {
         let effect = Effect::SetStandby {
             primary: primary.id,

@@ -70,8 +70,6 @@ pub struct Group {
     pub priority: Priority,
     /// No standby is built before this time.
     pub standby_time: Instant,
-    /// The streams do not leave an open circuit before this time.
-    pub move_time: Instant,
     pub primary: Option<Circuit>,
     pub standby: Option<Circuit>,
     pub builds: Vec<Build>,
@@ -123,7 +121,6 @@ impl Group {
             total_stream_count: 0,
             priority: Priority::Open,
             standby_time: now,
-            move_time: now,
             primary: None,
             standby: None,
             builds: Vec::new(),
@@ -201,12 +198,11 @@ impl Group {
         if circuits.is_empty() {
             return circuits;
         }
-        if previous_id.is_none() || self.move_time <= now {
+        if previous_id.is_none() || self.move_limit.get_tokens(now) >= 1.0 {
             circuits.sort_by_key(Circuit::get_defects);
         }
         if previous_id.is_some_and(|id| id != circuits[0].id) {
             self.move_limit.charge_tokens(1.0, now);
-            self.move_time = self.move_limit.compute_ready_time(1.0, now);
         }
         let primary = self.primary.insert(circuits.remove(0));
         circuits.sort_by_key(|circuit| {
@@ -225,11 +221,11 @@ impl Group {
         circuits
     }
 
-    /// Returns when the streams may move, if the standby is better than the primary.
-    pub fn get_move_time(&self) -> Option<Instant> {
+    /// Returns when the streams may move, if only the rate limit keeps them from a better circuit.
+    pub fn get_move_time(&self, now: Instant) -> Option<Instant> {
         let is_standby_better =
             self.standby.as_ref()?.get_defects() < self.primary.as_ref()?.get_defects();
-        is_standby_better.then_some(self.move_time)
+        is_standby_better.then(|| self.move_limit.compute_ready_time(1.0, now))
     }
 
     /// Returns why the group needs another build, unless one is under way and not overdue.

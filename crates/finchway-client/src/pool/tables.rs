@@ -11,7 +11,6 @@ use finchway_scheduler::RateMeter;
 use super::{
     event::{CircuitId, Effect, IsolationKey, StreamId},
     group::{Group, GroupId, GroupKind, PathId, Priority},
-    stall_filter::StallFilter,
     timers::Timers,
 };
 use crate::{
@@ -58,7 +57,6 @@ pub struct Tables {
     pub blocked_groups: BTreeSet<GroupId>,
     pub resume_blocked_at: Option<Instant>,
     pub stall_timer: StallTimer,
-    pub stall_filter: StallFilter,
 
     id_count: u64,
     group_count: usize,
@@ -120,7 +118,6 @@ impl Tables {
             blocked_groups: BTreeSet::new(),
             resume_blocked_at: None,
             stall_timer: StallTimer::default(),
-            stall_filter: StallFilter::new(now),
             id_count: 0,
             group_count: 0,
         }

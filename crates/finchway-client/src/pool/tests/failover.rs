@@ -60,25 +60,6 @@ fn congested_far_end_provokes_few_moves_and_no_build() {
 }
 
 #[test]
-fn download_on_a_lossy_line_moves_only_when_a_stall_lasts() {
-    let mut simulation = Simulation::start([2, 3, 1]);
-    let index = simulation.open_stream(0);
-    simulation.send_stream_event(index, StreamEvent::SustainedBulk);
-    let moves = [0.2, 0.2, 0.2, 0.2, 0.2, 0.2, 1.2].map(|stall_seconds| {
-        let id = simulation.streams[index].circuit_id.unwrap();
-        for (health, seconds) in [
-            (CircuitHealth::Stalled, stall_seconds),
-            (CircuitHealth::Responsive, 2.0),
-        ] {
-            simulation.send_event(Event::Circuit(id, CircuitEvent::Health(health)));
-            simulation.advance_time(seconds);
-        }
-        simulation.streams[index].circuit_id != Some(id)
-    });
-    assert_eq!(moves, [true, true, true, false, false, false, true]);
-}
-
-#[test]
 fn former_primary_is_replaced_by_a_standby_that_relays_count_as_a_tenth() {
     let mut simulation = Simulation::start([2, 2, 1]);
     let index = simulation.open_stream(0);
