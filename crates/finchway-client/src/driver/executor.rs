@@ -222,6 +222,7 @@ impl Executor {
             Effect::Build(order) => self.start_build(order),
             Effect::ReleaseCircuit(id) => drop(self.circuits.remove(&id)),
             Effect::SetStandby { primary, standby } => {
+                tracing::debug!(primary, standby, "circuits paired");
                 self.get_circuit(primary)
                     .set_standby(self.get_circuit(standby));
             }
