@@ -175,7 +175,11 @@ impl Prober {
         let content = writer.get_content();
         let is_bulk = content.has_data && is_backlogged;
         let needs_probe = mem::take(&mut self.is_probe_due)
-            || (content.needs_receipt && !(is_bulk && self.is_sending_bulk));
+            || if self.is_sending_bulk {
+                !is_bulk && writer.get_length() > 0
+            } else {
+                content.needs_receipt
+            };
         self.blocked_since = None;
         if needs_probe && writer.append_message(&Message::Probe) {
             self.sent_probe_count += 1;
@@ -227,6 +231,9 @@ impl Prober {
         let is_timely = sample <= self.round_trip.compute_timeout();
         let is_near_bulk = self.bulk_gaps.is_recent(sent_at);
         // One stall is a fault, and must not slow the detection of the next. Two show a slower path.
+        if is_near_bulk && sample > self.get_round_trip() {
+            return Ok(None);
+        }
         if is_timely || self.stall_count >= 2 {
             self.round_trip.record_sample(sample);
         }

@@ -132,7 +132,9 @@ impl Engine {
             },
             attachment.id,
         ));
+        // A transfer would then wait for the new circuit to pass the same data.
         if client.has_opened()
+            && !stream.traffic.is_transfer()
             && let Some(multiplexer) = self.channels[attachment.channel].get_multiplexer()
         {
             if multiplexer.departed_streams.len() >= MAX_STREAMS_PER_CIRCUIT {
@@ -246,9 +248,6 @@ impl Engine {
         let id = StreamId(multiplexer.next_stream_id);
         multiplexer.next_stream_id += 1;
         multiplexer.input_filter.record_open();
-        if stream.traffic.is_transfer() {
-            multiplexer.monitor.prober.expect_bulk(self.now);
-        }
         self.attach_stream(
             key,
             channel,

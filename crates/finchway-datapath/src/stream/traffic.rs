@@ -98,10 +98,10 @@ impl StreamTraffic {
         self.recent_bytes = (self.compute_recent_bytes(now) + byte_count).min(BURST_BYTES);
         self.drained_at = (unsent_bytes == 0).then_some(now);
         self.demand = match (self.low_rate_since, self.run) {
-            // Other streams may have aged a shared circuit.
+            // The circuit's age may be that of other streams, or have accrued only at a later hop.
             (None, Some(run)) => {
                 let age_seconds = (now - run.started_at).as_secs_f32() as u8;
-                demand.min(self.demand.max(Demand::Backlogged { age_seconds }))
+                self.demand.max(Demand::Backlogged { age_seconds })
             }
             _ if unsent_bytes > 0 => demand.min(self.demand),
             _ => Demand::Low,
