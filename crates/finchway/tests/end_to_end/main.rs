@@ -16,6 +16,7 @@ mod operation;
 mod proxies;
 mod signals;
 mod startup_errors;
+mod stream_ends;
 mod support;
 mod testnet_peers;
 mod testnet_run;

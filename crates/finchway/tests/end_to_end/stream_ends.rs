@@ -1,0 +1,98 @@
+//! A stream ends as a plain TCP connection would.
+
+use std::{
+    io::{self, ErrorKind, Read, Write},
+    net::{Shutdown, SocketAddr, TcpStream},
+    sync::mpsc,
+    thread,
+    time::Duration,
+};
+
+use rustix::process::Signal;
+
+use crate::support::*;
+
+/// Well below the time after which a far end resets a detached stream by itself.
+const RESET_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Reports how each connection's input ended: with its byte count, or with an error.
+fn start_reading_server() -> (SocketAddr, mpsc::Receiver<Result<u64, ErrorKind>>) {
+    let (sender, results) = mpsc::channel();
+    let address = start_tcp_server(move |stream| {
+        _ = sender.send(io::copy(&mut &stream, &mut io::sink()).map_err(|error| error.kind()));
+    });
+    (address, results)
+}
+
+#[test]
+fn end_of_file_before_the_reply_counts_only_if_the_application_is_still_there() {
+    let testnet = Testnet::start_minimal();
+    let (server, results) = start_reading_server();
+    let middle = testnet.get_node("middle0").pid;
+    for (is_closed, expected) in [(false, Ok(0)), (true, Err(ErrorKind::ConnectionReset))] {
+        send_signal(middle, Signal::STOP);
+        let mut stream = TcpStream::connect(testnet.get_proxy_address()).unwrap();
+        write!(stream, "CONNECT {server} HTTP/1.1\r\n\r\n").unwrap();
+        stream.shutdown(Shutdown::Write).unwrap();
+        let _stream = (!is_closed).then_some(stream);
+        thread::sleep(Duration::from_millis(300));
+        send_signal(middle, Signal::CONT);
+        assert_eq!(results.recv_timeout(RESET_TIMEOUT), Ok(expected));
+    }
+}
+
+#[test]
+fn terminated_client_resets_its_loaded_uploads() {
+    const UPLOAD_COUNT: usize = 8;
+
+    let testnet = Testnet::start(&["--relays=3", "--bandwidth-rate=5 Mbit/s"]);
+    let (server, results) = start_reading_server();
+    for _ in 0..UPLOAD_COUNT {
+        let mut stream = testnet.open_stream(server);
+        thread::spawn(move || stream.write_all(&PAYLOAD));
+    }
+    thread::sleep(Duration::from_secs(2));
+    send_signal(testnet.get_node("client0").pid, Signal::TERM);
+    for _ in 0..UPLOAD_COUNT {
+        assert_eq!(
+            results.recv_timeout(RESET_TIMEOUT),
+            Ok(Err(ErrorKind::ConnectionReset))
+        );
+    }
+}
+
+#[test]
+fn reply_is_complete_although_the_server_leaves_part_of_the_request_unread() {
+    const REPLY_LENGTH: usize = 60_000;
+
+    let testnet = Testnet::start_minimal();
+    let server = start_tcp_server(|mut stream| {
+        stream.read_exact(&mut [0; 100]).unwrap();
+        stream.write_all(&PAYLOAD[..REPLY_LENGTH]).unwrap();
+    });
+    for _ in 0..50 {
+        let (mut stream, mut reply) = (testnet.open_stream(server), Vec::new());
+        stream.write_all(&[0; 2000]).unwrap();
+        // The reset follows the reply.
+        _ = stream.read_to_end(&mut reply);
+        assert_eq!(reply.len(), REPLY_LENGTH);
+        assert!(PAYLOAD.starts_with(&reply));
+    }
+}
+
+#[test]
+fn exit_sends_keepalive_probes_to_an_idle_server() {
+    const KEEPALIVE_TIMER: &str = "02:";
+
+    let testnet = Testnet::start_minimal();
+    let server = start_echo_server();
+    let _stream = testnet.open_stream(server);
+    wait_until("the exit's socket has a keepalive timer", || {
+        let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        table.lines().any(|line| {
+            let columns: Vec<_> = line.split_whitespace().collect();
+            columns[2].ends_with(&format!(":{:04X}", server.port()))
+                && columns[5].starts_with(KEEPALIVE_TIMER)
+        })
+    });
+}
