@@ -174,27 +174,16 @@ impl WriteGate {
     }
 
     /// Returns the socket's minimum RTT as of its latest sample.
-    pub fn get_credit_round_trip(&self, index: usize) -> Duration {
-        let sample = self.sockets[index]
-            .as_ref()
-            .expect(UNKNOWN_INDEX)
-            .window
-            .get_sample();
-        // A window must not follow a queue that it causes itself, but seconds of queue are another program's.
-        if sample.smoothed_rtt > finchway_protocol::liveness::ORDINARY_ROUND_TRIP {
-            sample.smoothed_rtt
-        } else {
-            sample.min_rtt
-        }
+    pub fn get_min_rtt(&self, index: usize) -> Duration {
+        self.get_sample(index).min_rtt
     }
 
-    pub fn get_min_rtt(&self, index: usize) -> Duration {
+    pub fn get_sample(&self, index: usize) -> &finchway_scheduler::TcpSample {
         self.sockets[index]
             .as_ref()
             .expect(UNKNOWN_INDEX)
             .window
             .get_sample()
-            .min_rtt
     }
 
     /// Returns the queueing delay in the round trips of all sockets, whatever its cause.

@@ -111,7 +111,7 @@ impl Prober {
     }
 
     pub fn is_in_use(&self) -> bool {
-        self.sent_probe_count + self.received_probe_count > 0
+        self.sent_probe_count > 0
     }
 
     pub fn get_answered_probe_count(&self) -> u64 {

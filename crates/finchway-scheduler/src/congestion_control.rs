@@ -132,7 +132,7 @@ impl CongestionControlSelector {
             || sample.cwnd_segments < MIN_CWND_SEGMENTS;
         // The RTT of a few segments includes delayed ACKs.
         let is_queued = sample.smoothed_rtt > 2 * sample.min_rtt + FOREIGN_QUEUE_DELAY
-            && sample.in_flight_segments >= MIN_CWND_SEGMENTS;
+            && (sample.in_flight_segments >= MIN_CWND_SEGMENTS || sample.is_bloated());
         self.0 = match self.0 {
             Path::Reduced { .. } | Path::Lossy { .. } if is_queued && is_limited => {
                 Path::Queued { queued_at: now }

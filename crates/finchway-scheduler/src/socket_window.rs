@@ -63,7 +63,7 @@ impl SocketWindow {
     /// Bounds the bulk in flight by what an uplink of `rate` needs when round trips are `delay` longer than their minimum.
     pub fn limit_in_flight_bytes(&mut self, rate: u64, delay: Duration) {
         let byte_count =
-            rate as f64 * ((self.sample.min_rtt + delay).as_secs_f64() + MAX_EXCESS_DELAY);
+            rate as f64 * ((self.sample.get_window_rtt() + delay).as_secs_f64() + MAX_EXCESS_DELAY);
         self.max_in_flight_bytes = byte_count as usize + 2 * self.sample.mss;
     }
 

@@ -32,7 +32,8 @@ impl Engine {
         let Some(channel) = self.channels.get_mut(key) else {
             return;
         };
-        let round_trip = self.gate.get_credit_round_trip(channel.socket_index) + CREDIT_LOOP_DELAY;
+        let round_trip =
+            self.gate.get_sample(channel.socket_index).get_window_rtt() + CREDIT_LOOP_DELAY;
         let next_wait = next_wait.unwrap_or(LOW_RATE_WAIT);
         let flow_count = self.scheduler.get_ready_flow_count();
         let spare_memory = self
