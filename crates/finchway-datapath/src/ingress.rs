@@ -35,8 +35,10 @@ mod initial_window;
 mod link_rates;
 mod meter;
 pub(crate) mod receive_buffer;
+mod request_pacer;
 mod server_windows;
 mod stream_input;
+mod turn_pacer;
 
 use std::{
     mem,
@@ -45,7 +47,7 @@ use std::{
 };
 
 use finchway_protocol::frame::Demand;
-use finchway_scheduler::{RateMeter, SchedulerKind};
+use finchway_scheduler::{MovingAverage, RateMeter, SchedulerKind};
 
 pub use self::{downlink::Downlink, initial_window::InitialWindow};
 use self::{
@@ -55,7 +57,7 @@ use self::{
 };
 pub(crate) use self::{
     meter::Transfer,
-    stream_input::{KERNEL_BUFFER_BYTES, StreamInput, TurnLimits},
+    stream_input::{KERNEL_BUFFER_BYTES, StreamInput, Turn, TurnLimits},
 };
 use crate::{PACKET_HEADER_BYTES, SocketIo, table::StreamKey};
 
@@ -80,6 +82,7 @@ pub(crate) struct Ingress {
     /// Wire bytes that the downlink does not know of yet.
     unreported_bytes: f64,
     input: RateMeter,
+    low_rate: MovingAverage,
     reported_at: Instant,
     division_due_at: Instant,
     divided_rate: f64,
@@ -99,6 +102,7 @@ impl Ingress {
             servers: ServerWindows::new(now),
             unreported_bytes: 0.0,
             input: RateMeter::new(meter::RATE_TIME_CONSTANT, now),
+            low_rate: MovingAverage::new(0.0, Duration::from_millis(800), now),
             reported_at: now,
             division_due_at: now,
             divided_rate: 0.0,
@@ -142,6 +146,13 @@ impl Ingress {
         }
     }
 
+    /// The padding with which a peer tests its uplink counts as one long transfer.
+    pub fn record_padding(&mut self, socket: usize, byte_count: usize, now: Instant) {
+        let mut transfer = *self.links.get_padding(socket);
+        self.record_cells(socket, &mut transfer, byte_count, Demand::MAX, now);
+        *self.links.get_padding(socket) = transfer;
+    }
+
     /// Returns the queueing delay of a heartbeat that was written `interval` after the previous one.
     pub fn record_heartbeat(
         &mut self,
@@ -177,6 +188,7 @@ impl Ingress {
             return Demand::Low;
         }
         self.unreported_bytes += to_wire_bytes(byte_count);
+        self.input.record_amount(to_wire_bytes(byte_count), now);
         self.servers.record_arrival(input, byte_count, now)
     }
 
@@ -191,8 +203,7 @@ impl Ingress {
         unsent_bytes: usize,
         now: Instant,
     ) -> bool {
-        self.servers
-            .schedule_stream(input, unsent_bytes, &self.budget, now)
+        self.servers.schedule_stream(input, unsent_bytes, now)
     }
 
     /// Returns the next stream if its turn is due. [`Self::finish_turn`] must follow.
@@ -201,19 +212,11 @@ impl Ingress {
     }
 
     pub fn compute_limits(&self, input: &StreamInput, quantum: usize, now: Instant) -> TurnLimits {
-        self.servers
-            .compute_limits(input, quantum, &self.budget, now)
+        self.servers.compute_limits(input, quantum, now)
     }
 
-    /// Takes the `result` of [`StreamInput::start_turn`].
-    pub fn finish_turn(
-        &mut self,
-        input: &mut StreamInput,
-        limits: TurnLimits,
-        result: (usize, usize),
-        now: Instant,
-    ) {
-        self.servers.finish_turn(input, limits, result, now);
+    pub fn finish_turn(&mut self, input: &mut StreamInput, turn: Turn, now: Instant) {
+        self.servers.finish_turn(input, turn, now);
     }
 
     /// Call when the stream has data for its server. See [`StreamInput::is_request_held`].
@@ -249,10 +252,9 @@ impl Ingress {
             socket: None,
         };
         let mut samples = self.links.collect_samples(self.worker, now);
-        let rate = self.servers.meter.get_rate(now);
+        let rate = self.servers.get_meter().get_rate(now);
         samples.extend(self.servers.compute_sample(source, now));
         let wire_bytes = mem::take(&mut self.unreported_bytes);
-        self.input.record_amount(wire_bytes, now);
         self.budget =
             self.downlink
                 .report_input(self.worker, wire_bytes, samples, uplink_rate as f64, now);
@@ -267,14 +269,16 @@ impl Ingress {
         {
             total_rate = total_rate.min(limit + self.input.get_rate(now) - rate);
         }
-        self.servers.set_rate(total_rate, now);
+        self.servers.set_rate(total_rate, &self.budget, now);
     }
 
     fn divide_budget(&mut self, now: Instant) {
         let mut claims = self.links.collect_claims(now);
-        claims.extend(self.servers.meter.compute_claim(now));
+        claims.extend(self.servers.get_meter().compute_claim(now));
         let bulk_rate: f64 = claims.iter().map(|claim| claim.bulk_rate).sum();
-        let low_rate = (self.input.get_rate(now) - bulk_rate).max(0.0);
+        self.low_rate
+            .record_sample(self.input.get_rate(now) - bulk_rate, now);
+        let low_rate = self.low_rate.get_average().max(0.0);
         let (shares, other_rate) = self.downlink.claim_shares(self.worker, claims, low_rate);
         self.links
             .assign_shares(&shares, self.worker, &self.budget, now);
@@ -283,6 +287,7 @@ impl Ingress {
 
     fn record_unpaced_input(&mut self, wire_bytes: f64, now: Instant) {
         self.unreported_bytes += wire_bytes;
+        self.input.record_amount(wire_bytes, now);
         self.servers.charge_input(wire_bytes, now);
     }
 }

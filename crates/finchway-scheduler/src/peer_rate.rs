@@ -1,6 +1,6 @@
 //! A sender's side of the `Rate` frame.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crate::{
     TokenBucket, Urgency,
@@ -10,14 +10,21 @@ use crate::{
 /// Two large cells a second.
 const MIN_RATE: u32 = 4096;
 
-/// One low-rate burst. Bulk repays no more than this, and the progress floor may overdraw a third.
-const MAX_DEBT_BYTES: f64 = 16.0 * 1024.0;
+/// Bulk yields to at most this many interactive bytes, if it has asked for the rate this recently.
+const MAX_INTERACTIVE_DEBT_BYTES: f64 = 8.0 * 1024.0;
+const BULK_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// Interactive writes alone therefore never block the progress floor.
+const FLOOR_OVERDRAFT_BYTES: f64 = MAX_INTERACTIVE_DEBT_BYTES + 512.0;
 
 /// The rate that the peer of a link has announced. The default is unlimited.
 #[derive(Debug, Default)]
 pub struct PeerRate {
     bucket: Option<TokenBucket>,
     burst_bytes: usize,
+    /// When a write other than an interactive one last asked for the rate.
+    requested_at: Option<Instant>,
+    is_interactive: bool,
 }
 
 impl PeerRate {
@@ -30,19 +37,31 @@ impl PeerRate {
     }
 
     /// Returns the size of the next write, or the time at which to ask again.
-    pub fn check_write(&self, urgency: Urgency, now: Instant) -> Result<usize, Instant> {
+    pub fn check_write(&mut self, urgency: Urgency, now: Instant) -> Result<usize, Instant> {
+        self.is_interactive = urgency == Urgency::Interactive;
+        if !self.is_interactive {
+            self.requested_at = Some(now);
+        }
         let byte_count = match (&self.bucket, urgency) {
             (None, _) | (_, Urgency::Interactive) => usize::MAX,
-            (Some(bucket), Urgency::Floor) => check_bucket(bucket, MAX_DEBT_BYTES / 3.0, now)?,
+            (Some(bucket), Urgency::Floor) => check_bucket(bucket, FLOOR_OVERDRAFT_BYTES, now)?,
             (Some(bucket), Urgency::Bulk) => check_bucket(bucket, 0.0, now)?,
         };
         Ok(byte_count.max(self.burst_bytes))
     }
 
-    /// Charges a write of any urgency, with its packet headers.
+    /// Charges the write that the latest check permitted, with its packet headers.
     pub fn charge_write(&mut self, wire_bytes: usize, now: Instant) {
-        if let Some(bucket) = &mut self.bucket {
-            let max_charge = bucket.get_tokens(now) + MAX_DEBT_BYTES + self.burst_bytes as f64;
+        let Some(bucket) = &mut self.bucket else {
+            return;
+        };
+        if !self.is_interactive {
+            bucket.charge_tokens(wire_bytes as f64, now);
+        } else if self
+            .requested_at
+            .is_some_and(|time| now - time < BULK_TIMEOUT)
+        {
+            let max_charge = bucket.get_tokens(now) + MAX_INTERACTIVE_DEBT_BYTES;
             bucket.charge_tokens(max_charge.clamp(0.0, wire_bytes as f64), now);
         }
     }
@@ -50,22 +69,21 @@ impl PeerRate {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]
-    fn only_bulk_waits_and_only_for_one_burst() {
+    fn interactive_writes_above_the_rate_delay_bulk_and_never_the_floor() {
         let (mut rate, now) = (PeerRate::default(), Instant::now());
         rate.set_rate(100_000, 0, now);
-        rate.charge_write(1_000_000, now);
-        assert!(rate.check_write(Urgency::Interactive, now).is_ok());
-        let wait = rate.check_write(Urgency::Bulk, now).unwrap_err() - now;
-        assert_eq!(wait.as_millis(), 184);
-        assert_eq!(
-            rate.check_write(Urgency::Bulk, now + Duration::from_secs(60)),
-            Ok(2048)
-        );
+        let mut write_interactive_and_check = |urgency| {
+            assert_eq!(rate.check_write(Urgency::Interactive, now), Ok(usize::MAX));
+            rate.charge_write(1_000_000, now);
+            rate.check_write(urgency, now)
+                .map_err(|ready_at| (ready_at - now).as_millis())
+        };
+        assert_eq!(write_interactive_and_check(Urgency::Bulk), Ok(2048));
+        assert_eq!(write_interactive_and_check(Urgency::Bulk), Err(81));
+        assert_eq!(write_interactive_and_check(Urgency::Floor), Ok(2048));
 
         rate.set_rate(u32::MAX, 0, now);
         assert_eq!(rate.check_write(Urgency::Bulk, now), Ok(usize::MAX));

@@ -81,7 +81,7 @@ impl SocketWindow {
     }
 
     /// Returns the size of the next write that the peer's rate allows, or the time at which to ask again.
-    pub fn check_peer_rate(&self, urgency: Urgency, now: Instant) -> Result<usize, Instant> {
+    pub fn check_peer_rate(&mut self, urgency: Urgency, now: Instant) -> Result<usize, Instant> {
         self.peer_rate
             .check_write(urgency, now)
             .map_err(|ready_at| ready_at.min(now + MAX_RETRY_INTERVAL))

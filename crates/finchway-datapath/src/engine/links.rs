@@ -7,7 +7,7 @@ use std::{
 
 use finchway_protocol::{
     ProtocolError,
-    frame::{Demand, Frame},
+    frame::{CircuitId, Demand, Frame},
     reason::TeardownReason,
 };
 use finchway_scheduler::priority::FlowClass;
@@ -230,6 +230,14 @@ impl Engine {
                     circuit_id,
                     request,
                 } => self.handle_create(key, circuit_id, request)?,
+                Frame::Cell {
+                    circuit_id: CircuitId(0),
+                    cell,
+                    ..
+                } => {
+                    self.ingress
+                        .record_padding(self.links[key].socket_index, cell.len(), self.now);
+                }
                 // A frame for an unknown circuit crossed our teardown, and is ignored.
                 _ => {
                     let link = &self.links[key];

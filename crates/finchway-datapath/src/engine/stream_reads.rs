@@ -8,6 +8,7 @@ use finchway_scheduler::priority::Source;
 
 use super::{Engine, IO_BUFFER_SIZE};
 use crate::{
+    ingress::Turn,
     socket::table::SocketOwner,
     stream::{connection::Connection, state::StreamState},
     table::StreamKey,
@@ -48,7 +49,11 @@ impl Engine {
     pub(super) fn send_announcements(&mut self) {
         while let Some(announcement) = self.ingress.pop_announcement() {
             if let Some(SocketOwner::Link(key)) = self.sockets.get_owner(announcement.socket) {
-                self.send_control_frame_within(key, &announcement.frame, announcement.max_delay);
+                if announcement.is_urgent {
+                    self.send_control_frame(key, &announcement.frame);
+                } else {
+                    self.links[key].queue_control_frame(&announcement.frame);
+                }
             }
         }
     }
@@ -85,7 +90,7 @@ impl Engine {
     fn take_turn(&mut self, key: StreamKey, quantum: usize) -> bool {
         let (connection, sender) =
             split_stream(&mut self.streams[key]).expect("the stream has a socket");
-        let (mut result, now) = ((0, 0), self.now);
+        let (mut turn, now) = (Turn::default(), self.now);
         let limits = self.ingress.compute_limits(&connection.input, quantum, now);
         if !connection.is_read_finished {
             let new_bytes = compute_read_size(sender, self.memory.get_spare_bytes());
@@ -97,14 +102,13 @@ impl Engine {
                 .input
                 .start_turn(&*connection.socket, limits, length, now)
             {
-                Ok(byte_counts) => result = byte_counts,
+                Ok(started_turn) => turn = started_turn,
                 Err(error) => connection.record_error(&error, now),
             }
         }
-        let buffer = &mut self.read_buffer[..result.0];
+        let buffer = &mut self.read_buffer[..turn.read_bytes];
         let has_read = !buffer.is_empty() && connection.read_into(sender, buffer, false, now);
-        self.ingress
-            .finish_turn(&mut connection.input, limits, result, now);
+        self.ingress.finish_turn(&mut connection.input, turn, now);
         has_read
     }
 

@@ -4,6 +4,7 @@
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Claim {
     pub bulk_rate: f64,
+    pub peak_bulk_rate: f64,
     pub flow_count: f64,
     /// The sum of the flows' weights.
     pub weight: f64,
@@ -22,9 +23,9 @@ pub(super) fn divide_rate(total_rate: f64, claims: &[Claim]) -> Vec<f64> {
             let fraction = (claim.weight / total_weight + claim.flow_count / total_count) / 2.0;
             let demand = if claim.is_starting {
                 tunable!("START_GAIN", 2.0)
-                    * (claim.bulk_rate + tunable!("START_HEADROOM", 0.2) * mean_rate)
+                    * (claim.peak_bulk_rate + tunable!("START_HEADROOM", 0.2) * mean_rate)
             } else {
-                tunable!("DEMAND_GAIN", 1.06) * claim.bulk_rate
+                tunable!("DEMAND_GAIN", 1.06) * claim.peak_bulk_rate
                     + tunable!("HEADROOM", 0.03) * mean_rate
             };
             (demand, fraction, index)

@@ -101,7 +101,7 @@ impl Downlink {
         if state.shared.is_measured() {
             state.shared.get_limit()
         } else {
-            state.uplink_rate
+            state.uplink_rate.max(500_000.0)
         }
     }
 
@@ -161,9 +161,9 @@ impl State {
             .filter(|sample| largest.is_some_and(|largest| largest.source != sample.source));
         let delays = [find_median_delay(samples.iter()), find_median_delay(others)];
         // Behind a queue per flow, sources wait for unequal times.
-        let delay = delays[0]
-            .max(delays[1])
-            .min(tunable!("AGREE", 2.0) * delays[0].min(delays[1]));
+        let delay = delays[1]
+            .min(tunable!("AGREE", 2.0) * delays[0])
+            .max(delays[0].min(tunable!("AGREE2", 2.0) * delays[1]));
         self.shared
             .update_limit(&self.history, (samples.len() > 1).then_some(delay), elapsed);
 

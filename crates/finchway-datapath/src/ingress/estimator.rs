@@ -7,7 +7,7 @@ use std::{collections::VecDeque, time::Instant};
 
 /// The limit of a node that has received little: 8 Mbit/s.
 pub(super) const INITIAL_RATE: f64 = 1_000_000.0;
-const MIN_RATE: f64 = 64_000.0;
+const MIN_RATE: f64 = 32_000.0;
 
 /// A rate over this time is accurate to about 1% at 10 Mbit/s.
 const LONG_WINDOW: f64 = 0.5;
@@ -46,7 +46,7 @@ pub(super) struct Estimator {
     /// `None` until a queue has shown that the downlink is a bottleneck.
     probe: Option<Probe>,
     queue: Option<Queue>,
-    /// Delay that draining did not remove: jitter, a longer route or another receiver's queue.
+    /// The mean delay that does not depend on the limit: jitter, a longer route or another receiver's queue.
     foreign_delay: f64,
     /// The latest delay, and its age.
     last_sample: (f64, f64),
@@ -107,9 +107,6 @@ impl Estimator {
         let (last_delay, age) = &mut self.last_sample;
         (*last_delay, *age) = delay.map_or((*last_delay, *age + elapsed), |delay| (delay, 0.0));
         let delay = (*last_delay - *age / 4.0).max(0.0);
-        if delay < self.foreign_delay / 2.0 {
-            self.foreign_delay *= (-elapsed / tunable!("FOREIGN_TIME", 2.0)).exp();
-        }
         let threshold =
             tunable!("THRESHOLD", 0.002) + tunable!("THRESHOLD_BYTES", 1500.0) / self.limit;
         let threshold = threshold
@@ -118,7 +115,12 @@ impl Estimator {
             } else {
                 1.0
             };
+        let threshold = threshold + tunable!("NOISE", 1.0) * self.foreign_delay;
         let delay = delay - self.foreign_delay;
+        let is_probing = self.probe.is_some() && self.limit > self.capacity;
+        if delay < 0.0 || !(is_probing || self.queue.is_some_and(|queue| queue.is_standing)) {
+            self.foreign_delay += delay.min(threshold) * elapsed / tunable!("FOREIGN_TIME", 1.0);
+        }
         if delay > threshold && history.compute_rate(0.1) > MIN_RATE {
             return self.drain_queue(history, delay, elapsed);
         }

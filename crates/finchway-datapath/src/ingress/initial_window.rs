@@ -9,13 +9,13 @@ use std::{
 };
 
 use super::{
-    Downlink,
+    Downlink, SEGMENT_PAYLOAD_BYTES,
     receive_buffer::{SEGMENT_BYTES, WINDOW_UNIT_BYTES},
 };
 use crate::socket::{SocketIo, SocketOption};
 
 /// What Linux offers by default.
-pub(super) const ORDINARY_WINDOW_BYTES: usize = 46 * SEGMENT_BYTES;
+const ORDINARY_WINDOW_BYTES: usize = 46 * SEGMENT_BYTES;
 
 /// Admits a server's initial congestion window, and a low-rate burst of 16 KiB.
 pub(super) const BURST_WINDOW_BYTES: usize = 12 * SEGMENT_BYTES;
@@ -23,8 +23,7 @@ pub(super) const BURST_WINDOW_BYTES: usize = 12 * SEGMENT_BYTES;
 /// Selects the window scale. With a coarser one, rounding overflows a small buffer.
 pub(super) const MAX_WINDOW_BYTES: usize = u16::MAX as usize * WINDOW_UNIT_BYTES;
 
-/// Includes the timestamp option.
-const MAX_SEGMENT_SIZE: usize = SEGMENT_BYTES + 12;
+const TIMESTAMP_OPTION_BYTES: usize = 12;
 
 /// Counts toward its downlink's sum until it is dropped. The default is for a local destination.
 #[derive(Debug)]
@@ -63,11 +62,17 @@ impl Downlink {
 impl InitialWindow {
     /// Configures a `socket` that is about to connect to a destination.
     pub fn prepare_socket(&self, socket: &dyn SocketIo) -> io::Result<()> {
+        // Slow start counts segments.
+        let segment_bytes = if self.byte_count == ORDINARY_WINDOW_BYTES {
+            SEGMENT_PAYLOAD_BYTES
+        } else {
+            SEGMENT_BYTES
+        };
         [
             // A crash right after the handshake must not look like an empty request.
             SocketOption::ResetOnClose(true),
             // A peer sends nothing into a window below its segment size, which on loopback is 64 KiB.
-            SocketOption::MaxSegmentSize(MAX_SEGMENT_SIZE),
+            SocketOption::MaxSegmentSize(segment_bytes + TIMESTAMP_OPTION_BYTES),
             // The SYN offers whole segments, and `tcp_init_buffer_space` then holds one back.
             SocketOption::ReceiveBufferSize(self.byte_count + SEGMENT_BYTES - 1),
             SocketOption::ReceiveBufferLock(false),

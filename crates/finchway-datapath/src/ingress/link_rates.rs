@@ -11,14 +11,11 @@ use super::{
     meter::{DelayMeter, SourceMeter, Transfer},
 };
 
-/// A small change waits this long for another write to its link.
-const MAX_ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(300);
-
-/// A [`Frame::Rate`] to be written to `socket` within `max_delay`.
+/// A [`Frame::Rate`] to be written to `socket` . Unless it is urgent, it waits for another write.
 pub(crate) struct Announcement {
     pub socket: usize,
     pub frame: Frame<'static>,
-    pub max_delay: Duration,
+    pub is_urgent: bool,
 }
 
 /// Methods that take a `socket` panic unless a link has that socket index.
@@ -34,6 +31,7 @@ pub(super) struct LinkRates {
 struct LinkInput {
     meter: SourceMeter,
     delay: DelayMeter,
+    padding: Transfer,
     announced_rate: f64,
     is_sampled: bool,
     has_bulk: bool,
@@ -47,6 +45,7 @@ impl LinkRates {
             meter: SourceMeter::new(now),
             delay: DelayMeter::new(now),
             announced_rate: u32::MAX.into(),
+            padding: Transfer::default(),
             is_sampled: false,
             has_bulk: false,
         }));
@@ -78,6 +77,10 @@ impl LinkRates {
         let was_idle = !std::mem::replace(&mut link.has_bulk, true);
         self.bulk_sockets.extend(was_idle.then_some(socket));
         was_idle
+    }
+
+    pub fn get_padding(&mut self, socket: usize) -> &mut Transfer {
+        &mut get_link(&mut self.links, socket).padding
     }
 
     pub fn record_heartbeat(&mut self, socket: usize, interval: Duration, now: Instant) -> f64 {
@@ -121,6 +124,7 @@ impl LinkRates {
 
     /// Takes the `shares` of the claims that [`Self::collect_claims`] has just returned.
     pub fn assign_shares(&mut self, shares: &[f64], worker: usize, budget: &Budget, now: Instant) {
+        let mut total_error = 0.0;
         for (&socket, share) in self.bulk_sockets.iter().zip(shares) {
             let link = get_link(&mut self.links, socket);
             // The peer counts its low-rate writes too, so that bulk yields to their bursts.
@@ -129,7 +133,7 @@ impl LinkRates {
             } else {
                 u32::MAX.into()
             };
-            if tunable!("TRACE", 0.0) > 0.0 {
+            if tunable!("TRACE", 0.0) > 0.0 && socket < 30 {
                 let c = link.meter.compute_claim(now).unwrap();
                 let l = format!(
                     "L {:.2} s{socket} rate {:.2} bulk {:.2} low {:.2} n {:.1} w {:.4} {}\n",
@@ -156,7 +160,7 @@ impl LinkRates {
                 _ => rate,
             };
             self.announcements
-                .extend(link.change_rate(socket, rate, budget));
+                .extend(link.change_rate(socket, rate, budget, &mut total_error));
         }
     }
 
@@ -171,7 +175,7 @@ impl LinkRates {
         if !link.has_bulk && !(0.5..2.0).contains(&(link.announced_rate / rate)) {
             let rate = rate.log2().round().exp2();
             self.announcements
-                .extend(link.change_rate(socket, rate, budget));
+                .extend(link.change_rate(socket, rate, budget, &mut 0.0));
         }
     }
 
@@ -182,11 +186,19 @@ impl LinkRates {
 
 impl LinkInput {
     /// Returns `None` if the change is too small to matter to the link or to the downlink.
-    fn change_rate(&mut self, socket: usize, rate: f64, budget: &Budget) -> Option<Announcement> {
-        let change = (rate - self.announced_rate).abs();
-        let significance =
-            (change / (0.005 * budget.rate)).max(change / (0.1 * self.announced_rate));
-        if significance < 1.0 {
+    fn change_rate(
+        &mut self,
+        socket: usize,
+        rate: f64,
+        budget: &Budget,
+        total_error: &mut f64,
+    ) -> Option<Announcement> {
+        // Small errors of many links add up.
+        let change = rate - self.announced_rate;
+        if (*total_error + change).abs() < (0.004 * budget.rate).max(total_error.abs())
+            && change.abs() < 0.25 * self.announced_rate
+        {
+            *total_error += change;
             return None;
         }
         self.announced_rate = rate;
@@ -199,7 +211,7 @@ impl LinkInput {
                 bytes_per_second: rate as u32,
                 burst_bytes: burst_bytes as u32,
             },
-            max_delay: MAX_ANNOUNCEMENT_DELAY * u32::from(significance < 8.0 || !self.has_bulk),
+            is_urgent: self.has_bulk && (change.abs() > 0.03 * budget.rate || change > rate / 2.0),
         })
     }
 }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use finchway_protocol::frame::Demand;
-use finchway_scheduler::{RateMeter, WindowedMinimum};
+use finchway_scheduler::{DecayingMaximum, RateMeter, WindowedMinimum};
 
 use super::{division::Claim, estimator::SHORT_WINDOW};
 
@@ -25,6 +25,9 @@ pub(crate) struct Transfer {
 pub(super) struct SourceMeter {
     input: RateMeter,
     bulk_input: RateMeter,
+    low_rate_input: RateMeter,
+    /// A slow link receives in bursts, one for each grant of credit.
+    peak_bulk_rate: DecayingMaximum,
     /// The rate of flow-seconds, which is the mean number of flows; and the same times their weights.
     flow_time: RateMeter,
     weighted_flow_time: RateMeter,
@@ -36,6 +39,11 @@ impl SourceMeter {
         Self {
             input: RateMeter::new(RATE_TIME_CONSTANT, now),
             bulk_input: RateMeter::new(RATE_TIME_CONSTANT, now),
+            low_rate_input: RateMeter::new(FLOW_TIMEOUT, now),
+            peak_bulk_rate: DecayingMaximum::new(
+                FLOW_TIMEOUT.mul_f64(tunable!("PEAK_TIME", 2.0)),
+                now,
+            ),
             flow_time: RateMeter::new(FLOW_TIMEOUT, now),
             weighted_flow_time: RateMeter::new(FLOW_TIMEOUT, now),
             transfer_started_at: now,
@@ -44,6 +52,7 @@ impl SourceMeter {
 
     pub fn record_input(&mut self, wire_bytes: f64, now: Instant) {
         self.input.record_amount(wire_bytes, now);
+        self.low_rate_input.record_amount(wire_bytes, now);
     }
 
     /// Attributes `wire_bytes` of the recorded input to `transfer`.
@@ -55,6 +64,9 @@ impl SourceMeter {
         now: Instant,
     ) {
         self.bulk_input.record_amount(wire_bytes, now);
+        self.low_rate_input.record_amount(-wire_bytes, now);
+        self.peak_bulk_rate
+            .record_sample(self.bulk_input.get_rate(now), now);
         let pause = (transfer.counted_at.replace(now)).map_or(FLOW_TIMEOUT, |time| now - time);
         if demand == Demand::NEW_BACKLOG {
             self.transfer_started_at = now;
@@ -71,7 +83,7 @@ impl SourceMeter {
     }
 
     pub fn compute_low_rate(&self, now: Instant) -> f64 {
-        (self.get_rate(now) - self.bulk_input.get_rate(now)).max(0.0)
+        self.low_rate_input.get_rate(now).max(0.0)
     }
 
     /// Returns `None` if the source has had no bulk flow for some time.
@@ -79,6 +91,7 @@ impl SourceMeter {
         let flow_count = self.flow_time.get_rate(now);
         (flow_count > 0.25).then(|| Claim {
             bulk_rate: self.bulk_input.get_rate(now),
+            peak_bulk_rate: self.peak_bulk_rate.get_maximum(now),
             flow_count,
             weight: self.weighted_flow_time.get_rate(now),
             is_starting: now - self.transfer_started_at < FLOW_TIMEOUT / 2,

@@ -6,13 +6,13 @@ use std::{
 };
 
 use finchway_protocol::cell::CellSize;
-use finchway_scheduler::{RateMeter, priority::FlowId};
+use finchway_scheduler::RateMeter;
 
 use super::{
-    InitialWindow,
+    SEGMENT_PAYLOAD_BYTES,
     initial_window::{BURST_WINDOW_BYTES, MAX_WINDOW_BYTES},
-    meter::Transfer,
     receive_buffer::{ReceiveBuffer, SEGMENT_BYTES},
+    server_windows::{PacedStream, Request},
 };
 use crate::socket::{SocketIo, SocketOption};
 
@@ -55,34 +55,26 @@ impl TurnLimits {
 pub(crate) struct StreamInput {
     pub(super) buffer: ReceiveBuffer,
     /// The buffer size that further turns approach.
-    pub(super) target_bytes: usize,
+    target_bytes: usize,
     pub(super) min_rtt: Duration,
     /// Bytes read, with one round trip as time constant.
     reads: RateMeter,
+    read_at: Instant,
     /// Since the latest read, bytes have arrived while the stream was starved.
     was_starved: bool,
     /// When a closed window was opened, and how many bytes complete the delay sample.
-    pub(super) opening: Option<(Instant, usize)>,
+    opening: Option<(Instant, usize)>,
     /// Present while the worker paces the socket's window.
-    pub(super) pacing: Option<Box<PacedInput>>,
+    pub(super) pacing: Option<Box<PacedStream>>,
 }
 
-/// The state that [`ServerWindows`](super::server_windows::ServerWindows) keeps for one stream.
-#[derive(Debug)]
-pub(super) struct PacedInput {
-    pub flow: FlowId,
-    pub transfer: Transfer,
-    /// Bytes that were charged when their window opened, and have not arrived.
-    pub prepaid_bytes: usize,
-    pub received_bytes: usize,
-    /// The bytes since the latest request.
-    pub answer_bytes: usize,
-    pub initial_window: Option<InitialWindow>,
-    /// The time of the latest request or arrival.
-    pub active_at: Option<Instant>,
-    pub is_request_held: bool,
-    /// Once `received_bytes` exceeds this count, a round trip has passed since this time.
-    pub round_trip_mark: Option<(usize, Instant)>,
+/// What a turn does.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Turn {
+    pub read_bytes: usize,
+    /// The bytes by which the window opens.
+    pub(super) grant_bytes: usize,
+    pub(super) was_full: bool,
 }
 
 impl StreamInput {
@@ -97,6 +89,7 @@ impl StreamInput {
             target_bytes: 0,
             min_rtt,
             reads: RateMeter::new(min_rtt + READ_DELAY, now),
+            read_at: now,
             was_starved: false,
             opening: None,
             pacing: None,
@@ -111,7 +104,7 @@ impl StreamInput {
     pub fn is_request_held(&self) -> bool {
         self.pacing
             .as_ref()
-            .is_some_and(|pacing| pacing.is_request_held)
+            .is_some_and(|pacing| pacing.request == Request::Held)
     }
 
     /// Returns the bytes in the kernel that have not been passed on.
@@ -134,7 +127,12 @@ impl StreamInput {
         // algorithm holds back the rest of a message.
         let is_closing =
             self.is_paced() && self.buffer.is_full() && tunable!("QUICK_ACK", 1.0) > 0.0;
-        if new_bytes > 0 && (is_closing || (is_starved && !new_bytes.is_multiple_of(SEGMENT_BYTES)))
+        if new_bytes > 0
+            && (is_closing
+                || (is_starved
+                    && ![SEGMENT_BYTES, SEGMENT_PAYLOAD_BYTES]
+                        .iter()
+                        .any(|&size| new_bytes.is_multiple_of(size))))
         {
             let _ = socket.set_option(SocketOption::QuickAck);
         }
@@ -153,9 +151,14 @@ impl StreamInput {
 
     pub fn needs_turn(&self, unsent_bytes: usize) -> bool {
         let size = self.buffer.get_size();
-        size < self.target_bytes
+        size < self.compute_target_size()
             || (self.buffer.get_unread_bytes() > 0
                 && unsent_bytes < STARVED_BYTES + if self.is_paced() { size / 2 } else { 0 })
+    }
+
+    /// Returns whether no further turn is needed until bytes arrive.
+    pub(super) fn is_settled(&self) -> bool {
+        self.buffer.get_unread_bytes() == 0 && self.buffer.get_size() >= self.compute_target_size()
     }
 
     pub fn needs_peek(&self, unsent_bytes: usize) -> bool {
@@ -163,14 +166,13 @@ impl StreamInput {
     }
 
     /// Sizes the buffer for a turn that reads at most `max_bytes` beyond those already passed on.
-    /// Returns the bytes to read, and the bytes by which that opens the window.
     pub fn start_turn(
         &mut self,
         socket: &dyn SocketIo,
         limits: TurnLimits,
         max_bytes: usize,
         now: Instant,
-    ) -> io::Result<(usize, usize)> {
+    ) -> io::Result<Turn> {
         let (size, unread_bytes) = (self.buffer.get_size(), self.buffer.get_unread_bytes());
         let recent_bytes = self.reads.get_sum(now);
         let read_bytes = if self.was_starved {
@@ -193,32 +195,51 @@ impl StreamInput {
                 let max_bytes = limits.max_rate * (self.min_rtt + READ_DELAY).as_secs_f64();
                 let burst_bytes = BURST_WINDOW_BYTES * usize::from(self.buffer.is_full());
                 (grown_bytes.min(max_bytes) as usize)
-                    .max(size)
+                    .max(size.max(self.target_bytes))
                     .max(burst_bytes)
             } else {
-                limits.min_window_bytes + (tunable!("KEEP_GAIN", 1.25) * recent_bytes) as usize
+                let decay =
+                    (-(now - self.read_at).as_secs_f64() / tunable!("SHRINK_TIME", 0.15)).exp();
+                (limits.min_window_bytes + (tunable!("KEEP_GAIN", 1.25) * recent_bytes) as usize)
+                    .max((self.target_bytes as f64 * decay) as usize)
             };
-            let target_bytes = needed_bytes.clamp(limits.min_window_bytes, MAX_WINDOW_BYTES);
-            self.target_bytes = target_bytes - target_bytes % SEGMENT_BYTES;
-            // Each change costs up to four system calls.
-            if self.target_bytes.abs_diff(size) < size / 8 {
-                self.target_bytes = size - size % SEGMENT_BYTES;
-            }
+            self.target_bytes = needed_bytes.clamp(limits.min_window_bytes, MAX_WINDOW_BYTES);
+            self.read_at = now;
             self.reads.record_amount(read_bytes as f64, now);
         }
         let kept_bytes = size.max(unread_bytes) - read_bytes;
         let max_size = kept_bytes + limits.grant_bytes;
-        let new_size = self.target_bytes.min(max_size - max_size % SEGMENT_BYTES);
+        let new_size = self
+            .compute_target_size()
+            .min(max_size - max_size % SEGMENT_BYTES);
         // Shrinking withdraws no window that is open.
         let new_size = new_size.max(size.saturating_sub(unread_bytes));
-        if read_bytes == unread_bytes && self.buffer.is_full() {
+        let was_full = self.buffer.is_full();
+        if read_bytes == unread_bytes && was_full {
             // Behind a queue per flow, only the second segment waits.
             self.opening = Some((now, (new_size / 2).min(SEGMENT_BYTES + 1)));
         } else if read_bytes > 0 {
             self.opening = None;
         }
         self.buffer.set_size(socket, new_size)?;
-        Ok((read_bytes, new_size.saturating_sub(kept_bytes)))
+        Ok(Turn {
+            read_bytes,
+            grant_bytes: new_size.saturating_sub(kept_bytes),
+            was_full,
+        })
+    }
+
+    fn compute_target_size(&self) -> usize {
+        let (size, target_size) = (
+            self.buffer.get_size(),
+            self.target_bytes - self.target_bytes % SEGMENT_BYTES,
+        );
+        // Each change costs up to four system calls.
+        if target_size.abs_diff(size) < size / 8 {
+            size - size % SEGMENT_BYTES
+        } else {
+            target_size
+        }
     }
 
     /// See [`ReceiveBuffer::read_bytes`].

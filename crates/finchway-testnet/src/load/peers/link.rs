@@ -59,6 +59,7 @@ struct Channel {
     credit: SendCredit,
     window: ReceiveWindow,
     is_ready: bool,
+    bulk_since: Option<Instant>,
 }
 
 /// Encoded frames. `bytes` never shrinks, so that it is initialized only once.
@@ -94,7 +95,11 @@ impl Channel {
         output.push_frame(&Frame::Cell {
             circuit_id,
             demand: if self.end.is_bulk() {
-                Demand::NEW_BACKLOG
+                Demand::Backlogged {
+                    age_seconds: (now - *self.bulk_since.get_or_insert(now))
+                        .as_secs()
+                        .min(Demand::MAX_AGE_SECONDS.into()) as u8,
+                }
             } else {
                 Demand::Low
             },
@@ -366,6 +371,7 @@ impl<'a> PeerLink<'a> {
             credit: SendCredit::new(CIRCUIT_WINDOW, self.now),
             window: ReceiveWindow::new(CIRCUIT_WINDOW, self.now),
             is_ready: false,
+            bulk_since: None,
         };
         self.channels.insert(id, channel);
     }
