@@ -155,7 +155,11 @@ impl Estimator {
         let drain_share = (delay / tunable!("DRAIN_TIME", 0.15)).min(0.3);
         self.limit = queue
             .arrival_rate
-            .min(queue.previous_limit)
+            .min(if queue.is_standing {
+                f64::INFINITY
+            } else {
+                queue.previous_limit
+            })
             .max(queue.min_capacity)
             .max(MIN_RATE)
             * (1.0 - tunable!("MARGIN", 0.03) - drain_share);

@@ -38,11 +38,11 @@ impl Downlink {
         let reserved_seconds =
             self.reserved_window_bytes.load(Relaxed) as f64 / self.guess_rate().max(1.0);
         let byte_count =
-            if reserved_seconds < tunable!("ORDINARY", 0.05) && !self.get_budget().is_loaded {
+            if reserved_seconds < tunable!("ORDINARY", 0.02) && !self.get_budget().is_loaded {
                 ORDINARY_WINDOW_BYTES
-            } else if reserved_seconds < tunable!("WIDE", 0.2) {
+            } else if reserved_seconds < tunable!("WIDE", 0.08) {
                 BURST_WINDOW_BYTES
-            } else if reserved_seconds < tunable!("NARROW", 0.6) {
+            } else if reserved_seconds < tunable!("NARROW", 0.3) {
                 3 * SEGMENT_BYTES
             } else {
                 SEGMENT_BYTES

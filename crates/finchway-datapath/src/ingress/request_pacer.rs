@@ -33,11 +33,11 @@ impl RequestPacer {
             .min(tunable!("REQUEST_BYTES", 40000.0))
             + rate * BUCKET_DEPTH.as_secs_f64();
         self.bucket
-            .set_rate(tunable!("REQUEST_SHARE", 0.85) * rate, depth, now);
+            .set_rate(tunable!("REQUEST_SHARE", 0.9) * rate, depth, now);
     }
 
-    pub fn get_request_count(&self) -> usize {
-        self.requests.len()
+    pub fn has_backlog(&self) -> bool {
+        self.requests.len() >= tunable!("SURGE", 4.0) as usize
     }
 
     pub fn push_request(&mut self, key: StreamKey, now: Instant) {
@@ -46,8 +46,8 @@ impl RequestPacer {
 
     /// Returns a stream whose request is due. The newest goes first, so that a burst of requests
     /// does not delay later ones.
-    pub fn pop_request(&mut self, now: Instant) -> Option<StreamKey> {
-        let request = if self.bucket.get_tokens(now) >= 0.0 {
+    pub fn pop_request(&mut self, earliest_time: Instant, now: Instant) -> Option<StreamKey> {
+        let request = if earliest_time <= now && self.bucket.get_tokens(now) >= 0.0 {
             self.requests.pop_back()
         } else {
             (self.requests).pop_front_if(|(held_at, _)| now - *held_at >= MAX_DELAY)
@@ -62,11 +62,12 @@ impl RequestPacer {
         }
     }
 
-    pub fn get_next_timeout(&self, now: Instant) -> Option<Instant> {
+    pub fn get_next_timeout(&self, earliest_time: Instant, now: Instant) -> Option<Instant> {
         let (held_at, _) = self.requests.front()?;
         Some(
             self.bucket
                 .compute_ready_time(0.0, now)
+                .max(earliest_time)
                 .min(*held_at + MAX_DELAY),
         )
     }

@@ -45,6 +45,8 @@ pub(super) struct ServerWindows {
     first_answers: TokenBucket,
     /// Without contention nothing waits, and windows grow ahead of their use as with plain TCP.
     is_contended: bool,
+    /// Bounds that growth.
+    growth: TokenBucket,
     delay_samples: VecDeque<(Instant, f64)>,
     /// The time beyond the RTT until a held request was answered, which includes the server's work.
     answer_delay: WindowedMinimum<f64>,
@@ -82,6 +84,7 @@ impl ServerWindows {
             requests: RequestPacer::new(INITIAL_RATE, now),
             first_answers: TokenBucket::new(0.0, f64::INFINITY, now),
             is_contended: false,
+            growth: TokenBucket::new(0.0, f64::INFINITY, now),
             delay_samples: VecDeque::new(),
             answer_delay: WindowedMinimum::new(Duration::from_secs_f64(SHORT_WINDOW / 2.0), now),
         }
@@ -100,9 +103,12 @@ impl ServerWindows {
             tunable!("FIRST_DEPTH", 3.0) * BURST_WINDOW_BYTES as f64,
             now,
         );
-        let claim = self.meter.compute_claim(now);
+        self.growth
+            .set_rate(rate * 0.5, tunable!("GROWTH_BYTES", 130000.0), now);
         self.is_contended = budget.is_loaded
-            || claim.is_some_and(|claim| claim.flow_count > tunable!("IDLE_FLOWS", 4.0));
+            || self.requests.has_backlog()
+            || self.growth.get_tokens(now) < 0.0
+            || self.first_answers.get_tokens(now) < BURST_WINDOW_BYTES as f64;
     }
 
     /// Charges input that no turn has paid for.
@@ -157,9 +163,7 @@ impl ServerWindows {
         stream.active_at = Some(now);
         stream.received_bytes = stream.received_bytes.saturating_add(byte_count);
         stream.answer_bytes = (stream.answer_bytes + byte_count).min(BURST_WINDOW_BYTES);
-        stream
-            .initial_window
-            .take_if(|_| stream.received_bytes >= BURST_WINDOW_BYTES);
+        stream.initial_window = None;
         self.charge_input(
             to_wire_bytes(byte_count.saturating_sub(stream.prepaid_bytes)),
             now,
@@ -168,6 +172,7 @@ impl ServerWindows {
 
         let is_surge = stream.received_bytes == stream.answer_bytes
             && !self.first_answers.try_charge_tokens(byte_count as f64, now);
+        self.is_contended |= is_surge;
         let source = if input.buffer.is_full() || is_surge {
             Source::Declared(Demand::NEW_BACKLOG)
         } else {
@@ -288,6 +293,10 @@ impl ServerWindows {
                 (stream.prepaid_bytes + turn.grant_bytes).min(input.buffer.get_size());
             self.pacer
                 .charge_opening(turn.grant_bytes, input.min_rtt, now);
+        } else if turn.grant_bytes > turn.read_bytes {
+            self.growth
+                .charge_tokens((turn.grant_bytes - turn.read_bytes) as f64, now);
+            self.is_contended |= self.growth.get_tokens(now) < 0.0;
         }
         let served_bytes = if self.is_contended {
             turn.grant_bytes
@@ -317,7 +326,8 @@ impl ServerWindows {
     }
 
     pub fn pop_request(&mut self, now: Instant) -> Option<StreamKey> {
-        self.requests.pop_request(now)
+        self.requests
+            .pop_request(self.compute_request_time(now), now)
     }
 
     pub fn release_request(&mut self, input: &mut StreamInput, now: Instant) {
@@ -328,7 +338,7 @@ impl ServerWindows {
         stream.request = Request::ReleasedAt(now);
         let window_bytes = input.buffer.get_size().min(BURST_WINDOW_BYTES);
         self.requests.charge_answer(window_bytes, now);
-        if self.requests.get_request_count() >= tunable!("SURGE", 4.0) as usize {
+        if self.requests.has_backlog() {
             self.expect_answer(stream, window_bytes, input.min_rtt, now);
         }
     }
@@ -338,7 +348,8 @@ impl ServerWindows {
             (self.turns.get_ready_flow_count() > 0).then(|| self.pacer.compute_ready_time(now));
         [
             turn_at,
-            self.requests.get_next_timeout(now),
+            self.requests
+                .get_next_timeout(self.compute_request_time(now), now),
             self.turns.get_next_timeout(),
         ]
         .into_iter()
@@ -367,6 +378,15 @@ impl ServerWindows {
             delay,
             rate: self.meter.get_rate(now),
         })
+    }
+
+    /// A backlog of requests shares the downlink with the other input, and precedes the turns.
+    fn compute_request_time(&self, now: Instant) -> Instant {
+        if self.requests.has_backlog() {
+            self.pacer.compute_ready_time(now)
+        } else {
+            now
+        }
     }
 
     /// Makes the turns leave a gap for an answer of `byte_count` bytes.
