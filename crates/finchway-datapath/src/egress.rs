@@ -17,7 +17,7 @@ use std::{
 
 use delay_meter::DelayMeter;
 pub use finchway_scheduler::Blocked;
-use finchway_scheduler::{SchedulerKind, Urgency};
+use finchway_scheduler::{SchedulerKind, Urgency, compute_tick};
 use kist::KistRounds;
 use socket::GatedSocket;
 pub use uplink::Uplink;
@@ -64,7 +64,7 @@ impl WriteGate {
         Self {
             uplink,
             sockets: Vec::new(),
-            meter: DelayMeter::default(),
+            meter: DelayMeter::new(now),
             is_write_timed: false,
             ticks_until: now,
             local_queue_score: 0,
@@ -101,9 +101,10 @@ impl WriteGate {
         get_socket(&mut self.sockets, index).input_delay = (delay, now);
     }
 
-    /// Returns whether the worker should wake once per tick, and not for every event.
-    pub fn is_ticking(&self, now: Instant) -> bool {
-        self.uplink.kind == SchedulerKind::Paced && now < self.ticks_until
+    /// Returns for how long events should accumulate, if a write has recently waited for a rate limit.
+    pub fn get_tick(&self, now: Instant) -> Option<Duration> {
+        (self.uplink.kind == SchedulerKind::Paced && now < self.ticks_until)
+            .then(|| compute_tick(self.get_rate()))
     }
 
     /// Returns the size of the next write, or the time at which to ask again.

@@ -4,8 +4,12 @@ use std::time::{Duration, Instant};
 
 use crate::{TokenBucket, Urgency};
 
-/// While writes wait for a rate limit, a worker wakes once per tick and not for every packet.
+/// The shortest result of [`compute_tick`].
 pub const TICK: Duration = Duration::from_micros(700);
+const TICK_SHORT: f64 = 0.0007;
+const TICK_LONG: f64 = 0.0015;
+const TICK_BYTES: f64 = 4096.0;
+const MIN_WRITE: usize = 2048;
 /// Unused time that a bucket retains: one tick, and one late wake-up.
 pub(crate) const BUCKET_DEPTH: Duration = Duration::from_micros(2500);
 /// One large cell. It exceeds a segment, so the peer acknowledges it without delay.
@@ -101,6 +105,15 @@ impl Pacer {
     }
 }
 
+/// Returns the interval at which a worker wakes while its writes wait for a rate limit.
+pub fn compute_tick(rate: u64) -> Duration {
+    Duration::from_secs_f64(if rate > 16_000_000 {
+        TICK_LONG
+    } else {
+        (TICK_BYTES / rate as f64).clamp(TICK_SHORT, TICK_LONG)
+    })
+}
+
 pub(crate) fn compute_depth(rate: f64) -> f64 {
     rate * BUCKET_DEPTH.as_secs_f64()
 }
@@ -115,7 +128,7 @@ pub(crate) fn check_bucket(
     if available_bytes < 0.0 {
         return Err(bucket.compute_ready_time(-overdraft, now));
     }
-    Ok((available_bytes.min(compute_depth(bucket.get_rate())) as usize).max(MIN_BATCH_BYTES))
+    Ok((available_bytes.min(compute_depth(bucket.get_rate())) as usize).max(MIN_WRITE))
 }
 
 #[cfg(test)]

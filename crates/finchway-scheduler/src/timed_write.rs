@@ -13,6 +13,8 @@ pub struct TimedWrite {
     /// The write's position in the socket's byte stream.
     offset: u64,
     byte_count: u64,
+    /// The value of [`TcpSample::sent_segments`] after the write.
+    end_segment: u32,
     /// Its delay is the last at which the write was seen unacknowledged, so a late poll cannot inflate it.
     result: DelaySample,
     /// The time of the write, until the windows admit it. That wait is no queueing delay.
@@ -36,6 +38,7 @@ impl TimedWrite {
             offset: (sample.sent_bytes + sample.unsent_bytes as u64)
                 .saturating_sub(byte_count as u64),
             byte_count: byte_count as u64,
+            end_segment: 0,
             result: start,
             waiting_since: Some(start.sent_at),
             poll_at: start.sent_at,
@@ -71,17 +74,24 @@ impl TimedWrite {
             }
             if is_queued_on_host || sample.sent_bytes >= self.offset + self.byte_count {
                 (self.waiting_since, self.poll_at) = (None, self.poll_at + sample.min_rtt);
+                self.end_segment = sample
+                    .sent_segments
+                    .wrapping_add(sample.unsent_bytes.div_ceil(sample.mss) as u32);
             }
             return WriteStatus::Pending;
         }
-        // Selectively acknowledged and lost bytes have left the network too.
-        let departed_bytes = (sample.sent_bytes - sample.compute_in_flight_bytes() as u64)
-            .saturating_sub(self.offset);
-        // The peer may delay the ACK of the last segment. A connecting socket's SYN counts as a byte.
-        if departed_bytes > 1 && departed_bytes + mss >= self.byte_count {
+        // Unlike the cumulative ACK, this count advances during loss recovery.
+        let departed_segment = sample
+            .sent_segments
+            .wrapping_sub(sample.in_flight_segments as u32);
+        let pending_count = (self.end_segment.wrapping_sub(departed_segment) as i32).max(0) as u64;
+        let departed_count = self.byte_count.div_ceil(mss).saturating_sub(pending_count);
+        // The peer may delay the ACK of the last segment.
+        if departed_count > 0 && pending_count <= 1 {
             return WriteStatus::Acknowledged(self.result);
         }
-        let transmission_duration = Duration::from_secs_f64(departed_bytes as f64 / rate as f64);
+        let transmission_duration =
+            Duration::from_secs_f64((departed_count * mss) as f64 / rate as f64);
         self.result.delay = now - (self.result.sent_at + sample.min_rtt + transmission_duration);
         self.poll_at += self.result.delay / 64;
         WriteStatus::Pending
@@ -105,6 +115,7 @@ mod tests {
         for &(elapsed_ms, sent_segments, in_flight_segments) in polls {
             let sample = TcpSample {
                 in_flight_segments,
+                sent_segments: sent_segments as u32,
                 ..TcpSample::with_window(10, sent_segments)
             };
             let current = DelaySample {

@@ -2,24 +2,35 @@
 
 use std::time::{Duration, Instant};
 
-use finchway_scheduler::{DelaySample, TimedWrite, WriteStatus};
+use finchway_scheduler::{DelaySample, PathDelay, TimedWrite, WriteStatus};
 
 use super::{Uplink, get_socket, socket::GatedSocket};
 
 /// Bounds the work for links that acknowledge nothing. It covers an RTT of one second.
 const MAX_TIMED_WRITE_COUNT: usize = 1024;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct DelayMeter {
     /// With their socket indexes.
     writes: Vec<(usize, TimedWrite)>,
     next_poll_at: Option<Instant>,
     results: Vec<DelaySample>,
+    shared_delay: PathDelay,
     /// The mean queueing delay of all workers' links, as of the latest poll.
     pub delay: Duration,
 }
 
 impl DelayMeter {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            writes: Vec::new(),
+            next_poll_at: None,
+            results: Vec::new(),
+            shared_delay: PathDelay::new(now),
+            delay: Duration::ZERO,
+        }
+    }
+
     pub fn get_next_timeout(&self) -> Option<Instant> {
         self.next_poll_at
     }
@@ -77,10 +88,15 @@ impl DelayMeter {
                 rate,
             ) {
                 WriteStatus::Pending => return true,
-                WriteStatus::Acknowledged(result) => self.results.push(DelaySample {
-                    delay: result.delay.saturating_sub(socket.get_ack_delay(now)),
-                    ..result
-                }),
+                WriteStatus::Acknowledged(result) => {
+                    let delay = result.delay.saturating_sub(socket.get_ack_delay(now));
+                    let link_delay = socket.path_delay.record_sample(delay, now);
+                    let shared_delay = self.shared_delay.record_sample(delay, now).min(link_delay);
+                    self.results.push(DelaySample {
+                        delay: delay - link_delay + shared_delay,
+                        ..result
+                    });
+                }
                 WriteStatus::Inconclusive => {}
             }
             false

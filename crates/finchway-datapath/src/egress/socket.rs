@@ -7,8 +7,8 @@ use std::{
 };
 
 use finchway_scheduler::{
-    AckPredictor, CongestionControl, CongestionControlSelector, SchedulerKind, SocketWindow, TICK,
-    TimeoutRecovery, UNSENT_LOW_WATER_BYTES,
+    AckPredictor, CongestionControl, CongestionControlSelector, PathDelay, SchedulerKind,
+    SocketWindow, TICK, TimeoutRecovery, UNSENT_LOW_WATER_BYTES,
 };
 
 use super::Uplink;
@@ -25,6 +25,7 @@ pub(super) struct GatedSocket {
     pub acks: AckPredictor,
     /// The queueing delay of the latest heartbeat, and when it arrived.
     pub input_delay: (Duration, Instant),
+    pub path_delay: PathDelay,
     timeout_recovery: TimeoutRecovery,
     pub selector: CongestionControlSelector,
 }
@@ -36,6 +37,7 @@ impl GatedSocket {
             stream,
             acks: AckPredictor::default(),
             input_delay: (Duration::ZERO, now),
+            path_delay: PathDelay::new(now),
             timeout_recovery: TimeoutRecovery::default(),
             selector: CongestionControlSelector::default(),
         };
@@ -86,7 +88,10 @@ impl GatedSocket {
         self.window.handle_sample(sample, now);
         self.window.limit_in_flight_bytes(
             uplink.get_rate(),
-            uplink.get_foreign_delay() + self.get_ack_delay(now),
+            uplink
+                .get_foreign_delay()
+                .max(self.path_delay.get_minimum())
+                + self.get_ack_delay(now),
         );
     }
 

@@ -60,12 +60,14 @@ impl Engine {
             .promote_overdue_flows(self.shard_rate, self.now);
     }
 
-    /// Returns whether events should accumulate until the next [`TICK`](finchway_scheduler::TICK).
-    pub fn is_ticking(&self) -> bool {
-        self.gate.is_ticking(self.now)
-            && self.write_round.continue_at != Some(self.now)
-            && self.readable_links.is_empty()
-            && !self.teardowns.has_backlog()
+    /// Returns the interval between loop iterations, or `None` if the next event should start one.
+    pub fn get_tick(&self) -> Option<std::time::Duration> {
+        let has_work = self.write_round.continue_at == Some(self.now)
+            || !self.readable_links.is_empty()
+            || self.teardowns.has_backlog();
+        self.gate
+            .get_tick(self.now)
+            .filter(|t| !has_work && !t.is_zero())
     }
 
     pub(super) fn get_write_timeout(&self) -> Option<Instant> {

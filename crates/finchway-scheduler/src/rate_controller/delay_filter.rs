@@ -51,10 +51,6 @@ impl DelayFilter {
             self.pending_since = now;
         }
         self.pending.push(sample);
-        self.history.push_back((now, sample));
-        while self.history.len() > BATCH_SAMPLE_COUNT && self.history[0].0 < now - RATE_WINDOW {
-            self.history.pop_front();
-        }
         let (count, elapsed) = (self.pending.len(), now - self.pending_since);
         if count < BATCH_SAMPLE_COUNT && elapsed < MAX_BATCH_DURATION {
             return None;
@@ -66,7 +62,11 @@ impl DelayFilter {
             point.delay = point.delay.min(max_delay);
         }
         let mean = compute_mean(&self.pending);
-        self.pending.clear();
+        while self.history.len() > BATCH_SAMPLE_COUNT && self.history[0].0 < now - RATE_WINDOW {
+            self.history.pop_front();
+        }
+        self.history
+            .extend(self.pending.drain(..).map(|point| (now, point)));
         Some((
             mean,
             elapsed.min(MAX_BATCH_DURATION) * count as f64 / (count - 1) as f64,

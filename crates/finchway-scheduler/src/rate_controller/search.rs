@@ -11,10 +11,10 @@ const MIN_GROWTH: f64 = 0.04;
 const ACCELERATION_LOOPS: f64 = 3.0;
 /// The fastest increase queues this many seconds, plus this share of the feedback delay, before
 /// its feedback arrives.
-const MAX_OVERSHOOT: f64 = 0.008;
+const MAX_OVERSHOOT: f64 = 0.005;
 const UNCONFIRMED: f64 = 3.0;
 const FAIR: f64 = 0.25;
-const MAX_OVERSHOOT_SHARE: f64 = 0.1;
+const MAX_OVERSHOOT_SHARE: f64 = 0.08;
 /// The end of the plateau is at most this multiple of the estimate. On the way there, the rate
 /// spends a shaper's burst of 100 ms without building a queue.
 const MAX_PLATEAU_GAIN: f64 = 1.1;

@@ -65,6 +65,7 @@ struct Workers {
 
 impl DataPath {
     pub fn start(settings: &DataPathSettings) -> io::Result<Self> {
+        crate::tcp_info::check_kernel_support()?;
         let polls = (0..settings.worker_threads.max(1)).map(|_| mio::Poll::new());
         let polls = polls.collect::<io::Result<Vec<_>>>()?;
         let engine_settings = EngineSettings {
