@@ -110,6 +110,7 @@ impl Ingress {
         }
     }
 
+    /// Starts to measure a link that crosses the downlink. Calls for any other link do nothing.
     pub fn add_link(&mut self, socket: usize, now: Instant) {
         self.links.add_link(socket, now);
     }
@@ -118,11 +119,14 @@ impl Ingress {
         self.links.remove_link(socket);
     }
 
-    pub fn maintain_link(&mut self, socket: usize) {
-        self.links.assign_idle_rate(socket, &self.budget);
+    pub fn maintain_link(&mut self, socket: usize, now: Instant) {
+        self.links.assign_idle_rate(socket, &self.budget, now);
     }
 
     pub fn record_link_input(&mut self, socket: usize, byte_count: usize, now: Instant) {
+        if !self.links.contains_link(socket) {
+            return;
+        }
         let wire_bytes = to_wire_bytes(byte_count);
         self.links.record_input(socket, wire_bytes, now);
         self.record_unpaced_input(wire_bytes, now);
@@ -138,6 +142,7 @@ impl Ingress {
         now: Instant,
     ) {
         if demand != Demand::Low
+            && self.links.contains_link(socket)
             && self
                 .links
                 .record_bulk(socket, transfer, to_wire_bytes(byte_count), demand, now)
@@ -160,6 +165,9 @@ impl Ingress {
         interval: Duration,
         now: Instant,
     ) -> Duration {
+        if !self.links.contains_link(socket) {
+            return Duration::ZERO;
+        }
         Duration::from_secs_f64(self.links.record_heartbeat(socket, interval, now))
     }
 
@@ -242,11 +250,12 @@ impl Ingress {
     }
 
     /// Exchanges measurements for the current budget, if that is due.
-    pub fn update_rates(&mut self, uplink_rate: u64, now: Instant) {
+    pub fn update_rates(&mut self, get_uplink_rate: impl FnOnce() -> (u64, bool), now: Instant) {
         if now - self.reported_at < REPORT_INTERVAL || !self.is_enabled {
             return;
         }
         self.reported_at = now;
+        let (uplink_rate, is_uplink_known) = get_uplink_rate();
         let source = SourceId {
             worker: self.worker,
             socket: None,
@@ -255,9 +264,17 @@ impl Ingress {
         let rate = self.servers.get_meter().get_rate(now);
         samples.extend(self.servers.compute_sample(source, now));
         let wire_bytes = mem::take(&mut self.unreported_bytes);
-        self.budget =
-            self.downlink
-                .report_input(self.worker, wire_bytes, samples, uplink_rate as f64, now);
+        self.budget = self.downlink.report_input(
+            self.worker,
+            wire_bytes,
+            samples,
+            (uplink_rate as f64).max(if is_uplink_known {
+                0.0
+            } else {
+                estimator::INITIAL_RATE
+            }),
+            now,
+        );
         if now >= self.division_due_at || (self.budget.rate / self.divided_rate - 1.0).abs() > 0.03
         {
             (self.division_due_at, self.divided_rate) = (now + DIVISION_INTERVAL, self.budget.rate);

@@ -20,6 +20,10 @@ pub trait SocketIo: Debug + Send + Sync {
     /// Identifies the socket to the driver.
     fn get_descriptor(&self) -> i32;
     fn get_peer_address(&self) -> Option<SocketAddr>;
+    fn has_loopback_peer(&self) -> bool {
+        self.get_peer_address()
+            .is_some_and(|address| address.ip().to_canonical().is_loopback())
+    }
     fn read(&self, buffer: &mut [u8]) -> io::Result<usize>;
     fn peek(&self, buffer: &mut [u8]) -> io::Result<usize>;
     fn write(&self, slices: &[IoSlice<'_>]) -> io::Result<usize>;

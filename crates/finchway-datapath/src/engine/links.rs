@@ -33,6 +33,7 @@ impl Engine {
         now: Instant,
     ) -> io::Result<LinkKey> {
         self.now = now;
+        let is_local = socket.has_loopback_peer();
         let session = TlsSession::new(socket, connection)?;
         let key = self.links.peek_next_key();
         let socket_index =
@@ -43,7 +44,9 @@ impl Engine {
                 .add_flow(socket_index, FlowClass::Control, FlowOwner::Socket);
         self.links
             .insert(LinkState::new(session, socket_index, control_flow, now));
-        self.ingress.add_link(socket_index, now);
+        if !is_local {
+            self.ingress.add_link(socket_index, now);
+        }
         // Frames may have arrived together with the end of the TLS handshake.
         self.mark_link_readable(key);
         Ok(key)
@@ -155,7 +158,8 @@ impl Engine {
                 }
             }
         }
-        self.ingress.maintain_link(self.links[key].socket_index);
+        self.ingress
+            .maintain_link(self.links[key].socket_index, self.now);
         self.send_announcements();
         match self.links[key].run_timers(lead_time, self.now) {
             Ok(false) => {}

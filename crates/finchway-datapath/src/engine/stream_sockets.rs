@@ -33,12 +33,7 @@ impl Engine {
                         .add_flow(index, FlowClass::Destination, FlowOwner::Socket)
                 });
                 connection.registration = Some((index, flow));
-                if flow.is_some()
-                    && !connection
-                        .socket
-                        .get_peer_address()
-                        .is_some_and(|address| address.ip().is_loopback())
-                {
+                if flow.is_some() && !connection.socket.has_loopback_peer() {
                     self.ingress
                         .add_stream(key, &mut connection.input, &*connection.socket);
                 }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 use super::{
     division::{Claim, divide_rate},
-    estimator::{ArrivalHistory, Estimator},
+    estimator::{ArrivalHistory, Estimator, INITIAL_RATE},
 };
 
 /// The time between two reports of a busy worker, and between two updates of the estimate.
@@ -78,7 +78,7 @@ impl Downlink {
                 updated_at: now,
                 shared: Estimator::default(),
                 dominant: None,
-                uplink_rate: 0.0,
+                uplink_rate: INITIAL_RATE,
                 epoch: now,
             }),
             reserved_window_bytes: AtomicUsize::new(0),
@@ -101,7 +101,7 @@ impl Downlink {
         if state.shared.is_measured() {
             state.shared.get_limit()
         } else {
-            state.uplink_rate.max(500_000.0)
+            state.uplink_rate
         }
     }
 

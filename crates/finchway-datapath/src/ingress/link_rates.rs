@@ -52,7 +52,7 @@ impl LinkRates {
     }
 
     pub fn remove_link(&mut self, socket: usize) {
-        self.links[socket] = None;
+        self.links.get_mut(socket).map(Option::take);
         self.sampled_sockets.retain(|&other| other != socket);
         self.bulk_sockets.retain(|&other| other != socket);
     }
@@ -164,19 +164,31 @@ impl LinkRates {
         }
     }
 
-    /// Gives a link without bulk flows a rate that does not depend on the load.
-    pub fn assign_idle_rate(&mut self, socket: usize, budget: &Budget) {
-        let link = get_link(&mut self.links, socket);
+    /// Gives a link without bulk flows a rate that does not depend on other links' load. Its peer
+    /// paces the first cells of new circuits too, so the rate stays ahead of the link's own input.
+    pub fn assign_idle_rate(&mut self, socket: usize, budget: &Budget, now: Instant) {
+        let Some(link) = self.find_link(socket).filter(|link| !link.has_bulk) else {
+            return;
+        };
         let rate = if budget.is_measured {
-            budget.rate * tunable!("IDLE_SHARE", 0.04)
+            (budget.rate * tunable!("IDLE_SHARE", 0.125) + 4.0 * link.meter.get_rate(now))
+                .min(budget.rate)
         } else {
             u32::MAX.into()
         };
-        if !link.has_bulk && !(0.5..2.0).contains(&(link.announced_rate / rate)) {
-            let rate = rate.log2().round().exp2();
-            self.announcements
-                .extend(link.change_rate(socket, rate, budget, &mut 0.0));
+        if !(0.5..4.0).contains(&(link.announced_rate / rate)) {
+            let announcement =
+                link.change_rate(socket, rate.log2().round().exp2(), budget, &mut 0.0);
+            self.announcements.extend(announcement);
         }
+    }
+
+    fn find_link(&mut self, socket: usize) -> Option<&mut LinkInput> {
+        self.links.get_mut(socket)?.as_deref_mut()
+    }
+
+    pub fn contains_link(&self, socket: usize) -> bool {
+        self.links.get(socket).is_some_and(Option::is_some)
     }
 
     pub fn pop_announcement(&mut self) -> Option<Announcement> {
@@ -211,7 +223,7 @@ impl LinkInput {
                 bytes_per_second: rate as u32,
                 burst_bytes: burst_bytes as u32,
             },
-            is_urgent: self.has_bulk && (change.abs() > 0.03 * budget.rate || change > rate / 2.0),
+            is_urgent: (self.has_bulk && change.abs() > 0.03 * budget.rate) || change > rate / 2.0,
         })
     }
 }

@@ -104,7 +104,7 @@ impl ServerWindows {
             now,
         );
         self.growth
-            .set_rate(rate * 0.5, tunable!("GROWTH_BYTES", 130000.0), now);
+            .set_rate(rate * 0.5, tunable!("GROWTH_BYTES", 100000.0), now);
         self.is_contended = budget.is_loaded
             || self.requests.has_backlog()
             || self.growth.get_tokens(now) < 0.0
@@ -211,8 +211,7 @@ impl ServerWindows {
         // Single segments would fill no cell, and would never show that the window limits the server.
         let (step_bytes, unread_bytes) =
             (self.compute_step_bytes(), input.buffer.get_unread_bytes());
-        let is_arriving = self.is_contended
-            && (1..step_bytes.min(BURST_WINDOW_BYTES)).contains(&unread_bytes)
+        let is_arriving = (1..step_bytes.min(BURST_WINDOW_BYTES)).contains(&unread_bytes)
             && !input.buffer.is_full()
             && tunable!("HOLD", 1.0) > 0.0;
         if input.needs_turn(unsent_bytes) {
@@ -225,7 +224,9 @@ impl ServerWindows {
         }
         let is_first_window = stream.received_bytes == unread_bytes;
         input.needs_peek(unsent_bytes)
-            && (!is_arriving || is_first_window || !self.turns.is_bulk(stream.flow, now))
+            && (!(is_arriving && self.is_contended)
+                || is_first_window
+                || !self.turns.is_bulk(stream.flow, now))
     }
 
     /// Returns the next stream and its quantum if its turn is due. [`Self::finish_turn`] must follow.
@@ -249,14 +250,24 @@ impl ServerWindows {
             max_rate: tunable!("IDLE_CAP", 3.0) * self.pacer.get_rate(),
             ..TurnLimits::UNPACED
         };
+        // A low-rate stream needs no more than a window that it does not fill.
+        if !self.turns.is_bulk(stream.flow, now)
+            && (self.is_contended || input.buffer.get_size() < BURST_WINDOW_BYTES)
+        {
+            limits.grant_bytes = input.buffer.get_unread_bytes().max(step_bytes);
+            return TurnLimits {
+                window_gain: 0.0,
+                ..limits
+            };
+        }
         if self.is_contended {
             // Linux announces further growth of a closed window only one round trip later.
-            let mut kept_bytes = input.buffer.get_unread_bytes().min(BURST_WINDOW_BYTES);
-            if self.turns.is_bulk(stream.flow, now) {
-                let weight =
-                    self.turns.get_weight(stream.flow) * tunable!("WEIGHT_STEP", 0.125) as f32;
-                kept_bytes = kept_bytes.min(weight as usize * SEGMENT_BYTES);
-            }
+            let weight = self.turns.get_weight(stream.flow) * tunable!("WEIGHT_STEP", 0.125) as f32;
+            let kept_bytes = input
+                .buffer
+                .get_unread_bytes()
+                .min(BURST_WINDOW_BYTES)
+                .min(weight as usize * SEGMENT_BYTES);
             let round_bytes =
                 (quantum * tunable!("QUANTA", 2.0) as usize).next_multiple_of(SEGMENT_BYTES);
             limits.grant_bytes = step_bytes.min(round_bytes).max(kept_bytes);

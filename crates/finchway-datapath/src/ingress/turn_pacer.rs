@@ -78,6 +78,6 @@ impl TurnPacer {
 }
 
 fn charge_bucket(bucket: &mut TokenBucket, wire_bytes: f64, now: Instant) {
-    let max_bytes = bucket.get_tokens(now) + bucket.get_rate() * MAX_DEBT;
+    let max_bytes = bucket.get_tokens(now) + bucket.get_rate() * MAX_DEBT * tunable!("DEBT", 1.0);
     bucket.charge_tokens(wire_bytes.min(max_bytes), now);
 }
