@@ -28,6 +28,9 @@ use crate::{
 /// How long a receipt waits for an answer to share a cell with.
 const RECEIPT_DELAY: Duration = Duration::from_millis(25);
 
+/// The receiver keeps probing for this long after bulk, whose source may only be waiting for a window.
+const MAX_SOURCE_PAUSE: Duration = Duration::from_millis(400);
+
 /// Tolerates a pause of 2 s, and ends within 5 s of a fault whose stall notice took 2 s to arrive.
 const TEARDOWN_TIMEOUT: Duration = Duration::from_millis(2800);
 
@@ -61,7 +64,7 @@ pub struct Prober {
     unanswered_arrivals: Option<(Instant, Instant)>,
     is_receipt_due: bool,
     last_input_at: Instant,
-    is_receiving_bulk: bool,
+    last_bulk_input_at: Option<Instant>,
     bulk_gaps: BulkGaps,
 
     is_stalled: bool,
@@ -84,7 +87,7 @@ impl Prober {
             unanswered_arrivals: None,
             is_receipt_due: false,
             last_input_at: now,
-            is_receiving_bulk: false,
+            last_bulk_input_at: None,
             bulk_gaps: BulkGaps::default(),
             is_stalled: false,
             stall_count: 0,
@@ -100,7 +103,8 @@ impl Prober {
         self.round_trip.get_mean()
     }
 
-    /// A stall ends with the next receipt. Other cells show only that one direction works.
+    /// A stall ends with the next receipt, or with the cells of a download that it is queued behind.
+    /// Other cells show only that one direction works.
     pub fn is_stalled(&self) -> bool {
         self.is_stalled
     }
@@ -244,15 +248,15 @@ impl Prober {
     }
 
     pub fn record_cell(&mut self, content: CellContent, is_backlogged: bool, now: Instant) {
-        let gap = now - mem::replace(&mut self.last_input_at, now);
-        let was_bulk = mem::replace(
-            &mut self.is_receiving_bulk,
-            content.has_data && is_backlogged,
-        );
-        if self.is_receiving_bulk {
+        let was_receiving_bulk = self.is_receiving_bulk();
+        self.last_input_at = now;
+        if content.has_data && is_backlogged {
             self.bulk_gaps.record_bulk(now);
-            if was_bulk {
-                self.bulk_gaps.record_gap(gap);
+            self.is_stalled &= self.is_sending_bulk;
+            if let Some(previous_at) = self.last_bulk_input_at.replace(now)
+                && was_receiving_bulk
+            {
+                self.bulk_gaps.record_gap(now - previous_at);
             }
         }
     }
@@ -300,20 +304,25 @@ impl Prober {
         )
     }
 
+    fn is_receiving_bulk(&self) -> bool {
+        self.last_bulk_input_at
+            .is_some_and(|time| self.last_input_at - time < MAX_SOURCE_PAUSE)
+    }
+
     fn get_receipt_time(&self) -> Option<Instant> {
         let (arrived_at, _) = self.unanswered_arrivals.filter(|_| !self.is_receipt_due)?;
         Some(arrived_at + RECEIPT_DELAY)
     }
 
     fn get_gap_time(&self) -> Option<Instant> {
-        (self.is_receiving_bulk && self.get_silence_start().is_none())
+        (self.is_receiving_bulk() && self.get_silence_start().is_none())
             .then(|| self.last_input_at + self.bulk_gaps.compute_tolerated_gap())
     }
 
     fn get_stall_time(&self) -> Option<Instant> {
         let silent_since = self.get_silence_start().filter(|_| !self.is_stalled)?;
         // The peer notices if the bulk cells stop. With bulk in both directions, one end has to act.
-        if self.is_behind_bulk() && !self.is_receiving_bulk {
+        if self.is_behind_bulk() && !self.is_receiving_bulk() {
             return None;
         }
         let silent_since = self
