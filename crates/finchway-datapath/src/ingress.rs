@@ -179,7 +179,7 @@ impl Ingress {
 
     /// Starts to pace the window of a server behind the downlink.
     pub fn add_stream(&mut self, key: StreamKey, input: &mut StreamInput, socket: &dyn SocketIo) {
-        if self.is_enabled && input.buffer.trim_initial_size(socket).is_ok() {
+        if self.is_enabled && input.buffer.take_control(socket).is_ok() {
             let window = self.downlink.reserve_bytes(input.buffer.get_size());
             self.servers.add_stream(key, input, window);
         }

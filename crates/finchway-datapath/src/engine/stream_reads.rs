@@ -17,6 +17,9 @@ use crate::{
 /// Four segments. Each read may cost the uplink a window update.
 const MIN_READ_SIZE: usize = 6 * 1024;
 
+/// For a socket whose window the kernel sizes.
+const UNPACED_READ_SIZE: usize = 64 * 1024;
+
 /// Without spare memory, a stream reads nothing while its resend buffer holds this much. The
 /// peer acknowledges that amount promptly.
 const MIN_RESEND_BUFFER: usize = ACKNOWLEDGEMENT_THRESHOLD as usize;
@@ -74,27 +77,25 @@ impl Engine {
         {
             let (input, unsent_bytes) = (&connection.input, sender.get_unsent_bytes());
             let length = input.compute_read_length(new_bytes).min(IO_BUFFER_SIZE);
-            if connection.is_read_closed {
-                // No window is left to pace, and only a read finds the end of the stream.
-                let buffer = &mut self.read_buffer[..length.max(MIN_READ_SIZE)];
-                if unsent_bytes >= MIN_READ_SIZE
-                    || !connection.read_into(sender, buffer, false, self.now)
-                {
-                    return;
-                }
-            } else if input.is_paced() {
+            if input.is_paced() && !connection.is_read_closed {
                 if self.ingress.schedule_stream(input, unsent_bytes, self.now) {
                     connection.read_into(sender, &mut self.read_buffer[..length], true, self.now);
                 }
                 return;
-            } else if !input.needs_turn(unsent_bytes) || !self.take_turn(key, usize::MAX) {
+            }
+            // Only a read finds the end of the stream.
+            let length = length.clamp(connection.is_read_closed.into(), UNPACED_READ_SIZE);
+            if unsent_bytes >= MIN_READ_SIZE
+                || length == 0
+                || !connection.read_into(sender, &mut self.read_buffer[..length], false, self.now)
+            {
                 return;
             }
         }
     }
 
-    /// Opens the socket's window by about `quantum`. Returns whether that has read anything.
-    fn take_turn(&mut self, key: StreamKey, quantum: usize) -> bool {
+    /// Opens the socket's window by about `quantum`.
+    fn take_turn(&mut self, key: StreamKey, quantum: usize) {
         let (connection, sender) =
             split_stream(&mut self.streams[key]).expect("the stream has a socket");
         let (mut turn, now) = (Turn::default(), self.now);
@@ -114,9 +115,10 @@ impl Engine {
             }
         }
         let buffer = &mut self.read_buffer[..turn.read_bytes];
-        let has_read = !buffer.is_empty() && connection.read_into(sender, buffer, false, now);
+        if !buffer.is_empty() {
+            connection.read_into(sender, buffer, false, now);
+        }
         self.ingress.finish_turn(&mut connection.input, turn, now);
-        has_read
     }
 
     /// Counts bytes when they reach the kernel, not when they are read: that is when their ACKs

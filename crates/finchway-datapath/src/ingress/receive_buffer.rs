@@ -18,6 +18,8 @@ pub(super) const SEGMENT_BYTES: usize = 11 * WINDOW_UNIT_BYTES;
 pub struct ReceiveBuffer {
     /// The payload that the buffer holds when it is full.
     size: usize,
+    /// Otherwise the kernel autotunes the buffer, and `size` means nothing.
+    is_controlled: bool,
     /// The kernel measures its overhead per byte on the first full segment.
     is_overhead_known: bool,
     /// The buffer holds more than `size`, as after an overflow.
@@ -33,6 +35,7 @@ impl ReceiveBuffer {
         let size = socket.read_receive_buffer_size().unwrap_or(0) / 2;
         Self {
             size: size - size % SEGMENT_BYTES,
+            is_controlled: false,
             is_overhead_known: false,
             is_size_stale: true,
             unread_bytes: 0,
@@ -40,9 +43,9 @@ impl ReceiveBuffer {
         }
     }
 
-    /// Keeps the first ACKs from extending the handshake's window.
-    pub fn trim_initial_size(&self, socket: &dyn SocketIo) -> io::Result<()> {
-        if !self.is_size_stale {
+    /// Ends autotuning, and keeps the first ACKs from extending the handshake's window.
+    pub fn take_control(&mut self, socket: &dyn SocketIo) -> io::Result<()> {
+        if std::mem::replace(&mut self.is_controlled, true) {
             return Ok(());
         }
         socket.set_option(SocketOption::ReceiveBufferSize(self.size * 3 / 4))?;
@@ -72,7 +75,10 @@ impl ReceiveBuffer {
             .count_unread_bytes()
             .saturating_sub(self.unread_bytes);
         self.unread_bytes += new_bytes;
-        if new_bytes >= SEGMENT_BYTES && !std::mem::replace(&mut self.is_overhead_known, true) {
+        if self.is_controlled
+            && new_bytes >= SEGMENT_BYTES
+            && !std::mem::replace(&mut self.is_overhead_known, true)
+        {
             self.is_size_stale = true;
             // The next turn repeats a call that fails.
             let _ = self.set_size(socket, self.size);
@@ -109,13 +115,19 @@ impl ReceiveBuffer {
     ) -> io::Result<Option<&'a [u8]>> {
         // Any read autotunes an unlocked buffer. But the kernel drops the segments that overflow a
         // locked one, and their sender then backs off for seconds.
-        socket.set_option(SocketOption::ReceiveBufferLock(true))?;
+        let needs_lock =
+            self.is_controlled && self.unread_bytes.saturating_sub(buffer.len()) <= self.size / 2;
+        if needs_lock {
+            socket.set_option(SocketOption::ReceiveBufferLock(true))?;
+        }
         let result = if is_peek {
             socket.peek(buffer)
         } else {
             socket.read(buffer)
         };
-        socket.set_option(SocketOption::ReceiveBufferLock(false))?;
+        if needs_lock {
+            socket.set_option(SocketOption::ReceiveBufferLock(false))?;
+        }
         let byte_count = result?;
         let old_bytes = self.peeked_bytes.min(byte_count);
         if is_peek {

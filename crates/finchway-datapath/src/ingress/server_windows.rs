@@ -16,7 +16,7 @@ use super::{
     InitialWindow, Transfer,
     downlink::{Budget, DelaySample, SourceId},
     estimator::{INITIAL_RATE, SHORT_WINDOW},
-    initial_window::BURST_WINDOW_BYTES,
+    initial_window::{BURST_WINDOW_BYTES, MAX_WINDOW_BYTES},
     meter::SourceMeter,
     receive_buffer::SEGMENT_BYTES,
     request_pacer::RequestPacer,
@@ -240,15 +240,17 @@ impl ServerWindows {
     }
 
     pub fn compute_limits(&self, input: &StreamInput, quantum: usize, now: Instant) -> TurnLimits {
-        let Some(stream) = &input.pacing else {
-            return TurnLimits::UNPACED;
-        };
+        let stream = input
+            .pacing
+            .as_ref()
+            .expect("only paced streams take turns");
         let step_bytes = self.compute_step_bytes();
         let mut limits = TurnLimits {
             read_bytes: step_bytes,
             min_window_bytes: step_bytes.min(BURST_WINDOW_BYTES),
             max_rate: tunable!("IDLE_CAP", 3.0) * self.pacer.get_rate(),
-            ..TurnLimits::UNPACED
+            grant_bytes: MAX_WINDOW_BYTES,
+            window_gain: 6.0,
         };
         // A low-rate stream needs no more than a window that it does not fill.
         if !self.turns.is_bulk(stream.flow, now)

@@ -40,17 +40,6 @@ pub(crate) struct TurnLimits {
     pub(super) max_rate: f64,
 }
 
-impl TurnLimits {
-    /// For a socket whose traffic does not cross the downlink.
-    pub const UNPACED: Self = Self {
-        read_bytes: 32 * 1024,
-        grant_bytes: MAX_WINDOW_BYTES,
-        min_window_bytes: KERNEL_BUFFER_BYTES / 2,
-        window_gain: 6.0,
-        max_rate: f64::INFINITY,
-    };
-}
-
 #[derive(Debug)]
 pub(crate) struct StreamInput {
     pub(super) buffer: ReceiveBuffer,
@@ -150,10 +139,8 @@ impl StreamInput {
     }
 
     pub fn needs_turn(&self, unsent_bytes: usize) -> bool {
-        let size = self.buffer.get_size();
-        size < self.compute_target_size()
-            || (self.buffer.get_unread_bytes() > 0
-                && unsent_bytes < STARVED_BYTES + if self.is_paced() { size / 2 } else { 0 })
+        !self.is_settled()
+            && unsent_bytes < STARVED_BYTES + self.buffer.get_size().max(self.target_bytes) / 2
     }
 
     /// Returns whether no further turn is needed until bytes arrive.
@@ -165,7 +152,7 @@ impl StreamInput {
         unsent_bytes < STARVED_BYTES && self.get_pending_bytes() > 0
     }
 
-    /// Sizes the buffer for a turn that reads at most `max_bytes` beyond those already passed on.
+    /// Sizes the buffer for a turn that reads at most `max_bytes`.
     pub fn start_turn(
         &mut self,
         socket: &dyn SocketIo,
@@ -177,10 +164,8 @@ impl StreamInput {
         let recent_bytes = self.reads.get_sum(now);
         let read_bytes = if self.was_starved {
             unread_bytes
-        } else if self.is_paced() {
-            limits.read_bytes.max(self.buffer.get_peeked_bytes())
         } else {
-            limits.read_bytes.max(recent_bytes as usize)
+            limits.read_bytes.max(self.buffer.get_peeked_bytes())
         };
         // A rest would keep the memory of its whole segment.
         let read_bytes = if unread_bytes < read_bytes + SEGMENT_BYTES {
@@ -213,8 +198,12 @@ impl StreamInput {
             .compute_target_size()
             .min(max_size - max_size % SEGMENT_BYTES);
         // Shrinking withdraws no window that is open.
-        let new_size = new_size.max(size.saturating_sub(unread_bytes));
         let was_full = self.buffer.is_full();
+        let new_size = if was_full {
+            new_size
+        } else {
+            new_size.max(kept_bytes)
+        };
         if read_bytes == unread_bytes && was_full {
             // Behind a queue per flow, only the second segment waits.
             self.opening = Some((now, (new_size / 2).min(SEGMENT_BYTES + 1)));
