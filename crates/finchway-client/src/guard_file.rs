@@ -25,3 +25,22 @@ pub fn save_guards(directory: &DataDirectory, sample: &GuardSample) {
         tracing::warn!("{error}; retrying, because a restart would otherwise draw new guards");
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn failed_write_is_repeated() {
+        let temporary_directory = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::open(temporary_directory.path()).unwrap();
+        let path = temporary_directory.path().join(FILE_NAME);
+        fs::create_dir(&path).unwrap();
+        save_guards(&directory, &GuardSample::default());
+        fs::remove_dir(&path).unwrap();
+        drop(directory);
+        assert!(path.is_file());
+    }
+}

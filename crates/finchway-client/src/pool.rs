@@ -9,6 +9,7 @@ mod event;
 mod group;
 mod links;
 mod paths;
+mod shedding;
 mod streams;
 mod tables;
 #[cfg(test)]

@@ -220,6 +220,7 @@ impl Executor {
             Effect::SetCaches(guards) => self.services.subscriber.prefer_caches(guards),
             Effect::RefreshDirectory => self.services.subscriber.request_refresh(),
             Effect::Build(order) => self.start_build(order),
+            Effect::CloseCircuit(id) => self.get_circuit(id).close(),
             Effect::ReleaseCircuit(id) => drop(self.circuits.remove(&id)),
             Effect::SetStandby { primary, standby } => {
                 tracing::debug!(primary, standby, "circuits paired");

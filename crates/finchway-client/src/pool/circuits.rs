@@ -11,7 +11,7 @@ use finchway_transport::CircuitHealth;
 use super::{
     event::{BuildOrder, CircuitEvent, CircuitId, Effect},
     group::{Build, Circuit, GroupId, GroupKind, Priority},
-    paths, streams,
+    paths, shedding, streams,
     tables::{Tables, Timer},
 };
 use crate::{
@@ -62,6 +62,8 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
             update_group(tables, group_id, None);
         }
         CircuitEvent::HopFailed { position, failure } => {
+            let group = &tables.groups[&group_id];
+            let has_waiting_streams = group.primary.is_none() && !group.streams.is_empty();
             tables
                 .policy
                 .record_build_failure(&route, position, failure, now);
@@ -71,8 +73,8 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
                 ExtendFailure::Refused(RefusalReason::Handshake) => {
                     tables.effects.push_back(Effect::RefreshDirectory);
                 }
-                ExtendFailure::Refused(reason) if !reason.is_momentary() => {
-                    paths::shed_idle_groups(tables, route.get_step(position).to);
+                ExtendFailure::Refused(reason) if !reason.is_momentary() && has_waiting_streams => {
+                    shedding::shed_circuits(tables, route.get_step(position).to);
                 }
                 _ => {}
             }

@@ -111,6 +111,8 @@ pub enum Effect {
     Build(BuildOrder),
     /// Cancels the build, or closes the circuit once it has no stream.
     ReleaseCircuit(CircuitId),
+    /// Closes the circuit at once, ahead of its queued cells.
+    CloseCircuit(CircuitId),
     SetStandby {
         primary: CircuitId,
         standby: CircuitId,

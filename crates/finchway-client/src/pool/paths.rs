@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use finchway_protocol::{frame::CircuitPurpose, identity::Identity};
+use finchway_protocol::frame::CircuitPurpose;
 
 use super::{
     event::{BuildOrder, Effect, IsolationKey},
@@ -90,20 +90,6 @@ pub fn mark_idle(tables: &mut Tables, id: GroupId) {
     }
     tables.idle_groups.push((tables.now, id));
     expire_idle_groups(tables);
-}
-
-/// Frees capacity at a `node` that has refused a circuit.
-pub fn shed_idle_groups(tables: &mut Tables, node: Identity) {
-    let demand = tables.path_demand.get_sum(tables.now);
-    tables.path_demand.record_amount(-demand, tables.now);
-    for (_, id) in tables.idle_groups.clone() {
-        if tables.groups[&id]
-            .iter_circuits()
-            .any(|circuit| circuit.route.contains_node(node))
-        {
-            tables.remove_group(id);
-        }
-    }
 }
 
 pub fn remove_expired(tables: &mut Tables) {

@@ -138,3 +138,41 @@ fn client_returns_to_its_guard_after_an_outage() {
         count_circuits_through(&testnet, guard) > 0
     });
 }
+
+#[test]
+fn restarted_client_keeps_its_guards_and_downloads_only_from_them() {
+    let testnet = Testnet::start(&["--relays=15"]);
+    let client = &testnet.manifest.clients[0];
+    let list_guards = || {
+        Vec::from_iter(
+            testnet
+                .fetch_client_status()
+                .guards
+                .iter()
+                .map(|guard| guard.identity),
+        )
+    };
+    let guards = list_guards();
+    let sum_served_bytes = |is_guard: bool| -> f64 {
+        let relays = testnet.manifest.relays.iter();
+        relays
+            .filter(|relay| guards[..2].contains(&relay.identity) == is_guard)
+            .map(|relay| finchway_metrics::fetch_metrics(relay.metrics_address).unwrap())
+            .map(|metrics| metrics.sum_samples("finchway_directory_served_bytes_total"))
+            .sum()
+    };
+    send_signal(client.pid, Signal::TERM);
+    wait_until("the client exits", || !is_running(client.pid));
+    let other_bytes = sum_served_bytes(false);
+    for _ in 0..5 {
+        let guard_bytes = sum_served_bytes(true);
+        let mut process = BackgroundProcess::start_daemon("client", &client.config);
+        wait_until("a guard serves the directory", || {
+            finchway_metrics::is_ready(client.metrics_address)
+                && sum_served_bytes(true) > guard_bytes
+        });
+        assert_eq!(list_guards(), guards);
+        process.stop(Signal::TERM);
+    }
+    assert_eq!(sum_served_bytes(false), other_bytes);
+}

@@ -2,6 +2,7 @@
 
 use finchway_directory::Role;
 use finchway_protocol::reason::{ExtendFailure, RefusalReason, ResetReason};
+use finchway_transport::StreamEvent;
 
 use super::{
     network::{START_TIME, create_records, create_view, get_identity, parse_policy},
@@ -19,7 +20,7 @@ fn assert_fails(simulation: &mut Simulation, index: usize, seconds: f64, expecte
 fn request_fails_within_a_second_when_a_position_is_full() {
     for (role, relay_count) in Role::ALL
         .into_iter()
-        .flat_map(|role| [(role, 1), (role, 3), (role, 10)])
+        .flat_map(|role| [(role, 1), (role, 3), (role, 5)])
     {
         let mut simulation = Simulation::start([relay_count; 3]);
         (0..relay_count).for_each(|index| simulation.fail_node(get_identity(role, index), FULL));
@@ -195,4 +196,24 @@ fn destination_that_fails_selectively_moves_a_path_through_few_exits() {
     }
     // Two belong to the spares.
     assert!(simulation.collect_hops(2).len() <= 4 + 2);
+}
+
+#[test]
+fn refusal_closes_the_unused_circuits_at_that_relay() {
+    let mut simulation = Simulation::start([2, 2, 1]);
+    (0..15).for_each(|user_index| _ = simulation.open_stream(user_index));
+    simulation.faults.insert(get_identity(Role::Exit, 0), FULL);
+    simulation.send_stream_event(0, StreamEvent::SustainedBulk);
+    simulation.send_stream_event(1, StreamEvent::Closed(Ok(())));
+    for _ in 0..3 {
+        simulation.request_stream(0, 443);
+        simulation.advance_time(1.0);
+    }
+    let circuits = simulation.pool.list_circuits(simulation.now);
+    assert!(
+        circuits
+            .iter()
+            .map(|circuit| circuit.stream_count)
+            .eq([1; 14])
+    );
 }

@@ -275,6 +275,14 @@ impl Simulation {
                     };
                     self.circuits.insert(circuit.order.id, circuit);
                 }
+                Effect::CloseCircuit(id) => {
+                    assert!(self.circuits[&id].is_built());
+                    assert!(
+                        self.streams
+                            .iter()
+                            .all(|stream| stream.circuit_id != Some(id))
+                    );
+                }
                 Effect::ReleaseCircuit(id) => _ = self.circuits.remove(&id).unwrap(),
                 Effect::SetStandby { primary, standby } => {
                     assert_eq!(self.get_far_end(primary), self.get_far_end(standby));

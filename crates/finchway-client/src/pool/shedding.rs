@@ -1,0 +1,75 @@
+//! Frees the client's own unused capacity at a node that has refused a stream's circuit.
+
+use std::time::Duration;
+
+use finchway_protocol::identity::Identity;
+
+use super::{
+    event::Effect,
+    group::{Circuit, GroupId},
+    tables::Tables,
+};
+
+/// As many standbys as a relay counts as one circuit.
+const MAX_SHED_STANDBY_COUNT: usize = 10;
+const STANDBY_REBUILD_DELAY: Duration = Duration::from_secs(10);
+
+/// Closes the idle and spare circuits through `node`, or if there are none, some standbys.
+pub fn shed_circuits(tables: &mut Tables, node: Identity) {
+    let now = tables.now;
+    let demand = tables.path_demand.get_sum(now);
+    tables.path_demand.record_amount(-demand, now);
+
+    let uses_node = |circuit: &Circuit| circuit.route.contains_node(node);
+    // The last stream's final acknowledgement must have had time to arrive.
+    let min_idle_time = tables.stall_timer.get_timeout();
+    let idle_groups = tables
+        .idle_groups
+        .iter()
+        .filter(|(time, _)| now - *time >= min_idle_time);
+    let unused_ids = idle_groups
+        .map(|(_, id)| id)
+        .chain(&tables.spare_groups)
+        .copied();
+    let ids = Vec::from_iter(unused_ids.filter(|id| {
+        tables.groups[id].iter_circuits().any(uses_node) && !has_departing_stream(tables, *id)
+    }));
+    if ids.is_empty() {
+        shed_standbys(tables, uses_node);
+    }
+    for id in ids {
+        let circuits = tables.groups[&id].iter_circuits();
+        tables
+            .effects
+            .extend(circuits.map(|circuit| Effect::CloseCircuit(circuit.id)));
+        tables.remove_group(id);
+    }
+}
+
+fn shed_standbys(tables: &mut Tables, uses_node: impl Fn(&Circuit) -> bool) {
+    let groups = tables
+        .groups
+        .iter_mut()
+        .filter(|(_, group)| group.has_sound_primary());
+    let standbys = groups.filter_map(|(group_id, group)| {
+        let standby = group.standby.take_if(|standby| uses_node(standby))?;
+        group.standby_time = tables.now + STANDBY_REBUILD_DELAY;
+        Some((*group_id, standby.id))
+    });
+    for (group_id, id) in Vec::from_iter(standbys.take(MAX_SHED_STANDBY_COUNT)) {
+        tables.effects.push_back(Effect::CloseCircuit(id));
+        tables.release_circuit(id);
+        tables.request_build(group_id);
+    }
+}
+
+/// Returns whether a stream that has left the group still waits on its primary for another circuit.
+fn has_departing_stream(tables: &Tables, id: GroupId) -> bool {
+    let mut circuits = tables.groups[&id].iter_circuits();
+    circuits.any(|circuit| {
+        tables
+            .streams
+            .values()
+            .any(|stream| stream.circuit_id == Some(circuit.id))
+    })
+}
