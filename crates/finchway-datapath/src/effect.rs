@@ -1,5 +1,7 @@
 //! What an engine asks of its driver, and reports to the control plane.
 
+use std::time::Duration;
+
 use finchway_protocol::{
     frame::CreateRequest,
     message::{ControlMessage, StreamToken, Target},
@@ -57,6 +59,8 @@ pub enum CircuitUpdate {
     },
     /// Sent only at a client.
     Health(CircuitHealth),
+    /// The shortest round trip to the far end so far.
+    RoundTrip(Duration),
     /// The circuit now passes through this node. No update follows.
     Joined,
     /// Precedes the updates of the streams that the teardown detaches.

@@ -155,12 +155,17 @@ impl CircuitTask {
 
     async fn monitor_circuit(&self, circuit: &Circuit) -> Report {
         let (mut health, mut is_draining) = (CircuitHealth::Responsive, false);
+        let mut round_trip = Duration::MAX;
         loop {
             tokio::select! {
                 report = circuit.wait_closed() => return report,
                 new_health = circuit.wait_for_health(move |new_health| new_health != health) => {
                     health = new_health;
                     self.send_event(CircuitEvent::Health(health));
+                }
+                new_round_trip = circuit.wait_for_round_trip(round_trip) => {
+                    round_trip = new_round_trip;
+                    self.send_event(CircuitEvent::RoundTrip(round_trip));
                 }
                 Some(position) = circuit.wait_draining(), if !is_draining => {
                     is_draining = true;

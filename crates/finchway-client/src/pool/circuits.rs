@@ -93,6 +93,12 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
             }
         }
         CircuitEvent::Health(health) => handle_health(tables, group_id, id, health),
+        CircuitEvent::RoundTrip(round_trip) => {
+            let mut circuits = tables.get_group_mut(group_id).iter_circuits_mut();
+            if let Some(circuit) = circuits.find(|circuit| circuit.id == id) {
+                circuit.round_trip = Some(round_trip);
+            }
+        }
         CircuitEvent::Draining { position } => {
             let failure = ExtendFailure::Refused(RefusalReason::ShuttingDown);
             tables
@@ -244,8 +250,13 @@ fn handle_health(tables: &mut Tables, group_id: GroupId, id: CircuitId, health: 
         .groups
         .get_mut(&group_id)
         .expect("a group outlives its circuits");
+    let is_primary = group
+        .primary
+        .as_ref()
+        .is_some_and(|primary| primary.id == id);
     for circuit in group.iter_circuits_mut().filter(|circuit| circuit.id == id) {
         circuit.health = health;
+        circuit.was_slow |= health == CircuitHealth::Slow && !is_primary;
     }
     if health == CircuitHealth::Stalled {
         group.priority = group.priority.min(Priority::Open);

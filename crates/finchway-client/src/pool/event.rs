@@ -87,6 +87,8 @@ pub enum CircuitEvent {
         is_resume_only: bool,
     },
     Health(CircuitHealth),
+    /// The shortest round trip to the far end so far.
+    RoundTrip(Duration),
     /// A hop has announced its shutdown in a report that it authenticated.
     Draining {
         position: usize,

@@ -34,6 +34,7 @@ const CIRCUITS_PER_SECOND: f64 = 1.0;
 /// Each move resends data. Without a limit, a congested far end would provoke ever more of them.
 const MOVE_BURST_SIZE: f64 = 2.0;
 const MOVES_PER_SECOND: f64 = 0.5;
+const MIN_RETURN_GAIN: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GroupKind {
@@ -88,6 +89,7 @@ pub struct Circuit {
     pub id: CircuitId,
     pub route: Route,
     pub health: CircuitHealth,
+    pub round_trip: Option<Duration>,
     /// A hop is shutting down, or the guard is no longer in use.
     pub is_obsolete: bool,
     /// The streams have left the circuit as slow, and return only while the other one is stalled.
@@ -179,6 +181,7 @@ impl Group {
             id,
             route,
             health: CircuitHealth::Responsive,
+            round_trip: None,
             is_obsolete: false,
             was_slow: false,
             active_at: None,
@@ -200,9 +203,13 @@ impl Group {
         }
         if previous_id.is_none() || self.move_limit.get_tokens(now) >= 1.0 {
             circuits.sort_by_key(Circuit::get_defects);
-        }
-        if previous_id.is_some_and(|id| id != circuits[0].id) {
-            self.move_limit.charge_tokens(1.0, now);
+            if previous_id.is_some_and(|id| id != circuits[0].id) {
+                self.move_limit.charge_tokens(1.0, now);
+            } else if let [primary, standby, ..] = &mut circuits[..]
+                && self.should_return(primary, standby)
+            {
+                std::mem::swap(primary, standby);
+            }
         }
         let primary = self.primary.insert(circuits.remove(0));
         circuits.sort_by_key(|circuit| {
@@ -223,8 +230,9 @@ impl Group {
 
     /// Returns when the streams may move, if only the rate limit keeps them from a better circuit.
     pub fn get_move_time(&self, now: Instant) -> Option<Instant> {
+        let (primary, standby) = (self.primary.as_ref()?, self.standby.as_ref()?);
         let is_standby_better =
-            self.standby.as_ref()?.get_defects() < self.primary.as_ref()?.get_defects();
+            standby.get_defects() < primary.get_defects() || self.should_return(primary, standby);
         is_standby_better.then(|| self.move_limit.compute_ready_time(1.0, now))
     }
 
@@ -329,6 +337,17 @@ impl Group {
                     age_seconds: (now - *built_at).as_secs(),
                 })
             })
+    }
+
+    /// Returns whether the streams have left `standby` for a stall that is over, and it is the
+    /// shorter route.
+    fn should_return(&self, primary: &Circuit, standby: &Circuit) -> bool {
+        let round_trips = primary.round_trip.zip(standby.round_trip);
+        self.kind != GroupKind::Bulk
+            && standby.active_at.is_some()
+            && standby.is_sound()
+            && !standby.was_slow
+            && round_trips.is_some_and(|(current, previous)| previous + MIN_RETURN_GAIN < current)
     }
 
     /// Returns how many relays a standby that is better than the current one may share with the

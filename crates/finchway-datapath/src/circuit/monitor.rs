@@ -20,6 +20,8 @@ const SLOW_DURATION: Duration = Duration::from_secs(1);
 /// that a slow link has deferred is reconsidered.
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
+const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(1);
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum CircuitHealth {
     #[default]
@@ -44,6 +46,8 @@ pub(crate) struct Monitor {
     slowdown: SlowdownDetector,
     slow_until: Option<Instant>,
     reported_health: CircuitHealth,
+    min_round_trip: Duration,
+    reported_round_trip: Duration,
     /// A relay has reported an overdue heartbeat, and no receipt has arrived since.
     is_suspect: bool,
     /// The time of this circuit's valid entry in the engine's timer queue.
@@ -67,6 +71,8 @@ impl Monitor {
             slowdown: SlowdownDetector::new(now),
             slow_until: None,
             reported_health: CircuitHealth::Responsive,
+            min_round_trip: Duration::MAX,
+            reported_round_trip: Duration::MAX,
             is_suspect: false,
             timer_at: None,
             checked_at: now,
@@ -171,6 +177,7 @@ impl Monitor {
         let Some(sample) = self.prober.handle_receipt(probe_count, delay_micros, now)? else {
             return Ok(None);
         };
+        self.min_round_trip = self.min_round_trip.min(sample);
         if let Some(limit) = self.comparison.take() {
             let primary = self.protected.and_then(|(_, address)| address);
             return Ok(primary.filter(|_| sample < limit).map(Finding::FasterThan));
@@ -197,6 +204,14 @@ impl Monitor {
         let is_failing = self.is_suspect
             || (self.is_client && self.prober.is_stalled() && !self.prober.is_behind_bulk());
         is_failing.then(|| self.prober.get_teardown_time())?
+    }
+
+    pub fn take_round_trip_change(&mut self) -> Option<Duration> {
+        let is_changed = self.reported_round_trip - self.min_round_trip >= ROUND_TRIP_RESOLUTION;
+        (self.is_client && is_changed).then(|| {
+            self.reported_round_trip = self.min_round_trip;
+            self.min_round_trip
+        })
     }
 
     pub fn take_health_change(&mut self) -> Option<CircuitHealth> {

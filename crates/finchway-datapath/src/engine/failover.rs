@@ -135,13 +135,17 @@ impl Engine {
         let Some(monitor) = self.get_monitor(key) else {
             return;
         };
-        let (has_messages, health, time) = (
+        let (has_messages, health, round_trip, time) = (
             monitor.has_messages(),
             monitor.take_health_change(),
+            monitor.take_round_trip_change(),
             monitor.arm_timer(),
         );
         if has_messages {
             self.schedule_channel(key);
+        }
+        if let Some(round_trip) = round_trip {
+            self.report_circuit(key, CircuitUpdate::RoundTrip(round_trip));
         }
         if let Some(health) = health {
             self.report_circuit(key, CircuitUpdate::Health(health));

@@ -1,4 +1,4 @@
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use finchway_datapath::{Address, CircuitCommand, CircuitHealth, Command, MAX_STREAMS_PER_CIRCUIT};
 use finchway_protocol::{
@@ -52,6 +52,7 @@ pub struct Circuit {
 struct CircuitState {
     draining_position: Option<u8>,
     health: CircuitHealth,
+    min_round_trip: Option<Duration>,
     teardown: Option<Report>,
 }
 
@@ -208,14 +209,30 @@ impl Circuit {
         &self,
         predicate: impl Fn(CircuitHealth) -> bool,
     ) -> CircuitHealth {
-        let mut state = self.state.clone();
-        let health = state
-            .wait_for(|state| state.teardown.is_none() && predicate(state.health))
+        self.wait_for_state(|state| predicate(state.health).then_some(state.health))
             .await
-            .map(|state| state.health);
-        match health {
-            Ok(health) => health,
-            Err(_) => std::future::pending().await,
+    }
+
+    /// Returns the shortest round trip to the far end once it is below `limit`.
+    pub async fn wait_for_round_trip(&self, limit: Duration) -> Duration {
+        self.wait_for_state(|state| {
+            state
+                .min_round_trip
+                .filter(|round_trip| *round_trip < limit)
+        })
+        .await
+    }
+
+    async fn wait_for_state<T>(&self, select: impl Fn(&CircuitState) -> Option<T>) -> T {
+        let mut state = self.state.clone();
+        let value = state
+            .wait_for(|state| state.teardown.is_none() && select(state).is_some())
+            .await
+            .ok()
+            .and_then(|state| select(&state));
+        match value {
+            Some(value) => value,
+            None => std::future::pending().await,
         }
     }
 
@@ -272,6 +289,11 @@ impl CircuitNotifier {
     pub fn report_draining(&self, position: u8) {
         self.state
             .send_modify(|state| state.draining_position = Some(position));
+    }
+
+    pub fn report_round_trip(&self, round_trip: Duration) {
+        self.state
+            .send_modify(|state| state.min_round_trip = Some(round_trip));
     }
 
     pub fn report_health(&self, health: CircuitHealth) {

@@ -1,6 +1,6 @@
 //! Moves between a primary circuit and its standby, and rebuilds.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, time::Duration};
 
 use finchway_directory::Role;
 use finchway_protocol::{onion::Report, reason::TeardownReason};
@@ -57,6 +57,65 @@ fn congested_far_end_provokes_few_moves_and_no_build() {
     }
     assert!((6..=7).contains(&(ids.len() - 1)), "{ids:?}");
     assert!(simulation.routes.is_empty());
+}
+
+#[test]
+fn stream_returns_after_a_stall_only_to_the_shorter_route() {
+    for (standby_milliseconds, expects_return) in [(120, true), (80, false), (50, false)] {
+        let mut simulation = Simulation::start([2, 3, 1]);
+        let index = simulation.open_stream(0);
+        let primary_id = simulation.streams[index].circuit_id.unwrap();
+        for id in Vec::from_iter(simulation.circuits.keys().copied()) {
+            let round_trip = Duration::from_millis(if id == primary_id {
+                80
+            } else {
+                standby_milliseconds
+            });
+            simulation.send_event(Event::Circuit(id, CircuitEvent::RoundTrip(round_trip)));
+        }
+        for (health, expected) in [
+            (CircuitHealth::Stalled, false),
+            (CircuitHealth::Responsive, expects_return),
+        ] {
+            simulation.send_event(Event::Circuit(primary_id, CircuitEvent::Health(health)));
+            assert_eq!(
+                simulation.streams[index].circuit_id == Some(primary_id),
+                expected
+            );
+        }
+    }
+}
+
+#[test]
+fn forced_rebuilds_are_rate_limited() {
+    let mut simulation = Simulation::start([2, 3, 1]);
+    let index = simulation.open_stream(0);
+    simulation.routes.clear();
+    for _ in 0..300 {
+        if simulation.streams[index].is_open {
+            let report = Report {
+                position: None,
+                reason: TeardownReason::ProbeTimeout,
+            };
+            simulation.send_circuit_event(index, CircuitEvent::Closed(report));
+        }
+        simulation.advance_time(0.1);
+    }
+    assert!((30..=16 + 30).contains(&simulation.routes.len()));
+}
+
+#[test]
+fn active_stream_resumes_ahead_of_many_idle_ones() {
+    let mut simulation = Simulation::start([1, 1, 1]);
+    for user_index in 0..3000 {
+        let index = simulation.request_stream(user_index, 443);
+        simulation.streams[index].is_idle = index < 2999;
+    }
+    simulation.advance_time(5.0);
+    simulation.fail_node(get_identity(Role::Guard, 0), STOPPED);
+    simulation.faults.clear();
+    simulation.advance_time(0.5);
+    assert!(simulation.streams[2999].is_open && !simulation.streams[2998].is_open);
 }
 
 #[test]

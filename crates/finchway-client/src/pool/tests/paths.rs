@@ -242,3 +242,24 @@ fn new_streams_avoid_a_relay_that_is_no_longer_listed() {
         assert!(simulation.streams[first_index].is_open);
     }
 }
+
+#[test]
+fn circuit_takes_at_most_128_streams() {
+    let mut simulation = Simulation::start([1, 1, 1]);
+    (0..300).for_each(|_| _ = simulation.request_stream(0, 443));
+    simulation.advance_time(1.0);
+    let circuits = simulation.pool.list_circuits(simulation.now);
+    let mut stream_counts = Vec::from_iter(circuits.iter().map(|circuit| circuit.stream_count));
+    stream_counts.sort_unstable();
+    assert_eq!(stream_counts, [0, 0, 44, 128, 128]);
+}
+
+#[test]
+fn spares_keep_up_with_twenty_new_paths_a_second() {
+    let mut simulation = Simulation::start([2, 3, 3]);
+    for user_index in 0..200 {
+        let index = simulation.request_stream(user_index, 443);
+        assert!(user_index < 20 || simulation.streams[index].circuit_id.is_some());
+        simulation.advance_time(0.05);
+    }
+}

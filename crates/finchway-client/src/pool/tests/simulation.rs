@@ -64,6 +64,7 @@ pub struct Simulation {
 pub struct ModelStream {
     pub circuit_id: Option<CircuitId>,
     pub is_open: bool,
+    pub is_idle: bool,
     pub result: Option<Result<(), StreamError>>,
     attach_count: u32,
     is_pinned: bool,
@@ -433,7 +434,7 @@ impl Simulation {
                     (false, stream.far_end.filter(|_| stream.is_pinned));
                 let event = StreamEvent::Detached {
                     is_pinned: stream.is_pinned,
-                    is_idle: false,
+                    is_idle: stream.is_idle,
                 };
                 events.push(Event::Stream {
                     id: stream_id,
