@@ -2,7 +2,7 @@
 
 use std::{
     io::{Read, Write},
-    net::{SocketAddr, TcpStream},
+    net::{SocketAddr, TcpListener, TcpStream},
     thread,
 };
 
@@ -153,26 +153,25 @@ fn restarted_client_keeps_its_guards_and_downloads_only_from_them() {
         )
     };
     let guards = list_guards();
-    let sum_served_bytes = |is_guard: bool| -> f64 {
-        let relays = testnet.manifest.relays.iter();
-        relays
-            .filter(|relay| guards[..2].contains(&relay.identity) == is_guard)
-            .map(|relay| finchway_metrics::fetch_metrics(relay.metrics_address).unwrap())
-            .map(|metrics| metrics.sum_samples("finchway_directory_served_bytes_total"))
-            .sum()
-    };
-    send_signal(client.pid, Signal::TERM);
-    wait_until("the client exits", || !is_running(client.pid));
-    let other_bytes = sum_served_bytes(false);
-    for _ in 0..5 {
-        let guard_bytes = sum_served_bytes(true);
-        let mut process = BackgroundProcess::start_daemon("client", &client.config);
-        wait_until("a guard serves the directory", || {
-            finchway_metrics::is_ready(client.metrics_address)
-                && sum_served_bytes(true) > guard_bytes
-        });
-        assert_eq!(list_guards(), guards);
-        process.stop(Signal::TERM);
+    // Silent listeners replace the relays, so that every connection to them is the client's.
+    for node in testnet.list_nodes() {
+        send_signal(node.pid, Signal::KILL);
+        wait_until("the node exits", || !is_running(node.pid));
     }
-    assert_eq!(sum_served_bytes(false), other_bytes);
+    let mut listeners = Vec::from_iter(testnet.manifest.relays.iter().map(|relay| {
+        let listener = TcpListener::bind(relay.address.unwrap()).unwrap();
+        listener.set_nonblocking(true).unwrap();
+        (guards[..2].contains(&relay.identity), listener, Vec::new())
+    }));
+    let _process = BackgroundProcess::start_daemon("client", &client.config);
+    wait_until("each guard has a link and a directory connection", || {
+        for (is_guard, listener, connections) in &mut listeners {
+            connections.extend(listener.accept());
+            assert!(*is_guard || connections.is_empty());
+        }
+        listeners
+            .iter()
+            .all(|(is_guard, _, connections)| !is_guard || connections.len() >= 2)
+    });
+    assert_eq!(list_guards(), guards);
 }
