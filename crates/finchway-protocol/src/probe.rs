@@ -31,6 +31,10 @@ const RECEIPT_DELAY: Duration = Duration::from_millis(25);
 /// The receiver keeps probing for this long after bulk, whose source may only be waiting for a window.
 const MAX_SOURCE_PAUSE: Duration = Duration::from_millis(400);
 
+/// Circuits often start in crowds, whose first bursts delay each other. Moves would only add to them.
+const YOUNG_DURATION: Duration = Duration::from_millis(1500);
+const YOUNG_MARGIN: Duration = Duration::from_millis(250);
+
 /// Tolerates a pause of 2 s, and ends within 5 s of a fault whose stall notice took 2 s to arrive.
 const TEARDOWN_TIMEOUT: Duration = Duration::from_millis(2800);
 
@@ -47,6 +51,7 @@ const MAX_TIMED_PROBES: usize = 16;
 /// calls [`Self::record_cell`]. It calls [`Self::handle_timeout`] at [`Self::poll_timeout`].
 pub struct Prober {
     round_trip: RoundTrip,
+    first_probe_at: Option<Instant>,
     sent_probe_count: u64,
     answered_probe_count: u64,
     /// The number and the send time of unanswered probes, always with the latest.
@@ -76,6 +81,7 @@ impl Prober {
     pub fn new(now: Instant) -> Self {
         Self {
             round_trip: RoundTrip::default(),
+            first_probe_at: None,
             sent_probe_count: 0,
             answered_probe_count: 0,
             timed_probes: VecDeque::new(),
@@ -187,6 +193,7 @@ impl Prober {
         self.blocked_since = None;
         if needs_probe && writer.append_message(&Message::Probe) {
             self.sent_probe_count += 1;
+            self.first_probe_at.get_or_insert(now);
             let is_full = self.timed_probes.len() == MAX_TIMED_PROBES;
             self.timed_probes
                 .pop_back_if(|&mut (_, sent_at)| is_full || sent_at == now);
@@ -328,6 +335,10 @@ impl Prober {
         let silent_since = self
             .bulk_gaps
             .postpone_wait(silent_since, self.last_input_at);
+        let is_young = self
+            .first_probe_at
+            .is_none_or(|time| silent_since - time < YOUNG_DURATION);
+        let silent_since = silent_since + YOUNG_MARGIN * u32::from(is_young);
         // Seconds of queue are on the client's own line, where a move only adds a round trip.
         let allowance = compute_delay_allowance(self.get_round_trip());
         Some(silent_since + self.round_trip.compute_timeout() + RECEIPT_DELAY + allowance / 8)

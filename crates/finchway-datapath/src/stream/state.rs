@@ -198,6 +198,13 @@ impl StreamState {
     /// After a rewind, the data that preceded a failure goes before the reset again.
     pub fn postpone_reset(&mut self, now: Instant) {
         (self.pending_reset, self.last_progress_at) = (None, now);
+        if let Some(Connection {
+            failure: Some((_, failed_at)),
+            ..
+        }) = &mut self.connection
+        {
+            *failed_at = now;
+        }
     }
 
     pub fn has_failed(&self) -> bool {
@@ -221,7 +228,13 @@ impl StreamState {
             .is_some_and(|connection| connection.pacing == Pacing::Paced);
         let held_bytes = self.sender.get_buffered_bytes() + self.receiver.get_undelivered_bytes();
         let is_transfer = is_exit && held_bytes as u64 >= ACKNOWLEDGEMENT_THRESHOLD;
-        now - since >= get_resume_timeout() || (is_transfer && self.is_expendable(now))
+        // The client has probably finished too, and only its last acknowledgement is lost.
+        let is_over = self.receiver.is_ended()
+            && self
+                .connection
+                .as_ref()
+                .is_some_and(|connection| connection.is_read_finished);
+        now - since >= get_resume_timeout() || ((is_transfer || is_over) && self.is_expendable(now))
     }
 
     /// An end of file before the success reply may come from an application that was killed before

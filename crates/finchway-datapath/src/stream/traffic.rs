@@ -101,7 +101,7 @@ impl StreamTraffic {
             // The circuit's age may be that of other streams, or have accrued only at a later hop.
             (None, Some(run)) => {
                 let age_seconds = (now - run.started_at).as_secs_f32() as u8;
-                self.demand.max(Demand::Backlogged { age_seconds })
+                Demand::Backlogged { age_seconds }.clamp(self.demand, Demand::MAX)
             }
             _ if unsent_bytes > 0 => demand.min(self.demand),
             _ => Demand::Low,

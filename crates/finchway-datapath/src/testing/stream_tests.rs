@@ -51,7 +51,7 @@ fn open_idle_stream(far_end: usize, circuit_count: usize, sizes: (usize, usize))
         get_application(&mut case).write_limit,
     ) = (100, 100);
     case.run_until(|case| get_application(case).read_bytes == 100);
-    run_in_steps(&mut case, SECOND);
+    run_in_steps(&mut case, 2 * SECOND);
     case
 }
 
@@ -143,11 +143,12 @@ fn request_whose_answer_is_lost_before_a_suspend_runs_once() {
             .shared
             .set_resume_timeout(resume_timeout);
         case.client.open_stream(&mut case.network, EXIT, (100, 100));
+        get_application(&mut case).write_limit = 100;
         case.run_until(|case| !case.network.servers.is_empty());
         case.network.nodes[CLIENT].is_paused = true;
         run_for(&mut case, 195 * SECOND);
         case.network.end_suspend(CLIENT, 195 * SECOND);
-        case.finish_streams();
+        finish_stream(&mut case);
         assert_eq!(
             (case.network.servers.len(), get_server(&mut case).read_bytes),
             (1, 100)
@@ -193,20 +194,42 @@ fn reset_before_the_confirmation_reaches_the_server_across_a_fault() {
 }
 
 #[test]
-fn reply_that_precedes_a_reset_of_the_server_survives_a_fault() {
-    let mut case = open_idle_stream(ENDPOINT, 1, (200, 2000));
-    case.network.nodes[MIDDLE].is_paused = true;
-    get_server(&mut case).write_limit = 2000;
+fn data_that_precedes_a_reset_survives_a_fault() {
+    for [get_sender, get_receiver] in [[get_application, get_server], [get_server, get_application]]
+    {
+        let mut case = open_idle_stream(ENDPOINT, 1, (2000, 2000));
+        case.network.nodes[MIDDLE].is_paused = true;
+        get_sender(&mut case).write_limit = 2000;
+        run_for(&mut case, SECOND);
+        get_sender(&mut case).reset_connection();
+        run_for(&mut case, 5 * SECOND);
+        case.network.restart_node(MIDDLE);
+        case.finish_streams();
+        let receiver = get_receiver(&mut case);
+        assert_eq!(
+            (receiver.read_bytes, receiver.outcome),
+            (2000, Some(Outcome::Reset))
+        );
+    }
+}
+
+#[test]
+fn far_end_releases_a_finished_stream_whose_last_acknowledgement_is_lost() {
+    let mut case = open_idle_stream(ENDPOINT, 1, (100, 100));
+    case.network.nodes[ENDPOINT]
+        .shared
+        .set_resume_timeout(DEFAULT_RESUME_TIMEOUT);
+    get_application(&mut case).write_limit = usize::MAX;
     run_for(&mut case, SECOND);
-    get_server(&mut case).reset_connection();
-    run_for(&mut case, 5 * SECOND);
+    finish_stream(&mut case);
     case.network.restart_node(MIDDLE);
-    case.finish_streams();
-    let application = get_application(&mut case);
-    assert_eq!(
-        (application.read_bytes, application.outcome),
-        (2000, Some(Outcome::Reset))
-    );
+    for (duration, expected_stream_count) in [(10 * SECOND, 1), (60 * SECOND, 0)] {
+        run_for(&mut case, duration);
+        assert_eq!(
+            case.network.nodes[ENDPOINT].shared.get_load().stream_count,
+            expected_stream_count
+        );
+    }
 }
 
 #[test]

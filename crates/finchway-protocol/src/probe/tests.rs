@@ -26,7 +26,7 @@ impl Path {
         for sender in [0, 1] {
             path.ends[sender].assume_round_trip(Duration::from_millis(100));
             path.send_cell(sender, Some(false));
-            assert_eq!(path.find_stall(200), None);
+            assert_eq!(path.find_stall(2000), None);
         }
         path.cell_count = 0;
         path

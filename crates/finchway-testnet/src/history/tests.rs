@@ -20,6 +20,8 @@ use crate::{
     scenario::{FaultKind, Scenario},
 };
 
+mod moves;
+
 const START_UNIX_TIME: Duration = Duration::from_micros(1_799_379_402_820_526);
 const NODE_NAMES: [&str; 6] = ["client0", "guard0", "middle0", "middle1", "full0", "exit0"];
 
@@ -35,9 +37,20 @@ fn get_recording_path(file_name: &str) -> PathBuf {
 
 /// Reads the recording, and applies `edit_record` to each record of `edited_node`.
 fn load_edited_records(edited_node: &str, edit_record: impl Fn(&mut Record)) -> Records {
+    load_recording(".", &NODE_NAMES, START_UNIX_TIME, edited_node, edit_record)
+}
+
+fn load_recording(
+    directory: &str,
+    nodes: &[&str],
+    start_unix_time: Duration,
+    edited_node: &str,
+    edit_record: impl Fn(&mut Record),
+) -> Records {
     let mut records = Records::default();
-    for node in NODE_NAMES {
-        let text = fs::read_to_string(get_recording_path(&format!("{node}.jsonl"))).unwrap();
+    for &node in nodes {
+        let text =
+            fs::read_to_string(get_recording_path(&format!("{directory}/{node}.jsonl"))).unwrap();
         let lines = text.lines().map(|line| {
             let mut record = serde_json::from_str(line).unwrap();
             if node == edited_node {
@@ -47,7 +60,7 @@ fn load_edited_records(edited_node: &str, edit_record: impl Fn(&mut Record)) -> 
         });
         let history = NodeHistory::read(
             String::from_iter(lines).as_bytes(),
-            START_UNIX_TIME,
+            start_unix_time,
             Duration::from_secs(11),
         );
         records.histories.insert(node.to_owned(), history.unwrap());

@@ -1,0 +1,86 @@
+//! The same for a second recording, in which a stream leaves the paused `middle0` for its standby.
+
+use super::*;
+
+const START_UNIX_TIME: Duration = Duration::from_micros(1_799_433_187_243_465);
+
+fn load_moves(edited_node: &str, edit_record: impl Fn(&mut Record)) -> Records {
+    let nodes = ["client0", "guard0", "middle0", "middle1", "exit0"];
+    load_recording("moves", &nodes, START_UNIX_TIME, edited_node, edit_record)
+}
+
+#[test]
+fn correct_moves_pass() {
+    let history = assert_failures(&load_moves("", |_| {}), &[])
+        .history
+        .unwrap();
+    assert_eq!(history.integrity.verified_move_count, 1);
+    assert!(history.faults.teardown.max_ms > 2500.0);
+}
+
+#[test]
+fn repeated_bytes_lost_bytes_or_a_stale_epoch_at_a_move_violate_p2() {
+    for (repeated_bytes, lost_bytes, new_epoch, expected_detail) in [
+        (1000, 0, 1, "were sent"),
+        (0, 1000, 1, "were delivered"),
+        (0, 0, 0, "at the epochs [0, 0]"),
+        (0, 0, 2, "did not assign epoch 2"),
+    ] {
+        let mut records = load_moves("exit0", |record| {
+            if let Event::Stream {
+                change:
+                    StreamChange::Attached {
+                        epoch: epoch @ 1, ..
+                    },
+                offsets,
+                ..
+            } = &mut record.event
+            {
+                offsets.received += repeated_bytes;
+                offsets.delivered -= lost_bytes;
+                *epoch = new_epoch;
+            }
+        });
+        // A final change shows that the client's records are complete.
+        for stream in &mut records.histories.get_mut("client0").unwrap().streams {
+            let kind = StreamChange::Reset(ResetReason::ConnectionReset);
+            stream.changes.push(Change {
+                kind,
+                ..*stream.changes.last().unwrap()
+            });
+        }
+        let report = assert_failures(&records, &["P2: no acknowledged byte"]);
+        assert!(
+            report
+                .checks
+                .iter()
+                .any(|check| check.detail.contains(expected_detail)),
+            "{expected_detail}"
+        );
+    }
+}
+
+#[test]
+fn late_teardown_of_a_circuit_that_its_stream_has_left_violates_p2() {
+    for node in ["client0", "exit0"] {
+        let records = load_moves(node, |record| {
+            if let Event::Teardown { .. } = record.event {
+                record.time_us += 2_500_000;
+            }
+        });
+        assert_failures(&records, &["P2: history.teardown"]);
+    }
+}
+
+#[test]
+fn only_an_exchange_that_meets_the_fault_counts_toward_its_cost() {
+    let mut records = load_moves("", |_| {});
+    let port = records.histories["client0"].streams[0].application_port;
+    add_connection(&mut records, port.unwrap());
+    add_exchange(&mut records, 4, 400);
+    let latencies = HistoryReport::new(&records)
+        .unwrap()
+        .failover
+        .added_latency_ms;
+    assert_eq!((latencies.sample_count, latencies.max.round()), (1, 330.0));
+}
