@@ -187,7 +187,7 @@ impl State {
             // The queue may be in the sender's uplink, whose controller should react first.
             estimator.update_limit(
                 &self.history,
-                sample.map(|sample| sample.delay * tunable!("DOMINANT", 0.5)),
+                sample.map(|sample| (sample.delay - tunable!("DOMINANT", 0.002)).max(0.0)),
                 elapsed,
             );
         }

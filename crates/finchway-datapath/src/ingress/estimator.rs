@@ -149,7 +149,12 @@ impl Estimator {
         }
         // The end of a queue shows late, when the downlink is idle already.
         if delay >= 0.8 * queue.max_delay {
-            queue.arrival_rate = history.compute_rate((SHORT_WINDOW + queue.age).min(LONG_WINDOW));
+            let duration = (SHORT_WINDOW + queue.age).min(LONG_WINDOW);
+            let rate = history.compute_rate(duration);
+            // Whole packets make a short measurement too high by up to one of them.
+            queue.arrival_rate = self
+                .capacity
+                .clamp(rate - tunable!("DISCOUNT", 1500.0) / duration, rate);
         }
         queue.age += elapsed;
         let drain_share = (delay / tunable!("DRAIN_TIME", 0.15)).min(0.3);

@@ -37,16 +37,25 @@ impl Downlink {
     pub fn reserve_window(self: &Arc<Self>) -> InitialWindow {
         let reserved_seconds =
             self.reserved_window_bytes.load(Relaxed) as f64 / self.guess_rate().max(1.0);
-        let byte_count =
-            if reserved_seconds < tunable!("ORDINARY", 0.02) && !self.get_budget().is_loaded {
-                ORDINARY_WINDOW_BYTES
-            } else if reserved_seconds < tunable!("WIDE", 0.08) {
-                BURST_WINDOW_BYTES
-            } else if reserved_seconds < tunable!("NARROW", 0.3) {
-                3 * SEGMENT_BYTES
-            } else {
-                SEGMENT_BYTES
-            };
+        // The server sends its whole window at once.
+        let budget = self.get_budget();
+        let max_seconds = match (budget.is_measured, budget.is_loaded) {
+            (false, _) => f64::INFINITY,
+            (true, false) => 0.03,
+            (true, true) => tunable!("FIRST_BURST", 0.008),
+        };
+        let fits_downlink = |byte_count| byte_count as f64 <= max_seconds * budget.rate;
+        let byte_count = if reserved_seconds < tunable!("ORDINARY", 0.02)
+            && fits_downlink(ORDINARY_WINDOW_BYTES)
+        {
+            ORDINARY_WINDOW_BYTES
+        } else if reserved_seconds < tunable!("WIDE", 0.08) && fits_downlink(BURST_WINDOW_BYTES) {
+            BURST_WINDOW_BYTES
+        } else if reserved_seconds < tunable!("NARROW", 0.3) {
+            3 * SEGMENT_BYTES
+        } else {
+            SEGMENT_BYTES
+        };
         self.reserve_bytes(byte_count)
     }
 

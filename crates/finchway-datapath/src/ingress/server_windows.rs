@@ -32,7 +32,7 @@ const DOWNLINK: usize = 0;
 /// After this long without traffic, a stream's next request may start a download.
 const IDLE_DURATION: Duration = Duration::from_secs(2);
 
-/// A server that fills a closed window this soon after one round trip had data waiting.
+/// A server that uses a window this soon after one round trip had data waiting.
 const MAX_REFILL_DELAY: Duration = Duration::from_millis(30);
 
 pub(super) struct ServerWindows {
@@ -45,6 +45,7 @@ pub(super) struct ServerWindows {
     first_answers: TokenBucket,
     /// Without contention nothing waits, and windows grow ahead of their use as with plain TCP.
     is_contended: bool,
+    is_measured: bool,
     /// Bounds that growth.
     growth: TokenBucket,
     delay_samples: VecDeque<(Instant, f64)>,
@@ -65,6 +66,8 @@ pub(super) struct PacedStream {
     prepaid_bytes: usize,
     /// The time of the latest request or arrival.
     active_at: Option<Instant>,
+    /// The time of the latest bulk turn, until the next arrival.
+    opened_at: Option<Instant>,
     pub request: Request,
 }
 
@@ -84,6 +87,7 @@ impl ServerWindows {
             requests: RequestPacer::new(INITIAL_RATE, now),
             first_answers: TokenBucket::new(0.0, f64::INFINITY, now),
             is_contended: false,
+            is_measured: false,
             growth: TokenBucket::new(0.0, f64::INFINITY, now),
             delay_samples: VecDeque::new(),
             answer_delay: WindowedMinimum::new(Duration::from_secs_f64(SHORT_WINDOW / 2.0), now),
@@ -97,6 +101,7 @@ impl ServerWindows {
     /// Sets the `rate` of all the worker's input, which is its part of `budget`.
     pub fn set_rate(&mut self, rate: f64, budget: &Budget, now: Instant) {
         self.pacer.set_rate(rate, now);
+        self.is_measured = budget.is_measured;
         self.requests.set_rate(rate, self.is_contended, now);
         self.first_answers.set_rate(
             rate * tunable!("FIRST_SHARE", 0.25),
@@ -127,6 +132,7 @@ impl ServerWindows {
             answer_bytes: 0,
             prepaid_bytes: 0,
             active_at: None,
+            opened_at: None,
             request: Request::Unpaced,
         }));
     }
@@ -149,11 +155,13 @@ impl ServerWindows {
             return Demand::Low;
         };
         if let Some((delay, refill_bytes)) = refill {
-            if delay < MAX_REFILL_DELAY {
-                self.turns.record_hidden_backlog(stream.flow, now);
-            }
             let delay = delay.as_secs_f64() - to_wire_bytes(refill_bytes) / self.pacer.get_rate();
             self.delay_samples.push_back((now, delay.max(0.0)));
+        }
+        if (stream.opened_at.take())
+            .is_some_and(|opened_at| now - opened_at < input.min_rtt + MAX_REFILL_DELAY)
+        {
+            self.turns.record_hidden_backlog(stream.flow, now);
         }
         if let Request::ReleasedAt(released_at) = stream.request {
             let delay = (now - released_at).saturating_sub(input.min_rtt);
@@ -244,43 +252,50 @@ impl ServerWindows {
             .pacing
             .as_ref()
             .expect("only paced streams take turns");
-        let step_bytes = self.compute_step_bytes();
-        let mut limits = TurnLimits {
-            read_bytes: step_bytes,
-            min_window_bytes: step_bytes.min(BURST_WINDOW_BYTES),
-            max_rate: tunable!("IDLE_CAP", 3.0) * self.pacer.get_rate(),
-            grant_bytes: MAX_WINDOW_BYTES,
-            window_gain: 6.0,
+        let (rate, round_trip) = (
+            self.pacer.get_rate(),
+            input.min_rtt.as_secs_f64() + tunable!("RTT_SLACK", 0.008),
+        );
+        let round_bytes =
+            (quantum * tunable!("QUANTA", 2.0) as usize).next_multiple_of(SEGMENT_BYTES);
+        let step_bytes = self.compute_step_bytes().min(round_bytes);
+        let is_bulk = self.turns.is_bulk(stream.flow, now);
+        let (gain, max_grant_bytes) = if is_bulk && self.is_contended {
+            // A window whose turns wait for a third of a round trip is large enough.
+            let wait = self.turns.get_wait(stream.flow, now).as_secs_f64();
+            let max_grant_bytes = (rate * tunable!("MAX_GRANT", 0.006)) as usize;
+            (
+                tunable!("GAIN", 2.0) * round_trip / (round_trip + tunable!("WAIT", 3.0) * wait),
+                max_grant_bytes.max(2 * step_bytes),
+            )
+        } else if self.is_contended || (!is_bulk && input.buffer.get_size() < BURST_WINDOW_BYTES) {
+            (1.0, MAX_WINDOW_BYTES)
+        } else {
+            (4.0, MAX_WINDOW_BYTES)
         };
-        // A low-rate stream needs no more than a window that it does not fill.
-        if !self.turns.is_bulk(stream.flow, now)
-            && (self.is_contended || input.buffer.get_size() < BURST_WINDOW_BYTES)
-        {
-            limits.grant_bytes = input.buffer.get_unread_bytes().max(step_bytes);
-            return TurnLimits {
-                window_gain: 0.0,
-                ..limits
+        let max_rate = rate
+            * if self.is_measured {
+                1.0
+            } else {
+                tunable!("IDLE_CAP", 3.0)
             };
+        TurnLimits {
+            step_bytes,
+            gain,
+            max_grant_bytes,
+            max_window_bytes: if stream.answer_bytes < BURST_WINDOW_BYTES {
+                input.buffer.get_size().max(BURST_WINDOW_BYTES)
+            } else if self.is_contended {
+                2 * step_bytes
+            } else {
+                input.buffer.get_size()
+            }
+            .max((max_rate * (input.min_rtt.as_secs_f64() + tunable!("MAXW", 0.004))) as usize),
         }
-        if self.is_contended {
-            // Linux announces further growth of a closed window only one round trip later.
-            let weight = self.turns.get_weight(stream.flow) * tunable!("WEIGHT_STEP", 0.125) as f32;
-            let kept_bytes = input
-                .buffer
-                .get_unread_bytes()
-                .min(BURST_WINDOW_BYTES)
-                .min(weight as usize * SEGMENT_BYTES);
-            let round_bytes =
-                (quantum * tunable!("QUANTA", 2.0) as usize).next_multiple_of(SEGMENT_BYTES);
-            limits.grant_bytes = step_bytes.min(round_bytes).max(kept_bytes);
-            (limits.window_gain, limits.max_rate) =
-                (tunable!("GROW_GAIN", 2.0), 1.25 * self.pacer.get_rate());
-        }
-        limits
     }
 
     pub fn finish_turn(&mut self, input: &mut StreamInput, turn: Turn, now: Instant) {
-        let backlog = if input.is_settled() {
+        let backlog = if input.buffer.get_unread_bytes() == 0 {
             Backlog::Empty
         } else {
             Backlog::Blocked
@@ -300,6 +315,9 @@ impl ServerWindows {
             self.turns
                 .record_arrival(stream.flow, 0, Source::Declared(Demand::NEW_BACKLOG), now);
         }
+        stream.opened_at = (turn.was_full
+            || (turn.read_bytes >= 2 * SEGMENT_BYTES && self.turns.is_bulk(stream.flow, now)))
+        .then_some(now);
         // A low-rate stream may never use its window.
         if self.is_contended && self.turns.is_bulk(stream.flow, now) {
             stream.prepaid_bytes =

@@ -1,7 +1,7 @@
 //! The input of one stream's socket: when it needs a turn, and how far a turn opens its window.
 
 use std::{
-    io, mem,
+    io,
     time::{Duration, Instant},
 };
 
@@ -29,26 +29,22 @@ const READ_DELAY: Duration = Duration::from_millis(1);
 /// What one turn of a stream may do.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct TurnLimits {
-    /// The bytes to read, unless the stream is starved.
-    pub(super) read_bytes: usize,
-    /// The most by which the window opens.
-    pub(super) grant_bytes: usize,
-    pub(super) min_window_bytes: usize,
-    /// The window of a starved stream grows to this multiple of one round trip's bytes.
-    pub(super) window_gain: f64,
-    /// No window grows beyond what this rate needs, in bytes per second.
-    pub(super) max_rate: f64,
+    /// The bytes to read from a stream that has a backlog, and the window of a slow one.
+    pub(super) step_bytes: usize,
+    /// The window of a starved stream opens by this multiple of the bytes read.
+    pub(super) gain: f64,
+    pub(super) max_grant_bytes: usize,
+    pub(super) max_window_bytes: usize,
 }
 
 #[derive(Debug)]
 pub(crate) struct StreamInput {
     pub(super) buffer: ReceiveBuffer,
-    /// The buffer size that further turns approach.
-    target_bytes: usize,
     pub(super) min_rtt: Duration,
     /// Bytes read, with one round trip as time constant.
     reads: RateMeter,
-    read_at: Instant,
+    /// When the window last shrank, or was too small.
+    resized_at: Instant,
     /// Since the latest read, bytes have arrived while the stream was starved.
     was_starved: bool,
     /// When a closed window was opened, and how many bytes complete the delay sample.
@@ -75,10 +71,9 @@ impl StreamInput {
             .map_or(Duration::ZERO, |sample| sample.min_rtt);
         Self {
             buffer: ReceiveBuffer::new(socket),
-            target_bytes: 0,
             min_rtt,
             reads: RateMeter::new(min_rtt + READ_DELAY, now),
-            read_at: now,
+            resized_at: now,
             was_starved: false,
             opening: None,
             pacing: None,
@@ -139,13 +134,9 @@ impl StreamInput {
     }
 
     pub fn needs_turn(&self, unsent_bytes: usize) -> bool {
-        !self.is_settled()
-            && unsent_bytes < STARVED_BYTES + self.buffer.get_size().max(self.target_bytes) / 2
-    }
-
-    /// Returns whether no further turn is needed until bytes arrive.
-    pub(super) fn is_settled(&self) -> bool {
-        self.buffer.get_unread_bytes() == 0 && self.buffer.get_size() >= self.compute_target_size()
+        self.buffer.get_unread_bytes() > 0
+            && unsent_bytes
+                < STARVED_BYTES + self.buffer.get_size() / if self.was_starved { 1 } else { 2 }
     }
 
     pub fn needs_peek(&self, unsent_bytes: usize) -> bool {
@@ -161,49 +152,37 @@ impl StreamInput {
         now: Instant,
     ) -> io::Result<Turn> {
         let (size, unread_bytes) = (self.buffer.get_size(), self.buffer.get_unread_bytes());
-        let recent_bytes = self.reads.get_sum(now);
-        let read_bytes = if self.was_starved {
-            unread_bytes
+        let (was_starved, was_full) = (self.was_starved, self.buffer.is_full());
+        let read_bytes = if was_starved {
+            (limits.max_grant_bytes as f64 / limits.gain) as usize
         } else {
-            limits.read_bytes.max(self.buffer.get_peeked_bytes())
+            0
         };
+        let read_bytes = read_bytes.max(limits.step_bytes);
         // A rest would keep the memory of its whole segment.
-        let read_bytes = if unread_bytes < read_bytes + SEGMENT_BYTES {
+        let read_bytes = if unread_bytes < read_bytes + limits.step_bytes {
             unread_bytes
         } else {
             read_bytes
         };
         let read_bytes = read_bytes.min(max_bytes);
-        if read_bytes > 0 {
-            let needed_bytes = if mem::take(&mut self.was_starved) {
-                let grown_bytes = limits.window_gain * (recent_bytes + read_bytes as f64);
-                let max_bytes = limits.max_rate * (self.min_rtt + READ_DELAY).as_secs_f64();
-                let burst_bytes = BURST_WINDOW_BYTES * usize::from(self.buffer.is_full());
-                (grown_bytes.min(max_bytes) as usize)
-                    .max(size.max(self.target_bytes))
-                    .max(burst_bytes)
-            } else {
-                let decay =
-                    (-(now - self.read_at).as_secs_f64() / tunable!("SHRINK_TIME", 0.15)).exp();
-                (limits.min_window_bytes + (tunable!("KEEP_GAIN", 1.25) * recent_bytes) as usize)
-                    .max((self.target_bytes as f64 * decay) as usize)
-            };
-            self.target_bytes = needed_bytes.clamp(limits.min_window_bytes, MAX_WINDOW_BYTES);
-            self.read_at = now;
-            self.reads.record_amount(read_bytes as f64, now);
-        }
         let kept_bytes = size.max(unread_bytes) - read_bytes;
-        let max_size = kept_bytes + limits.grant_bytes;
-        let new_size = self
-            .compute_target_size()
-            .min(max_size - max_size % SEGMENT_BYTES);
-        // Shrinking withdraws no window that is open.
-        let was_full = self.buffer.is_full();
-        let new_size = if was_full {
-            new_size
+        let needed_bytes = if was_starved {
+            self.resized_at = now;
+            let grown_bytes =
+                kept_bytes + (limits.gain * read_bytes as f64) as usize + SEGMENT_BYTES / 2;
+            grown_bytes.min(limits.max_window_bytes)
         } else {
-            new_size.max(kept_bytes)
+            self.compute_backlogged_size(limits.step_bytes.min(BURST_WINDOW_BYTES), now)
         };
+        let new_size = needed_bytes
+            .clamp(limits.step_bytes.min(BURST_WINDOW_BYTES), MAX_WINDOW_BYTES)
+            .min(kept_bytes + limits.max_grant_bytes);
+        // Shrinking withdraws no window that is open.
+        let new_size =
+            (new_size - new_size % SEGMENT_BYTES).max(if was_full { 0 } else { kept_bytes });
+        self.reads.record_amount(read_bytes as f64, now);
+        self.was_starved &= read_bytes < self.buffer.get_peeked_bytes();
         if read_bytes == unread_bytes && was_full {
             // Behind a queue per flow, only the second segment waits.
             self.opening = Some((now, (new_size / 2).min(SEGMENT_BYTES + 1)));
@@ -218,17 +197,19 @@ impl StreamInput {
         })
     }
 
-    fn compute_target_size(&self) -> usize {
-        let (size, target_size) = (
-            self.buffer.get_size(),
-            self.target_bytes - self.target_bytes % SEGMENT_BYTES,
-        );
-        // Each change costs up to four system calls.
-        if target_size.abs_diff(size) < size / 8 {
-            size - size % SEGMENT_BYTES
-        } else {
-            target_size
+    /// Shrinks the window toward what the stream's rate needs. The kernel merges queued segments and
+    /// frees them together, so however it is read, a large backlog reopens the window in large steps.
+    fn compute_backlogged_size(&mut self, min_bytes: usize, now: Instant) -> usize {
+        let size = self.buffer.get_size();
+        let decay = (-(now - self.resized_at).as_secs_f64() / tunable!("SHRINK_TIME", 0.15)).exp();
+        // Each change costs four system calls.
+        if decay > 0.875 {
+            return size;
         }
+        self.resized_at = now;
+        let needed_bytes =
+            min_bytes + (tunable!("KEEP_GAIN", 1.25) * self.reads.get_sum(now)) as usize;
+        needed_bytes.clamp((size as f64 * decay) as usize, size)
     }
 
     /// See [`ReceiveBuffer::read_bytes`].

@@ -41,7 +41,9 @@ fn stall_uploads(upload_count: usize) -> Case {
     case.network.nodes[EXIT]
         .shared
         .set_memory_limit(EXIT_MEMORY);
-    let expected_duration = time_download(&mut case).min(time_download(&mut case));
+    time_download(&mut case);
+    run_for(&mut case, Duration::from_secs(20));
+    let expected_duration = time_download(&mut case);
     for _ in 0..upload_count {
         let index = case.network.servers.len();
         case.client
@@ -55,7 +57,7 @@ fn stall_uploads(upload_count: usize) -> Case {
         case.network.servers[index].1.is_reading = false;
     }
     run_for(&mut case, Duration::from_secs(20));
-    let duration = time_download(&mut case).min(time_download(&mut case));
+    let duration = time_download(&mut case);
     assert!(
         duration < expected_duration * 3 / 2,
         "{duration:?}, expected {expected_duration:?}"
