@@ -153,6 +153,9 @@ impl Ingress {
 
     /// The padding with which a peer tests its uplink counts as one long transfer.
     pub fn record_padding(&mut self, socket: usize, byte_count: usize, now: Instant) {
+        if !self.links.contains_link(socket) {
+            return;
+        }
         let mut transfer = *self.links.get_padding(socket);
         self.record_cells(socket, &mut transfer, byte_count, Demand::MAX, now);
         *self.links.get_padding(socket) = transfer;

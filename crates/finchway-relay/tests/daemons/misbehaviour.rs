@@ -2,7 +2,7 @@
 
 use finchway_protocol::{
     cell::CellSize,
-    frame::{CircuitId, CircuitPurpose, CreateRequest, Frame, MAX_FRAME_SIZE},
+    frame::{CircuitId, CircuitPurpose, CreateRequest, Demand, Frame, MAX_FRAME_SIZE},
     message::{
         ControlMessage, Message, OpenRequest, ResumePoint, StreamId, StreamMessage, StreamToken,
         Target,
@@ -188,6 +188,21 @@ async fn a_message_that_is_invalid_in_its_state_closes_only_its_circuit() {
         link.queue_messages(CIRCUIT_ID, &mut onion, CellSize::Small, &messages);
         run_with_timeout(check_only_circuit_closes(link)).await;
     }
+    network.check_recovery().await;
+}
+
+#[tokio::test]
+async fn padding_from_a_peer_on_the_same_host_is_discarded() {
+    let network = Network::start().await;
+    let (mut link, _) = open_raw_link(&network, 0).await;
+    for circuit_id in [CircuitId(0), CIRCUIT_ID] {
+        link.queue_frame(&Frame::Cell {
+            circuit_id,
+            demand: Demand::MAX,
+            cell: &[0; CellSize::Large.to_bytes()],
+        });
+    }
+    run_with_timeout(check_only_circuit_closes(link)).await;
     network.check_recovery().await;
 }
 
