@@ -32,9 +32,13 @@ One unanswered SYN looks the same whoever dropped it. Our first rule trusted a p
 every request just after a firewall rule appears. An attempt now ends after 4 s as `egress_timeout` unless another host has accepted on
 that port *since it began*. On a quiet exit, a server that needs more than three SYNs is therefore reached only by the client's retry.
 
-A firewall that rejects looks like a closed port. It counts as the exit's own after three different hosts in a row, so the first two
-requests still get "connection refused". Retrying every refusal at another exit would let a destination provoke new circuits. Probing a
-well-known host would need one in the configuration. The operator hears of a port once it fails 1% of the exit's recent connections.
+A firewall that rejects looks like a closed port. Our first rule blamed the exit after three different hosts in a row. It was wrong
+both ways: with one of three exits rejecting port 80, 13 of 40 requests to one server got "connection refused", and 6 of 12 requests to
+really closed ports got "unreachable". Now a refusal is final only if another host has accepted on that port in the last 10 minutes and
+fewer than three have failed since. Otherwise it is `egress_refused`: the client asks up to three exits, and reports a refusal if all
+agree. A destination gains no new circuits by that, since it can provoke the same ones by dropping a SYN. `IP_RECVERR` would recognize
+an ICMP rejection but not a forged reset, and probing a well-known host would need one in the configuration.
+The operator hears of a port once it fails 1% of the exit's recent connections.
 
 ## Special-purpose ranges
 

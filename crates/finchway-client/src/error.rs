@@ -80,7 +80,7 @@ impl StreamError {
             ResetReason::EgressFailed => Self::EgressFailed,
             ResetReason::HostNotFound => Self::HostNotFound,
             ResetReason::HostUnreachable => Self::HostUnreachable,
-            ResetReason::ConnectionRefused => Self::ConnectionRefused,
+            ResetReason::ConnectionRefused | ResetReason::EgressRefused => Self::ConnectionRefused,
             ResetReason::ConnectTimeout | ResetReason::EgressTimeout => Self::Timeout,
             ResetReason::ConnectionReset | ResetReason::Completed => Self::ConnectionReset,
             ResetReason::ClientMemoryLimit => Self::ClientMemoryLimit,

@@ -138,6 +138,8 @@ pub enum ResetReason {
     EgressTimeout,
     /// Like `MemoryLimit`, at the client.
     ClientMemoryLimit,
+    /// A refusal, and the exit cannot tell its own firewall from a closed port.
+    EgressRefused,
 }
 
 impl ResetReason {
@@ -155,11 +157,11 @@ impl ResetReason {
         ) || self.is_exit_failure()
     }
 
-    /// Returns whether the exit, not the destination, failed, so that another exit may succeed.
+    /// Returns whether the exit, not the destination, may have failed, so that another exit may succeed.
     pub fn is_exit_failure(self) -> bool {
         matches!(
             self,
-            Self::ResolverFailed | Self::EgressFailed | Self::EgressTimeout
+            Self::ResolverFailed | Self::EgressFailed | Self::EgressTimeout | Self::EgressRefused
         )
     }
 }

@@ -170,7 +170,8 @@ fn select_failure(reasons: Vec<ResetReason>) -> ResetReason {
     let get_rank = |reason: &ResetReason| match reason {
         ResetReason::EgressFailed => 0,
         ResetReason::HostUnreachable => 1,
-        ResetReason::ConnectionRefused => 3,
+        ResetReason::EgressRefused => 3,
+        ResetReason::ConnectionRefused => 4,
         _ => 2,
     };
     reasons

@@ -153,7 +153,7 @@ async fn the_exit_reports_why_a_stream_cannot_open() {
         (
             "localhost",
             closed_address.port(),
-            Some(ResetReason::ConnectionRefused),
+            Some(ResetReason::EgressRefused),
         ),
         (&overlong_label, echo_port, Some(ResetReason::HostNotFound)),
     ] {

@@ -139,12 +139,10 @@ impl ExitHost {
         let (mut health, now) = (self.port_health.lock(), Instant::now());
         // Many hosts have no IPv6 route, and reach the same destinations over IPv4.
         let lacks_ipv6 = destination.is_ipv6() && reason == ResetReason::EgressFailed;
-        if lacks_ipv6
-            || reason == ResetReason::Overloaded
-            || !health.record_failure(destination, reason.is_exit_failure(), now)
-        {
+        if lacks_ipv6 || reason == ResetReason::Overloaded {
             return reason;
         }
+        health.record_failure(destination, reason.is_exit_failure(), now);
         if health.is_blocked(destination, now) && self.warnings.try_acquire() {
             let (port, version) = (
                 destination.port(),
@@ -155,10 +153,11 @@ impl ExitHost {
                  if a firewall blocks them, add \"reject *:{port}\" to exit_policy"
             );
         }
-        if reason.is_exit_failure() {
-            reason
-        } else {
-            ResetReason::EgressFailed
+        match reason {
+            _ if health.is_open_to_other_hosts(destination, now) => reason,
+            ResetReason::ConnectionRefused => ResetReason::EgressRefused,
+            ResetReason::HostUnreachable => ResetReason::EgressFailed,
+            _ => reason,
         }
     }
 

@@ -31,6 +31,7 @@ pub struct PortHealth {
 #[derive(Default)]
 struct Port {
     connected_at: Option<Instant>,
+    connected_host: Option<IpAddr>,
     failed_at: Option<Instant>,
     failed_hosts: Vec<IpAddr>,
     suspect_count: u64,
@@ -51,20 +52,25 @@ impl PortHealth {
         port.is_some_and(|port| port.connected_at >= Some(time))
     }
 
+    /// Returns whether a recent connection shows that no local firewall closes the port of `destination`.
+    pub fn is_open_to_other_hosts(&self, destination: SocketAddr, now: Instant) -> bool {
+        self.ports.get(&to_key(destination)).is_some_and(|port| {
+            is_recent(port.connected_at, now)
+                && port.connected_host != Some(destination.ip())
+                && port.failed_hosts.len() < MIN_REJECTING_HOSTS
+        })
+    }
+
     pub fn record_success(&mut self, destination: SocketAddr, now: Instant) {
         *self.count_connection(destination, now) = Port {
             connected_at: Some(now),
+            connected_host: Some(destination.ip()),
             ..Port::default()
         };
     }
 
-    /// Returns whether the failure may be this host's own. `is_suspect` says so from the start.
-    pub fn record_failure(
-        &mut self,
-        destination: SocketAddr,
-        is_suspect: bool,
-        now: Instant,
-    ) -> bool {
+    /// `is_suspect` counts the failure towards a blocked port, however few hosts have failed.
+    pub fn record_failure(&mut self, destination: SocketAddr, is_suspect: bool, now: Instant) {
         let port = self.count_connection(destination, now);
         let hosts = &mut port.failed_hosts;
         if hosts.len() < MIN_REJECTING_HOSTS && !hosts.contains(&destination.ip()) {
@@ -73,7 +79,6 @@ impl PortHealth {
         let is_suspect = is_suspect || hosts.len() == MIN_REJECTING_HOSTS;
         port.failed_at = Some(now);
         port.suspect_count += u64::from(is_suspect);
-        is_suspect
     }
 
     pub fn is_blocked(&self, destination: SocketAddr, now: Instant) -> bool {
@@ -130,9 +135,13 @@ mod tests {
     fn a_port_is_blocked_once_several_hosts_reject_it_and_until_one_accepts() {
         let now = Instant::now();
         let mut health = PortHealth::new(now);
-        let verdicts =
-            [1, 1, 1, 2, 3].map(|host| health.record_failure(create_address(host, 80), false, now));
-        assert_eq!(verdicts, [false, false, false, false, true]);
+        assert!(!health.is_open_to_other_hosts(create_address(1, 80), now));
+        health.record_success(create_address(1, 80), now);
+        let results = [1, 1, 2, 2, 3].map(|host| {
+            health.record_failure(create_address(host, 80), false, now);
+            health.is_open_to_other_hosts(create_address(host, 80), now)
+        });
+        assert_eq!(results, [false, false, true, true, false]);
         health.record_success(create_address(1, 443), now);
         assert_eq!(health.list_blocked_ports(now), [80]);
         assert!(health.list_blocked_ports(now + WINDOW).is_empty());
@@ -144,7 +153,7 @@ mod tests {
     fn a_rarely_used_port_of_a_busy_exit_is_not_reported() {
         let now = Instant::now();
         let mut health = PortHealth::new(now);
-        assert!(health.record_failure(create_address(1, 81), true, now));
+        health.record_failure(create_address(1, 81), true, now);
         assert_eq!(health.list_blocked_ports(now), [81]);
         (0..200).for_each(|host| health.record_success(create_address(host, 443), now));
         assert!(health.list_blocked_ports(now).is_empty());
