@@ -15,7 +15,7 @@ use tokio::{
 };
 
 pub use self::{
-    admission::{ConnectionLimiter, ConnectionPermit},
+    admission::ConnectionLimiter,
     throttle::{DEFAULT_CAPACITY, Uplink},
 };
 use self::{

@@ -1,26 +1,22 @@
 //! Accepts an authority's connections, and the descriptors that arrive on them.
 
 use std::{
-    collections::VecDeque,
     io,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use finchway_transport::{
+    connection_slots::ConnectionSlots,
     listener::accept_connection,
     tls::{Acceptor, Service},
 };
-use parking_lot::Mutex;
-use tokio::{
-    net::TcpListener,
-    task::{AbortHandle, JoinSet},
-};
+use tokio::{net::TcpListener, task::JoinSet};
 
 use super::{AuthorityState, limit_socket_count, probe::test_relay};
 use crate::{
     message::{IO_TIMEOUT, Request, Response, SERVER_FULL_KIND, limit_time},
-    server::{ConnectionLimiter, ConnectionPermit, Peer, RequestHandler},
+    server::{ConnectionLimiter, Peer, RequestHandler},
     time::get_unix_time,
 };
 
@@ -28,45 +24,24 @@ const MAX_CONNECTIONS: usize = 2048;
 /// At the connection limit, a new connection displaces one that has been silent for this long.
 const MIN_EVICTION_AGE: Duration = Duration::from_secs(1);
 
-/// A connection that had not sent a byte when it was accepted. Its task takes `permit` once it has.
-struct SilentConnection {
-    accepted_at: Instant,
-    permit: Arc<Mutex<Option<ConnectionPermit>>>,
-    task: AbortHandle,
-}
-
 pub async fn accept_connections(state: Arc<AuthorityState>, listener: TcpListener) {
     let acceptor = Acceptor::new(&state.identity_key);
-    let limiter = ConnectionLimiter::new(
-        limit_socket_count(MAX_CONNECTIONS),
-        state.store.get_settings().testing_network,
-    );
+    let limiter = ConnectionLimiter::new(usize::MAX, state.store.get_settings().testing_network);
+    let mut slots = ConnectionSlots::new(limit_socket_count(MAX_CONNECTIONS), MIN_EVICTION_AGE);
     let mut connections = JoinSet::new();
-    let mut silent_connections = VecDeque::<SilentConnection>::new();
     loop {
         let (socket, address) = accept_connection(&listener).await;
         let address = address.ip().to_canonical();
         while connections.try_join_next().is_some() {}
-        while silent_connections
-            .pop_front_if(|oldest| oldest.permit.lock().is_none())
-            .is_some()
-        {}
-        if limiter.is_full()
-            && let Some(oldest) = silent_connections
-                .pop_front_if(|oldest| oldest.accepted_at.elapsed() >= MIN_EVICTION_AGE)
-            && oldest.permit.lock().take().is_some()
-        {
-            oldest.task.abort();
-        }
         let Some(permit) = limiter.admit_connection(address) else {
             continue;
         };
-        let permit = Arc::new(Mutex::new(Some(permit)));
-        let (state, acceptor, shared_permit) = (state.clone(), acceptor.clone(), permit.clone());
-        let task = connections.spawn(async move {
-            let first_byte = limit_time(IO_TIMEOUT, socket.peek(&mut [0])).await;
-            let permit = shared_permit.lock().take();
-            if first_byte.is_ok()
+        let mut slot = slots.reserve_slot().await;
+        let (state, acceptor) = (state.clone(), acceptor.clone());
+        connections.spawn(async move {
+            if let Some(Ok(_)) = slot
+                .run_handshake(limit_time(IO_TIMEOUT, socket.peek(&mut [0])))
+                .await
                 && let Ok(accepted) = limit_time(IO_TIMEOUT, acceptor.accept(socket)).await
                 && accepted.service == Service::Directory
             {
@@ -80,11 +55,6 @@ pub async fn accept_connections(state: Arc<AuthorityState>, listener: TcpListene
                     .await;
             }
             drop(permit);
-        });
-        silent_connections.push_back(SilentConnection {
-            accepted_at: Instant::now(),
-            permit,
-            task,
         });
     }
 }

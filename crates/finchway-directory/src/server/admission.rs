@@ -41,10 +41,6 @@ impl ConnectionLimiter {
         }
     }
 
-    pub fn is_full(&self) -> bool {
-        self.counts.lock().total >= self.max_connections
-    }
-
     pub fn admit_connection(&self, peer_address: IpAddr) -> Option<ConnectionPermit> {
         let host = get_host_network(peer_address);
         let mut counts = self.counts.lock();
