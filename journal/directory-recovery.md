@@ -21,7 +21,10 @@ rule gave clients an incomplete list in a cold start. The quiet period is now 1.
 any relay's polling interval in a small network; in a large one the interval grows with the number of
 relays, so some relay polls sooner, and one relay's cache restores all lists. `Starting` carries a
 random identifier of the run, so that each relay publishes once per restart and not on every poll.
-The price is that a sole public authority refuses new clients for 45 s after a restart.
+
+That rule made a sole public authority refuse new clients for 45 s after every restart, longer than a request waits.
+It now first asks the relays of its saved list. If one holds a fresh list, clients can already get that list from
+the relay, so the authority serves it at once. Only an empty disk or an outage of minutes still costs the quiet period.
 
 **An absent relay's age was only in memory.** `directory-agreement.md` chose lists as an authority's
 only state, but an absent relay is in no list.

@@ -33,7 +33,7 @@ pub use self::membership::{Membership, RelaySet};
 use self::{history::HistoryTable, table::RelayTable};
 use crate::{
     DirectoryError, DirectoryHandle, DirectorySettings, DirectoryStatus, list::SignedList,
-    server::Server, store::ListStore, time::get_unix_time,
+    server::Server, store::ListStore,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -92,7 +92,8 @@ struct AuthorityState {
     data_directory: Arc<DataDirectory>,
     /// Set once enough peers have answered to form a majority.
     has_majority: AtomicBool,
-    has_signed: AtomicBool,
+    /// Set once the authority has signed a list, or a relay has shown that it holds no later one.
+    has_latest_list: AtomicBool,
     is_serving: AtomicBool,
 }
 
@@ -124,7 +125,7 @@ impl Authority {
             data_directory,
             store,
             has_majority: AtomicBool::new(false),
-            has_signed: AtomicBool::new(false),
+            has_latest_list: AtomicBool::new(false),
             is_serving: AtomicBool::new(false),
         });
         catch_up::adopt_listed_ages(&state);
@@ -186,9 +187,8 @@ impl AuthorityState {
 
     /// A sole authority has no peer to confirm that the list on its disk is its last.
     fn has_current_lists(&self) -> bool {
-        let fresh_count = self.store.count_fresh_lists(get_unix_time());
-        fresh_count >= self.store.get_settings().get_majority()
-            && (fresh_count > 1 || self.has_signed.load(Ordering::Relaxed))
+        self.store.has_fresh_majority()
+            && (!self.get_peers().is_empty() || self.has_latest_list.load(Ordering::Relaxed))
     }
 
     fn get_peers(&self) -> Vec<Identity> {

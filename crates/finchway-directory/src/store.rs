@@ -178,6 +178,10 @@ impl ListStore {
             .count()
     }
 
+    pub fn has_fresh_majority(&self) -> bool {
+        self.count_fresh_lists(get_unix_time()) >= self.get_settings().get_majority()
+    }
+
     /// Verifies and stores each list of `update` that is newer than the one held. Returns the
     /// authorities whose diff was invalid; the other lists are stored all the same.
     pub fn apply_update(&self, update: Update, now: UnixTime) -> Vec<(Identity, DiffError)> {

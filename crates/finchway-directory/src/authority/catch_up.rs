@@ -6,6 +6,7 @@
 use std::{
     collections::{HashMap, HashSet},
     io,
+    net::SocketAddr,
     sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
@@ -29,7 +30,7 @@ use crate::{
     list::{Entry, SignedList, WEIGHT_UNIT},
     message::{IO_TIMEOUT, Request, Response},
     store::Download,
-    time::{SIGNING_PHASE, get_unix_time},
+    time::SIGNING_PHASE,
 };
 
 /// The most relays that are asked for their cached lists when no peer has a current one.
@@ -42,6 +43,8 @@ const MIN_QUIET_PERIOD: Duration = Duration::from_secs(2);
 const MAX_ARRIVAL_EPOCHS: u32 = 30;
 const MAX_ARRIVAL_PERIOD: Duration = Duration::from_mins(5);
 
+type TestedRelays = HashSet<(Identity, Vec<SocketAddr>)>;
+
 /// Returns in a later epoch than that of the start. So the authority never signs two lists for one
 /// epoch, even if it has lost the first.
 pub async fn catch_up(state: &Arc<AuthorityState>) {
@@ -53,13 +56,15 @@ pub async fn catch_up(state: &Arc<AuthorityState>) {
     );
     state.has_majority.store(true, Ordering::Relaxed);
 
+    // A sole authority would otherwise refuse new clients for the quiet period after each restart.
+    if state.get_peers().is_empty() && recover_from_relays(state, &mut tested_relays).await {
+        state.has_latest_list.store(true, Ordering::Relaxed);
+    }
     if state.has_current_lists() && state.table.lock().get_relay_count() > 0 {
         sleep(state.store.timing.compute_phase_delay(SIGNING_PHASE)).await;
     } else {
         wait_for_relays(state).await;
-        // Relays that are missed here publish again when they see a list without them.
-        let _ = timeout(3 * IO_TIMEOUT, download_from_relays(state)).await;
-        test_listed_relays(state, &mut tested_relays).await;
+        recover_from_relays(state, &mut tested_relays).await;
     }
     let relay_count = state.table.lock().get_relay_count();
     tracing::info!(relay_count, "signing lists");
@@ -155,10 +160,7 @@ fn list_trusted_entries(state: &AuthorityState) -> Vec<Entry> {
 }
 
 /// Tests each listed relay, unless `tested_relays` has it with the same addresses.
-async fn test_listed_relays(
-    state: &Arc<AuthorityState>,
-    tested_relays: &mut HashSet<(Identity, Vec<std::net::SocketAddr>)>,
-) {
+async fn test_listed_relays(state: &Arc<AuthorityState>, tested_relays: &mut TestedRelays) {
     adopt_listed_ages(state);
     let entries = list_trusted_entries(state).into_iter();
     let entries: HashMap<_, _> = entries
@@ -201,8 +203,20 @@ async fn wait_for_relays(state: &AuthorityState) {
     }
 }
 
-/// Asks one relay after another until three have had current lists. New relays have none.
-async fn download_from_relays(state: &Arc<AuthorityState>) {
+/// Returns whether a relay had current lists.
+async fn recover_from_relays(
+    state: &Arc<AuthorityState>,
+    tested_relays: &mut TestedRelays,
+) -> bool {
+    // Relays that are missed here publish again when they see a list without them.
+    let confirmation_count = timeout(3 * IO_TIMEOUT, download_from_relays(state)).await;
+    test_listed_relays(state, tested_relays).await;
+    confirmation_count.is_ok_and(|count| count > 0)
+}
+
+/// Asks one relay after another until three have had current lists, and returns how many had.
+/// New relays have none.
+async fn download_from_relays(state: &Arc<AuthorityState>) -> usize {
     let claims = state.table.lock().get_claims();
     let mut sources = Vec::from_iter(claims.sample(&mut rand::rng(), MAX_RECOVERY_RELAYS));
     let mut downloads = JoinSet::new();
@@ -218,11 +232,12 @@ async fn download_from_relays(state: &Arc<AuthorityState>) {
                     .await
             });
         }
-        if let Ok(Some(Ok(Ok(_)))) = timeout(RECOVERY_ATTEMPT_DELAY, downloads.join_next()).await
-            && state.store.count_fresh_lists(get_unix_time())
-                >= state.store.get_settings().get_majority()
+        if let Ok(Some(Ok(Ok(Download::Complete { .. })))) =
+            timeout(RECOVERY_ATTEMPT_DELAY, downloads.join_next()).await
+            && state.store.has_fresh_majority()
         {
             confirmation_count += 1;
         }
     }
+    confirmation_count
 }

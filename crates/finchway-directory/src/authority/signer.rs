@@ -25,7 +25,7 @@ pub async fn sign_lists(state: Arc<AuthorityState>) {
             let signer = state.clone();
             run_blocking(move || sign_list(&signer, Instant::now(), get_unix_time())).await;
         }
-        state.has_signed.store(true, Ordering::Relaxed);
+        state.has_latest_list.store(true, Ordering::Relaxed);
         state.store.run_maintenance().await;
         sleep(state.store.timing.compute_phase_delay(SIGNING_PHASE)).await;
     }

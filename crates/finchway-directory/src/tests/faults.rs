@@ -85,7 +85,12 @@ async fn check_catch_up(authority_count: usize, is_disk_empty: bool) {
         get_list().is_some_and(|list| list.iter_entries().count() == 3)
     })
     .await;
-    let expected_hash = get_list().unwrap().body.hash;
+    let complete_list = get_list().unwrap();
+    // The client can have a list before any node from which the authority recovers it.
+    wait_until("peers and relays have had time to copy the list", || {
+        get_list().unwrap().header.signed_at >= complete_list.header.signed_at + 2
+    })
+    .await;
 
     authorities.remove(0);
     network.finish_authority(0, is_disk_empty).await;
@@ -99,7 +104,7 @@ async fn check_catch_up(authority_count: usize, is_disk_empty: bool) {
     })
     .await;
     // The hash covers each slot's time of change, so no list in between has lacked a relay.
-    assert_eq!(get_list().unwrap().body.hash, expected_hash);
+    assert_eq!(get_list().unwrap().body.hash, complete_list.body.hash);
 }
 
 #[tokio::test]

@@ -66,6 +66,31 @@ async fn first_list_waits_for_relays_that_start_one_by_one() {
 }
 
 #[tokio::test]
+async fn restarted_sole_authority_serves_the_list_of_its_relays_without_a_quiet_period() {
+    let network = Network::new(1, 20);
+    let authority = network.start_authority(0).await;
+    let mut relays = vec![network.start_relay(0).await];
+    let list_path = network.authority_hosts[0]
+        .data_directory
+        .get_path()
+        .join("relay-lists.bin");
+    wait_until("the relay is listed", || {
+        relays[0].publisher.is_listed() && list_path.exists()
+    })
+    .await;
+    drop(authority);
+    network.finish_authority(0, false).await;
+    let _authority = network.start_authority(0).await;
+    let client = network.start_client();
+    // Each new relay would prolong the quiet period.
+    while client.get_view().get_relay_count() == 0 {
+        assert!(relays.len() < network.relay_hosts.len());
+        relays.push(network.start_relay(relays.len()).await);
+        sleep(Duration::from_millis(500)).await;
+    }
+}
+
+#[tokio::test]
 async fn new_relay_displaces_none_when_all_authorities_restart_empty() {
     let network = Network::new(3, 3);
     save_old_lists(&network).await;
