@@ -104,7 +104,10 @@ impl Response {
             // The reason is a peer's text, on its way to our log.
             Self::Refused { reason } => io::Error::new(
                 io::ErrorKind::ResourceBusy,
-                format!("refused: {:.300}", reason.escape_debug().to_string()),
+                format!(
+                    "refused: {:.300}",
+                    reason.escape_debug().to_string().replace("\\'", "'")
+                ),
             ),
             _ => io::Error::other("the response does not match the request"),
         }

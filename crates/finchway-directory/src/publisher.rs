@@ -36,6 +36,7 @@ use crate::{
     RelayRecord, Roles, Subscriber, Uplink,
     descriptor::{Descriptor, SignedDescriptor},
     family::FamilyProof,
+    list::BAD_EXIT_FLAG,
     message::{Request, Response},
     record::validate_addresses,
     server::{ConnectionLimiter, Peer, RequestHandler, Server},
@@ -72,6 +73,7 @@ impl DescriptorSettings {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PublisherStatus {
     pub is_listed: bool,
+    pub is_bad_exit: bool,
     /// The path selection weight after ramp and caps, in bytes per second.
     pub weight: Option<u64>,
     /// For each authority that has not accepted the descriptor, the reason.
@@ -260,9 +262,13 @@ impl Publisher {
 
     pub fn get_status(&self) -> PublisherStatus {
         let view = self.state.store.get_view();
+        let identity = self.state.identity_key.get_identity();
         PublisherStatus {
             is_listed: self.is_listed(),
-            weight: view.get_weight(&self.state.identity_key.get_identity()),
+            is_bad_exit: view
+                .get_entry(&identity)
+                .is_some_and(|entry| entry.has_flag(BAD_EXIT_FLAG)),
+            weight: view.get_weight(&identity),
             publication_errors: self
                 .state
                 .publications

@@ -1,6 +1,7 @@
 //! What a running daemon reports about itself, and the `status` and `top` commands that show it.
 
 mod chart;
+mod interval;
 mod metrics;
 mod relays;
 mod selector;
@@ -19,7 +20,7 @@ use finchway_protocol::identity::Identity;
 use finchway_relay::{EndpointStatus, RelayStatus};
 use serde::{Deserialize, Serialize};
 
-use self::summary::Interval;
+use self::interval::Interval;
 pub use self::{
     metrics::DaemonMetrics,
     relays::format_relays,

@@ -13,7 +13,7 @@ use ratatui::{
     widgets::{Axis, Block, Chart, Dataset, GraphType},
 };
 
-use super::summary::{Interval, get_uplink_estimate};
+use super::{interval::Interval, summary::get_uplink_estimate};
 
 const MAX_SAMPLE_AGE: usize = 60;
 const MIN_CHART_HEIGHT: u16 = 6;

@@ -8,14 +8,16 @@ use finchway_directory::DirectoryStatus;
 use finchway_metrics::Metrics;
 use finchway_relay::{AdmissionStatus, RelayStatus};
 
-use super::{StatusDetails, StatusReport};
+use super::{
+    StatusDetails, StatusReport,
+    interval::{Interval, RELAYED_BYTES},
+};
 
 pub const LABEL_WIDTH: usize = 19;
 /// The bound that the network promises for the p99 queueing delay of low-rate circuits.
 pub const MAX_INTERACTIVE_DELAY_SECONDS: f64 = 0.05;
 
 const REFUSALS: &str = "finchway_circuits_refused_total";
-const RELAYED_BYTES: &str = "finchway_relayed_bytes_total";
 
 pub struct Row {
     pub label: &'static str,
@@ -32,51 +34,12 @@ impl Row {
         }
     }
 
+    fn new_warning(label: &'static str, text: impl ToString) -> Self {
+        Self::new(label, text).warn_if(true)
+    }
+
     fn warn_if(self, is_warning: bool) -> Self {
         Self { is_warning, ..self }
-    }
-}
-
-/// What happened between two reports.
-pub struct Interval {
-    seconds: f64,
-    increments: Metrics,
-}
-
-impl Interval {
-    /// Starts at the daemon's start instead if it has restarted since `earlier`.
-    pub fn between(earlier: &StatusReport, later: &StatusReport) -> Self {
-        let seconds = later.uptime_seconds - earlier.uptime_seconds;
-        if earlier.pid == later.pid && seconds > 0.0 {
-            Self {
-                seconds,
-                increments: later.metrics.subtract_earlier(&earlier.metrics),
-            }
-        } else {
-            Self {
-                seconds: later.uptime_seconds,
-                increments: later.metrics.clone(),
-            }
-        }
-    }
-
-    pub fn compute_throughput(&self) -> Rate {
-        self.compute_rate(RELAYED_BYTES)
-    }
-
-    fn compute_rate(&self, counter_name: &str) -> Rate {
-        Rate::from_bytes_per_second(
-            (self.increments.sum_samples(counter_name) / self.seconds) as u64,
-        )
-    }
-
-    /// Returns the upper bound of a histogram bucket, in seconds.
-    pub fn find_delay(&self, class: &str, quantile: f64) -> Option<f64> {
-        self.increments.find_quantile_bound(
-            "finchway_queue_delay_seconds",
-            ("class", class),
-            quantile,
-        )
     }
 }
 
@@ -100,8 +63,9 @@ pub fn format_title(report: &StatusReport) -> String {
 
 /// Omits the rows that are constant, or that name other nodes.
 pub fn format_log_line(report: &StatusReport, interval: &Interval) -> String {
-    const LABELS: [&str; 10] = [
+    const LABELS: [&str; 11] = [
         "State",
+        "Exit",
         "Roles",
         "Directory",
         "Monthly quota",
@@ -122,10 +86,21 @@ pub fn format_log_line(report: &StatusReport, interval: &Interval) -> String {
 }
 
 pub fn list_rows(report: &StatusReport, interval: &Interval) -> Vec<Row> {
-    let mut rows = vec![
-        Row::new("Identity", report.identity),
-        Row::new("State", if report.ready { "ready" } else { "not ready" }).warn_if(!report.ready),
-    ];
+    let exit_faults = match &report.details {
+        StatusDetails::Relay(relay) => list_exit_faults(relay),
+        _ => Vec::new(),
+    };
+    let state = match (report.ready, exit_faults.is_empty()) {
+        (true, true) => Row::new("State", "ready"),
+        (true, false) => Row::new_warning("State", "in service, but impaired as an exit"),
+        (false, _) => Row::new_warning("State", "not ready"),
+    };
+    let mut rows = vec![Row::new("Identity", report.identity), state];
+    rows.extend(
+        exit_faults
+            .iter()
+            .map(|fault| Row::new_warning("Exit", fault)),
+    );
     match &report.details {
         StatusDetails::Relay(relay) => append_relay_rows(&mut rows, relay),
         StatusDetails::Client(client) => append_client_rows(&mut rows, client),
@@ -144,6 +119,27 @@ pub fn list_rows(report: &StatusReport, interval: &Interval) -> Vec<Row> {
     }
     rows.extend(list_data_path_rows(&report.metrics, interval));
     rows
+}
+
+fn list_exit_faults(relay: &RelayStatus) -> Vec<String> {
+    let Some(exit) = &relay.exit else {
+        return Vec::new();
+    };
+    let mut faults = Vec::new();
+    if relay.publisher.is_bad_exit {
+        faults.push("a majority of the authorities has it in bad_exits".to_owned());
+    }
+    faults.extend(
+        exit.resolver_error
+            .iter()
+            .map(|cause| format!("DNS is failing ({cause})")),
+    );
+    faults.extend(
+        exit.blocked_ports
+            .iter()
+            .map(|port| format!("outbound connections to port {port} fail")),
+    );
+    faults
 }
 
 fn append_relay_rows(rows: &mut Vec<Row>, relay: &RelayStatus) {
@@ -169,26 +165,13 @@ fn append_relay_rows(rows: &mut Vec<Row>, relay: &RelayStatus) {
             .warn_if(!publisher.is_listed),
     );
     for (authority, error) in &publisher.publication_errors {
-        rows.push(
-            Row::new(
-                "Publication error",
-                format!("authority {authority:.8}: {error}"),
-            )
-            .warn_if(true),
-        );
+        rows.push(Row::new_warning(
+            "Publication error",
+            format!("authority {authority:.8}: {error}"),
+        ));
     }
     append_directory_rows(rows, &publisher.directory);
     rows.push(create_admission_row(&relay.admission));
-    if let Some(exit) = &relay.exit {
-        if let Some(cause) = &exit.resolver_error {
-            rows.push(Row::new("Exit DNS", format!("failing ({cause})")).warn_if(true));
-        }
-        for port in &exit.blocked_ports {
-            rows.push(
-                Row::new("Exit", format!("outbound connections to port {port} fail")).warn_if(true),
-            );
-        }
-    }
     if let Some(quota) = relay.quota {
         let limit = Size(quota.limit_bytes);
         let percent = 100.0 * quota.used_bytes as f64 / quota.limit_bytes.max(1) as f64;
@@ -215,7 +198,7 @@ fn create_admission_row(admission: &AdmissionStatus) -> Row {
 fn append_client_rows(rows: &mut Vec<Row>, client: &ClientStatus) {
     rows.push(Row::new(
         "Proxy",
-        format!("{} (SOCKS5 and HTTP CONNECT)", client.socks_address),
+        format!("{} (SOCKS and HTTP)", client.socks_address),
     ));
     let guards = client
         .guards
@@ -227,7 +210,7 @@ fn append_client_rows(rows: &mut Vec<Row>, client: &ClientStatus) {
             .warning
             .as_ref()
             .map(|warning| format!("{}: {warning}", guard.identity));
-        rows.extend(warning.map(|text| Row::new("Guard", text).warn_if(true)));
+        rows.extend(warning.map(|text| Row::new_warning("Guard", text)));
     }
     let latest_error = client
         .latest_error
@@ -237,7 +220,7 @@ fn append_client_rows(rows: &mut Vec<Row>, client: &ClientStatus) {
         ("No circuit", client.problem.clone()),
         ("Last error", latest_error),
     ] {
-        rows.extend(text.map(|text| Row::new(label, text).warn_if(true)));
+        rows.extend(text.map(|text| Row::new_warning(label, text)));
     }
     append_directory_rows(rows, &client.directory);
 }
@@ -256,13 +239,13 @@ fn append_directory_rows(rows: &mut Vec<Row>, directory: &DirectoryStatus) {
     if directory.clock_warning.is_none()
         && let Some(problem) = &directory.problem
     {
-        rows.push(Row::new("Directory error", problem).warn_if(true));
+        rows.push(Row::new_warning("Directory error", problem));
     }
     rows.extend(
         directory
             .clock_warning
             .iter()
-            .map(|warning| Row::new("Clock", warning).warn_if(true)),
+            .map(|warning| Row::new_warning("Clock", warning)),
     );
 }
 
@@ -275,7 +258,7 @@ fn list_data_path_rows(metrics: &Metrics, interval: &Interval) -> [Row; 10] {
         ["links_open", "circuits_open", "streams_open"].map(get_value);
     let is_delay_excessive =
         interval.find_delay("interactive", 0.99) > Some(MAX_INTERACTIVE_DELAY_SECONDS);
-    let is_refusing = interval.increments.sum_samples(REFUSALS) > 0.0;
+    let is_refusing = interval.get_increment(REFUSALS) > 0.0;
     let relayed_bytes = Size(metrics.sum_samples(RELAYED_BYTES) as u64);
     [
         Row::new(

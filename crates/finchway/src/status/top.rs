@@ -20,8 +20,9 @@ use ratatui::{
 use super::{
     SAMPLE_INTERVAL, StatusReport,
     chart::ChartHistory,
+    interval::Interval,
     socket::fetch_report,
-    summary::{self, Interval, LABEL_WIDTH, Row},
+    summary::{self, LABEL_WIDTH, Row},
 };
 
 /// The summary spans this many sample intervals, because one holds too few cells for a p99.
