@@ -18,7 +18,7 @@ use super::{
     peer::PeerLink,
     tests::run_for,
 };
-use crate::StreamCommand;
+use crate::{Command, StreamCommand};
 
 /// The first circuit's relays. The second has them in the other order, and the third only the guard.
 const GUARD: usize = 1;
@@ -175,6 +175,25 @@ fn stream_to_an_endpoint_continues_after_eight_hours_of_suspend() {
     case.network.end_suspend(CLIENT, duration);
     finish_stream(&mut case);
     case.check_outcomes();
+}
+
+#[test]
+fn full_exit_evicts_a_stream_only_after_a_minute_without_a_circuit() {
+    let mut case = open_idle_stream(EXIT, 1, (200, 200));
+    for (is_client_paused, seconds, expected) in [
+        (false, 70, None),
+        (true, 50, None),
+        (true, 20, Some(Outcome::Reset)),
+    ] {
+        case.network.nodes[CLIENT].is_paused = is_client_paused;
+        run_for(&mut case, seconds * SECOND);
+        let exit = &mut case.network.nodes[EXIT];
+        for worker in 0..exit.workers.len() {
+            exit.post_command(worker, Command::CloseExpendableStreams);
+        }
+        run_for(&mut case, 4 * SECOND);
+        assert_eq!(get_server(&mut case).outcome, expected);
+    }
 }
 
 #[test]

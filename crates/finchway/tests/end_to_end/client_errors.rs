@@ -1,15 +1,6 @@
 //! Each failure of a client names its cause in the log, in `status` and from `connect`.
 
-use rustix::process::Signal;
-
 use crate::support::*;
-
-/// Applies `changes`, which is TOML, to the running client.
-fn reload_client(testnet: &Testnet, changes: &str) {
-    let client = &testnet.manifest.clients[0];
-    edit_config(client, changes);
-    send_signal(client.pid, Signal::HUP);
-}
 
 fn assert_reports_cause(testnet: &Testnet, host: &str, cause: &str) {
     wait_until(cause, || {
@@ -30,11 +21,12 @@ fn misconfigured_endpoint_and_rejected_destination_are_told_apart() {
 
     let address = testnet.manifest.endpoints[0].address.unwrap();
     let wrong_identity = testnet.manifest.clients[0].identity;
-    reload_client(
-        &testnet,
+    reload_config(
+        &testnet.manifest.clients[0],
         &format!(
             r#"endpoints = [{{ hostname = "a.finch", address = "{address}", identity = "{wrong_identity}" }}]"#
         ),
+        0,
     );
     assert_reports_cause(&testnet, "a.finch", "does not have the `identity`");
 }
@@ -44,8 +36,7 @@ fn full_position_is_named_with_the_refusal_reason() {
     let testnet = Testnet::start_minimal();
     let _stream = testnet.open_stream(start_echo_server());
     let middle = testnet.get_node("middle0");
-    edit_config(middle, "max_circuits = 1");
-    send_signal(middle.pid, Signal::HUP);
+    reload_config(middle, "max_circuits = 1", 0);
     assert_reports_cause(
         &testnet,
         "127.0.0.1",

@@ -106,6 +106,17 @@ fn authority_must_list_itself() {
 }
 
 #[test]
+fn each_packaged_daemon_has_its_own_user_and_a_private_data_directory() {
+    let [unit, users] = ["systemd/finchway@.service", "systemd/sysusers.conf"]
+        .map(|path| fs::read_to_string(get_packaging_path(path)).unwrap());
+    assert_contains(&unit, "\nUser=finchway-%i\n");
+    assert_contains(&unit, "\nStateDirectoryMode=0700\n");
+    for kind in ["relay", "client", "directory", "endpoint"] {
+        assert_contains(&users, &format!("u finchway-{kind} "));
+    }
+}
+
+#[test]
 fn family_secret_is_never_printed() {
     let directory = TempDir::new().unwrap();
     for value in [

@@ -5,10 +5,12 @@ use std::{
     net::{SocketAddr, TcpStream},
 };
 
+use finchway_transport::tls::{Connector, Service};
+
 use crate::support::*;
 
 fn open_silent_connections(address: SocketAddr) -> Vec<TcpStream> {
-    (0..150)
+    (0..300)
         .map(|_| TcpStream::connect(address).unwrap())
         .collect()
 }
@@ -24,7 +26,7 @@ fn silent_connections_to_every_listener_disable_no_daemon() {
         ("endpoint", endpoint),
         ("client", testnet.get_node("client0")),
     ] {
-        processes.push(restart_under(&["prlimit", "--nofile=128"], kind, node));
+        processes.push(restart_under(&["prlimit", "--nofile=256"], kind, node));
         let config: toml::Table = finchway_config::load_file(&node.config).unwrap();
         let listen = config.get("listen").or(config.get("socks_listen")).unwrap();
         let _connections = [
@@ -37,6 +39,7 @@ fn silent_connections_to_every_listener_disable_no_daemon() {
         }
         assert_eq!(fetch_status(node)["ready"], true);
         assert!(finchway_metrics::is_ready(node.metrics_address));
+        reload_config(node, "max_queue_memory = '64 MiB'", 0);
         assert!(
             !processes
                 .last()
@@ -45,6 +48,31 @@ fn silent_connections_to_every_listener_disable_no_daemon() {
                 .contains("Too many open files")
         );
     }
+}
+
+#[test]
+fn a_full_guard_stays_listed_and_closes_its_idle_links() {
+    let (server, testnet) = (start_echo_server(), Testnet::start_minimal());
+    let guard = testnet.get_node("guard0");
+    let _process = restart_under(&["prlimit", "--nofile=80"], "relay", guard);
+    let stream = testnet.open_stream(server);
+    let get_relay_count = || testnet.fetch_client_status().directory.relay_count;
+    wait_until("the guard is listed", || get_relay_count() == 3);
+
+    let (runtime, connector) = (
+        tokio::runtime::Runtime::new().unwrap(),
+        Connector::new(None),
+    );
+    let links = [(); 36].map(|()| {
+        runtime.block_on(connector.connect(guard.address.unwrap(), guard.identity, Service::Link))
+    });
+    assert!(links[0].is_ok() && links[35].is_err());
+    // That takes 10 to 20 s, and unlisting an unreachable relay 7 s.
+    wait_until("the idle links are closed", || {
+        assert_eq!(get_relay_count(), 3);
+        assert_echoes(&stream, b"hello");
+        fetch_status(guard)["relay"]["data_path"]["link_count"] == 2
+    });
 }
 
 #[test]

@@ -2,9 +2,10 @@
 
 use std::{
     fs,
-    io::ErrorKind,
+    io::{ErrorKind, Write},
     net::{TcpListener, UdpSocket},
     path::Path,
+    time::Duration,
 };
 
 use finchway_testnet::up::ManifestEntry;
@@ -81,53 +82,51 @@ fn torsocks_proxychains_and_wget_leave_name_resolution_to_the_exit() {
 }
 
 #[test]
-fn requests_avoid_exits_with_a_broken_resolver_or_a_dropped_port_whose_operators_are_told() {
+fn requests_avoid_exits_with_a_broken_resolver_or_a_blocked_port_whose_operators_are_told() {
     run_in_namespaces(|| {
         run_script("ip address add 192.0.2.1/32 dev lo");
         let port = start_echo_server_on("192.0.2.1").port();
-        let testnet = Testnet::start(&["--relays=9"]);
+        let testnet = Testnet::start(&["--relays=12"]);
         // Packets from exit1's address to `port` leave on the dead link instead of being delivered.
         run_script(&format!(
             "{CREATE_LINK}; ip address add 192.0.2.2/32 dev lo; ip route add default dev veth0 table 7
              ip rule add priority 2 table local; ip rule del priority 0
              ip rule add priority 1 from 192.0.2.2 dport {port} table 7"
         ));
-        let exits = ["exit0", "exit1", "exit2"].map(|name| {
-            let (exit, hosts_path) = (
-                testnet.get_node(name),
-                testnet.directory.path().join(format!("{name}.hosts")),
-            );
-            // exit0 needs the name server, and none is running.
-            fs::write(
-                &hosts_path,
-                if name == "exit0" {
-                    ""
-                } else {
-                    "192.0.2.1 echo.test"
-                },
-            )
-            .unwrap();
-            let source = if name == "exit1" {
-                "192.0.2.2"
-            } else {
-                "192.0.2.1"
-            };
+        let exits = [
+            // No name server is running.
+            ("exit0", "", "192.0.2.1"),
+            ("exit1", "192.0.2.1 echo.test", "192.0.2.2"),
+            ("exit2", "192.0.2.1 echo.test", "192.0.2.1"),
+            // The port is closed at this address, which looks like a firewall that rejects.
+            ("exit3", "192.0.2.2 echo.test", "192.0.2.1"),
+        ].map(|(name, hosts, source)| {
+            let exit = testnet.get_node(name);
+            let hosts_path = exit.config.with_file_name("hosts");
+            fs::write(&hosts_path, hosts).unwrap();
             edit_config(
                 exit,
                 &format!(
-                    "exit_policy = ['accept 192.0.2.1:*']\nexit_source_addresses = ['{source}']"
+                    "exit_policy = ['accept 192.0.2.1:*', 'accept 192.0.2.2:*']\nexit_source_addresses = ['{source}']"
                 ),
             );
             (exit, restart_with_hosts(exit, &hosts_path))
         });
         wait_for_policy(&testnet.get_proxy_address().to_string());
         let get_exit_status = |index: usize| fetch_status(exits[index].0)["relay"]["exit"].take();
-        wait_until("both faulty exits have been tried", || {
+        let count_failures = |index: usize| {
+            let metrics = finchway_metrics::fetch_metrics(exits[index].0.metrics_address);
+            metrics
+                .unwrap()
+                .sum_samples("finchway_exit_stream_failures_total")
+        };
+        wait_until("all faulty exits have been tried", || {
             testnet
                 .create_connect_command("echo.test", port)
                 .read_output();
             get_exit_status(0)["resolver_error"].is_string()
                 && get_exit_status(1)["blocked_ports"][0] == port
+                && count_failures(3) > 0.0
         });
         for ((exit, process), expected) in
             exits.iter().zip(["DNS".to_owned(), format!("port {port}")])
@@ -135,12 +134,50 @@ fn requests_avoid_exits_with_a_broken_resolver_or_a_dropped_port_whose_operators
             wait_until("the exit has logged its fault", || {
                 process.read_log().contains(&expected)
             });
-            assert_contains(&create_status_command(&exit.config).read_text(), &expected);
+            let status = create_status_command(&exit.config).read_text();
+            assert_contains(&status, &expected);
+            assert_contains(&status, "impaired");
         }
         assert_eq!(
             get_exit_status(2),
             serde_json::json!({"resolver_error": null, "blocked_ports": []})
         );
+    });
+}
+
+#[test]
+fn closed_ports_of_many_hosts_are_reported_as_refusals() {
+    let (testnet, port) = (Testnet::start(&[]), ReservedPort::reserve().unwrap());
+    for index in 1..10 {
+        let mut command =
+            testnet.create_connect_command(&format!("127.0.0.{index}"), port.address.port());
+        assert_contains(&command.read_error(1), "connection refused");
+    }
+}
+
+#[test]
+fn a_stream_does_not_wait_for_requests_to_a_silent_server() {
+    run_in_namespaces(|| {
+        run_script(&format!(
+            "{CREATE_LINK}; ip address add 192.0.2.1/24 dev veth0; ip address add 192.0.2.2/32 dev lo"
+        ));
+        let [server, silent_server] = ["192.0.2.1", "192.0.2.2"].map(start_echo_server_on);
+        let testnet = Testnet::start_minimal();
+        let changes = "exit_policy = ['accept 192.0.2.1:*', 'accept 192.0.2.2:*']
+                       exit_source_addresses = ['192.0.2.1']";
+        reload_config(testnet.get_node("exit0"), changes, 0);
+        wait_for_policy(&testnet.get_proxy_address().to_string());
+        let streams = [(); 200].map(|()| testnet.open_stream(silent_server));
+        run_script("ip address del 192.0.2.2/32 dev lo");
+        for mut stream in &streams {
+            stream.write_all(b"request").unwrap();
+        }
+        let stream = testnet.open_stream(server);
+        // A wait of 20 ms for each unacknowledged request would exceed this.
+        stream
+            .set_read_timeout(Some(Duration::from_secs(4)))
+            .unwrap();
+        assert_echoes(&stream, b"hello");
     });
 }
 

@@ -9,6 +9,7 @@ mod connect;
 mod descriptor_limits;
 mod exits;
 mod faults;
+mod full_disk;
 mod many_machines;
 mod membership;
 mod observability;

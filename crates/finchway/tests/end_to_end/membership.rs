@@ -13,11 +13,6 @@ fn create_node_command(node: &ManifestEntry, arguments: &[&str]) -> Command {
     command
 }
 
-fn reload_config(node: &ManifestEntry, changes: &str, expected_status: i32) -> String {
-    edit_config(node, changes);
-    create_node_command(node, &["reload"]).read_error(expected_status)
-}
-
 fn list_relays(node: &ManifestEntry) -> Vec<RelaySummary> {
     serde_json::from_slice(&create_node_command(node, &["relays", "--json"]).read_output()).unwrap()
 }
@@ -49,6 +44,10 @@ fn authority_flags_denies_and_allows_relays_without_a_restart() {
     reload_config(authority, &format!("bad_exits = ['{identity}']"), 0);
     wait_until("the exit is flagged", || find_exit().unwrap().is_bad_exit);
     assert_eq!(find_exit().unwrap().roles, []);
+    let read_exit_status = || create_status_command(&exit.config).read_text();
+    wait_until("its operator sees the flag", || {
+        read_exit_status().contains("bad_exits")
+    });
 
     reload_config(
         authority,
@@ -57,7 +56,7 @@ fn authority_flags_denies_and_allows_relays_without_a_restart() {
     );
     wait_until("the exit is unlisted", || find_exit().is_none());
     wait_until("its operator sees why", || {
-        fetch_status(exit).to_string().contains("denied_relays")
+        read_exit_status().contains("authority's denied_relays")
     });
 
     reload_config(

@@ -5,7 +5,6 @@ use std::{
     io::{self, BufRead, BufReader, Read, Write},
     net::TcpStream,
     os::unix::net::UnixStream,
-    path::Path,
     process::Command,
 };
 
@@ -14,10 +13,40 @@ use tempfile::TempDir;
 
 use crate::support::*;
 
-fn create_reload_command(config_path: &Path) -> Command {
-    let mut command = create_command(FINCHWAY);
-    command.args(["reload", "--config"]).arg(config_path);
-    command
+fn create_full_pipe() -> (io::PipeReader, io::PipeWriter) {
+    let (reader, mut writer) = io::pipe().unwrap();
+    let capacity = rustix::pipe::fcntl_getpipe_size(&writer).unwrap();
+    writer.write_all(&vec![b'\n'; capacity]).unwrap();
+    (reader, writer)
+}
+
+#[test]
+fn client_with_a_blocked_log_serves_streams_and_obeys_sigterm() {
+    let (server, testnet) = (start_echo_server(), Testnet::start_minimal());
+    let client = testnet.get_node("client0");
+    kill_node(client);
+    let (_reader, writer) = create_full_pipe();
+    let mut daemon = create_command(FINCHWAY)
+        .args(["client", "--config"])
+        .arg(&client.config)
+        .env("FINCHWAY_LOG_LEVEL", "debug")
+        .stderr(writer)
+        .spawn()
+        .unwrap();
+    wait_until("the client is ready", || {
+        finchway_metrics::is_ready(client.metrics_address)
+    });
+    for _ in 0..700 {
+        let mut socket = TcpStream::connect(testnet.get_proxy_address()).unwrap();
+        socket
+            .write_all(b"CONNECT typo.finch:1 HTTP/1.1\r\n\r\n")
+            .unwrap();
+        assert_contains(&io::read_to_string(socket).unwrap(), "host not found");
+    }
+    assert_echoes(&testnet.open_stream(server), b"hello");
+    let pid = fetch_status(client)["pid"].as_u64().unwrap();
+    send_signal(pid as u32, Signal::TERM);
+    assert!(daemon.wait().unwrap().success());
 }
 
 #[test]
@@ -31,13 +60,7 @@ fn blocked_log_stops_nothing_and_repeated_warnings_are_limited() {
         "1".repeat(64)
     );
     fs::write(&config_path, &config).unwrap();
-    let (reader, mut writer) = io::pipe().unwrap();
-    writer
-        .write_all(&vec![
-            b'\n';
-            rustix::pipe::fcntl_getpipe_size(&writer).unwrap()
-        ])
-        .unwrap();
+    let (reader, writer) = create_full_pipe();
     let status = rustix::fs::fstat(&writer).unwrap();
     let mut daemon = create_command(FINCHWAY)
         .args(["relay", "--config"])

@@ -11,7 +11,7 @@ use rustix::process::Signal;
 
 use crate::support::*;
 
-fn reload_config(node: &ManifestEntry, changes: &str, expected_message: &str) {
+fn reload_with_signal(node: &ManifestEntry, changes: &str, expected_message: &str) {
     edit_config(node, changes);
     let log_length = read_log(node).len();
     send_signal(node.pid, Signal::HUP);
@@ -33,7 +33,7 @@ fn reload_applies_a_valid_file_and_ignores_an_invalid_one() {
     let (allowed_server, rejected_server) = (start_echo_server(), start_echo_server());
     let stream = testnet.open_stream(allowed_server);
     for node in testnet.list_nodes() {
-        reload_config(node, "", "reloaded the configuration");
+        reload_with_signal(node, "", "reloaded the configuration");
     }
 
     let exit = testnet.get_node("exit0");
@@ -52,7 +52,7 @@ fn reload_applies_a_valid_file_and_ignores_an_invalid_one() {
             "keeping the previous configuration",
         ),
     ] {
-        reload_config(exit, &changes, expected_message);
+        reload_with_signal(exit, &changes, expected_message);
         let message = testnet
             .create_connect_command("127.0.0.1", rejected_server.port())
             .read_error(1);
@@ -95,7 +95,7 @@ fn rolling_restart_of_guards_and_middles_breaks_no_stream() {
 fn exit_drains_until_its_last_stream_ends() {
     let testnet = Testnet::start_minimal();
     let exit = testnet.get_node("exit0");
-    reload_config(
+    reload_with_signal(
         exit,
         "shutdown_timeout = '10 min'",
         "reloaded the configuration",
@@ -115,7 +115,7 @@ fn exit_drains_until_its_last_stream_ends() {
 fn exit_resets_its_streams_at_the_shutdown_timeout() {
     let testnet = Testnet::start_minimal();
     let exit = testnet.get_node("exit0");
-    reload_config(
+    reload_with_signal(
         exit,
         "shutdown_timeout = '1 s'",
         "reloaded the configuration",

@@ -43,14 +43,18 @@ fn end_of_file_before_the_reply_counts_only_if_the_application_is_still_there() 
 
 #[test]
 fn terminated_client_resets_its_loaded_uploads() {
-    const UPLOAD_COUNT: usize = 8;
+    const UPLOAD_COUNT: usize = 20;
 
-    let testnet = Testnet::start(&["--relays=3", "--bandwidth-rate=5 Mbit/s"]);
+    let testnet = Testnet::start_minimal();
+    reload_config(testnet.get_node("guard0"), "bandwidth_rate = '2 Mbit/s'", 0);
     let (server, results) = start_reading_server();
-    for _ in 0..UPLOAD_COUNT {
-        let mut stream = testnet.open_stream(server);
+    for mut stream in [(); UPLOAD_COUNT].map(|()| testnet.open_stream(server)) {
         thread::spawn(move || stream.write_all(&PAYLOAD));
     }
+    // Each upload moves to a circuit of its own, whose first window then queues at the guard.
+    wait_until("each upload has a circuit", || {
+        testnet.list_used_circuits().len() == UPLOAD_COUNT
+    });
     thread::sleep(Duration::from_secs(2));
     send_signal(testnet.get_node("client0").pid, Signal::TERM);
     for _ in 0..UPLOAD_COUNT {

@@ -8,7 +8,7 @@ use super::{
     network::{START_TIME, create_records, get_identity},
     simulation::{FULL, SILENT, STOPPED, Simulation},
 };
-use crate::settings::PathSettings;
+use crate::{pool::CircuitEvent, settings::PathSettings};
 
 #[test]
 fn no_third_guard_is_contacted_while_one_works() {
@@ -41,6 +41,19 @@ fn full_guards_and_failing_middles_lead_to_no_third_guard() {
         simulation.advance_time(60.0);
         assert_eq!(simulation.dialed_guards.len(), 2);
     }
+}
+
+/// The data path attributes an invalid report from beyond the guard to the middle.
+#[test]
+fn draining_reports_of_middles_lead_to_no_third_guard() {
+    let mut simulation = Simulation::start([12, 20, 5]);
+    let index = simulation.open_stream(0);
+    for _ in 0..50 {
+        simulation.send_circuit_event(index, CircuitEvent::Draining { position: 1 });
+        simulation.advance_time(1.0);
+    }
+    assert!(simulation.streams[index].is_open);
+    assert_eq!(simulation.dialed_guards.len(), 2);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::{env, fs, process::Command, thread};
 
 use finchway_testnet::up::ManifestEntry;
-use rustix::process::{Signal, geteuid};
+use rustix::process::geteuid;
 use tempfile::NamedTempFile;
 
 use super::*;
@@ -53,10 +53,13 @@ pub fn run_script(script: &str) -> Vec<u8> {
         .read_output()
 }
 
-/// Kills a daemon, and starts it again as the last arguments of the command `wrapper`.
 pub fn restart_under(wrapper: &[&str], kind: &str, node: &ManifestEntry) -> BackgroundProcess {
-    send_signal(node.pid, Signal::KILL);
-    wait_until("the daemon exits", || !is_running(node.pid));
+    kill_node(node);
+    start_under(wrapper, kind, node)
+}
+
+/// Starts a daemon as the last arguments of the command `wrapper`, and waits until it is ready.
+pub fn start_under(wrapper: &[&str], kind: &str, node: &ManifestEntry) -> BackgroundProcess {
     let mut command = Command::new("env");
     command
         .args(wrapper)

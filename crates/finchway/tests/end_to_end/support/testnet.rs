@@ -169,16 +169,23 @@ pub fn edit_config(node: &ManifestEntry, changes: &str) {
     fs::write(&node.config, config.to_string()).unwrap();
 }
 
+pub fn create_reload_command(config_path: &Path) -> Command {
+    let mut command = create_command(FINCHWAY);
+    command.args(["reload", "--config"]).arg(config_path);
+    command
+}
+
+/// Applies `changes` with `finchway reload`, and returns its error message.
+pub fn reload_config(node: &ManifestEntry, changes: &str, expected_status: i32) -> String {
+    edit_config(node, changes);
+    create_reload_command(&node.config).read_error(expected_status)
+}
+
 /// Stops a relay with SIGTERM, starts it again and waits until it is listed.
 pub fn restart_relay(relay: &ManifestEntry) -> BackgroundProcess {
     super::send_signal(relay.pid, rustix::process::Signal::TERM);
     wait_until("the relay exits", || !super::is_running(relay.pid));
-    let process = BackgroundProcess::start_daemon("relay", &relay.config);
-    wait_until("the relay is listed", || {
-        process.assert_running();
-        finchway_metrics::is_ready(relay.metrics_address)
-    });
-    process
+    super::start_under(&[], "relay", relay)
 }
 
 pub fn kill_node(node: &ManifestEntry) {

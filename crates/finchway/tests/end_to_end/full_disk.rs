@@ -1,0 +1,63 @@
+//! State that a full disk has rejected is saved once there is room.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::support::*;
+
+#[test]
+fn guards_and_quota_survive_a_full_disk_and_a_crash() {
+    run_in_namespaces(|| {
+        let (server, testnet) = (start_echo_server(), Testnet::start(&["--relays=15"]));
+        let (exit, client) = (testnet.get_node("exit0"), testnet.get_node("client0"));
+        edit_config(exit, "monthly_quota = '1 GB'");
+        edit_config(client, &format!("exits = ['{}']", exit.identity));
+        let nodes = [
+            ("relay", exit, "quota.json"),
+            ("client", client, "guards.json"),
+        ];
+        let processes = nodes.map(|(kind, node, _)| {
+            run_script(&format!(
+                "cd {}; mkdir disk; mount -t tmpfs -o size=64k,mode=700 disk disk
+                 cp -p data/identity.key disk; cat /dev/zero >disk/filler || true",
+                node.config.parent().unwrap().display()
+            ));
+            edit_config(node, "data_directory = 'disk'");
+            restart_under(&[], kind, node)
+        });
+        let read_gauge = |name| {
+            finchway_metrics::fetch_metrics(exit.metrics_address)
+                .unwrap()
+                .sum_samples(name)
+        };
+        let has_counted_echo = || read_gauge("finchway_quota_used_bytes") > 4e6;
+        let list_guards = || {
+            Vec::from_iter(
+                testnet
+                    .fetch_client_status()
+                    .guards
+                    .iter()
+                    .map(|guard| guard.identity),
+            )
+        };
+        assert_echoes(&testnet.open_stream(server), &PAYLOAD[..1_000_000]);
+        wait_until("the quota has counted the echo", has_counted_echo);
+        let expected_guards = list_guards();
+
+        let mut restarted_processes = Vec::new();
+        for ((kind, node, file_name), mut process) in nodes.into_iter().zip(processes) {
+            let data_directory = node.config.with_file_name("disk");
+            assert!(!data_directory.join(file_name).exists());
+            fs::remove_file(data_directory.join("filler")).unwrap();
+            wait_until("the write is retried", || {
+                data_directory.join(file_name).exists()
+            });
+            process.stop(Signal::KILL);
+            restarted_processes.push(start_under(&[], kind, node));
+        }
+        assert!(has_counted_echo());
+        assert_eq!(read_gauge("finchway_quota_limit_bytes"), 1e9);
+        assert_eq!(list_guards(), expected_guards);
+    });
+}
