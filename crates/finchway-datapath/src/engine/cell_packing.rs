@@ -167,7 +167,10 @@ impl Engine {
         let previous_offset = stream.sender.get_next_offset();
         stream.write_messages(writer, self.now);
         let unsent_bytes = stream.sender.get_unsent_bytes();
-        if let byte_count @ 1.. = previous_unsent_bytes - unsent_bytes {
+        // The first flight of a move is low-rate, and must not make a transfer look new.
+        if let byte_count @ 1.. = previous_unsent_bytes - unsent_bytes
+            && (stream.epoch == 0 || stream.is_confirmed())
+        {
             stream
                 .traffic
                 .record_sent(byte_count, unsent_bytes, demand, self.now);

@@ -179,7 +179,7 @@ impl StreamState {
         self.sender.write_messages(id, writer, now);
     }
 
-    fn is_confirmed(&self) -> bool {
+    pub fn is_confirmed(&self) -> bool {
         !matches!(&self.side, Side::Client(client) if client.is_awaiting_confirmation)
     }
 
