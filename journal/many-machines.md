@@ -48,6 +48,11 @@ packets a second. Batching the wake-ups does, a little (360 relays on 10 machine
 | One thread every 2 ms, and the receiver every 1 ms | 19,100 | 49% | 2.6 ms |
 | Two threads, every 2 ms | 20,900 | 57% | 3.8 ms |
 
+With free path choice each machine receives 21,000 packets a second, and 640 relays on 26 machines had a lateness p99 of
+23 ms at only 57% CPU. Delivering a frame runs the router and the host's TCP in the caller, so the one receiving thread
+averaged 46 to 70% of a core and fell behind in bursts. Three threads, each for a third of the hosts, lowered the p99 from
+8.6 to 2.8 ms, and the worst machine's from 17 to 6 ms (200 relays on the same 8 machines, one run each; the daemons differed slightly).
+
 Running the daemons under `nice -n 10` (`3cf3ec4`) lowered the packets that were over 50 ms late before
 the load from 294 to 29 on the median machine, at full size, although that run's period was longer.
 

@@ -28,7 +28,7 @@ use super::delay_queue::DelayQueue;
 use super::frame::{MAX_FRAME_BYTES, SOCKET_BUFFER_BYTES, get_node_index, read_addresses};
 use super::regions::RegionDelays;
 use super::shaping::Impairment;
-use super::tunnel::Tunnel;
+use super::tunnel::{DELIVERY_THREAD_COUNT, Tunnel};
 use crate::records::DelayLineRecords;
 
 /// The longest sleep while frames are queued, which is also the shortest accurate delay.
@@ -96,9 +96,11 @@ impl DelayLine {
             let queue = DelayQueue::new(seed ^ (index << 32), Arc::clone(&regions));
             let queue = Arc::new(Mutex::new(queue));
             queues.push(Arc::clone(&queue));
-            if routes.tunnel.is_some() {
+            for queue_index in routes.tunnel.iter().flat_map(|_| 0..DELIVERY_THREAD_COUNT) {
                 let (socket, routes) = (socket.try_clone()?, Arc::downgrade(&routes));
-                spawn_thread("tunnel", move || deliver_tunneled_frames(&socket, &routes))?;
+                spawn_thread("tunnel", move || {
+                    deliver_tunneled_frames(&socket, &routes, queue_index)
+                })?;
             }
             let routes = Arc::clone(&routes);
             spawn_thread("delay-line", move || {
@@ -183,11 +185,19 @@ fn spawn_thread(
     Ok(())
 }
 
-fn deliver_tunneled_frames(socket: &OwnedFd, routes: &Weak<Routes>) -> Result<()> {
+fn deliver_tunneled_frames(
+    socket: &OwnedFd,
+    routes: &Weak<Routes>,
+    queue_index: usize,
+) -> Result<()> {
     while let Some(routes) = routes.upgrade()
         && let Some(tunnel) = &routes.tunnel
     {
-        if !tunnel.deliver_frames(|frame| routes.send_frame(socket, frame).is_ok())? {
+        if !tunnel.deliver_frames(queue_index, |frame| {
+            routes.send_frame(socket, frame).is_ok()
+        })? {
+            // The threads would otherwise keep each other's reference alive.
+            drop(routes);
             thread::sleep(MAX_SLEEP);
         }
     }

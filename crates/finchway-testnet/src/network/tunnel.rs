@@ -23,12 +23,16 @@ use crate::timeline::Clock;
 use arrivals::Arrivals;
 
 const MAX_READS_PER_ITERATION: usize = 64;
+/// A delivery runs the router's and the host's network stack, which one thread cannot do for a whole machine.
+pub(super) const DELIVERY_THREAD_COUNT: usize = 3;
 
 pub struct Tunnel {
     socket: UdpSocket,
     peers: Vec<Peer>,
     pub(super) own_index: usize,
     receiver: Mutex<Receiver>,
+    /// The frames for a node are all in one queue, so they stay in order.
+    queues: [Mutex<DelayQueue>; DELIVERY_THREAD_COUNT],
 }
 
 struct Peer {
@@ -39,7 +43,6 @@ struct Peer {
 struct Receiver {
     /// By machine index. This machine's entry follows the calls to [`Tunnel::deliver_frames`].
     senders: Vec<Arrivals>,
-    queue: DelayQueue,
     buffer: Vec<u8>,
 }
 
@@ -61,9 +64,9 @@ impl Tunnel {
             socket,
             receiver: Mutex::new(Receiver {
                 senders: vec![Arrivals::default(); addresses.len()],
-                queue: DelayQueue::new(0, Default::default()),
                 buffer: vec![0; MAX_FRAME_BYTES],
             }),
+            queues: std::array::from_fn(|_| DelayQueue::new(0, Default::default()).into()),
             peers: addresses.into_iter().map(create_peer).collect(),
             own_index,
         })
@@ -92,22 +95,32 @@ impl Tunnel {
         )
     }
 
-    /// Reads some datagrams, and passes the frames that are due to `deliver_frame`, which returns
-    /// `false` for a drop. Returns whether more datagrams may be waiting.
+    /// Reads some datagrams, and passes the due frames of queue `queue_index` to `deliver_frame`,
+    /// which returns `false` for a drop. Returns whether more datagrams may be waiting.
     pub(super) fn deliver_frames(
         &self,
+        queue_index: usize,
         mut deliver_frame: impl FnMut(&[u8]) -> bool,
     ) -> io::Result<bool> {
-        let receiver = &mut *self.receiver.lock();
+        let receiver = self.receiver.try_lock();
+        let has_more =
+            receiver.map_or(Ok(false), |mut receiver| self.read_datagrams(&mut receiver))?;
+        let queue = &self.queues[queue_index];
+        for frame in std::iter::from_fn(|| queue.lock().pop_due_frame(get_unix_time())) {
+            if !deliver_frame(&frame) {
+                queue.lock().records.drop_count += 1;
+            }
+        }
+        Ok(has_more)
+    }
+
+    fn read_datagrams(&self, receiver: &mut Receiver) -> io::Result<bool> {
         receiver.senders[self.own_index].record_activity(get_unix_time());
         let read_result = (0..MAX_READS_PER_ITERATION).try_for_each(|_| {
             let (length, sender) = self.socket.recv_from(&mut receiver.buffer)?;
             self.queue_datagram(receiver, length, sender);
             io::Result::Ok(())
         });
-        while let Some(frame) = receiver.queue.pop_due_frame(get_unix_time()) {
-            receiver.queue.records.drop_count += u64::from(!deliver_frame(&frame));
-        }
         match read_result {
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(false),
             result => result.map(|()| true),
@@ -118,10 +131,12 @@ impl Tunnel {
     pub fn take_records(&self, clock: Clock) -> TunnelRecords {
         let receiver = &mut *self.receiver.lock();
         let now = get_unix_time();
-        let mut records = TunnelRecords {
-            frames: std::mem::take(&mut receiver.queue.records),
-            ..TunnelRecords::default()
-        };
+        let mut records = TunnelRecords::default();
+        for queue in &self.queues {
+            records
+                .frames
+                .add_records(std::mem::take(&mut queue.lock().records));
+        }
         for (machine_index, arrivals) in receiver.senders.iter_mut().enumerate() {
             arrivals.record_activity(now);
             arrivals.move_records(&mut records, machine_index, now - clock.now());
@@ -140,13 +155,14 @@ impl Tunnel {
         let sequence_number = datagram.try_get_u64().ok()?;
         let sent_time = Duration::from_micros(datagram.try_get_u64().ok()?);
         let due_time = Duration::from_micros(datagram.try_get_u64().ok()?);
-        let [source, _] = frame::read_addresses(datagram)?;
+        let [source, destination] = frame::read_addresses(datagram)?;
         let machine_index = self.get_machine_index(frame::get_node_index(source));
         (self.peers[machine_index].address == sender).then(|| {
             let arrivals = &mut receiver.senders[machine_index];
             arrivals.record_datagram(sequence_number, sent_time, get_unix_time());
-            receiver
-                .queue
+            self.queues
+                [frame::get_node_index(destination) / self.peers.len() % DELIVERY_THREAD_COUNT]
+                .lock()
                 .push_frame(datagram, arrivals.convert_time(due_time));
         })
     }
@@ -191,7 +207,7 @@ mod tests {
                 delivered_frames.push(frame.to_vec());
                 true
             };
-            tunnels[2].deliver_frames(store_frame).unwrap();
+            tunnels[2].deliver_frames(1, store_frame).unwrap();
         }
         assert!(get_unix_time() + Duration::from_millis(1) >= due_time);
         assert_eq!(delivered_frames, [frame]);
