@@ -35,6 +35,7 @@ const CIRCUITS_PER_SECOND: f64 = 1.0;
 const MOVE_BURST_SIZE: f64 = 2.0;
 const MOVES_PER_SECOND: f64 = 0.5;
 const MIN_RETURN_GAIN: Duration = Duration::from_millis(5);
+const MOVE_MARGIN: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GroupKind {
@@ -71,6 +72,8 @@ pub struct Group {
     pub priority: Priority,
     /// No standby is built before this time.
     pub standby_time: Instant,
+    /// When the latest move is overdue, until the far end confirms it.
+    pub move_deadline: Option<Instant>,
     pub primary: Option<Circuit>,
     pub standby: Option<Circuit>,
     pub builds: Vec<Build>,
@@ -123,6 +126,7 @@ impl Group {
             total_stream_count: 0,
             priority: Priority::Open,
             standby_time: now,
+            move_deadline: None,
             primary: None,
             standby: None,
             builds: Vec::new(),
@@ -205,9 +209,14 @@ impl Group {
             circuits.sort_by_key(Circuit::get_defects);
             if previous_id.is_some_and(|id| id != circuits[0].id) {
                 self.move_limit.charge_tokens(1.0, now);
+                self.move_deadline =
+                    Some(now + MOVE_MARGIN + 2 * circuits[0].round_trip.unwrap_or_default());
             } else if let [primary, standby, ..] = &mut circuits[..]
-                && self.should_return(primary, standby)
+                && self
+                    .get_return_time(primary, standby, now)
+                    .is_some_and(|time| time <= now)
             {
+                self.move_deadline = None;
                 std::mem::swap(primary, standby);
             }
         }
@@ -231,9 +240,11 @@ impl Group {
     /// Returns when the streams may move, if only the rate limit keeps them from a better circuit.
     pub fn get_move_time(&self, now: Instant) -> Option<Instant> {
         let (primary, standby) = (self.primary.as_ref()?, self.standby.as_ref()?);
-        let is_standby_better =
-            standby.get_defects() < primary.get_defects() || self.should_return(primary, standby);
-        is_standby_better.then(|| self.move_limit.compute_ready_time(1.0, now))
+        let time = match standby.get_defects() < primary.get_defects() {
+            true => now,
+            false => self.get_return_time(primary, standby, now)?,
+        };
+        Some(self.move_limit.compute_ready_time(1.0, now).max(time))
     }
 
     /// Returns why the group needs another build, unless one is under way and not overdue.
@@ -339,15 +350,23 @@ impl Group {
             })
     }
 
-    /// Returns whether the streams have left `standby` for a stall that is over, and it is the
-    /// shorter route.
-    fn should_return(&self, primary: &Circuit, standby: &Circuit) -> bool {
+    /// If the streams have left `standby` for a stall that is over, they return at once if it is
+    /// the shorter route, and otherwise when their move is overdue.
+    fn get_return_time(
+        &self,
+        primary: &Circuit,
+        standby: &Circuit,
+        now: Instant,
+    ) -> Option<Instant> {
+        if standby.active_at.is_none() || !standby.is_sound() || standby.was_slow {
+            return None;
+        }
         let round_trips = primary.round_trip.zip(standby.round_trip);
-        self.kind != GroupKind::Bulk
-            && standby.active_at.is_some()
-            && standby.is_sound()
-            && !standby.was_slow
-            && round_trips.is_some_and(|(current, previous)| previous + MIN_RETURN_GAIN < current)
+        let is_shorter =
+            round_trips.is_some_and(|(current, previous)| previous + MIN_RETURN_GAIN < current);
+        (is_shorter && self.kind != GroupKind::Bulk)
+            .then_some(now)
+            .or(self.move_deadline)
     }
 
     /// Returns how many relays a standby that is better than the current one may share with the

@@ -302,6 +302,9 @@ fn handle_opened(tables: &mut Tables, id: StreamId) {
     let (target, group_id) = (stream.destination.get_exit_target(), stream.group_id);
     let rejections = std::mem::take(&mut stream.rejections);
     let far_end = group_id.map(|group_id| tables.groups[&group_id].far_end.get_node().1);
+    if let Some(group_id) = group_id {
+        tables.get_group_mut(group_id).move_deadline = None;
+    }
     for (exit, reason) in rejections {
         let service = match reason {
             _ if !reason.is_exit_failure() || Some(exit) == far_end => continue,
