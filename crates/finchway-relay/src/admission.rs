@@ -39,8 +39,12 @@ const MAX_HANDSHAKE_BACKLOG: usize = 1280;
 /// Resume attempts beyond one per stream, for racing builds and for streams that have just closed.
 const SPARE_RESUME_ATTEMPTS: usize = 128;
 
-/// A moving stream's old circuit still counts at its far end, which the client cannot replace.
-const FAR_END_ACTIVATION_FACTOR: usize = 2;
+/// Capacity that new users cannot take, so that each admitted circuit can have a standby.
+const STANDBY_RESERVE_PERCENT: usize = 10;
+/// The same for streams that move, because their old circuits count until they are torn down.
+const MOVE_RESERVE_PERCENT: usize = 50;
+/// All streams of a far end may move at once, and the client cannot replace it.
+const FAR_END_MOVE_RESERVE_PERCENT: usize = 100;
 
 /// Above this share of a limit on descriptors, idle links close early.
 const SCARCITY_PERCENT: usize = 80;
@@ -171,7 +175,8 @@ impl Admission {
         // Only a guard can tell clients apart. Limiting a relay's share would refuse all the
         // clients behind that relay, and a greedy client would come through another one.
         let holder = (request.position == position::GUARD).then_some(peer);
-        let (capacity, reason) = resources.compute_circuit_capacity();
+        let (capacity, reason) =
+            self.compute_capacity(&resources, request.purpose, request.position);
         let circuit = if request.purpose == CircuitPurpose::Standby {
             self.circuits.acquire_tenth(holder, capacity)
         } else if request.position >= position::EXIT && self.is_full_of_streams(&resources) {
@@ -194,13 +199,13 @@ impl Admission {
     /// Counts the standby with `lease` as a whole circuit.
     pub fn activate_standby(&self, lease: &mut Lease, position: u8) -> Result<(), RefusalReason> {
         let (capacity, reason) = self.get_resources().compute_circuit_capacity();
-        let factor = if position >= position::EXIT {
-            FAR_END_ACTIVATION_FACTOR
+        let reserve_percent = if position >= position::EXIT {
+            FAR_END_MOVE_RESERVE_PERCENT
         } else {
-            1
+            MOVE_RESERVE_PERCENT
         };
         lease
-            .grow_to_unit(capacity.saturating_mul(factor))
+            .grow_to_unit(capacity + compute_reserve(capacity, reserve_percent))
             .map_err(|shortage| shortage.to_reason(reason))
     }
 
@@ -317,10 +322,12 @@ impl Admission {
     pub fn get_status(&self) -> AdmissionStatus {
         let resources = self.get_resources();
         let (circuit_capacity, reason) = resources.compute_circuit_capacity();
+        let (normal_capacity, _) =
+            self.compute_capacity(&resources, CircuitPurpose::Normal, position::GUARD);
         let (incoming_capacity, incoming_reason) = resources.compute_incoming_capacity();
         let refusal_reason = resources
             .find_overload()
-            .or((resources.circuit_count >= circuit_capacity).then_some(reason))
+            .or((resources.circuit_count >= normal_capacity).then_some(reason))
             .or((resources.descriptor_count >= incoming_capacity).then_some(incoming_reason))
             .or(self
                 .is_full_of_streams(&resources)
@@ -331,6 +338,26 @@ impl Admission {
             descriptor_count: resources.descriptor_count,
             max_descriptors: self.max_descriptors,
         }
+    }
+
+    /// Returns how many circuits may count after one of `purpose` is admitted, and what sets that limit.
+    fn compute_capacity(
+        &self,
+        resources: &Resources,
+        purpose: CircuitPurpose,
+        position: u8,
+    ) -> (usize, RefusalReason) {
+        let (capacity, reason) = resources.compute_circuit_capacity();
+        let standby_reserve = compute_reserve(capacity, STANDBY_RESERVE_PERCENT);
+        let reserve = match purpose {
+            _ if reason == RefusalReason::Memory => 0,
+            CircuitPurpose::Standby => standby_reserve,
+            CircuitPurpose::Resume if position < position::EXIT => {
+                compute_reserve(capacity, MOVE_RESERVE_PERCENT)
+            }
+            _ => standby_reserve.min(self.circuits.get_fractional_count()),
+        };
+        (capacity + reserve, reason)
     }
 
     fn is_full_of_streams(&self, resources: &Resources) -> bool {
@@ -356,6 +383,10 @@ impl Admission {
             max_circuits: *self.max_circuits.lock(),
         }
     }
+}
+
+fn compute_reserve(capacity: usize, percent: usize) -> usize {
+    (capacity * percent).div_ceil(100)
 }
 
 fn check_descriptor_limit() -> Result<usize, DaemonError> {

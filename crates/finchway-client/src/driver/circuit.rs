@@ -86,8 +86,14 @@ impl CircuitTask {
             .await
             .ok_or(CircuitEvent::Closed(report))?;
         let guard = &self.order.route.relays[GUARD_POSITION];
-        let handshake =
-            link.build_circuit(guard.identity, &guard.onion_key, self.get_initial_purpose());
+        let build = |purpose| link.build_circuit(guard.identity, &guard.onion_key, purpose);
+        let handshake = async {
+            let result = build(self.get_initial_purpose()).await;
+            if self.should_declare_resume(&result) {
+                return build(CircuitPurpose::Resume).await;
+            }
+            result
+        };
         self.run_handshake(GUARD_POSITION, handshake).await
     }
 
@@ -97,7 +103,7 @@ impl CircuitTask {
         position: usize,
         is_resume_only: &mut bool,
     ) -> Result<[u8; 32], BuildError> {
-        let BuildOrder { route, purpose, .. } = &self.order;
+        let route = &self.order.route;
         let Hop {
             identity,
             address,
@@ -111,18 +117,21 @@ impl CircuitTask {
                 self.get_initial_purpose(),
             )
             .await;
-        *is_resume_only = matches!(result, Err(BuildError::Failed(ExtendFailure::Refused(_))))
-            && *purpose == CircuitPurpose::Resume
-            && position + 1 == route.get_hop_count();
-        if *is_resume_only {
+        if self.should_declare_resume(&result) {
+            *is_resume_only = position + 1 == route.get_hop_count();
             return circuit
-                .extend_to(address, identity, &onion_key, *purpose)
+                .extend_to(address, identity, &onion_key, CircuitPurpose::Resume)
                 .await;
         }
         result
     }
 
     /// Only a refusal makes the client declare a resume, because the previous hop sees that too.
+    fn should_declare_resume<T>(&self, result: &Result<T, BuildError>) -> bool {
+        self.order.purpose == CircuitPurpose::Resume
+            && matches!(result, Err(BuildError::Failed(ExtendFailure::Refused(_))))
+    }
+
     fn get_initial_purpose(&self) -> CircuitPurpose {
         match self.order.purpose {
             CircuitPurpose::Resume => CircuitPurpose::Normal,

@@ -218,7 +218,7 @@ fn select_route(tables: &mut Tables, id: GroupId, priority: Priority) -> RouteSe
         .paths
         .get_mut(&group.path_id)
         .expect("a path outlives its groups");
-    let request = group.create_route_request(priority, probe_delay);
+    let request = group.create_route_request(priority, probe_delay, now);
     tables.policy.select_route(&mut entry.path, &request, now)
 }
 

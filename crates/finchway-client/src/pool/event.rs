@@ -128,7 +128,7 @@ pub enum Effect {
 pub struct BuildOrder {
     pub id: CircuitId,
     pub route: Route,
-    /// [`CircuitPurpose::Resume`] is declared only to the far end, and only after it has refused.
+    /// [`CircuitPurpose::Resume`] is declared only to a hop that has refused.
     pub purpose: CircuitPurpose,
     /// An unused circuit through the route's relays, which the build consumes.
     pub base: Option<CircuitId>,

@@ -254,7 +254,6 @@ impl Group {
         {
             return None;
         }
-        let min_shared_count = usize::from(matches!(self.far_end, FarEnd::Exit(_)));
         match (self.streams.is_empty(), self.has_sound_primary()) {
             (true, is_sound) => {
                 (self.kind == GroupKind::Spare && !is_sound).then_some(Priority::Spare)
@@ -270,9 +269,8 @@ impl Group {
                 None
             }
             (false, false) => Some(self.priority),
-            (false, true) => {
-                (self.get_max_shared_count() >= Some(min_shared_count)).then_some(Priority::Standby)
-            }
+            (false, true) => (self.get_max_shared_count(None) >= Some(self.get_min_shared_count()))
+                .then_some(Priority::Standby),
         }
     }
 
@@ -281,10 +279,10 @@ impl Group {
         if priority != Priority::Standby {
             return self.retry_time;
         }
-        let active_at = self.standby.as_ref().and_then(|standby| standby.active_at);
-        let standby_time =
-            active_at.map_or(self.standby_time, |time| time + STANDBY_REPLACEMENT_DELAY);
-        self.retry_time.max(standby_time)
+        let can_improve = self.count_shared_relays() != Some(self.get_min_shared_count());
+        let standby_time = self.get_replacement_time().filter(|_| !can_improve);
+        self.retry_time
+            .max(standby_time.unwrap_or(self.standby_time))
     }
 
     /// A new standby has to improve on the current one, and any circuit has to differ from those
@@ -293,6 +291,7 @@ impl Group {
         &self,
         priority: Priority,
         probe_delay: Duration,
+        now: Instant,
     ) -> RouteRequest<'_> {
         let is_standby = priority == Priority::Standby;
         let avoided_circuits = self.iter_circuits().take(if is_standby { 1 } else { 2 });
@@ -301,7 +300,7 @@ impl Group {
             rotation: self.rotation,
             avoided_routes: avoided_circuits.map(|circuit| &circuit.route).collect(),
             max_shared_count: if is_standby {
-                self.get_max_shared_count().unwrap_or(0)
+                self.get_max_shared_count(Some(now)).unwrap_or(0)
             } else {
                 MAX_SHARED_RELAY_COUNT
             },
@@ -369,15 +368,30 @@ impl Group {
             .or(self.move_deadline)
     }
 
-    /// Returns how many relays a standby that is better than the current one may share with the
-    /// primary. An equal route is better than an activated circuit, which takes a user's capacity.
-    fn get_max_shared_count(&self) -> Option<usize> {
-        let (Some(primary), Some(standby)) = (&self.primary, &self.standby) else {
+    /// Returns how many relays a new standby may share with the primary at `time`, or eventually.
+    fn get_max_shared_count(&self, time: Option<Instant>) -> Option<usize> {
+        let Some(shared_count) = self.count_shared_relays() else {
             return Some(MAX_SHARED_RELAY_COUNT);
         };
-        let shared_count = primary.route.count_shared_relays(&standby.route);
-        let max_count = shared_count.checked_sub(usize::from(standby.active_at.is_none()))?;
+        let is_replaceable = self
+            .get_replacement_time()
+            .is_some_and(|replacement_time| time.is_none_or(|time| time >= replacement_time));
+        let max_count = shared_count.checked_sub(usize::from(!is_replaceable))?;
         Some(max_count.min(MAX_SHARED_RELAY_COUNT))
+    }
+
+    fn get_min_shared_count(&self) -> usize {
+        usize::from(matches!(self.far_end, FarEnd::Exit(_)))
+    }
+
+    fn count_shared_relays(&self) -> Option<usize> {
+        let (primary, standby) = (self.primary.as_ref()?, self.standby.as_ref()?);
+        Some(primary.route.count_shared_relays(&standby.route))
+    }
+
+    /// Returns when an equal route replaces the standby, which relays count in full if it was active.
+    fn get_replacement_time(&self) -> Option<Instant> {
+        Some(self.standby.as_ref()?.active_at? + STANDBY_REPLACEMENT_DELAY)
     }
 }
 

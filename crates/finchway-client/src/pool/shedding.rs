@@ -1,7 +1,5 @@
 //! Frees the client's own unused capacity at a node that has refused a stream's circuit.
 
-use std::time::Duration;
-
 use finchway_protocol::identity::Identity;
 
 use super::{
@@ -10,11 +8,7 @@ use super::{
     tables::Tables,
 };
 
-/// As many standbys as a relay counts as one circuit.
-const MAX_SHED_STANDBY_COUNT: usize = 10;
-const STANDBY_REBUILD_DELAY: Duration = Duration::from_secs(10);
-
-/// Closes the idle and spare circuits through `node`, or if there are none, some standbys.
+/// Closes the idle and spare circuits through `node`.
 pub fn shed_circuits(tables: &mut Tables, node: Identity) {
     let now = tables.now;
     let demand = tables.path_demand.get_sum(now);
@@ -34,32 +28,12 @@ pub fn shed_circuits(tables: &mut Tables, node: Identity) {
     let ids = Vec::from_iter(unused_ids.filter(|id| {
         tables.groups[id].iter_circuits().any(uses_node) && !has_departing_stream(tables, *id)
     }));
-    if ids.is_empty() {
-        shed_standbys(tables, uses_node);
-    }
     for id in ids {
         let circuits = tables.groups[&id].iter_circuits();
         tables
             .effects
             .extend(circuits.map(|circuit| Effect::CloseCircuit(circuit.id)));
         tables.remove_group(id);
-    }
-}
-
-fn shed_standbys(tables: &mut Tables, uses_node: impl Fn(&Circuit) -> bool) {
-    let groups = tables
-        .groups
-        .iter_mut()
-        .filter(|(_, group)| group.has_sound_primary());
-    let standbys = groups.filter_map(|(group_id, group)| {
-        let standby = group.standby.take_if(|standby| uses_node(standby))?;
-        group.standby_time = tables.now + STANDBY_REBUILD_DELAY;
-        Some((*group_id, standby.id))
-    });
-    for (group_id, id) in Vec::from_iter(standbys.take(MAX_SHED_STANDBY_COUNT)) {
-        tables.effects.push_back(Effect::CloseCircuit(id));
-        tables.release_circuit(id);
-        tables.request_build(group_id);
     }
 }
 

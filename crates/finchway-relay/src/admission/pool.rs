@@ -102,6 +102,14 @@ impl Pool {
         self.0.lock().total_weight.div_ceil(UNIT_WEIGHT)
     }
 
+    /// Returns the units that tenths use, rounded up.
+    pub fn get_fractional_count(&self) -> usize {
+        let usage = self.0.lock();
+        let tenth_count =
+            (usage.lease_count * UNIT_WEIGHT - usage.total_weight) / (UNIT_WEIGHT - 1);
+        tenth_count.div_ceil(UNIT_WEIGHT)
+    }
+
     pub fn get_lease_count(&self) -> usize {
         self.0.lock().lease_count
     }

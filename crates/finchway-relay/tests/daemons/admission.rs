@@ -69,6 +69,35 @@ async fn max_circuits_is_a_ceiling() {
 }
 
 #[tokio::test]
+async fn a_full_middle_has_a_reserve_for_standbys_and_moving_streams() {
+    use CircuitPurpose::{Normal, Resume, Standby};
+
+    let mut network = Network::start().await;
+    network.relays[1].reload_with(|settings| settings.max_circuits = Some(10));
+    let (middle, mut circuits) = (network.relays[1].get_record(), Vec::new());
+    for (purpose, request_count, expected_count) in [
+        (Standby, 5, 5),
+        (Normal, 12, 10),
+        (Standby, 7, 5),
+        (Resume, 6, 4),
+    ] {
+        let mut admitted_count = 0;
+        for _ in 0..request_count {
+            let mut circuit = network.build_circuit(1).await;
+            let extend = circuit.extend_to(
+                middle.addresses[0],
+                middle.identity,
+                &middle.onion_key,
+                purpose,
+            );
+            admitted_count += usize::from(extend.await.is_ok());
+            circuits.push(circuit);
+        }
+        assert_eq!(admitted_count, expected_count, "{purpose:?}");
+    }
+}
+
+#[tokio::test]
 async fn the_uplink_limits_circuits() {
     let limit = |settings: &mut RelaySettings| settings.data_path.bandwidth_rate = Some(50 * 3584);
     assert_eq!(
@@ -218,7 +247,7 @@ async fn tls_handshakes_beyond_the_delivered_rate_cause_an_uplink_test() {
 #[tokio::test]
 async fn a_standby_counts_a_tenth_until_it_carries_traffic() {
     let mut network = Network::start().await;
-    network.relays[1].reload_with(|settings| settings.max_circuits = Some(3));
+    network.relays[1].reload_with(|settings| settings.max_circuits = Some(2));
     let [guard, later_hops @ ..] = network.relays.each_ref().map(|relay| relay.get_record());
     let (link, purpose) = (network.connect_to_guard().await, CircuitPurpose::Standby);
     let mut standbys = Vec::new();

@@ -210,10 +210,5 @@ fn refusal_closes_the_unused_circuits_at_that_relay() {
         simulation.advance_time(1.0);
     }
     let circuits = simulation.pool.list_circuits(simulation.now);
-    assert!(
-        circuits
-            .iter()
-            .map(|circuit| circuit.stream_count)
-            .eq([1; 14])
-    );
+    assert_eq!(circuits.len(), 2 * 14);
 }

@@ -154,6 +154,10 @@ fn standby_returns_to_a_relay_that_has_recovered() {
         let relay = simulation.get_relays(index)[position];
         simulation.fail_node(relay, fault);
         simulation.advance_time(7.0);
+        let id = simulation.streams[index].circuit_id.unwrap();
+        for health in [CircuitHealth::Stalled, CircuitHealth::Responsive] {
+            simulation.send_event(Event::Circuit(id, CircuitEvent::Health(health)));
+        }
         simulation.faults.clear();
         simulation.advance_time(4.0);
         simulation.send_circuit_event(index, CircuitEvent::Health(CircuitHealth::Stalled));
