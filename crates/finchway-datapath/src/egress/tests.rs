@@ -5,7 +5,7 @@ use crate::testing::memory_socket::Wire;
 
 /// Returns a gate whose socket has index 0.
 fn create_gate(kind: SchedulerKind) -> WriteGate {
-    let (now, (_, [socket, _])) = (Instant::now(), Wire::create_pair(0, 1 << 20));
+    let (now, (_, [socket, _])) = (Instant::now(), Wire::create_pair(0, Default::default()));
     let mut gate = WriteGate::new(Arc::new(Uplink::new(kind, None, now)), now);
     gate.add_socket(0, socket, now).unwrap();
     gate

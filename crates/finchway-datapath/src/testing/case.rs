@@ -9,10 +9,11 @@ use super::{
     application::{Application, Outcome, generate_payload},
     choices::Choices,
     client::Client,
+    memory_socket::WireSettings,
     network::{CLIENT, ENDPOINT, EXIT, NODE_COUNT, Network, PEER},
     peer::PeerLink,
 };
-use crate::{CircuitCommand, Command, EngineSettings, StreamCommand};
+use crate::{CircuitCommand, Command, EngineSettings, LinkCommand, StreamCommand};
 
 const MAX_STREAM_COUNT: usize = 8;
 pub(super) const AMPLE_MEMORY: u64 = 512 << 20;
@@ -41,6 +42,7 @@ pub fn run_seeded_case(seed: usize) {
 pub fn run_case(bytes: &[u8]) {
     let choices = &mut Choices(bytes);
     let mut case = Case::new(choices);
+    case.network.wire_settings = choose_wire_settings(choices);
     let deadline = case.network.now + MAX_FAULT_DURATION;
     // Frequent faults would keep every transfer short, so each case has its own mixture.
     let (fault_weight, peer_weight) = (choices.choose_size(4), choices.choose_value(&[0, 4, 40]));
@@ -54,6 +56,14 @@ pub fn run_case(bytes: &[u8]) {
     case.finish_streams();
     case.check_outcomes();
     case.check_release();
+}
+
+fn choose_wire_settings(choices: &mut Choices<'_>) -> WireSettings {
+    WireSettings {
+        capacity: choices.choose_value(&[256 * 1024, 20_000, 3_001]),
+        round_trip: Duration::from_micros(choices.choose_value(&[10_000, 0, 30, 200_000])),
+        is_loopback: choices.choose_one_in(4),
+    }
 }
 
 pub(super) struct Case {
@@ -276,7 +286,8 @@ impl Case {
                 (choices.choose_size(19), choices.choose_size(20)),
             ),
             1 if client.circuits.len() < MAX_STREAM_COUNT => client.build_circuit(network, far_end),
-            2 => network.socket_capacity = choices.choose_value(&[3_001, 20_000, 256 * 1024]),
+            2 => network.wire_settings = choose_wire_settings(choices),
+            11 => client.set_standby(network, index % 4, index / 4 % 4),
             3 => network.now += Duration::from_micros(choices.choose_size(20) as u64),
             4..=6 if !network.wires.is_empty() => {
                 _ = network.wires[index / 2 % network.wires.len()]
@@ -340,6 +351,12 @@ impl Case {
                 let (port, server) = &mut network.servers[index];
                 client.streams[*port].is_reset = true;
                 server.reset_connection();
+            }
+            (25, _) => {
+                if let Some((&(node, _), &(worker, link))) = network.links.iter().nth(index % 8) {
+                    let command = LinkCommand::SendPadding(Duration::from_millis(20));
+                    network.nodes[node].post_command(worker, Command::Link(link, command));
+                }
             }
             (18..=24, Some(stream)) => stream.needs_circuit = true,
             _ => network

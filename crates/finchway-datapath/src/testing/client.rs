@@ -31,6 +31,12 @@ pub(super) struct ClientCircuit {
     hop_count: usize,
 }
 
+impl ClientCircuit {
+    fn is_complete(&self) -> bool {
+        self.hop_count == self.path.len()
+    }
+}
+
 pub(super) struct ClientStream {
     /// `None` if the far end is the misbehaving peer.
     pub application: Option<Application>,
@@ -98,6 +104,20 @@ impl Client {
         }
     }
 
+    /// Pairs the two circuits, if both are complete and lead to one far end.
+    pub fn set_standby(&self, network: &mut Network, index: usize, standby_index: usize) {
+        if let (Some(circuit), Some(standby)) =
+            (self.circuits.get(index), self.circuits.get(standby_index))
+            && index != standby_index
+            && circuit.path.last() == standby.path.last()
+            && circuit.is_complete()
+            && standby.is_complete()
+        {
+            network.nodes[CLIENT]
+                .post_to_circuit(circuit.address, CircuitCommand::SetStandby(standby.address));
+        }
+    }
+
     pub fn handle_effects(&mut self, network: &mut Network) {
         for (worker, effect) in mem::take(&mut network.client_effects) {
             match effect {
@@ -127,7 +147,7 @@ impl Client {
         if circuits.is_empty() && far_end != PEER {
             return self.build_circuit(network, far_end);
         }
-        circuits.retain(|circuit| circuit.hop_count == circuit.path.len());
+        circuits.retain(|circuit| circuit.is_complete());
         if let Some(index) = (stream.attach_count as usize).checked_rem(circuits.len()) {
             stream.attach_count += 1;
             stream.needs_circuit = false;
@@ -173,7 +193,7 @@ impl Client {
                     CircuitCommand::SendMessage(create_extend_message(next_hop)),
                 );
             }
-        } else {
+        } else if !matches!(update, CircuitUpdate::RoundTrip(_)) {
             node.post_to_circuit(address, CircuitCommand::Close(TeardownReason::Finished));
             self.circuits.remove(index);
         }

@@ -18,7 +18,24 @@ use parking_lot::Mutex;
 use crate::socket::{Readiness, Socket, SocketIo, SocketOption};
 
 const SEGMENT_SIZE: usize = 1448;
-const ROUND_TRIP: Duration = Duration::from_millis(10);
+
+/// What the kernel reports of a connection.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct WireSettings {
+    pub capacity: usize,
+    pub round_trip: Duration,
+    pub is_loopback: bool,
+}
+
+impl Default for WireSettings {
+    fn default() -> Self {
+        Self {
+            capacity: 256 * 1024,
+            round_trip: Duration::from_millis(10),
+            is_loopback: false,
+        }
+    }
+}
 
 /// Both ends of a connection. The descriptor of side `s` of wire `w` is `2 * w + s`.
 #[derive(Clone, Debug)]
@@ -45,18 +62,20 @@ struct End {
 struct MemorySocket {
     wire: Wire,
     descriptor: i32,
+    settings: WireSettings,
 }
 
 impl Wire {
-    pub fn create_pair(index: usize, capacity: usize) -> (Self, [Socket; 2]) {
+    pub fn create_pair(index: usize, settings: WireSettings) -> (Self, [Socket; 2]) {
         let create_end = |()| End {
-            capacity,
+            capacity: settings.capacity,
             ..End::default()
         };
         let wire = Self(Arc::new(Mutex::new([(); 2].map(create_end))));
         let create_socket = |side| -> Socket {
             Arc::new(MemorySocket {
                 wire: wire.clone(),
+                settings,
                 descriptor: 2 * index as i32 + side,
             })
         };
@@ -150,7 +169,9 @@ impl SocketIo for MemorySocket {
     }
 
     fn get_peer_address(&self) -> Option<SocketAddr> {
-        None
+        self.settings
+            .is_loopback
+            .then(|| ([127, 0, 0, 1], 1).into())
     }
 
     fn read(&self, buffer: &mut [u8]) -> io::Result<usize> {
@@ -223,8 +244,8 @@ impl SocketIo for MemorySocket {
                 peer_window_bytes: 100 * SEGMENT_SIZE,
                 sent_bytes: end.acknowledged_bytes + end.unacknowledged.len() as u64,
                 acked_bytes: end.acknowledged_bytes,
-                smoothed_rtt: ROUND_TRIP,
-                min_rtt: ROUND_TRIP,
+                smoothed_rtt: self.settings.round_trip,
+                min_rtt: self.settings.round_trip,
                 ..TcpSample::default()
             })
         })

@@ -20,7 +20,7 @@ use rustls::{ClientConnection, Connection, ServerConfig, ServerConnection};
 
 use super::{
     application::{Application, generate_payload},
-    memory_socket::Wire,
+    memory_socket::{Wire, WireSettings},
     node::Node,
 };
 use crate::{
@@ -47,8 +47,8 @@ pub(super) struct Network {
     pub nodes: Vec<Node>,
     pub wires: Vec<Wire>,
     pub link_wires: Vec<Wire>,
-    /// The buffer size of new connections.
-    pub socket_capacity: usize,
+    /// For new connections.
+    pub wire_settings: WireSettings,
     /// For a node and its neighbour, the node's worker and key of their link.
     pub links: BTreeMap<(usize, usize), (usize, LinkKey)>,
     /// The position of each accepted circuit that has not been extended.
@@ -102,7 +102,7 @@ impl Network {
             nodes: settings.map(|settings| Node::new(settings, now)).collect(),
             wires: Vec::new(),
             link_wires: Vec::new(),
-            socket_capacity: 256 * 1024,
+            wire_settings: WireSettings::default(),
             links: BTreeMap::new(),
             positions: BTreeMap::new(),
             extensions: BTreeMap::new(),
@@ -118,7 +118,7 @@ impl Network {
     }
 
     pub fn create_socket_pair(&mut self) -> [Socket; 2] {
-        let (wire, sockets) = Wire::create_pair(self.wires.len(), self.socket_capacity);
+        let (wire, sockets) = Wire::create_pair(self.wires.len(), self.wire_settings);
         self.wires.push(wire);
         sockets
     }

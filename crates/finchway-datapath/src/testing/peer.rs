@@ -153,6 +153,19 @@ impl PeerLink {
                 Ok(Some(frame)) => frame,
                 _ => return,
             },
+            7 => Frame::Heartbeat {
+                elapsed_micros: byte_count,
+            },
+            8 => Frame::Rate {
+                bytes_per_second: choices.choose_size(64) as _,
+                burst_bytes: byte_count,
+            },
+            9 => Frame::Stall { circuit_id },
+            10 => Frame::Cell {
+                circuit_id: CircuitId(0),
+                demand: Demand::MAX,
+                cell: &[0; 2048][..choices.choose_size(11)],
+            },
             _ => return self.queue_arbitrary_cell(circuit_id, choices),
         };
         self.queue_frame(&frame);
@@ -213,7 +226,7 @@ fn choose_message(choices: &mut Choices<'_>) -> Message<'static> {
         received_offset: offset,
         credit_limit,
     };
-    let message = match choices.choose_index(18) {
+    let message = match choices.choose_index(19) {
         0 => return Message::Control(create_extend_message(choices.choose_index(PEER + 1))),
         1 => return Message::Control(ControlMessage::Extended(create_handshake().1)),
         2 | 3 => StreamMessage::Opened(resume_point),
@@ -236,6 +249,12 @@ fn choose_message(choices: &mut Choices<'_>) -> Message<'static> {
             };
         }
         17 => return Message::Protect(CircuitToken([choices.choose_size(4) as u8; 16])),
+        18 => {
+            return Message::MoveRequest {
+                circuit: CircuitToken([choices.choose_size(4) as u8; 16]),
+                is_stalled: choices.choose_one_in(2),
+            };
+        }
         10 => StreamMessage::Reset(choices.choose_value(&[
             ResetReason::Completed,
             ResetReason::ConnectionReset,
@@ -248,6 +267,7 @@ fn choose_message(choices: &mut Choices<'_>) -> Message<'static> {
             target: create_open(resume_point)
                 .target
                 .filter(|_| !choices.choose_one_in(4)),
+            round_trip_ms: choices.choose_size(32) as _,
             send_offset: choices.choose_value(&[0, 0, 0, 1, u64::MAX]),
             send_time_ms: choices.choose_value(&[0, 0, 0, -1, i64::MIN, i64::MAX]),
             ..create_open(resume_point)
