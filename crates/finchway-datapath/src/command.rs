@@ -145,7 +145,10 @@ pub(crate) enum WorkerCommand {
         reason: ResetReason,
     },
     /// A heartbeat is overdue on or behind the circuit's other channel.
-    Stall(ChannelKey),
+    Stall {
+        key: ChannelKey,
+        is_received: bool,
+    },
     Failover(ChannelKey, FailoverCommand),
     Stream(StreamToken, Box<StreamAction>),
     /// A stream moves to the engine of the channel that it attaches to.

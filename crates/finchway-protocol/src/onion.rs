@@ -71,6 +71,10 @@ impl Onion {
         self.layers.is_empty()
     }
 
+    pub fn get_last_position(&self) -> Option<usize> {
+        self.layers.last().map(|layer| layer.position)
+    }
+
     /// Returns the circuit's name at its last hop so far.
     pub fn get_token(&self) -> Option<CircuitToken> {
         self.layers.last().map(|layer| layer.token)

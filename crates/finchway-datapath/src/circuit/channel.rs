@@ -38,6 +38,8 @@ pub(crate) struct Channel {
     pub is_draining: bool,
     /// When the stall notices from this link have been paid for, at one per interval.
     pub notices_paid_at: Instant,
+    /// The received notices that have passed backward and forward.
+    pub passed_notice_counts: [u8; 2],
     /// How long the channel waited for its latest write.
     pub last_wait: Duration,
 

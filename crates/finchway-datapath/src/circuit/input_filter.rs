@@ -13,8 +13,9 @@ const ANSWERS_PER_CELL: u32 = 5;
 /// The confirmation, the end, a repeated acknowledgement, returned credit and two resets.
 const ANSWERS_PER_OPEN: u32 = 6;
 
-/// A far end also probes after a stall notice, which it gets less often than this.
-const UNREQUESTED_PROBE_INTERVAL: Duration = Duration::from_secs(25);
+/// A far end also probes after a stall notice, of which it gets two and then one per interval.
+const UNREQUESTED_PROBE_INTERVAL: Duration = Duration::from_secs(3);
+const UNREQUESTED_PROBE_BURST: u64 = 4;
 
 /// The least that data for a departed stream costs, and the room that this rounding needs.
 const MIN_ABSORBED_BYTES: u64 = 128;
@@ -25,6 +26,8 @@ pub(crate) struct InputFilter {
     unanswered_extend_count: u32,
     permitted_answer_count: u64,
     answer_count: u64,
+    /// The intervals for unrequested probes that have been used or have expired.
+    spent_interval_count: u64,
     /// The credit that streams had left when they moved away or closed.
     absorbable_bytes: u64,
 }
@@ -74,8 +77,16 @@ impl InputFilter {
         circuit_age: Duration,
     ) -> Result<(), ProtocolError> {
         self.answer_count += u64::from(!content.has_data);
-        let limit = self.permitted_answer_count
-            + circuit_age.as_secs() / UNREQUESTED_PROBE_INTERVAL.as_secs();
+        let interval_count = circuit_age.as_secs() / UNREQUESTED_PROBE_INTERVAL.as_secs();
+        if self.answer_count > self.permitted_answer_count
+            && self.spent_interval_count < interval_count
+        {
+            self.spent_interval_count = 1 + self
+                .spent_interval_count
+                .max(interval_count.saturating_sub(UNREQUESTED_PROBE_BURST));
+            self.permitted_answer_count += 1;
+        }
+        let limit = self.permitted_answer_count;
         if self.answer_count > limit {
             return Err(ProtocolError::LimitExceeded {
                 name: "cells without data",

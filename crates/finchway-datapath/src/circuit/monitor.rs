@@ -42,6 +42,8 @@ pub(crate) enum Finding {
 
 pub(crate) struct Monitor {
     pub prober: Prober,
+    /// A client's circuit has reached an exit or endpoint, and is not being extended.
+    pub is_complete: bool,
     is_client: bool,
     slowdown: SlowdownDetector,
     slow_until: Option<Instant>,
@@ -67,6 +69,7 @@ impl Monitor {
     pub fn new(is_client: bool, now: Instant) -> Self {
         Self {
             prober: Prober::new(now),
+            is_complete: false,
             is_client,
             slowdown: SlowdownDetector::new(now),
             slow_until: None,
@@ -152,7 +155,7 @@ impl Monitor {
 
     pub fn handle_stall_notice(&mut self, now: Instant) {
         // A circuit that is still being built could gain a hop before the receipt.
-        if self.prober.is_in_use() {
+        if self.is_complete || self.prober.is_in_use() {
             self.is_suspect = true;
             self.prober.request_probe(now);
         }

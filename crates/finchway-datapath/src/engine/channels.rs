@@ -56,7 +56,7 @@ impl Engine {
             Frame::Destroy { report, .. } => {
                 self.request_teardown((key, TeardownReason::Neighbor, Origin::Neighbor(report)));
             }
-            Frame::Stall { .. } => self.handle_stall_notice(key),
+            Frame::Stall { .. } => self.handle_stall_notice(key, true),
             Frame::Draining { report, .. } => self.handle_draining(key, report)?,
             Frame::Heartbeat { .. }
             | Frame::AckRequest

@@ -20,6 +20,7 @@ use crate::{
     circuit::{
         cell_queue::CellBatch,
         channel::{Channel, Role},
+        monitor::Monitor,
         multiplexer::Multiplexer,
     },
     command::WorkerCommand,
@@ -29,6 +30,8 @@ use crate::{
     memory::Permit,
     table::{Address, ChannelKey, LinkKey},
 };
+
+const EXIT_POSITION: usize = 2;
 
 impl Engine {
     /// Sends `request` on a link, unless that is closed. The answer is a [`CircuitUpdate::Message`]:
@@ -116,8 +119,11 @@ impl Engine {
         };
         self.statistics.circuit_count += u64::from(channel.onion.is_empty());
         channel.onion.add_hop(keys);
+        let is_complete = channel.onion.get_last_position() >= Some(EXIT_POSITION);
         if let Some(multiplexer) = channel.get_multiplexer() {
             multiplexer.far_end = Some(identity);
+            multiplexer.monitor = Monitor::new(true, self.now);
+            multiplexer.monitor.is_complete = is_complete;
             multiplexer.handshake_at = self.now + self.suspended_duration;
             multiplexer
                 .monitor
@@ -176,6 +182,7 @@ impl Engine {
             multiplexer.last_used_at = self.now;
             if let ControlMessage::Extend { .. } = message {
                 multiplexer.input_filter.record_extend();
+                multiplexer.monitor.is_complete = false;
             }
         }
         let mut cell = Cell::zeroed(CellSize::Small);
@@ -283,6 +290,7 @@ impl Engine {
             charge: Default::default(),
             is_draining: false,
             notices_paid_at: self.now,
+            passed_notice_counts: [0; 2],
             transfer: Default::default(),
             last_wait: Default::default(),
             digests: Default::default(),

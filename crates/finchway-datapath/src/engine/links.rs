@@ -154,7 +154,7 @@ impl Engine {
             for channel in self.links[key].collect_channels() {
                 // A circuit that ends here has this link's timeout.
                 if self.get_multiplexer(channel).is_none() {
-                    self.handle_stall_notice(channel);
+                    self.handle_stall_notice(channel, false);
                 }
             }
         }

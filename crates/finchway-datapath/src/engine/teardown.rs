@@ -24,8 +24,12 @@ use crate::{
 /// A circuit carries one announcement, which is lost if it overtakes this hop's handshake reply.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(1);
 
-/// Every hop sees a stall notice, so a circuit carries two in each direction and then one per interval.
-const STALL_NOTICE_INTERVAL: Duration = Duration::from_secs(30);
+/// A link that fails again and again causes two stall notices, and then one per interval.
+const STALL_NOTICE_INTERVAL: Duration = Duration::from_secs(3);
+
+/// Notices from beyond a middle's own links could signal between a guard and an exit.
+const MAX_NOTICES_THROUGH_MIDDLE: u8 = 2;
+const MIDDLE_POSITION: usize = 1;
 
 pub(super) type Teardown = (ChannelKey, TeardownReason, Origin);
 
@@ -208,27 +212,46 @@ impl Engine {
     }
 
     /// Passes a notice on to the end of the circuit, which tears it down unless a probe is answered.
-    pub(super) fn handle_stall_notice(&mut self, key: ChannelKey) {
+    /// Unless `is_received`, it concerns the link of `key`.
+    pub(super) fn handle_stall_notice(&mut self, key: ChannelKey, is_received: bool) {
+        if is_received && !self.admit_passing_notice(key, true) {
+            return;
+        }
         let channel = &mut self.channels[key];
         if channel.notices_paid_at > self.now + STALL_NOTICE_INTERVAL {
             return;
         }
         channel.notices_paid_at = channel.notices_paid_at.max(self.now) + STALL_NOTICE_INTERVAL;
         match &mut channel.role {
-            &mut Role::Forwarding(other) => {
-                self.send_command(other.worker, WorkerCommand::Stall(other.key))
-            }
+            &mut Role::Forwarding(other) => self.send_command(
+                other.worker,
+                WorkerCommand::Stall {
+                    key: other.key,
+                    is_received,
+                },
+            ),
             Role::End(multiplexer) => multiplexer.monitor.handle_stall_notice(self.now),
             Role::Requested | Role::Closed => {}
         }
         self.update_monitor(key);
     }
 
-    pub(super) fn send_stall_notice(&mut self, key: ChannelKey) {
-        if let Some(channel) = self.channels.get(key) {
-            let circuit_id = channel.get_circuit_id();
-            self.send_paced_frame(channel.link, &Frame::Stall { circuit_id });
+    pub(super) fn send_stall_notice(&mut self, key: ChannelKey, is_received: bool) {
+        if let Some(channel) = self.channels.get(key)
+            && let (link, circuit_id) = (channel.link, channel.get_circuit_id())
+            && (!is_received || self.admit_passing_notice(key, false))
+        {
+            self.send_paced_frame(link, &Frame::Stall { circuit_id });
         }
+    }
+
+    /// Only a middle's inbound channel, which has its layer, ever refuses.
+    fn admit_passing_notice(&mut self, key: ChannelKey, is_forward: bool) -> bool {
+        let channel = &mut self.channels[key];
+        let count = &mut channel.passed_notice_counts[usize::from(is_forward)];
+        *count = count.saturating_add(1);
+        *count <= MAX_NOTICES_THROUGH_MIDDLE
+            || channel.onion.get_last_position() != Some(MIDDLE_POSITION)
     }
 
     fn send_paced_frame(&mut self, link: LinkKey, frame: &Frame<'_>) {

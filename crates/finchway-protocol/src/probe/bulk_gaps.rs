@@ -5,7 +5,8 @@
 
 use std::time::{Duration, Instant};
 
-const MIN_TOLERATED_GAP: Duration = Duration::from_millis(100);
+/// With a probe timeout, this exceeds the 250 ms between two cells of a relay's progress floor.
+const MIN_TOLERATED_GAP: Duration = Duration::from_millis(120);
 const MAX_TOLERATED_GAP: Duration = Duration::from_millis(1200);
 const TOLERANCE_FACTOR: u32 = 3;
 
