@@ -19,6 +19,7 @@ mod channels;
 mod circuit_setup;
 mod client_streams;
 mod commands;
+mod duplicates;
 mod eviction;
 mod failover;
 mod far_streams;
