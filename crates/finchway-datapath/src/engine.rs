@@ -19,7 +19,6 @@ mod channels;
 mod circuit_setup;
 mod client_streams;
 mod commands;
-mod duplicates;
 mod eviction;
 mod failover;
 mod far_streams;

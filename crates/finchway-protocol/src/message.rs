@@ -96,14 +96,6 @@ pub enum Message<'a> {
         circuit: CircuitToken,
         is_stalled: bool,
     },
-    /// On a standby: a copy of low-rate data of the circuit that it protects.
-    Duplicate {
-        token: StreamToken,
-        id: StreamId,
-        offset: u64,
-        #[serde(with = "serde_bytes")]
-        data: &'a [u8],
-    },
 }
 
 /// What the messages of one cell amount to.
@@ -120,10 +112,7 @@ impl CellContent {
     pub fn record_message(&mut self, message: &Message<'_>) {
         use StreamMessage::{Data, End, Open, Opened, Reset};
 
-        self.has_data |= matches!(
-            message,
-            Message::Stream(_, Data(_)) | Message::Duplicate { .. }
-        );
+        self.has_data |= matches!(message, Message::Stream(_, Data(_)));
         self.needs_receipt |= matches!(
             message,
             Message::Stream(_, Data(_) | End | Open(_) | Opened(_) | Reset(_))

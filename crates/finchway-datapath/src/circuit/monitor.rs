@@ -127,10 +127,6 @@ impl Monitor {
         previous
     }
 
-    pub fn get_protected_address(&self) -> Option<Address> {
-        self.protected?.1
-    }
-
     pub fn get_protected_token(&self) -> Option<CircuitToken> {
         Some(self.protected?.0)
     }

@@ -181,9 +181,6 @@ impl Engine {
             client.record_sent(self.now, self.suspended_duration);
             self.mark_sent_data(key);
         }
-        if demand == Demand::Low {
-            self.send_duplicates(key, previous_offset);
-        }
         self.update_stream(key);
     }
 }

@@ -102,12 +102,6 @@ impl Engine {
                     self.absorb_message(key, id, &message, demand)?;
                 }
             }
-            Message::Duplicate {
-                token,
-                id,
-                offset,
-                data,
-            } => _ = self.handle_duplicate(key, token, id, offset, data),
             Message::Probe => multiplexer.monitor.prober.handle_probe(content, now),
             Message::Receipt {
                 probe_count,

@@ -189,21 +189,6 @@ impl StreamSender {
         self.buffer.get_allocated_bytes()
     }
 
-    /// Returns the first of the bytes that this circuit has carried from `offset` on.
-    pub fn get_sent_data(&self, offset: u64) -> &[u8] {
-        match self
-            .next_offset
-            .min(self.buffer.get_end_offset())
-            .saturating_sub(offset) as usize
-        {
-            0 => &[],
-            length => {
-                let data = self.buffer.get_data(offset);
-                &data[..length.min(data.len())]
-            }
-        }
-    }
-
     pub fn get_next_offset(&self) -> u64 {
         self.next_offset
     }
