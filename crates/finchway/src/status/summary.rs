@@ -86,20 +86,20 @@ pub fn format_log_line(report: &StatusReport, interval: &Interval) -> String {
 }
 
 pub fn list_rows(report: &StatusReport, interval: &Interval) -> Vec<Row> {
-    let exit_faults = match &report.details {
-        StatusDetails::Relay(relay) => list_exit_faults(relay),
+    let exit_warnings = match &report.details {
+        StatusDetails::Relay(relay) => list_exit_warnings(relay),
         _ => Vec::new(),
     };
-    let state = match (report.ready, exit_faults.is_empty()) {
+    let state = match (report.ready, exit_warnings.is_empty()) {
         (true, true) => Row::new("State", "ready"),
-        (true, false) => Row::new_warning("State", "in service, but impaired as an exit"),
+        (true, false) => Row::new_warning("State", "in service, with exit warnings"),
         (false, _) => Row::new_warning("State", "not ready"),
     };
     let mut rows = vec![Row::new("Identity", report.identity), state];
     rows.extend(
-        exit_faults
+        exit_warnings
             .iter()
-            .map(|fault| Row::new_warning("Exit", fault)),
+            .map(|warning| Row::new_warning("Exit", warning)),
     );
     match &report.details {
         StatusDetails::Relay(relay) => append_relay_rows(&mut rows, relay),
@@ -121,25 +121,25 @@ pub fn list_rows(report: &StatusReport, interval: &Interval) -> Vec<Row> {
     rows
 }
 
-fn list_exit_faults(relay: &RelayStatus) -> Vec<String> {
+fn list_exit_warnings(relay: &RelayStatus) -> Vec<String> {
     let Some(exit) = &relay.exit else {
         return Vec::new();
     };
-    let mut faults = Vec::new();
+    let mut warnings = Vec::new();
     if relay.publisher.is_bad_exit {
-        faults.push("a majority of the authorities has it in bad_exits".to_owned());
+        warnings.push("a majority of the authorities has it in bad_exits".to_owned());
     }
-    faults.extend(
+    warnings.extend(
         exit.resolver_error
             .iter()
             .map(|cause| format!("DNS is failing ({cause})")),
     );
-    faults.extend(
+    warnings.extend(
         exit.blocked_ports
             .iter()
             .map(|port| format!("outbound connections to port {port} fail")),
     );
-    faults
+    warnings
 }
 
 fn append_relay_rows(rows: &mut Vec<Row>, relay: &RelayStatus) {

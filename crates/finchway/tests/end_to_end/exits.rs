@@ -136,7 +136,7 @@ fn requests_avoid_exits_with_a_broken_resolver_or_a_blocked_port_whose_operators
             });
             let status = create_status_command(&exit.config).read_text();
             assert_contains(&status, &expected);
-            assert_contains(&status, "impaired");
+            assert_contains(&status, "with exit warnings");
         }
         assert_eq!(
             get_exit_status(2),

@@ -56,6 +56,11 @@ fn terminated_client_resets_its_loaded_uploads() {
         testnet.list_used_circuits().len() == UPLOAD_COUNT
     });
     thread::sleep(Duration::from_secs(2));
+    reload_config(
+        testnet.get_node("guard0"),
+        "bandwidth_rate = '500 kbit/s'",
+        0,
+    );
     send_signal(testnet.get_node("client0").pid, Signal::TERM);
     for _ in 0..UPLOAD_COUNT {
         assert_eq!(
