@@ -191,9 +191,7 @@ impl GuardTask {
     }
 
     fn report_down(&self, error: &io::Error) {
-        let has_answered = error.kind() == io::ErrorKind::ConnectionRefused;
-        let previous_status =
-            self.report_status(GuardEvent::Down { has_answered }, LinkStatus::Failed);
+        let previous_status = self.report_status(GuardEvent::Down, LinkStatus::Failed);
         if let LinkStatus::Connecting = previous_status {
             tracing::info!("a guard is down: {error}");
         }

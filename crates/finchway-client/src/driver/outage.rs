@@ -40,9 +40,7 @@ pub async fn wait_for_network(
         .collect();
     authorities.shuffle(&mut rand::rng());
     let probe_guard = async {
-        if !outage.has_answer {
-            sleep(MIN_GUARD_INTERVAL).await;
-        }
+        sleep(MIN_GUARD_INTERVAL).await;
         let addresses = outage.substitute.addresses.iter();
         let servers: Vec<_> = addresses
             .map(|address| (*address, outage.substitute.identity))

@@ -28,10 +28,8 @@ pub enum LinkState {
     Connected,
     /// The guard has said that it is shutting down, or does not serve clients.
     Unavailable,
-    /// The connection attempt failed or is overdue. `has_answered` if the host has refused it.
-    Down {
-        has_answered: bool,
-    },
+    /// The connection attempt failed or is overdue.
+    Down,
 }
 
 /// A request to test whether the local network is up, while no guard works.
@@ -41,8 +39,6 @@ pub struct Outage {
     pub delay: Duration,
     /// The guard that would be added.
     pub substitute: Relay,
-    /// Some guard's host has answered, so the outage is probably not local.
-    pub has_answer: bool,
 }
 
 pub struct Guards {
@@ -131,17 +127,10 @@ impl Guards {
         if self.find_reserve(relays, is_unused).is_none() && relays.is_current {
             self.last_resort = Some(relays.draw_relay(Role::Guard, is_unused)?.identity);
         }
-        let has_answered = |guard| {
-            self.get_link_state(guard)
-                != Some(LinkState::Down {
-                    has_answered: false,
-                })
-        };
         let delay_seconds = 2 * (self.substitutes.len() as u64).pow(3);
         Some(Outage {
             delay: Duration::from_secs(delay_seconds).min(MAX_SUBSTITUTE_INTERVAL),
             substitute: self.find_reserve(relays, is_unused)?.clone(),
-            has_answer: active.is_empty() || active.iter().any(has_answered),
         })
     }
 
@@ -165,7 +154,7 @@ impl Guards {
 
     pub fn is_working(&self, guard: &Identity) -> bool {
         let state = self.get_link_state(guard);
-        !matches!(state, Some(LinkState::Down { .. } | LinkState::Unavailable))
+        !matches!(state, Some(LinkState::Down | LinkState::Unavailable))
     }
 
     /// Returns the first listed member of the sample that `is_suitable`.
@@ -196,7 +185,7 @@ impl Guards {
             None => GuardState::Unused,
             Some(LinkState::Connecting | LinkState::Reconnecting) => GuardState::Connecting,
             Some(LinkState::Connected) => GuardState::Connected,
-            Some(LinkState::Unavailable | LinkState::Down { .. }) => GuardState::Down,
+            Some(LinkState::Unavailable | LinkState::Down) => GuardState::Down,
         };
         guards
             .into_iter()

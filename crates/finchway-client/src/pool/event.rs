@@ -58,9 +58,7 @@ pub enum Event {
 pub enum GuardEvent {
     Connected,
     /// The attempt failed or is overdue, and is repeated until it succeeds or is cancelled.
-    Down {
-        has_answered: bool,
-    },
+    Down,
     /// The guard has no room for a connection. The attempt is over.
     Refused(RefusalReason),
     Closed {

@@ -264,7 +264,8 @@ impl Group {
                     .iter_circuits()
                     .filter(|circuit| !circuit.is_obsolete)
                     .count()
-                    == 2 =>
+                    == 2
+                    && self.count_shared_relays() == Some(self.get_min_shared_count()) =>
             {
                 None
             }

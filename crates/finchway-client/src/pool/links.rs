@@ -42,10 +42,10 @@ impl GuardLinks {
                     .policy
                     .set_link_state(guard, Some(LinkState::Connected), now)
             }
-            GuardEvent::Down { has_answered } => {
+            GuardEvent::Down => {
                 tables
                     .policy
-                    .set_link_state(guard, Some(LinkState::Down { has_answered }), now);
+                    .set_link_state(guard, Some(LinkState::Down), now);
                 tables
                     .policy
                     .record_connect_failure(guard, ExtendFailure::Unreachable, now);
@@ -76,10 +76,7 @@ impl GuardLinks {
     pub fn update_guards(&mut self, tables: &mut Tables) {
         let (active_records, outage) = tables.policy.update_active_guards();
         for (guard, record) in self.records.clone() {
-            if !matches!(
-                tables.policy.get_link_state(&guard),
-                Some(LinkState::Down { .. })
-            ) {
+            if !matches!(tables.policy.get_link_state(&guard), Some(LinkState::Down)) {
                 continue;
             }
             let is_current =

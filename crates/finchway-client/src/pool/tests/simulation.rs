@@ -323,9 +323,7 @@ impl Simulation {
             let event = if is_up {
                 GuardEvent::Connected
             } else {
-                GuardEvent::Down {
-                    has_answered: false,
-                }
+                GuardEvent::Down
             };
             self.send_event(Event::Guard(guard, event));
         }
