@@ -145,6 +145,12 @@ impl Prober {
         self.bulk_gaps.record_bulk(now);
     }
 
+    /// Returns whether the circuit carried bulk shortly before its current wait, or else its latest input.
+    pub fn is_near_bulk(&self) -> bool {
+        self.bulk_gaps
+            .is_recent(self.get_silence_start().unwrap_or(self.last_input_at))
+    }
+
     /// Sends a probe, unless one is unanswered.
     pub fn request_probe(&mut self, now: Instant) {
         if self.timed_probes.is_empty() {

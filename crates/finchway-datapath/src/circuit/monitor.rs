@@ -52,6 +52,8 @@ pub(crate) struct Monitor {
     reported_round_trip: Duration,
     /// A relay has reported an overdue heartbeat, and no receipt has arrived since.
     is_suspect: bool,
+    /// The standby has shown that it works since this circuit stalled.
+    is_standby_verified: bool,
     /// The time of this circuit's valid entry in the engine's timer queue.
     timer_at: Option<Instant>,
     checked_at: Instant,
@@ -77,6 +79,7 @@ impl Monitor {
             min_round_trip: Duration::MAX,
             reported_round_trip: Duration::MAX,
             is_suspect: false,
+            is_standby_verified: false,
             timer_at: None,
             checked_at: now,
             standby: None,
@@ -147,6 +150,7 @@ impl Monitor {
     pub fn handle_move_request(&mut self, is_stalled: bool, now: Instant) {
         self.standby = self.get_standby().map(|standby| (standby, true));
         if is_stalled {
+            self.is_standby_verified = true;
             return self.prober.declare_stall(now);
         }
         self.slowdown.record_suspicion(now);
@@ -166,8 +170,21 @@ impl Monitor {
         self.prober.request_probe(now);
     }
 
+    /// A transfer that has to return waits behind the stale cells that it left. So it moves only to a
+    /// standby that has answered in time.
+    pub fn needs_verified_standby(&self) -> bool {
+        self.prober.is_stalled()
+            && self.prober.is_near_bulk()
+            && self.standby.is_some()
+            && !self.is_standby_verified
+    }
+
+    /// Records that the standby has won a comparison.
     pub fn mark_slow(&mut self, now: Instant) {
-        self.slow_until = Some(now + SLOW_DURATION);
+        self.is_standby_verified = self.prober.is_stalled();
+        if !self.prober.is_near_bulk() {
+            self.slow_until = Some(now + SLOW_DURATION);
+        }
     }
 
     pub fn handle_receipt(
@@ -218,7 +235,10 @@ impl Monitor {
     }
 
     pub fn take_health_change(&mut self) -> Option<CircuitHealth> {
-        let health = match (self.prober.is_stalled(), self.slow_until) {
+        self.is_standby_verified &= self.prober.is_stalled();
+        let is_stalled = self.prober.is_stalled()
+            && (self.reported_health == CircuitHealth::Stalled || !self.needs_verified_standby());
+        let health = match (is_stalled, self.slow_until) {
             (true, _) => CircuitHealth::Stalled,
             (false, Some(_)) => CircuitHealth::Slow,
             (false, None) => CircuitHealth::Responsive,

@@ -1,6 +1,9 @@
 //! Runs the probes of circuits that end here, and passes their findings between a circuit and its standby.
 
-use std::{cmp::Reverse, time::Instant};
+use std::{
+    cmp::Reverse,
+    time::{Duration, Instant},
+};
 
 use finchway_protocol::{
     ProtocolError,
@@ -15,6 +18,9 @@ use crate::{
     effect::CircuitUpdate,
     table::{Address, ChannelKey},
 };
+
+/// A standby works if it answers within two of the stalled circuit's round trips, plus this.
+const STANDBY_MARGIN: Duration = Duration::from_millis(150);
 
 impl Engine {
     pub(super) fn set_standby(&mut self, key: ChannelKey, standby: Address) {
@@ -188,7 +194,12 @@ impl Engine {
         monitor.disarm_timer(time);
         if monitor.poll_timeout().is_some_and(|due_at| due_at <= now) {
             let dead_since = monitor.handle_timeout(now);
-            if monitor.prober.is_stalled() {
+            if monitor.needs_verified_standby()
+                && let Some(standby) = monitor.get_standby()
+            {
+                let limit = 2 * monitor.prober.get_round_trip() + STANDBY_MARGIN;
+                self.send_failover_command(standby, FailoverCommand::Compare(limit));
+            } else if monitor.prober.is_stalled() {
                 self.request_move(key, true);
             }
             let link = &self.links[self.channels[key].link];

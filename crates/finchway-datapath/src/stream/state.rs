@@ -234,7 +234,8 @@ impl StreamState {
                 .connection
                 .as_ref()
                 .is_some_and(|connection| connection.is_read_finished);
-        now - since >= get_resume_timeout() || ((is_transfer || is_over) && self.is_expendable(now))
+        now - since >= get_resume_timeout()
+            || ((is_transfer || is_over || self.has_failed()) && self.is_expendable(now))
     }
 
     /// An end of file before the success reply may come from an application that was killed before
