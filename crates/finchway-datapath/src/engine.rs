@@ -114,6 +114,8 @@ pub struct Engine {
     waiting_actions: HashMap<StreamToken, Vec<StreamAction>>,
     /// Links that may have unread bytes.
     readable_links: Vec<LinkKey>,
+    /// `Create` frames in the current iteration.
+    circuit_request_count: usize,
     /// Links whose control frames wait for a write to share: until when, and since when.
     deferred_links: BTreeSet<(Instant, LinkKey, Instant)>,
     teardowns: TeardownPacer<Teardown>,
@@ -159,6 +161,7 @@ impl Engine {
                 .collect(),
             waiting_actions: HashMap::default(),
             readable_links: Vec::new(),
+            circuit_request_count: 0,
             deferred_links: BTreeSet::new(),
             teardowns: TeardownPacer::new(now),
             updated_streams: Vec::new(),

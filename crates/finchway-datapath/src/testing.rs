@@ -8,6 +8,8 @@ mod application;
 mod case;
 mod choices;
 mod client;
+#[cfg(test)]
+mod flood_tests;
 pub(crate) mod memory_socket;
 #[cfg(test)]
 mod memory_tests;

@@ -94,17 +94,16 @@ impl Engine {
             multiplexer.resets.pop_front();
         }
         let first_stream = multiplexer.send_queue.iter().next();
-        let stream_count = multiplexer.send_queue.iter().len();
-        for _ in 0..stream_count {
-            if writer.is_full() {
-                break;
-            }
-            if let Some(stream) = self
-                .get_multiplexer(key)
-                .and_then(|end| end.send_queue.pop_stream())
-            {
-                self.write_stream_messages(stream, &mut writer, demand);
-            }
+        // A stream that gains a message by its write, such as its reset, is queued again. Its second
+        // turn must not displace a stream whose data the cell's size was selected for.
+        let mut remaining_attempts = multiplexer.send_queue.iter().len();
+        while remaining_attempts > 0
+            && !writer.is_full()
+            && let Some(stream) = self.get_multiplexer(key)?.send_queue.pop_stream()
+        {
+            let previous_length = writer.get_length();
+            self.write_stream_messages(stream, &mut writer, demand);
+            remaining_attempts -= usize::from(writer.get_length() == previous_length);
         }
         let (now, queue) = (self.now, &mut self.get_multiplexer(key)?.send_queue);
         queue.extend_turn(first_stream, size, quantum);
@@ -123,6 +122,7 @@ impl Engine {
         let sendable_bytes = self.count_sendable_bytes(&multiplexer.send_queue);
         let small_payload_size = channel.onion.get_payload_size(CellSize::Small);
         let is_large = sendable_bytes > (SMALL_CELLS_PER_LARGE_CELL - 1) * small_payload_size
+            && multiplexer.resets.is_empty()
             && quantum >= MIN_LARGE_CELL_QUANTUM
             && multiplexer.last_credit_wait <= MAX_LARGE_CELL_CREDIT_WAIT;
         if is_large {

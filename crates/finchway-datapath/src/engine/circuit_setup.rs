@@ -199,8 +199,13 @@ impl Engine {
         link_key: LinkKey,
         circuit_id: CircuitId,
         request: CreateRequest,
+        is_excess: bool,
     ) -> Result<(), ProtocolError> {
         self.links[link_key].accept_circuit_id(circuit_id)?;
+        if is_excess {
+            self.send_refusal(link_key, circuit_id, RefusalReason::HandshakeBacklog);
+            return Ok(());
+        }
         if usize::from(request.position) >= MAX_HOP_COUNT {
             self.send_refusal(link_key, circuit_id, RefusalReason::Role);
             return Ok(());

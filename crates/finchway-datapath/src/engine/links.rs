@@ -10,8 +10,7 @@ use finchway_protocol::{
     frame::{CircuitId, Demand, Frame},
     reason::TeardownReason,
 };
-use finchway_scheduler::priority::FlowClass;
-use finchway_scheduler::priority::Source;
+use finchway_scheduler::priority::{FlowClass, Source};
 
 use super::Engine;
 use crate::{
@@ -23,6 +22,11 @@ use crate::{
     table::LinkKey,
     timer::TICK,
 };
+
+/// A request of six bytes allocates kilobytes, and admission runs only after all links are read.
+/// Beyond the first count, each read of a link allocates channels only up to the second.
+const MAX_REQUESTS_PER_ITERATION: usize = 1024;
+const GUARANTEED_REQUESTS_PER_READ: usize = 16;
 
 impl Engine {
     /// Takes over a `socket` whose TLS handshake is complete.
@@ -133,7 +137,7 @@ impl Engine {
         /// node's backlog stands in that link's receive buffer, where no priority applies.
         const MAX_TURN_COUNT: usize = 8;
 
-        self.now = now;
+        (self.now, self.circuit_request_count) = (now, 0);
         (0..MAX_TURN_COUNT).for_each(|_| self.read_links_once());
     }
 
@@ -217,6 +221,7 @@ impl Engine {
     }
 
     fn handle_frames(&mut self, key: LinkKey, mut input: &[u8]) -> Result<(), ProtocolError> {
+        let (mut is_ack_requested, mut request_count) = (false, 0);
         while let Some(frame) = Frame::decode(&mut input)? {
             match frame {
                 Frame::Heartbeat { elapsed_micros } => self.handle_heartbeat(key, elapsed_micros),
@@ -229,11 +234,21 @@ impl Engine {
                         .set_peer_rate(socket, bytes_per_second, burst_bytes, self.now);
                     self.unblock_socket(socket);
                 }
-                Frame::AckRequest => self.links[key].send_pending_ack(),
+                Frame::AckRequest => {
+                    if !mem::replace(&mut is_ack_requested, true) {
+                        self.links[key].send_pending_ack();
+                    }
+                }
                 Frame::Create {
                     circuit_id,
                     request,
-                } => self.handle_create(key, circuit_id, request)?,
+                } => {
+                    request_count += 1;
+                    self.circuit_request_count += 1;
+                    let is_excess = request_count > GUARANTEED_REQUESTS_PER_READ
+                        && self.circuit_request_count > MAX_REQUESTS_PER_ITERATION;
+                    self.handle_create(key, circuit_id, request, is_excess)?;
+                }
                 Frame::Cell {
                     circuit_id: CircuitId(0),
                     cell,

@@ -24,9 +24,20 @@ impl Engine {
         payload: &[u8],
         demand: Demand,
     ) -> Result<(), ProtocolError> {
-        let (mut remainder, mut used_length, mut content) = (payload, 0, CellContent::default());
+        let (mut remainder, mut content) = (payload, CellContent::default());
+        let (mut message_count, mut data_length) = (0, 0);
         while let Some(message) = Message::decode(&mut remainder)? {
-            used_length = payload.len() - remainder.len();
+            match message {
+                Message::Stream(_, StreamMessage::Data(data)) => data_length += data.len(),
+                // Each one costs an effect and an allocation.
+                Message::Control(_) if message_count > 0 => {
+                    return Err(ProtocolError::Unexpected(
+                        "a control message that does not start its cell",
+                    ));
+                }
+                _ => {}
+            }
+            message_count += 1;
             content.record_message(&message);
             self.handle_message(key, message, content, demand)?;
         }
@@ -40,7 +51,7 @@ impl Engine {
         };
         if is_client {
             let is_large = payload.len() > small_length;
-            if used_length <= usize::from(is_large) * 3 * small_length {
+            if message_count == 0 || (is_large && data_length <= 3 * small_length) {
                 return Err(ProtocolError::Unexpected(
                     "a cell that its content does not need",
                 ));

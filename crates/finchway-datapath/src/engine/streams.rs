@@ -176,8 +176,9 @@ impl Engine {
             .receiver
             .get_credit_limit()
             .saturating_sub(attachment.input_offset);
-        let has_ended = stream.receiver.is_ended()
-            && attachment.input_offset == stream.receiver.get_received_offset();
+        let has_ended = attachment.is_reset_by_peer
+            || (stream.receiver.is_ended()
+                && attachment.input_offset == stream.receiver.get_received_offset());
         if let Some(multiplexer) = self.get_multiplexer(attachment.channel) {
             if !has_ended {
                 multiplexer.input_filter.record_departure(credit);
@@ -362,6 +363,9 @@ impl Engine {
     }
 
     fn handle_reset(&mut self, key: StreamKey, reason: ResetReason) {
+        if let Some(attachment) = &mut self.streams[key].attachment {
+            attachment.is_reset_by_peer = true;
+        }
         if let Some(attachment) = self.detach_stream(key)
             && !attachment.is_reset
             && (reason == ResetReason::ConnectionReset

@@ -18,6 +18,8 @@ pub(crate) struct Attachment {
     pub input_offset: u64,
     /// This end has sent its reset on this circuit.
     pub is_reset: bool,
+    /// No data may follow on this circuit.
+    pub is_reset_by_peer: bool,
     /// The stream is in its multiplexer's send queue.
     pub is_ready: bool,
     /// A receipt for the probe of that number shows that the peer has reached that offset.
@@ -37,6 +39,7 @@ impl Attachment {
             first_message: Some(first_message),
             input_offset,
             is_reset: false,
+            is_reset_by_peer: false,
             is_ready: false,
             marks: VecDeque::new(),
         }

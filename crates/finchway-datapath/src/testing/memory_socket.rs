@@ -52,6 +52,7 @@ struct End {
     has_received_end: bool,
     is_closed: bool,
     resets_on_close: bool,
+    quick_ack_count: usize,
     is_reset: bool,
     error: Option<ErrorKind>,
     waits_for_space: bool,
@@ -112,6 +113,11 @@ impl Wire {
         sender.has_event |= byte_count > 0 && mem::take(&mut sender.waits_for_space);
         receiver.has_event |= byte_count > 0 || is_end;
         byte_count > 0 || is_end
+    }
+
+    #[cfg(test)]
+    pub fn get_quick_ack_count(&self, side: usize) -> usize {
+        self.0.lock()[side].quick_ack_count
     }
 
     pub fn reset_both_ends(&self) {
@@ -227,9 +233,11 @@ impl SocketIo for MemorySocket {
     }
 
     fn set_option(&self, option: SocketOption) -> io::Result<()> {
-        if let SocketOption::ResetOnClose(is_enabled) = option {
-            self.access_end(|end, _| end.resets_on_close = is_enabled);
-        }
+        self.access_end(|end, _| match option {
+            SocketOption::ResetOnClose(is_enabled) => end.resets_on_close = is_enabled,
+            SocketOption::QuickAck => end.quick_ack_count += 1,
+            _ => {}
+        });
         Ok(())
     }
 

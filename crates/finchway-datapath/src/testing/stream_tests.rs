@@ -262,23 +262,40 @@ fn idle_client_wakes_only_for_the_heartbeats_of_its_two_guards() {
     assert_eq!(count_channels(&case, CLIENT), 2);
 }
 
-/// Returns whether a client keeps its circuit after `cell_count` cells with `messages` from the far end.
-fn tolerates_cells(
-    is_stream_closed: bool,
-    cell_count: usize,
-    size: CellSize,
-    messages: &[Message<'_>],
-) -> bool {
+#[test]
+fn reply_and_reset_beside_a_download_keep_the_circuit() {
+    let mut case = open_idle_stream(ENDPOINT, 1, (200, 300));
+    case.client
+        .open_stream(&mut case.network, ENDPOINT, (100, 50_000_000));
+    case.run_until(|case| case.network.servers.len() == 2);
+    case.network.servers[1].1.write_limit = usize::MAX;
+    run_in_steps(&mut case, SECOND / 10);
+    let circuit = case.client.circuits[0].address;
+
+    case.network.nodes[ENDPOINT].is_paused = true;
+    get_server(&mut case).write_limit = 200;
+    run_in_steps(&mut case, SECOND / 200);
+    get_server(&mut case).reset_connection();
+    case.network.nodes[ENDPOINT].is_paused = false;
+    run_in_steps(&mut case, SECOND / 2);
+    assert_eq!(case.client.streams[1].circuit, Some(circuit));
+    assert_eq!(get_application(&mut case).read_bytes, 200);
+}
+
+fn send_cell(case: &mut Case, size: CellSize, messages: &[Message<'_>]) {
+    case.peer_links[0].queue_cell(CircuitId(2), size, Demand::Low, messages);
+    run_in_steps(case, SECOND / 100);
+}
+
+/// Returns a case whose client has one confirmed stream to the misbehaving peer.
+fn open_stream_to_peer() -> Case {
     let mut case = Case::new(&mut Choices(&[]));
     case.peer_links
         .push(PeerLink::connect_to(&mut case.network, MIDDLE));
     case.client.build_circuit(&mut case.network, PEER);
     case.client.open_stream(&mut case.network, PEER, (0, 0));
     run_in_steps(&mut case, SECOND / 20);
-    let send_cell = |case: &mut Case, size, messages: &[Message<'_>]| {
-        case.peer_links[0].queue_cell(CircuitId(2), size, Demand::Low, messages);
-        run_in_steps(case, SECOND / 100);
-    };
+
     let confirmation = StreamMessage::Opened(ResumePoint {
         received_offset: 0,
         credit_limit: 0,
@@ -288,6 +305,40 @@ fn tolerates_cells(
         CellSize::Small,
         &[Message::Stream(StreamId(0), confirmation)],
     );
+    case
+}
+
+#[test]
+fn client_closes_a_circuit_on_data_after_a_reset() {
+    let mut case = open_stream_to_peer();
+    for (message, expected_channel_count) in [
+        (StreamMessage::Reset(ResetReason::ConnectionReset), 1),
+        (StreamMessage::Data(&[7]), 0),
+    ] {
+        send_cell(
+            &mut case,
+            CellSize::Small,
+            &[Message::Stream(StreamId(0), message)],
+        );
+        assert_eq!(count_channels(&case, CLIENT), expected_channel_count);
+    }
+}
+
+#[test]
+fn client_closes_a_circuit_on_a_large_cell_that_other_messages_fill() {
+    let mut messages = vec![Message::Probe; 1900];
+    messages[0] = Message::Stream(StreamId(0), StreamMessage::Data(&[7]));
+    assert!(!tolerates_cells(false, 1, CellSize::Large, &messages));
+}
+
+/// Returns whether a client keeps its circuit after `cell_count` cells with `messages` from the far end.
+fn tolerates_cells(
+    is_stream_closed: bool,
+    cell_count: usize,
+    size: CellSize,
+    messages: &[Message<'_>],
+) -> bool {
+    let mut case = open_stream_to_peer();
     if is_stream_closed {
         case.network.nodes[CLIENT].post_to_stream(
             case.client.streams[0].locator,
