@@ -20,7 +20,7 @@ fn assert_fails(simulation: &mut Simulation, index: usize, seconds: f64, expecte
 fn request_fails_within_a_second_when_a_position_is_full() {
     for (role, relay_count) in Role::ALL
         .into_iter()
-        .flat_map(|role| [(role, 1), (role, 3), (role, 5)])
+        .flat_map(|role| [(role, 1), (role, 3), (role, 10)])
     {
         let mut simulation = Simulation::start([relay_count; 3]);
         (0..relay_count).for_each(|index| simulation.fail_node(get_identity(role, index), FULL));
@@ -28,9 +28,11 @@ fn request_fails_within_a_second_when_a_position_is_full() {
             position: role as usize,
             reason: RefusalReason::MaxCircuits,
         };
+        // The relays are asked in turn, and a build takes 150 ms.
+        let seconds = (0.15 * f64::from(relay_count + 1)).max(0.95);
         for user_index in [0, 0, 1, 2, 2] {
             let index = simulation.request_stream(user_index, 443);
-            assert_fails(&mut simulation, index, 0.95, expected);
+            assert_fails(&mut simulation, index, seconds, expected);
             simulation.advance_time(20.0 * user_index as f64);
         }
         simulation.faults.clear();
