@@ -1,5 +1,7 @@
 # Building circuits around failures
 
+This entry describes 0.1.0. Racing, probing and spares remain; [paths and guards](paths-and-guards.md) and [standbys](standbys.md) replaced the rest.
+
 A stream has 1 s after a kill and 5 s after a pause to carry data again. The heartbeat timeout takes
 up to 4.1 s of the 5, and a build on the 65 ms path takes 110 ms over existing links and about 250 ms
 over new ones. That leaves room for one wrong guess of about 400 ms, and none for a conventional
