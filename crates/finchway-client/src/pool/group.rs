@@ -270,7 +270,8 @@ impl Group {
                 None
             }
             (false, false) => Some(self.priority),
-            (false, true) => None,
+            (false, true) => (self.get_max_shared_count(None) >= Some(self.get_min_shared_count()))
+                .then_some(Priority::Standby),
         }
     }
 
