@@ -3,6 +3,7 @@
 mod http;
 mod lookup;
 mod plain_http;
+mod router;
 mod server;
 mod socks4;
 mod socks5;
@@ -19,6 +20,9 @@ pub(crate) use self::server::serve_proxy;
 
 /// The SOCKS5 username that selects [`Protocol::Socks5WithCause`].
 pub const CONNECT_USERNAME: &str = "finchway-connect";
+
+/// How long an application may take to send a request.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How long a rejected application gets to read the reply and close its side.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);

@@ -8,10 +8,8 @@ use finchway_protocol::{
     frame::Demand,
     handshake::{HandshakeReply, HopKeys},
     identity::Identity,
-    message::{
-        CircuitToken, ControlMessage, OpenRequest, ResumePoint, StreamId, StreamToken, Target,
-    },
-    onion::{Onion, SealedReport},
+    message::{ControlMessage, OpenRequest, ResumePoint, StreamId, StreamToken, Target},
+    onion::{CircuitToken, Onion, SealedReport},
     reason::{RefusalReason, ResetReason, TeardownReason},
 };
 use finchway_scheduler::priority::ClientShare;

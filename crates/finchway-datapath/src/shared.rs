@@ -7,8 +7,7 @@ use std::{
 };
 
 use finchway_protocol::{
-    message::{CircuitToken, StreamToken},
-    stream::DEFAULT_RESUME_TIMEOUT,
+    message::StreamToken, onion::CircuitToken, stream::DEFAULT_RESUME_TIMEOUT,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};

@@ -5,6 +5,7 @@
 
 use std::{io, net::IpAddr, time::Duration};
 
+use finchway_protocol::identity::Identity;
 use finchway_transport::{
     connection_refusal::ConnectionRefusal,
     tls::{Connector, Service, TlsStream},
@@ -13,7 +14,6 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{
-    authority::history::RelayHistory,
     codec::{decode_value, deserialize_bounded, encode_value},
     descriptor::SignedDescriptor,
     list::MAX_RELAYS,
@@ -95,6 +95,15 @@ pub enum Response {
         #[serde(deserialize_with = "deserialize_bounded::<_, _, { 2 * MAX_RELAYS }>")]
         Vec<RelayHistory>,
     ),
+}
+
+/// A relay's age and downtime. The resolution keeps an authority's file from changing in every epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayHistory {
+    pub identity: Identity,
+    pub first_listed_hour: u32,
+    pub absence_hours: u16,
+    pub downtime_hours: u16,
 }
 
 impl Response {

@@ -5,14 +5,13 @@ use std::io;
 use finchway_protocol::identity::{Identity, IdentityKey};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{
-    codec::{decode_value, deserialize_bounded, encode_value},
-    message::MAX_SMALL_MESSAGE_SIZE,
-};
+use crate::codec::{decode_value, deserialize_bounded, encode_value};
+
+const MAX_CONTENT_SIZE: usize = 16 * 1024;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SignedBytes {
-    #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_SMALL_MESSAGE_SIZE>")]
+    #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_CONTENT_SIZE>")]
     content: Vec<u8>,
     signature: Vec<u8>,
 }

@@ -12,6 +12,7 @@ use crate::{
     frame::CircuitPurpose,
     handshake::{HandshakeReply, HandshakeRequest},
     identity::{Identity, Signature},
+    onion::CircuitToken,
     reason::{ExtendFailure, ResetReason},
 };
 
@@ -25,10 +26,6 @@ pub struct StreamId(pub u32);
 /// The secret that names a stream at its far end, across circuits.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StreamToken(pub [u8; 16]);
-
-/// The secret that names a circuit at both its ends.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct CircuitToken(pub [u8; 16]);
 
 /// A destination. `host` is a DNS name or an IP address without brackets.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -210,7 +207,7 @@ impl<'a> Message<'a> {
 pub struct PayloadWriter<'a> {
     payload: &'a mut [u8],
     length: usize,
-    /// Room that only a [`Message::Probe`] may take.
+    /// Bytes that only a [`Message::Probe`] may take.
     reserved_length: usize,
     content: CellContent,
 }
@@ -236,8 +233,8 @@ impl<'a> PayloadWriter<'a> {
         if matches!(message, Message::Probe) {
             self.reserved_length = 0;
         }
-        let room = self.get_room();
-        let remainder = &mut self.payload[self.length..][..room];
+        let free_length = self.get_free_length();
+        let remainder = &mut self.payload[self.length..][..free_length];
         let Ok(encoded) = postcard::to_slice(message, remainder) else {
             remainder.fill(0);
             return false;
@@ -252,12 +249,12 @@ impl<'a> PayloadWriter<'a> {
         let header = Message::Stream(stream_id, StreamMessage::Data(&[]));
         let header_size = postcard::serialized_size(&header).expect("a message serializes");
         // A length from 128 up takes a second byte.
-        self.get_room().saturating_sub(header_size + 1)
+        self.get_free_length().saturating_sub(header_size + 1)
     }
 
-    /// Returns whether the remaining room is too small to be worth a message.
+    /// Returns whether the free space is too small to be worth a message.
     pub fn is_full(&self) -> bool {
-        self.get_room() < 16
+        self.get_free_length() < 16
     }
 
     pub fn get_length(&self) -> usize {
@@ -268,14 +265,8 @@ impl<'a> PayloadWriter<'a> {
         self.content
     }
 
-    fn get_room(&self) -> usize {
+    fn get_free_length(&self) -> usize {
         self.payload.len() - self.length - self.reserved_length
-    }
-}
-
-impl fmt::Debug for CircuitToken {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("CircuitToken(redacted)")
     }
 }
 

@@ -5,15 +5,14 @@
 //! them, so no bit of a cell can change without the next honest hop closing the circuit. The nonce
 //! is a cell counter, which gives a repeated, dropped or reordered cell the same result.
 
+use std::fmt;
+
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 use strum::VariantArray;
 
-use crate::{
-    ProtocolError, cell::CellSize, handshake::HopKeys, message::CircuitToken,
-    reason::TeardownReason,
-};
+use crate::{ProtocolError, cell::CellSize, handshake::HopKeys, reason::TeardownReason};
 
 pub const TAG_SIZE: usize = 16;
 
@@ -45,6 +44,16 @@ pub struct Report {
     /// The position of the hop whose next link is concerned, or `None` for this node's own link.
     pub position: Option<u8>,
     pub reason: TeardownReason,
+}
+
+/// The secret that names a circuit at both its ends.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CircuitToken(pub [u8; 16]);
+
+impl fmt::Debug for CircuitToken {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("CircuitToken(redacted)")
+    }
 }
 
 /// The layers that one node holds for a circuit: one per hop at the client, its own at a relay.

@@ -80,11 +80,6 @@ impl RateMeter {
         Self(DecayingValue::new(0.0, time_constant, now))
     }
 
-    /// Applies `time_constant` from `now` on. The sum is kept, so the rate changes.
-    pub fn set_time_constant(&mut self, time_constant: Duration, now: Instant) {
-        self.0 = DecayingValue::new(self.get_sum(now), time_constant, now);
-    }
-
     pub fn record_amount(&mut self, amount: f64, now: Instant) {
         self.0.set_value(self.get_sum(now) + amount, now);
     }
@@ -200,8 +195,7 @@ mod tests {
             meter.record_amount(5.0, now);
         }
         assert_close(meter.get_rate(now), 5000.0);
-        meter.set_time_constant(SECOND, now);
-        assert_close(meter.get_sum(now + SECOND), 10_000.0 / E);
+        assert_close(meter.get_sum(now + 2 * SECOND), 10_000.0 / E);
     }
 
     #[test]

@@ -7,7 +7,7 @@ use tokio::{io::AsyncReadExt, net::TcpStream, time::timeout};
 
 use super::{
     OpenError, Protocol, Request, reject_request,
-    server::Server,
+    router::Router,
     socks4,
     socks5::{self, Reply},
     target::parse_target,
@@ -18,12 +18,12 @@ const MAX_ANSWER_BYTES: u64 = 4096;
 /// Longer than any wait for a circuit, so it ends only an answer that an exit leaves unfinished.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(120);
 
-pub async fn serve_lookup(server: &Arc<Server>, socket: TcpStream, mut request: Request) {
+pub async fn serve_lookup(router: &Arc<Router>, socket: TcpStream, mut request: Request) {
     let (protocol, kind) = (request.protocol, request.target.kind);
     request.early_data.clear();
     let fetch_reply = async {
         let mut received = Vec::new();
-        let mut stream = server
+        let mut stream = router
             .open_internal_stream(request)
             .await?
             .take(MAX_ANSWER_BYTES);

@@ -27,9 +27,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::{io::AsyncReadExt, net::TcpStream, sync::Mutex};
 
 use super::{
-    Credentials, Protocol, Request,
-    server::{REQUEST_TIMEOUT, Server},
-    target::parse_target,
+    Credentials, Protocol, REQUEST_TIMEOUT, Request, router::Router, target::parse_target,
 };
 
 const HOP_BY_HOP_HEADERS: [&str; 7] = [
@@ -55,7 +53,7 @@ struct Upstream {
 
 /// `received` are the bytes that have already been read from `socket`.
 pub async fn serve_plain_http(
-    proxy: Arc<Server>,
+    proxy: Arc<Router>,
     mut socket: TcpStream,
     received: Vec<u8>,
 ) -> io::Result<()> {
@@ -85,7 +83,7 @@ pub async fn serve_plain_http(
 /// An error closes the connection. That happens only to one that was kept alive, on which an
 /// application expects it and repeats its request.
 async fn forward_request(
-    proxy: &Arc<Server>,
+    proxy: &Arc<Router>,
     upstream: &mut Option<Upstream>,
     mut request: http::Request<Incoming>,
 ) -> io::Result<Response<Body>> {
@@ -163,7 +161,7 @@ fn remove_hop_by_hop_headers(headers: &mut HeaderMap) {
 }
 
 /// Does not wait for the stream to open. If it fails, the proxy's error is the response.
-async fn open_upstream(proxy: &Arc<Server>, route: (Credentials, Target)) -> io::Result<Upstream> {
+async fn open_upstream(proxy: &Arc<Router>, route: (Credentials, Target)) -> io::Result<Upstream> {
     let (credentials, target) = route.clone();
     let request = Request {
         protocol: Protocol::PlainHttp,

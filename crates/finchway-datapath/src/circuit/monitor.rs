@@ -7,7 +7,8 @@ use std::{
 
 use finchway_protocol::{
     ProtocolError,
-    message::{CircuitToken, Message, PayloadWriter},
+    message::{Message, PayloadWriter},
+    onion::CircuitToken,
     probe::{Prober, SlowdownAction, SlowdownDetector},
 };
 
@@ -153,7 +154,7 @@ impl Monitor {
             self.is_standby_verified = true;
             return self.prober.declare_stall(now);
         }
-        self.slowdown.record_suspicion(now);
+        self.slowdown.record_late_sample(now);
         self.prober.request_probe(now);
     }
 

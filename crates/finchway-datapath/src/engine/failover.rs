@@ -6,9 +6,7 @@ use std::{
 };
 
 use finchway_protocol::{
-    ProtocolError,
-    message::{CircuitToken, PayloadWriter},
-    reason::TeardownReason,
+    ProtocolError, message::PayloadWriter, onion::CircuitToken, reason::TeardownReason,
 };
 
 use super::Engine;

@@ -6,10 +6,10 @@ use finchway_protocol::{
     cell::{Cell, CellSize},
     frame::{CircuitId, CircuitPurpose, CreateRequest, Demand, Frame, MAX_FRAME_SIZE},
     message::{
-        CircuitToken, ControlMessage, Message, OpenRequest, PayloadWriter, ResumePoint, StreamId,
-        StreamMessage, StreamToken, Target,
+        ControlMessage, Message, OpenRequest, PayloadWriter, ResumePoint, StreamId, StreamMessage,
+        StreamToken, Target,
     },
-    onion::{Onion, REPORT_SIZE, SealedReport},
+    onion::{CircuitToken, Onion, REPORT_SIZE, SealedReport},
     reason::{RefusalReason, ResetReason},
     stream::UPLOAD_WINDOW,
 };

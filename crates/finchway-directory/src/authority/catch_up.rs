@@ -20,7 +20,7 @@ use tokio::{
 
 use super::{
     AuthorityState,
-    history::{RelayHistory, combine_reports},
+    history::combine_reports,
     mirror::{connect_to_peer, download_from_peer},
     probe::start_tests,
     weights::Claim,
@@ -28,7 +28,7 @@ use super::{
 use crate::{
     dialer::Dialer,
     list::{Entry, SignedList, WEIGHT_UNIT},
-    message::{IO_TIMEOUT, Request, Response},
+    message::{IO_TIMEOUT, RelayHistory, Request, Response},
     store::Download,
     time::SIGNING_PHASE,
 };

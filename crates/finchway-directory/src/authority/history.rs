@@ -11,12 +11,12 @@ use std::{
 
 use finchway_protocol::identity::Identity;
 use finchway_storage::DataDirectory;
-use serde::{Deserialize, Serialize};
 
 use super::weights::Claim;
 use crate::{
     NetworkView,
     list::{MAX_RELAYS, UNSTABLE_FLAG, select_majority_value},
+    message::RelayHistory,
     time::{HOUR_SECONDS, UnixTime},
 };
 
@@ -27,15 +27,6 @@ const MAX_ABSENCE: Duration = Duration::from_hours(72);
 const DOWNTIME_TIME_CONSTANT: Duration = Duration::from_hours(7 * 24);
 /// Corresponds to an uptime of 98%, which Tor requires of a guard.
 const TOLERATED_DOWNTIME: Duration = Duration::from_mins(200);
-
-/// The stored and transferred form. Its resolution keeps the file from changing in every epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RelayHistory {
-    pub identity: Identity,
-    pub first_listed_hour: u32,
-    pub absence_hours: u16,
-    pub downtime_hours: u16,
-}
 
 #[derive(Default)]
 pub struct HistoryTable {

@@ -1,7 +1,7 @@
 //! How long a bulk circuit may be silent without having failed.
 //!
 //! A saturated relay may serve it only once a second. So a circuit starts with that tolerance, and
-//! earns a shorter one by some seconds of short gaps.
+//! some seconds of short gaps lower it.
 
 use std::time::{Duration, Instant};
 

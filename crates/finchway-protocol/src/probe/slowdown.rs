@@ -56,13 +56,12 @@ impl SlowdownDetector {
             return Some(SlowdownAction::Report(sample - LATE_MARGIN));
         }
         if is_late {
-            self.record_suspicion(now);
+            self.record_late_sample(now);
         }
         self.take_follow_up()
     }
 
-    /// Counts as one late sample.
-    pub fn record_suspicion(&mut self, now: Instant) {
+    pub fn record_late_sample(&mut self, now: Instant) {
         self.late_samples |= 1;
         if now >= self.next_follow_ups_at {
             self.remaining_follow_ups = FOLLOW_UP_COUNT;

@@ -8,10 +8,10 @@ use finchway_protocol::{
     frame::{CircuitId, CircuitPurpose, CreateRequest, Demand, Frame},
     identity::Identity,
     message::{
-        CircuitToken, ControlMessage, HopAddress, Message, OpenRequest, PayloadWriter, ResumePoint,
-        StreamId, StreamMessage, StreamToken, Target,
+        ControlMessage, HopAddress, Message, OpenRequest, PayloadWriter, ResumePoint, StreamId,
+        StreamMessage, StreamToken, Target,
     },
-    onion::{ReportKind, SealedReport},
+    onion::{CircuitToken, ReportKind, SealedReport},
     reason::{ExtendFailure, RefusalReason, ResetReason, TeardownReason},
 };
 use strum::VariantArray;

@@ -200,10 +200,6 @@ impl Circuit {
         self.post_command(CircuitCommand::SetStandby(standby.address));
     }
 
-    pub fn get_health(&self) -> CircuitHealth {
-        self.state.borrow().health
-    }
-
     /// Returns the health once `predicate` holds for it. Never returns after the teardown.
     pub async fn wait_for_health(
         &self,

@@ -143,16 +143,7 @@ fn client_returns_to_its_guard_after_an_outage() {
 fn restarted_client_keeps_its_guards_and_downloads_only_from_them() {
     let testnet = Testnet::start(&["--relays=15"]);
     let client = &testnet.manifest.clients[0];
-    let list_guards = || {
-        Vec::from_iter(
-            testnet
-                .fetch_client_status()
-                .guards
-                .iter()
-                .map(|guard| guard.identity),
-        )
-    };
-    let guards = list_guards();
+    let guards = testnet.list_guards();
     // Silent listeners replace the relays, so that every connection to them is the client's.
     for node in testnet.list_nodes() {
         send_signal(node.pid, Signal::KILL);
@@ -173,5 +164,5 @@ fn restarted_client_keeps_its_guards_and_downloads_only_from_them() {
             .iter()
             .all(|(is_guard, _, connections)| !is_guard || connections.len() >= 2)
     });
-    assert_eq!(list_guards(), guards);
+    assert_eq!(testnet.list_guards(), guards);
 }

@@ -32,18 +32,9 @@ fn guards_and_quota_survive_a_full_disk_and_a_crash() {
                 .sum_samples(name)
         };
         let has_counted_echo = || read_gauge("finchway_quota_used_bytes") > 4e6;
-        let list_guards = || {
-            Vec::from_iter(
-                testnet
-                    .fetch_client_status()
-                    .guards
-                    .iter()
-                    .map(|guard| guard.identity),
-            )
-        };
         assert_echoes(&testnet.open_stream(server), &PAYLOAD[..1_000_000]);
         wait_until("the quota has counted the echo", has_counted_echo);
-        let expected_guards = list_guards();
+        let expected_guards = testnet.list_guards();
 
         let mut restarted_processes = Vec::new();
         for ((kind, node, file_name), mut process) in nodes.into_iter().zip(processes) {
@@ -58,6 +49,6 @@ fn guards_and_quota_survive_a_full_disk_and_a_crash() {
         }
         assert!(has_counted_echo());
         assert_eq!(read_gauge("finchway_quota_limit_bytes"), 1e9);
-        assert_eq!(list_guards(), expected_guards);
+        assert_eq!(testnet.list_guards(), expected_guards);
     });
 }

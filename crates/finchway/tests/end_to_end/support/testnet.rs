@@ -81,6 +81,11 @@ impl Testnet {
         serde_json::from_value(fetch_status(&self.manifest.clients[0])["client"].take()).unwrap()
     }
 
+    pub fn list_guards(&self) -> Vec<finchway_protocol::identity::Identity> {
+        let guards = self.fetch_client_status().guards;
+        guards.iter().map(|guard| guard.identity).collect()
+    }
+
     /// Returns the first client's circuits that carry a stream, oldest first.
     pub fn list_used_circuits(&self) -> Vec<CircuitStatus> {
         let mut circuits = self.fetch_client_status().circuits;
