@@ -15,6 +15,8 @@ pub struct TimedWrite {
     byte_count: u64,
     /// The value of [`TcpSample::sent_segments`] after the write.
     end_segment: u32,
+    /// As of the previous poll.
+    retransmitted_bytes: u64,
     /// Its delay is the last at which the write was seen unacknowledged, so a late poll cannot inflate it.
     result: DelaySample,
     /// The time of the write, until the windows admit it. That wait is no queueing delay.
@@ -27,7 +29,7 @@ pub struct TimedWrite {
 pub enum WriteStatus {
     Pending,
     Acknowledged(DelaySample),
-    /// A retransmission timeout or a closed window explains the delay.
+    /// A loss or a closed window explains the delay.
     Inconclusive,
 }
 
@@ -39,6 +41,7 @@ impl TimedWrite {
                 .saturating_sub(byte_count as u64),
             byte_count: byte_count as u64,
             end_segment: 0,
+            retransmitted_bytes: sample.retransmitted_bytes,
             result: start,
             waiting_since: Some(start.sent_at),
             poll_at: start.sent_at,
@@ -67,7 +70,8 @@ impl TimedWrite {
         {
             return WriteStatus::Inconclusive;
         }
-        self.poll_at = now + TICK / 2;
+        let has_loss = sample.retransmitted_bytes > self.retransmitted_bytes;
+        (self.retransmitted_bytes, self.poll_at) = (sample.retransmitted_bytes, now + TICK / 2);
         if let Some(written_at) = self.waiting_since {
             if now > written_at {
                 self.result = current;
@@ -88,7 +92,12 @@ impl TimedWrite {
         let departed_count = self.byte_count.div_ceil(mss).saturating_sub(pending_count);
         // The peer may delay the ACK of the last segment.
         if departed_count > 0 && pending_count <= 1 {
-            return WriteStatus::Acknowledged(self.result);
+            // An overdue write may have just been declared lost.
+            return if has_loss && !self.result.delay.is_zero() {
+                WriteStatus::Inconclusive
+            } else {
+                WriteStatus::Acknowledged(self.result)
+            };
         }
         let transmission_duration =
             Duration::from_secs_f64((departed_count * mss) as f64 / rate as f64);
@@ -106,6 +115,7 @@ mod tests {
     /// a time in milliseconds, with the segments sent and in flight at that time.
     fn measure_delay_ms(polls: &[(u64, usize, usize)]) -> Option<u128> {
         let start = DelaySample {
+            link: 0,
             sent_at: Instant::now(),
             charged_bytes: 0,
             is_pacer_limited: true,

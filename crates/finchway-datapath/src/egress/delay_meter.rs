@@ -93,6 +93,7 @@ impl DelayMeter {
                     let link_delay = socket.path_delay.record_sample(delay, now);
                     let shared_delay = self.shared_delay.record_sample(delay, now).min(link_delay);
                     self.results.push(DelaySample {
+                        link: *index,
                         delay: delay - link_delay + shared_delay,
                         ..result
                     });

@@ -185,6 +185,7 @@ impl Uplink {
 impl State {
     fn describe_pacer(&self, now: Instant) -> DelaySample {
         DelaySample {
+            link: 0,
             sent_at: now,
             charged_bytes: self.pacer.get_charged_bytes() - self.lost_bytes,
             is_pacer_limited: self.pacer.is_limiting(now),

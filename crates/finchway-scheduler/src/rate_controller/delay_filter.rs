@@ -4,19 +4,18 @@ use std::collections::VecDeque;
 
 /// Samples in a batch. Their mean resolves delays well below the event loop's tick.
 const BATCH_SAMPLE_COUNT: usize = 8;
-/// The seconds that a batch takes at one sample per tick.
+/// A batch also ends after this many seconds.
 pub(super) const BATCH_DURATION: f64 = 0.012;
-/// A batch of a slow line ends after this many seconds.
-const MAX_BATCH_DURATION: f64 = 0.012;
-/// A sample counts up to this many thresholds above its batch's median. Links with less than a
-/// quarter of the bytes therefore cannot signal a queue, whatever their delay.
-const MAX_OUTLIER_THRESHOLDS: f64 = 4.0;
-/// Rates are measured over the samples that arrived within this many seconds.
-const RATE_WINDOW: f64 = 0.4;
+/// A sample counts up to this many thresholds above its batch's median.
+const MAX_OUTLIER_THRESHOLDS: f64 = 8.0;
+/// Rates are measured between the first and the last of this many intervals.
+const INTERVAL_COUNT: usize = 5;
+const MAX_SAMPLE_AGE: f64 = 0.4;
 
 /// One sample, or the mean of several. Times are in seconds.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Point {
+    pub link: usize,
     pub sent_at: f64,
     pub charged_bytes: f64,
     pub delay: f64,
@@ -34,6 +33,8 @@ pub(super) struct Rates {
     pub last: Point,
     /// Whether the latest samples all have about the same delay, as behind a FIFO.
     pub is_uniform: bool,
+    /// Whether more than one link shows that delay.
+    pub is_shared: bool,
 }
 
 #[derive(Debug, Default)]
@@ -52,7 +53,7 @@ impl DelayFilter {
         }
         self.pending.push(sample);
         let (count, elapsed) = (self.pending.len(), now - self.pending_since);
-        if count < BATCH_SAMPLE_COUNT && elapsed < MAX_BATCH_DURATION {
+        if count < BATCH_SAMPLE_COUNT && elapsed < BATCH_DURATION {
             return None;
         }
         self.pending
@@ -62,34 +63,33 @@ impl DelayFilter {
             point.delay = point.delay.min(max_delay);
         }
         let mean = compute_mean(&self.pending);
-        while self.history.len() > BATCH_SAMPLE_COUNT && self.history[0].0 < now - RATE_WINDOW {
+        while self.history.len() > BATCH_SAMPLE_COUNT && self.history[0].0 < now - MAX_SAMPLE_AGE {
             self.history.pop_front();
         }
         self.history
             .extend(self.pending.drain(..).map(|point| (now, point)));
         Some((
             mean,
-            elapsed.min(MAX_BATCH_DURATION) * count as f64 / (count - 1) as f64,
+            elapsed.min(BATCH_DURATION) * count as f64 / (count - 1) as f64,
         ))
     }
 
-    /// Compares the earliest and the latest samples of the window. They are ordered by the time
+    /// Compares the earliest and the latest `interval` of recent samples. They are ordered by the time
     /// at which they left the queue, so links of any RTT can be mixed.
-    pub fn compute_rates(&self, since: f64) -> Option<Rates> {
+    pub fn compute_rates(&self, interval: f64, now: f64) -> Option<Rates> {
+        let start = self
+            .history
+            .partition_point(|(time, _)| *time < now - INTERVAL_COUNT as f64 * interval);
+        let start = start.min(self.history.len().saturating_sub(2 * BATCH_SAMPLE_COUNT));
         let mut points: Vec<_> = self
             .history
-            .iter()
-            .enumerate()
-            .filter(|(index, (time, _))| {
-                *time >= since || index + 2 * BATCH_SAMPLE_COUNT >= self.history.len()
-            })
-            .map(|(_, entry)| entry)
+            .range(start..)
             .map(|(_, point)| *point)
             .collect();
         points.sort_by(|left, right| {
             (left.sent_at + left.delay).total_cmp(&(right.sent_at + right.delay))
         });
-        let count = points.len().div_ceil(END_DIVISOR);
+        let count = points.len().div_ceil(INTERVAL_COUNT);
         let (first, last) = (
             compute_mean(&points[..count]),
             compute_mean(&points[points.len() - count..]),
@@ -98,26 +98,28 @@ impl DelayFilter {
             last.charged_bytes - first.charged_bytes,
             last.sent_at - first.sent_at,
         );
+        let is_delayed = |point: &Point| point.delay > last.delay / 2.0;
+        let mut delayed_links = points
+            .iter()
+            .filter(|point| is_delayed(point))
+            .map(|point| point.link);
+        let first_link = delayed_links.next();
         (byte_count > 0.0 && duration > 0.0).then(|| Rates {
             sent: byte_count / duration,
             delivered: byte_count / (duration + last.delay - first.delay).max(0.0),
             last,
-            is_uniform: points
-                .iter()
-                .rev()
-                .take(BATCH_SAMPLE_COUNT)
-                .all(|point| point.delay > last.delay / 2.0),
+            is_uniform: points.iter().rev().take(BATCH_SAMPLE_COUNT).all(is_delayed),
+            is_shared: delayed_links.any(|link| Some(link) != first_link),
         })
     }
 }
-
-const END_DIVISOR: usize = 5;
 
 fn compute_mean(points: &[Point]) -> Point {
     let average = |get_field: fn(&Point) -> f64| {
         points.iter().map(get_field).sum::<f64>() / points.len() as f64
     };
     Point {
+        link: 0,
         sent_at: average(|point| point.sent_at),
         charged_bytes: average(|point| point.charged_bytes),
         delay: average(|point| point.delay),

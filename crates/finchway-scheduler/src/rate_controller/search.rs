@@ -2,18 +2,20 @@
 
 /// The rate of a node that has measured nothing: 4 Mbit/s.
 const INITIAL_RATE: f64 = 500_000.0;
-pub(super) const MIN_RATE: f64 = 16_000.0;
+pub(super) const MIN_RATE: f64 = 32_000.0;
 /// The share of the estimate at which the rate restarts.
-const RESTART_GAIN: f64 = 0.96;
-/// The relative increase per second near the estimate.
-const MIN_GROWTH: f64 = 0.04;
+pub(super) const RESTART_GAIN: f64 = 0.96;
+/// The relative increase per second on the plateau, from the reference rate of 100 Mbit/s. A slower
+/// sender grows faster, so that two relays on one line converge to equal shares.
+const PLATEAU_GROWTH: f64 = 0.03;
+const REFERENCE_RATE: f64 = 12.5e6;
+/// The increase is this much faster while the estimate is unconfirmed.
+const UNCONFIRMED_GAIN: f64 = 2.5;
 /// Outside the plateau, the distance to it changes e-fold in this many feedback delays.
-const ACCELERATION_LOOPS: f64 = 3.0;
+const ACCELERATION_LOOP_COUNT: f64 = 3.0;
 /// The fastest increase queues this many seconds, plus this share of the feedback delay, before
 /// its feedback arrives.
 const MAX_OVERSHOOT: f64 = 0.005;
-const UNCONFIRMED: f64 = 3.0;
-const FAIR: f64 = 0.25;
 const MAX_OVERSHOOT_SHARE: f64 = 0.08;
 /// The end of the plateau is at most this multiple of the estimate. On the way there, the rate
 /// spends a shaper's burst of 100 ms without building a queue.
@@ -54,9 +56,14 @@ impl Search {
             .ln();
         let max_growth =
             (2.0 * (MAX_OVERSHOOT / loop_delay + MAX_OVERSHOOT_SHARE)).min(1.0) / loop_delay;
-        let uncertainty = if self.is_confirmed { 1.0 } else { UNCONFIRMED };
-        let min_growth = MIN_GROWTH * (5e6 / self.rate).powf(FAIR).clamp(0.5, 1.5) * uncertainty;
-        let growth = max_growth.min(min_growth + distance / (ACCELERATION_LOOPS * loop_delay));
+        let uncertainty = if self.is_confirmed {
+            1.0
+        } else {
+            UNCONFIRMED_GAIN
+        };
+        let min_growth =
+            PLATEAU_GROWTH * (REFERENCE_RATE / self.rate).sqrt().clamp(1.0, 2.0) * uncertainty;
+        let growth = max_growth.min(min_growth + distance / (ACCELERATION_LOOP_COUNT * loop_delay));
         // The way back to the plateau needs no load.
         let restored_rate = self.plateau.0.min(self.rate * (1.0 + growth * duration));
         self.rate = restored_rate.max(self.rate * (1.0 + growth * duration * limited_share));

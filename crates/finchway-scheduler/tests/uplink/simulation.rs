@@ -41,6 +41,8 @@ pub struct Simulation {
     pub max_varying_delay: Duration,
     /// Upper bound of an independent delay of each ACK, log-uniform over two decades.
     pub scatter_seconds: f64,
+    /// Whether the backlog is in a few flows at a time, as behind fq_codel. The mean delay is the same.
+    pub has_flow_queues: bool,
     /// The bytes that the link's token bucket passes at once.
     pub burst_bytes: f64,
     /// The size of a write. Each carries at most one probe.
@@ -49,6 +51,8 @@ pub struct Simulation {
     pub greedy_window_bytes: Option<f64>,
     pub senders: Vec<Sender>,
     rtt: Duration,
+    /// The delay of the flow that is being written, as a multiple of the mean.
+    flow_delay_ratio: f64,
     varying_delay: Duration,
     stalled_until: Instant,
     /// Negative while the token bucket has tokens.
@@ -79,6 +83,8 @@ impl Simulation {
             max_varying_delay: Duration::ZERO,
             scatter_seconds: 0.0,
             burst_bytes: 0.0,
+            has_flow_queues: false,
+            flow_delay_ratio: 1.0,
             write_bytes: MIN_BULK_WRITE_BYTES,
             varying_delay: Duration::ZERO,
             stalled_until: now,
@@ -98,7 +104,7 @@ impl Simulation {
         self.senders.push(Sender {
             controller: RateController::new(self.now),
             offered_rate: f64::INFINITY,
-            pacing_rate: 1.0,
+            pacing_rate: 4.0 * MBIT,
             charged_bytes: 0.0,
             lost_bytes: 0.0,
             next_probe_bytes: 0.0,
@@ -125,7 +131,7 @@ impl Simulation {
             let delay_seconds = self.queued_bytes.max(0.0) / self.link_rate;
             delays.push(delay_seconds);
             self.draw_stalls();
-            self.send_probes(delay_seconds);
+            self.send_probes(delay_seconds * self.flow_delay_ratio);
             for (share, accepted_bytes) in shares.iter_mut().zip(self.advance_queue(delay_seconds))
             {
                 *share += accepted_bytes / link_bytes;
@@ -142,6 +148,9 @@ impl Simulation {
     }
 
     fn draw_stalls(&mut self) {
+        if self.has_flow_queues && self.rng.random_bool(0.15) {
+            self.flow_delay_ratio = 4.0 * self.rng.random::<f64>().powi(3);
+        }
         if !self.max_stall.is_zero() && self.rng.random_bool(0.01) {
             let stall = self.max_stall.mul_f64(self.rng.random());
             self.stalled_until = self.stalled_until.max(self.now) + stall;
@@ -179,6 +188,7 @@ impl Simulation {
                 );
             let poll_error = STEP.mul_f64(self.rng.random());
             let sample = DelaySample {
+                link: sender.charged_bytes as usize % 7,
                 sent_at: self.now,
                 charged_bytes: sender.charged_bytes as u64,
                 is_pacer_limited: sender.offered_rate >= sender.pacing_rate,
