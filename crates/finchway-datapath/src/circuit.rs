@@ -7,3 +7,4 @@ pub(crate) mod input_filter;
 pub(crate) mod monitor;
 pub(crate) mod multiplexer;
 pub(crate) mod send_queue;
+mod stall_limit;

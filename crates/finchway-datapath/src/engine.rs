@@ -7,7 +7,7 @@
 //! | `links` | Reading frames, queueing control frames, liveness |
 //! | `channels`, `grants` | Cells and credit of open circuits |
 //! | `circuit_setup`, `teardown` | The start and the end of a channel |
-//! | `multiplexing` | Streams into cells and back, where a circuit ends |
+//! | `cell_packing`, `multiplexing` | Streams into cells and back, where a circuit ends |
 //! | `streams`, `client_streams`, `far_streams` | A stream's life cycle; open and resume |
 //! | `failover` | Probe timers, and the requests between a circuit and its standby |
 //! | `stream_sockets`, `stream_reads` | A stream's socket |

@@ -44,7 +44,6 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// No control frame is longer.
 const MAX_CONTROL_FRAME_SIZE: usize = MAX_HANDSHAKE_SIZE + 16;
 
-/// The public fields belong to the write path and to ingress.
 pub(crate) struct LinkState {
     pub socket_index: usize,
     pub control_flow: FlowId,

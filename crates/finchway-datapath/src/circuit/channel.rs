@@ -1,18 +1,22 @@
 //! A channel: the queue, credit and onion layers of one circuit on one link.
 
-use std::time::{Duration, Instant};
+use std::{
+    mem,
+    time::{Duration, Instant},
+};
 
 use finchway_protocol::{
+    ProtocolError,
     cell::CellSize,
     credit::{CIRCUIT_WINDOW, ReceiveWindow, SendCredit},
     frame::{CircuitId, STANDBY_ALLOWANCE_BYTES},
-    onion::{Onion, SealedReport},
-    reason::RefusalReason,
+    onion::{Onion, ReportKind, SealedReport},
+    reason::{RefusalReason, TeardownReason},
 };
 use finchway_scheduler::priority::{Backlog, FlowId};
 
 use crate::{
-    circuit::{cell_queue::CellQueue, multiplexer::Multiplexer},
+    circuit::{cell_queue::CellQueue, multiplexer::Multiplexer, stall_limit::StallLimit},
     history::{CellDigests, ChannelName},
     ingress::Transfer,
     memory::{Charge, MemoryAccount, Permit},
@@ -31,22 +35,19 @@ pub(crate) struct Channel {
     pub onion: Onion,
     /// Cells to be written to the link, not yet sealed.
     pub queue: CellQueue,
-    pub credit: SendCredit,
+    credit: SendCredit,
     pub window: ReceiveWindow,
     pub transfer: Transfer,
     pub charge: Charge,
-    pub is_draining: bool,
-    /// When the stall notices from this link have been paid for, at one per interval.
-    pub notices_paid_at: Instant,
-    /// The received notices that have passed backward and forward.
-    pub passed_notice_counts: [u8; 2],
+    is_draining: bool,
+    stall_limit: StallLimit,
     /// How long the channel waited for its latest write.
-    pub last_wait: Duration,
+    last_wait: Duration,
 
     pub digests: CellDigests,
-    pub permit: Option<Permit>,
+    permit: Option<Permit>,
     /// Cell bytes in both directions.
-    pub carried_bytes: usize,
+    carried_bytes: usize,
 }
 
 pub(crate) enum Role {
@@ -72,6 +73,50 @@ pub(crate) enum Origin {
 }
 
 impl Channel {
+    pub fn new(
+        link: LinkKey,
+        socket_index: usize,
+        name: ChannelName,
+        flow: FlowId,
+        role: Role,
+        now: Instant,
+    ) -> Self {
+        Self {
+            link,
+            socket_index,
+            name,
+            flow,
+            is_inbound: !matches!(role, Role::Requested),
+            role,
+            onion: Onion::default(),
+            queue: CellQueue::default(),
+            credit: SendCredit::new(CIRCUIT_WINDOW, now),
+            window: ReceiveWindow::new(CIRCUIT_WINDOW, now),
+            transfer: Transfer::default(),
+            charge: Charge::default(),
+            is_draining: false,
+            stall_limit: StallLimit::new(now),
+            last_wait: Duration::ZERO,
+            digests: CellDigests::default(),
+            permit: None,
+            carried_bytes: 0,
+        }
+    }
+
+    /// Discards the queued cells, and returns the previous role.
+    pub fn close(&mut self) -> Role {
+        self.queue = CellQueue::default();
+        mem::replace(&mut self.role, Role::Closed)
+    }
+
+    pub fn set_permit(&mut self, permit: Permit) {
+        self.permit = Some(permit);
+    }
+
+    pub fn take_permit(&mut self) -> Option<Permit> {
+        self.permit.take()
+    }
+
     pub fn get_circuit_id(&self) -> CircuitId {
         CircuitId(self.name.circuit)
     }
@@ -103,11 +148,104 @@ impl Channel {
             }
             _ => return Backlog::Empty,
         };
-        if next_cell_bytes <= self.credit.get_available() {
+        if next_cell_bytes <= self.get_available_credit() {
             Backlog::Ready
         } else {
             Backlog::Blocked
         }
+    }
+
+    pub fn get_available_credit(&self) -> usize {
+        self.credit.get_available()
+    }
+
+    pub fn add_credit(&mut self, byte_count: u32, now: Instant) {
+        let blocked_duration = match self.get_backlog() {
+            Backlog::Blocked => self.credit.get_idle_duration(now),
+            _ => Duration::ZERO,
+        };
+        if let Some(multiplexer) = self.get_multiplexer() {
+            multiplexer.last_credit_wait = blocked_duration;
+        }
+        self.credit.add_grant(byte_count);
+    }
+
+    pub fn take_idle_credit(&mut self, now: Instant) -> Option<u32> {
+        self.credit.take_idle_credit(now)
+    }
+
+    /// Encrypts `cell` and deducts it from the credit. The backlog must be [`Backlog::Ready`].
+    pub fn seal_cell(&mut self, cell: &mut [u8], now: Instant) -> Result<(), ProtocolError> {
+        self.onion.seal_cell(cell)?;
+        self.credit.record_sent(cell.len(), now);
+        Ok(())
+    }
+
+    /// Returns the wait for the latest write, in which the channel can be served twice.
+    pub fn record_wait(&mut self, wait: Duration, is_bulk: bool) -> Duration {
+        if !wait.is_zero() || !is_bulk {
+            self.last_wait = wait;
+        }
+        self.last_wait
+    }
+
+    /// Unless `is_received`, the stall notice concerns this channel's own link.
+    pub fn admit_incoming_notice(&mut self, is_received: bool, now: Instant) -> bool {
+        let position = self.onion.get_last_position();
+        (!is_received || self.stall_limit.admit_passing_notice(position, true))
+            && self.stall_limit.admit_notice(now)
+    }
+
+    /// Unless `is_received`, the stall notice concerns the link of the circuit's other channel.
+    pub fn admit_outgoing_notice(&mut self, is_received: bool) -> bool {
+        let position = self.onion.get_last_position();
+        !is_received || self.stall_limit.admit_passing_notice(position, false)
+    }
+
+    /// Checks that a received shutdown announcement is the first, and travels toward the client.
+    pub fn record_announcement(&mut self) -> Result<(), ProtocolError> {
+        if self.is_inbound || mem::replace(&mut self.is_draining, true) {
+            return Err(ProtocolError::Unexpected("this shutdown announcement"));
+        }
+        Ok(())
+    }
+
+    /// Returns `None` before the handshake, and after the first announcement.
+    pub fn seal_announcement(
+        &mut self,
+        later_report: Option<SealedReport>,
+    ) -> Option<SealedReport> {
+        if self.is_draining {
+            return None;
+        }
+        let report = self.seal_report(ReportKind::Draining, TeardownReason::Finished, later_report);
+        self.is_draining = report.is_some();
+        report
+    }
+
+    /// The report is empty toward the exit, and before the handshake.
+    pub fn seal_teardown(
+        &mut self,
+        reason: TeardownReason,
+        later_report: Option<SealedReport>,
+    ) -> SealedReport {
+        if !self.is_inbound {
+            return SealedReport::default();
+        }
+        self.seal_report(ReportKind::Teardown, reason, later_report)
+            .unwrap_or_default()
+    }
+
+    /// Wraps a later hop's report if it is well formed, and otherwise seals this hop's own.
+    fn seal_report(
+        &mut self,
+        kind: ReportKind,
+        reason: TeardownReason,
+        later_report: Option<SealedReport>,
+    ) -> Option<SealedReport> {
+        later_report
+            .and_then(|report| self.onion.wrap_report(kind, report).ok())
+            .or_else(|| self.onion.create_report(kind, reason).ok())
     }
 
     pub fn update_charge(&mut self, memory: &mut MemoryAccount, now: Instant) {

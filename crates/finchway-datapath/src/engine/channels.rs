@@ -46,7 +46,10 @@ impl Engine {
                     .collect();
                 self.handle_cells(key, &cells, demand)?;
             }
-            Frame::Credit { byte_count, .. } => self.handle_credit(key, byte_count),
+            Frame::Credit { byte_count, .. } => {
+                self.channels[key].add_credit(byte_count, self.now);
+                self.schedule_channel(key);
+            }
             Frame::ReturnCredit { byte_count, .. } => {
                 self.channels[key].window.record_returned(byte_count)?;
                 self.record_drained(key, 0, None);
@@ -139,12 +142,11 @@ impl Engine {
             // A queued cell has left the cache, and a copy fetches it faster than the cipher does.
             let (channel, end) = (&mut self.channels[key], range.end);
             let cell = &mut output[range];
-            if let Err(error) = channel.onion.seal_cell(cell) {
+            if let Err(error) = channel.seal_cell(cell, now) {
                 self.reject_circuit_input(key, error);
                 return length;
             }
             length = end;
-            channel.credit.record_sent(cell.len(), now);
             self.statistics
                 .record_relayed_cell(cell.len(), is_bulk, delay);
             self.history
@@ -154,10 +156,7 @@ impl Engine {
         channel.update_charge(&mut self.memory, now);
         self.scheduler
             .record_service(flow, length, channel.get_backlog(), now);
-        // A channel can be served twice in one write.
-        if !wait.is_zero() || !is_bulk {
-            channel.last_wait = wait;
-        }
+        let last_wait = channel.record_wait(wait, is_bulk);
         if wait >= RECORDED_WAIT {
             self.history.record_event(|| Event::Waited {
                 channel: channel.name,
@@ -167,10 +166,7 @@ impl Engine {
         if let Role::Forwarding(Address { worker, key }) = channel.role
             && forwarded_bytes > 0
         {
-            let next_wait = self
-                .scheduler
-                .is_bulk(flow, now)
-                .then_some(channel.last_wait);
+            let next_wait = self.scheduler.is_bulk(flow, now).then_some(last_wait);
             self.send_command(
                 worker,
                 WorkerCommand::Drained {
@@ -200,7 +196,7 @@ impl Engine {
         {
             return self.tear_down_circuit(key, TeardownReason::Finished);
         }
-        if let Some(byte_count) = channel.credit.take_idle_credit(self.now) {
+        if let Some(byte_count) = channel.take_idle_credit(self.now) {
             let (link, circuit_id) = (channel.link, channel.get_circuit_id());
             self.send_control_frame(
                 link,
@@ -263,18 +259,5 @@ impl Engine {
         }
         self.send_command(worker, WorkerCommand::Forward { key, batch, demand });
         Ok(())
-    }
-
-    fn handle_credit(&mut self, key: ChannelKey, byte_count: u32) {
-        let channel = &mut self.channels[key];
-        let blocked_duration = match channel.get_backlog() {
-            Backlog::Blocked => channel.credit.get_idle_duration(self.now),
-            _ => Duration::ZERO,
-        };
-        if let Some(multiplexer) = channel.get_multiplexer() {
-            multiplexer.last_credit_wait = blocked_duration;
-        }
-        channel.credit.add_grant(byte_count);
-        self.schedule_channel(key);
     }
 }

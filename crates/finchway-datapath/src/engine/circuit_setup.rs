@@ -5,7 +5,6 @@ use std::{mem, time::Instant};
 use finchway_protocol::{
     ProtocolError,
     cell::{Cell, CellSize},
-    credit::{CIRCUIT_WINDOW, ReceiveWindow, SendCredit},
     frame::{CircuitId, CreateRequest, Demand, Frame},
     handshake::{HandshakeReply, HopKeys},
     identity::Identity,
@@ -69,7 +68,7 @@ impl Engine {
 
     pub(super) fn admit_circuit(&mut self, key: ChannelKey, permit: Permit) {
         if let Some(channel) = self.channels.get_mut(key) {
-            channel.permit = Some(permit);
+            channel.set_permit(permit);
             self.links[channel.link].record_admitted_channel();
         }
     }
@@ -277,31 +276,19 @@ impl Engine {
         let link = &mut self.links[link_key];
         link.insert_channel(circuit_id, key, self.now);
         let name = link.derive_channel_name(circuit_id);
-        self.channels.insert(Channel {
-            link: link_key,
-            socket_index: link.socket_index,
+        let flow = self.scheduler.add_flow(
+            link.socket_index,
+            FlowClass::Circuit,
+            FlowOwner::Channel(key),
+        );
+        self.channels.insert(Channel::new(
+            link_key,
+            link.socket_index,
             name,
-            flow: self.scheduler.add_flow(
-                link.socket_index,
-                FlowClass::Circuit,
-                FlowOwner::Channel(key),
-            ),
-            is_inbound: !matches!(role, Role::Requested),
+            flow,
             role,
-            onion: Onion::default(),
-            queue: Default::default(),
-            credit: SendCredit::new(CIRCUIT_WINDOW, self.now),
-            window: ReceiveWindow::new(CIRCUIT_WINDOW, self.now),
-            charge: Default::default(),
-            is_draining: false,
-            notices_paid_at: self.now,
-            passed_notice_counts: [0; 2],
-            transfer: Default::default(),
-            last_wait: Default::default(),
-            digests: Default::default(),
-            permit: None,
-            carried_bytes: 0,
-        })
+            self.now,
+        ))
     }
 
     fn start_forwarding(&mut self, key: ChannelKey, other_channel: Address) -> Option<ChannelName> {

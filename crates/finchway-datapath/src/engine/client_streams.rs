@@ -23,7 +23,7 @@ use crate::{
     socket::Pacing,
     stream::{
         client_end::{ClientEnd, StreamEvent},
-        connection::{Connection, Failure},
+        connection::Connection,
         state::{Side, StreamState},
     },
     table::{Address, ChannelKey, StreamKey},
@@ -84,7 +84,7 @@ impl Engine {
     pub(super) fn reset_streams(&mut self) {
         for key in self.streams.collect_key_slice(0, 1) {
             if let Some(connection) = &mut self.streams[key].connection {
-                connection.failure = Some((Failure::Aborted, self.now));
+                connection.record_abort(self.now);
             }
             self.update_stream(key);
         }
@@ -172,7 +172,7 @@ impl Engine {
         }
         self.effects
             .push_back(Effect::Stream(client.create_update(StreamEvent::Opened)));
-        stream.detached_since = None;
+        stream.record_confirmation();
         stream.record_change(&mut self.history, StreamChange::Opened);
         if is_resume {
             self.statistics.resume_count += 1;

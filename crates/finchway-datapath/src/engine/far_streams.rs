@@ -168,7 +168,7 @@ impl Engine {
         if let Err(error) = vacancy.and_then(|()| stream.sender.rewind_to(resume_point)) {
             return self.reject_circuit_input(channel, error);
         }
-        stream.detached_since = None;
+        stream.record_confirmation();
         stream.postpone_reset(self.now);
         let confirmation = StreamMessage::Opened(stream.receiver.take_resume_point());
         self.attach_stream(key, channel, id, confirmation, send_offset);

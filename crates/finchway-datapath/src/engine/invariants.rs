@@ -60,7 +60,7 @@ impl Engine {
         self.channels.iter().map(|(_, channel)| {
             (
                 channel.name,
-                channel.credit.get_available(),
+                channel.get_available_credit(),
                 channel.window.get_outstanding_credit() as usize,
             )
         })

@@ -1,7 +1,7 @@
-//! Periodic work, and the last defence of the memory limit.
+//! Periodic work.
 //!
-//! Links, channels and streams have no timers of their own. Each tick visits a fixed fraction of
-//! them, which spreads heartbeats evenly and costs nothing per cell.
+//! Only probes have timers of their own. Each tick visits a fixed fraction of the links, channels
+//! and streams, which spreads heartbeats evenly and costs nothing per cell.
 
 use std::{
     mem,

@@ -11,7 +11,7 @@ use finchway_scheduler::priority::{Backlog, FlowClass, Source};
 use super::Engine;
 use crate::{egress::FlowOwner, link::Padding, table::LinkKey};
 
-/// No circuit has the identifier 0, so the peer discards this frame.
+/// No circuit has the identifier 0, so the peer only measures this frame.
 const PADDING_FRAME: Frame<'static> = Frame::Cell {
     circuit_id: CircuitId(0),
     demand: Demand::MAX,

@@ -1,14 +1,12 @@
 //! Registers a stream's socket, and writes received data to it.
 
-use std::io::IoSlice;
-
 use finchway_protocol::reason::ResetReason;
 use finchway_scheduler::priority::FlowClass;
 
 use super::Engine;
 use crate::{
     egress::FlowOwner,
-    socket::{Pacing, Readiness, allow_would_block, table::SocketOwner},
+    socket::{Pacing, Readiness, table::SocketOwner},
     stream::connection::Connection,
     table::StreamKey,
 };
@@ -72,14 +70,7 @@ impl Engine {
             .connection
             .as_mut()
             .expect("the socket is registered");
-        connection.is_readable |= readiness.is_readable || readiness.is_read_closed;
-        connection.is_read_closed |= readiness.is_read_closed;
-        connection.is_writable |= readiness.is_writable;
-        if readiness.has_error
-            && let Some(error) = connection.socket.take_error()
-        {
-            connection.record_error(&error, self.now);
-        }
+        connection.handle_readiness(readiness, self.now);
         self.deliver_stream_data(key);
     }
 
@@ -101,42 +92,7 @@ impl Engine {
         self.update_stream(key);
     }
 
-    /// Writes up to `limit` received bytes and then a due end of stream. Returns the byte count.
     pub(super) fn write_stream_data(&mut self, key: StreamKey, limit: usize) -> usize {
-        let stream = &mut *self.streams[key];
-        let can_deliver_data = stream.can_deliver_data();
-        let Some(connection) = &mut stream.connection else {
-            return 0;
-        };
-        let mut byte_count = 0;
-        if can_deliver_data {
-            let (front, back) = stream.receiver.peek_data();
-            let front = &front[..front.len().min(limit)];
-            let back = &back[..back.len().min(limit - front.len())];
-            match allow_would_block(
-                connection
-                    .socket
-                    .write(&[IoSlice::new(front), IoSlice::new(back)]),
-            ) {
-                Ok(written) => {
-                    byte_count = written.unwrap_or(0);
-                    connection.is_writable = byte_count == front.len() + back.len();
-                }
-                Err(error) => connection.record_error(&error, self.now),
-            }
-        }
-        if byte_count > 0 {
-            let spare_memory = self.memory.get_spare_window_bytes(stream.charge);
-            stream
-                .receiver
-                .record_delivered(byte_count, spare_memory, self.now);
-            stream.last_progress_at = self.now;
-        }
-        if stream.receiver.take_end()
-            && let Err(error) = connection.socket.shut_down_writes()
-        {
-            connection.record_error(&error, self.now);
-        }
-        byte_count
+        self.streams[key].deliver_data(limit, &self.memory, self.now)
     }
 }

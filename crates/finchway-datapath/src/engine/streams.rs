@@ -7,7 +7,6 @@ use finchway_protocol::{
     frame::Demand,
     message::{StreamId, StreamMessage},
     reason::ResetReason,
-    stream::{ACKNOWLEDGEMENT_DELAY, ACKNOWLEDGEMENT_THRESHOLD},
 };
 use finchway_scheduler::priority::Source;
 
@@ -30,12 +29,7 @@ use crate::{
 impl Engine {
     /// Gives the stream up. What it has acknowledged still reaches the local socket before the reset.
     pub(super) fn fail_stream(&mut self, key: StreamKey, reason: ResetReason) {
-        let stream = &mut *self.streams[key];
-        stream.has_lost_peer = true;
-        let has_received = stream.receiver.get_received_offset() > 0;
-        if !stream.connection.as_mut().is_some_and(|connection| {
-            has_received && connection.record_remote_failure(reason, self.now)
-        }) {
+        if !self.streams[key].record_lost_peer(reason, self.now) {
             return self.close_stream(key, Err(reason));
         }
         if let Some(attachment) = self.detach_stream(key) {
@@ -170,17 +164,10 @@ impl Engine {
 
     pub(super) fn detach_stream(&mut self, key: StreamKey) -> Option<Attachment> {
         let stream = &mut self.streams[key];
-        let attachment = stream.attachment.take()?;
-        stream.detached_since.get_or_insert(self.now);
-        let credit = stream
-            .receiver
-            .get_credit_limit()
-            .saturating_sub(attachment.input_offset);
-        let has_ended = attachment.is_reset_by_peer
-            || (stream.receiver.is_ended()
-                && attachment.input_offset == stream.receiver.get_received_offset());
+        let attachment = stream.take_attachment(self.now)?;
+        let credit = attachment.compute_remaining_credit(&stream.receiver);
         if let Some(multiplexer) = self.get_multiplexer(attachment.channel) {
-            if !has_ended {
+            if let Some(credit) = credit {
                 multiplexer.input_filter.record_departure(credit);
             }
             multiplexer.streams.remove(&attachment.id);
@@ -238,11 +225,8 @@ impl Engine {
                 offset,
                 credit_limit,
             } => {
-                if offset > stream.sender.get_acknowledged_offset() {
-                    stream.last_progress_at = self.now;
-                }
                 let was_blocked = stream.is_blocked_on_credit();
-                stream.sender.handle_acknowledgement(offset, credit_limit)?;
+                stream.handle_acknowledgement(offset, credit_limit, self.now)?;
                 // While the stream waited for this credit, its circuit looked idle.
                 if credit_limit.is_some()
                     && was_blocked
@@ -311,17 +295,7 @@ impl Engine {
             }
             stream.request_reset(reason, self.now);
         }
-        let charge = Charge {
-            used: stream.sender.get_allocated_bytes()
-                + stream.receiver.get_allocated_bytes()
-                + stream
-                    .connection
-                    .as_ref()
-                    .map_or(0, |connection| connection.input.get_chargeable_bytes()),
-            reserved: stream.receiver.get_reserved_bytes(self.now),
-            standing: 0,
-        };
-        self.memory.replace_charge(&mut stream.charge, charge);
+        stream.update_charge(&mut self.memory, self.now);
         if stream.has_messages()
             && let Some(attachment) = &mut stream.attachment
         {
@@ -342,22 +316,7 @@ impl Engine {
         if stream.has_expired(|| self.shared.get_resume_timeout(), now) {
             return self.fail_stream(key, ResetReason::ResumeTimeout);
         }
-        match stream.receiver.get_unacknowledged_bytes() {
-            0 => stream.last_acknowledged_at = now,
-            byte_count => {
-                stream.is_acknowledgement_due = byte_count >= ACKNOWLEDGEMENT_THRESHOLD
-                    || stream.receiver.is_end_delivered()
-                    || now - stream.last_acknowledged_at >= ACKNOWLEDGEMENT_DELAY;
-            }
-        }
-        if stream.sender.get_buffered_bytes() + stream.receiver.get_undelivered_bytes() == 0 {
-            stream.last_progress_at = now;
-        }
-        stream.update_keepalive(now);
-        stream.maintain_buffers(now);
-        if let Side::Far(far_end) = &mut stream.side {
-            far_end.expire_reservation(stream.detached_since, now);
-        }
+        stream.run_timers(now);
         self.report_stream_class(key);
         self.update_stream(key);
     }

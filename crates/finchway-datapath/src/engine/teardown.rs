@@ -1,20 +1,17 @@
 //! Teardown in both directions, and the announcement of a shutdown.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use finchway_protocol::{
     ProtocolError,
     frame::Frame,
-    onion::{Onion, Report, ReportKind, SealedReport},
+    onion::{Report, ReportKind, SealedReport},
     reason::TeardownReason,
 };
 
 use super::Engine;
 use crate::{
-    circuit::{
-        cell_queue::CellQueue,
-        channel::{Origin, Role},
-    },
+    circuit::channel::{Origin, Role},
     command::WorkerCommand,
     effect::CircuitUpdate,
     history::Event,
@@ -23,13 +20,6 @@ use crate::{
 
 /// A circuit carries one announcement, which is lost if it overtakes this hop's handshake reply.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(1);
-
-/// A link that fails again and again causes two stall notices, and then one per interval.
-const STALL_NOTICE_INTERVAL: Duration = Duration::from_secs(3);
-
-/// Notices from beyond a middle's own links could signal between a guard and an exit.
-const MAX_NOTICES_THROUGH_MIDDLE: u8 = 2;
-const MIDDLE_POSITION: usize = 1;
 
 pub(super) type Teardown = (ChannelKey, TeardownReason, Origin);
 
@@ -150,7 +140,7 @@ impl Engine {
     fn report_closed_circuit(&mut self, key: ChannelKey, role: Role, report: Report) {
         self.report_circuit(key, CircuitUpdate::Closed(report));
         if let Role::End(multiplexer) = role {
-            let permit = self.channels[key].permit.take();
+            let permit = self.channels[key].take_permit();
             self.detach_all_streams(key, &multiplexer, permit.map(Arc::new));
         }
     }
@@ -159,8 +149,7 @@ impl Engine {
     fn close_channel(&mut self, key: ChannelKey) -> Option<Role> {
         let channel = self.channels.mark_closed(key)?;
         self.links[channel.link].remove_channel(channel.get_circuit_id());
-        channel.queue = CellQueue::default();
-        Some(mem::replace(&mut channel.role, Role::Closed))
+        Some(channel.close())
     }
 
     pub(super) fn handle_draining(
@@ -169,9 +158,7 @@ impl Engine {
         report: SealedReport,
     ) -> Result<(), ProtocolError> {
         let channel = &mut self.channels[key];
-        if channel.is_inbound || mem::replace(&mut channel.is_draining, true) {
-            return Err(ProtocolError::Unexpected("this shutdown announcement"));
-        }
+        channel.record_announcement()?;
         match channel.role {
             Role::Requested | Role::Closed => {}
             Role::End(_) => {
@@ -197,15 +184,8 @@ impl Engine {
     /// A circuit carries one announcement; the client leaves it after the first.
     pub(super) fn send_draining(&mut self, key: ChannelKey, later_report: Option<SealedReport>) {
         if let Some(channel) = self.channels.get_mut(key)
-            && !channel.is_draining
-            && let Some(report) = seal_report(
-                &mut channel.onion,
-                ReportKind::Draining,
-                TeardownReason::Finished,
-                later_report,
-            )
+            && let Some(report) = channel.seal_announcement(later_report)
         {
-            channel.is_draining = true;
             let (link, circuit_id) = (channel.link, channel.get_circuit_id());
             self.send_control_frame(link, &Frame::Draining { circuit_id, report });
         }
@@ -214,14 +194,10 @@ impl Engine {
     /// Passes a notice on to the end of the circuit, which tears it down unless a probe is answered.
     /// Unless `is_received`, it concerns the link of `key`.
     pub(super) fn handle_stall_notice(&mut self, key: ChannelKey, is_received: bool) {
-        if is_received && !self.admit_passing_notice(key, true) {
-            return;
-        }
         let channel = &mut self.channels[key];
-        if channel.notices_paid_at > self.now + STALL_NOTICE_INTERVAL {
+        if !channel.admit_incoming_notice(is_received, self.now) {
             return;
         }
-        channel.notices_paid_at = channel.notices_paid_at.max(self.now) + STALL_NOTICE_INTERVAL;
         match &mut channel.role {
             &mut Role::Forwarding(other) => self.send_command(
                 other.worker,
@@ -237,21 +213,12 @@ impl Engine {
     }
 
     pub(super) fn send_stall_notice(&mut self, key: ChannelKey, is_received: bool) {
-        if let Some(channel) = self.channels.get(key)
-            && let (link, circuit_id) = (channel.link, channel.get_circuit_id())
-            && (!is_received || self.admit_passing_notice(key, false))
+        if let Some(channel) = self.channels.get_mut(key)
+            && channel.admit_outgoing_notice(is_received)
         {
+            let (link, circuit_id) = (channel.link, channel.get_circuit_id());
             self.send_paced_frame(link, &Frame::Stall { circuit_id });
         }
-    }
-
-    /// Only a middle's inbound channel, which has its layer, ever refuses.
-    fn admit_passing_notice(&mut self, key: ChannelKey, is_forward: bool) -> bool {
-        let channel = &mut self.channels[key];
-        let count = &mut channel.passed_notice_counts[usize::from(is_forward)];
-        *count = count.saturating_add(1);
-        *count <= MAX_NOTICES_THROUGH_MIDDLE
-            || channel.onion.get_last_position() != Some(MIDDLE_POSITION)
     }
 
     fn send_paced_frame(&mut self, link: LinkKey, frame: &Frame<'_>) {
@@ -260,7 +227,6 @@ impl Engine {
         self.send_control_frame_within(link, frame, delay);
     }
 
-    /// Toward the exit a teardown carries no cause.
     fn send_destroy(
         &mut self,
         key: ChannelKey,
@@ -268,31 +234,12 @@ impl Engine {
         later_report: Option<SealedReport>,
     ) {
         let channel = &mut self.channels[key];
-        let report = channel.is_inbound.then(|| {
-            seal_report(
-                &mut channel.onion,
-                ReportKind::Teardown,
-                reason,
-                later_report,
-            )
-        });
+
         let frame = Frame::Destroy {
             circuit_id: channel.get_circuit_id(),
-            report: report.flatten().unwrap_or_default(),
+            report: channel.seal_teardown(reason, later_report),
         };
         let link = channel.link;
         self.send_paced_frame(link, &frame);
     }
-}
-
-/// Wraps a later hop's report if it is well formed, and otherwise seals this hop's own.
-fn seal_report(
-    onion: &mut Onion,
-    kind: ReportKind,
-    reason: TeardownReason,
-    later_report: Option<SealedReport>,
-) -> Option<SealedReport> {
-    later_report
-        .and_then(|report| onion.wrap_report(kind, report).ok())
-        .or_else(|| onion.create_report(kind, reason).ok())
 }

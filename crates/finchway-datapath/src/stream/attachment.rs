@@ -2,7 +2,10 @@
 
 use std::collections::VecDeque;
 
-use finchway_protocol::message::{StreamId, StreamMessage};
+use finchway_protocol::{
+    message::{StreamId, StreamMessage},
+    stream::StreamReceiver,
+};
 
 use crate::table::ChannelKey;
 
@@ -48,6 +51,16 @@ impl Attachment {
     /// Returns whether messages other than `first_message` may be sent.
     pub fn is_open(&self) -> bool {
         self.first_message.is_none() && !self.is_reset
+    }
+
+    /// Returns the bytes that the peer may still send on this circuit, unless it has ended or reset the stream.
+    pub fn compute_remaining_credit(&self, receiver: &StreamReceiver) -> Option<u64> {
+        let has_ended = receiver.is_ended() && self.input_offset == receiver.get_received_offset();
+        (!has_ended && !self.is_reset_by_peer).then(|| {
+            receiver
+                .get_credit_limit()
+                .saturating_sub(self.input_offset)
+        })
     }
 
     /// Records that the data below `offset` precedes the probe `probe_number`.

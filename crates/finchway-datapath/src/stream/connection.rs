@@ -10,7 +10,7 @@ use finchway_scheduler::priority::FlowId;
 
 use crate::{
     ingress::{KERNEL_BUFFER_BYTES, StreamInput},
-    socket::{Pacing, Socket, SocketOption, allow_would_block},
+    socket::{Pacing, Readiness, Socket, SocketOption, allow_would_block},
 };
 
 /// Below the 60 s after which some firewalls forget an idle connection.
@@ -22,17 +22,17 @@ pub(crate) struct Connection {
     /// The socket index, and the flow if paced, on the current worker.
     pub registration: Option<(usize, Option<FlowId>)>,
     pub is_readable: bool,
-    pub is_writable: bool,
+    is_writable: bool,
     /// An end of file or an error follows the unread bytes, and will raise no further event.
     pub is_read_closed: bool,
     pub is_read_finished: bool,
     has_keepalive: bool,
-    pub failure: Option<(Failure, Instant)>,
+    pub(super) failure: Option<(Failure, Instant)>,
     pub input: StreamInput,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Failure {
+pub(super) enum Failure {
     /// The socket failed. An end of file that a later read returns is an artefact of the failure.
     Local,
     /// The socket failed after its peer had closed it, so its unread bytes are complete.
@@ -111,6 +111,50 @@ impl Connection {
         // The write gate replaces this with its own limits on a paced socket.
         self.socket
             .set_option(SocketOption::UnsentLowWater(KERNEL_BUFFER_BYTES))
+    }
+
+    pub fn handle_readiness(&mut self, readiness: Readiness, now: Instant) {
+        self.is_readable |= readiness.is_readable || readiness.is_read_closed;
+        self.is_read_closed |= readiness.is_read_closed;
+        self.is_writable |= readiness.is_writable;
+        if readiness.has_error
+            && let Some(error) = self.socket.take_error()
+        {
+            self.record_error(&error, now);
+        }
+    }
+
+    pub fn accepts_data(&self) -> bool {
+        self.is_writable && !self.input.is_request_held()
+    }
+
+    /// Writes up to `limit` bytes of `front` and then `back`, and returns their count.
+    pub fn write_data(
+        &mut self,
+        (front, back): (&[u8], &[u8]),
+        limit: usize,
+        now: Instant,
+    ) -> usize {
+        let front = &front[..front.len().min(limit)];
+        let back = &back[..back.len().min(limit - front.len())];
+        match allow_would_block(
+            self.socket
+                .write(&[IoSlice::new(front), IoSlice::new(back)]),
+        ) {
+            Ok(written) => {
+                let byte_count = written.unwrap_or(0);
+                self.is_writable = byte_count == front.len() + back.len();
+                byte_count
+            }
+            Err(error) => {
+                self.record_error(&error, now);
+                0
+            }
+        }
+    }
+
+    pub fn record_abort(&mut self, now: Instant) {
+        self.failure = Some((Failure::Aborted, now));
     }
 
     pub fn record_error(&mut self, error: &io::Error, now: Instant) {

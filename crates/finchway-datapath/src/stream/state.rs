@@ -1,43 +1,24 @@
 //! What a stream consists of, and which messages it has to send.
 
-use std::{
-    mem,
-    time::{Duration, Instant},
-};
+mod timers;
+
+use std::{mem, time::Instant};
 
 use finchway_protocol::{
+    ProtocolError,
     message::{Message, PayloadWriter, StreamMessage, StreamToken},
     reason::ResetReason,
-    stream::{
-        ACKNOWLEDGEMENT_THRESHOLD, DOWNLOAD_WINDOW, RESUME_WINDOW, StreamReceiver, StreamSender,
-        UPLOAD_WINDOW,
-    },
+    stream::{DOWNLOAD_WINDOW, StreamReceiver, StreamSender, UPLOAD_WINDOW},
 };
 
 use crate::{
     history::{Event, History, StreamChange, StreamOffsets, derive_stream_name},
-    memory::{BufferAge, Charge},
-    socket::Pacing,
+    memory::{BufferAge, Charge, MemoryAccount},
     stream::{
-        attachment::Attachment,
-        client_end::ClientEnd,
-        connection::{Connection, Failure},
-        far_end::FarEnd,
+        attachment::Attachment, client_end::ClientEnd, connection::Connection, far_end::FarEnd,
         traffic::StreamTraffic,
     },
 };
-
-/// How long data that preceded a failure may wait to be passed on before the reset follows.
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// The same for a download that its server resets while the circuit limits its rate.
-const TRANSFER_FLUSH_TIMEOUT: Duration = Duration::from_millis(200);
-
-/// A client looks for its application's socket once the stream has not moved for this long.
-const BLOCKED_STREAM_DELAY: Duration = Duration::from_secs(20);
-
-/// An application with this many unread bytes in a failed stream is taken to be blocked in a write.
-const BLOCKED_WRITER_BYTES: usize = 24 * 1024;
 
 pub(crate) struct StreamState {
     /// The stream's name in the registry. At the far end it is the client's token.
@@ -51,15 +32,15 @@ pub(crate) struct StreamState {
     pub connection: Option<Connection>,
     pub attachment: Option<Attachment>,
     /// Since when the stream has been without a confirmed attachment, or its reset unconfirmed.
-    pub detached_since: Option<Instant>,
+    detached_since: Option<Instant>,
     /// The other end has reset the stream, or cannot be reached any more.
-    pub has_lost_peer: bool,
+    has_lost_peer: bool,
     /// Sent on each attachment until the peer answers it.
     pending_reset: Option<ResetReason>,
     /// When a byte last left one of the buffers.
-    pub last_progress_at: Instant,
-    pub last_acknowledged_at: Instant,
-    pub is_acknowledgement_due: bool,
+    last_progress_at: Instant,
+    last_acknowledged_at: Instant,
+    is_acknowledgement_due: bool,
     pub charge: Charge,
     /// Of the resend buffer and the receive buffer.
     buffer_ages: [BufferAge; 2],
@@ -179,6 +160,26 @@ impl StreamState {
         self.sender.write_messages(id, writer, now);
     }
 
+    pub fn record_confirmation(&mut self) {
+        self.detached_since = None;
+    }
+
+    pub fn take_attachment(&mut self, now: Instant) -> Option<Attachment> {
+        let attachment = self.attachment.take()?;
+        self.detached_since.get_or_insert(now);
+        Some(attachment)
+    }
+
+    /// Returns whether received data may still have to reach the socket before the reset.
+    pub fn record_lost_peer(&mut self, reason: ResetReason, now: Instant) -> bool {
+        self.has_lost_peer = true;
+        self.receiver.get_received_offset() > 0
+            && self
+                .connection
+                .as_mut()
+                .is_some_and(|connection| connection.record_remote_failure(reason, now))
+    }
+
     pub fn is_confirmed(&self) -> bool {
         !matches!(&self.side, Side::Client(client) if client.is_awaiting_confirmation)
     }
@@ -211,33 +212,6 @@ impl StreamState {
         self.connection.as_ref().is_some_and(Connection::has_failed)
     }
 
-    /// Returns whether the stream has been detached for as long as a far end keeps any.
-    pub fn is_expendable(&self, now: Instant) -> bool {
-        self.detached_since
-            .is_some_and(|since| now - since >= RESUME_WINDOW)
-    }
-
-    /// A client's control plane times its own streams, since only it knows whether it is online.
-    pub fn has_expired(&self, get_resume_timeout: impl FnOnce() -> Duration, now: Instant) -> bool {
-        let (Side::Far(_), Some(since)) = (&self.side, self.detached_since) else {
-            return self.has_failed() && self.is_expendable(now);
-        };
-        let is_exit = self
-            .connection
-            .as_ref()
-            .is_some_and(|connection| connection.pacing == Pacing::Paced);
-        let held_bytes = self.sender.get_buffered_bytes() + self.receiver.get_undelivered_bytes();
-        let is_transfer = is_exit && held_bytes as u64 >= ACKNOWLEDGEMENT_THRESHOLD;
-        // The client has probably finished too, and only its last acknowledgement is lost.
-        let is_over = self.receiver.is_ended()
-            && self
-                .connection
-                .as_ref()
-                .is_some_and(|connection| connection.is_read_finished);
-        now - since >= get_resume_timeout()
-            || ((is_transfer || is_over || self.has_failed()) && self.is_expendable(now))
-    }
-
     /// An end of file before the success reply may come from an application that was killed before
     /// it could send its data. Its kernel then answers the reply with a reset.
     pub fn release_held_end(&mut self, now: Instant) {
@@ -253,82 +227,10 @@ impl StreamState {
         }
     }
 
-    /// A far end keeps firewalls open and notices a lost server. An application may be suspended, so
-    /// a client probes only one that may have closed its socket, which looks like a half-close.
-    pub fn update_keepalive(&mut self, now: Instant) {
-        let is_blocked = self.sender.get_buffered_bytes() > 0
-            && now - self.last_progress_at >= BLOCKED_STREAM_DELAY;
-        if (matches!(self.side, Side::Far(_)) || self.sender.is_finished() || is_blocked)
-            && let Some(connection) = &mut self.connection
-        {
-            connection.enable_keepalive();
-        }
-    }
-
-    pub fn maintain_buffers(&mut self, now: Instant) {
-        let (sender, receiver) = (&mut self.sender, &mut self.receiver);
-        sender.release_idle_resources(now);
-        receiver.release_idle_resources();
-        self.buffer_ages[0].update(
-            sender.get_acknowledged_offset(),
-            sender.get_buffered_bytes(),
-            now,
-        );
-        self.buffer_ages[1].update(
-            receiver.get_delivered_offset(),
-            receiver.get_undelivered_bytes(),
-            now,
-        );
-    }
-
-    pub fn compute_data_age(&self, now: Instant) -> Duration {
-        let [sent, received] = self.buffer_ages;
-        sent.compute_age(now).max(received.compute_age(now))
-    }
-
     pub fn is_finished(&self) -> bool {
         self.sender.is_finished()
             && self.receiver.is_end_delivered()
             && self.receiver.get_unacknowledged_bytes() == 0
-    }
-
-    /// Returns the reason if the stream has failed, and has passed on the data that preceded the
-    /// failure or run out of time for it. A reply or a complete request gets time for as long as it moves.
-    pub fn find_flushed_failure(&self, now: Instant) -> Option<ResetReason> {
-        let connection = self.connection.as_ref()?;
-        let (failure, failed_at) = connection.failure?;
-        let stalled_duration = now - self.last_progress_at;
-        let Failure::Remote(reason) = failure else {
-            let is_sent = connection.is_read_finished
-                && self.sender.get_unsent_bytes() == 0
-                && !self.sender.has_messages();
-            let has_timed_out = match (failure, &self.side) {
-                (Failure::Aborted, _) => true,
-                // The server's reset has discarded what it had not sent, so the rest is incomplete.
-                (Failure::Local, Side::Far(_))
-                    if self.traffic.is_long_transfer() && self.sender.has_messages() =>
-                {
-                    now - failed_at >= TRANSFER_FLUSH_TIMEOUT
-                }
-                (Failure::Local, Side::Client(_)) => now - failed_at >= FLUSH_TIMEOUT,
-                _ => stalled_duration >= RESUME_WINDOW,
-            };
-            // An application that leaves before its reply expects nothing to be delivered.
-            let is_unopened = matches!(&self.side, Side::Client(client) if !client.has_opened());
-            return (is_sent || has_timed_out || is_unopened)
-                .then_some(ResetReason::ConnectionReset);
-        };
-        let has_timed_out = now - failed_at >= FLUSH_TIMEOUT
-            && (!self.receiver.is_ended() || stalled_duration >= FLUSH_TIMEOUT);
-        let is_delivered =
-            self.receiver.get_undelivered_bytes() == 0 && connection.read_unconfirmed_bytes() == 0;
-        // The client has acknowledged its undelivered data, so it waits for the application without
-        // a limit, unless that is itself blocked in a write.
-        let may_discard = || match self.side {
-            Side::Client(_) => connection.socket.count_unread_bytes() >= BLOCKED_WRITER_BYTES,
-            Side::Far(_) => true,
-        };
-        (is_delivered || (has_timed_out && may_discard())).then_some(reason)
     }
 
     /// Returns whether the stream has no credit, and more data than it has read.
@@ -340,10 +242,61 @@ impl StreamState {
                 .is_some_and(|connection| connection.input.get_pending_bytes() > 0)
     }
 
+    pub fn update_charge(&mut self, memory: &mut MemoryAccount, now: Instant) {
+        let charge = Charge {
+            used: self.sender.get_allocated_bytes()
+                + self.receiver.get_allocated_bytes()
+                + self
+                    .connection
+                    .as_ref()
+                    .map_or(0, |connection| connection.input.get_chargeable_bytes()),
+            reserved: self.receiver.get_reserved_bytes(now),
+            standing: 0,
+        };
+        memory.replace_charge(&mut self.charge, charge);
+    }
+
+    pub fn handle_acknowledgement(
+        &mut self,
+        offset: u64,
+        credit_limit: Option<u64>,
+        now: Instant,
+    ) -> Result<(), ProtocolError> {
+        if offset > self.sender.get_acknowledged_offset() {
+            self.last_progress_at = now;
+        }
+        self.sender.handle_acknowledgement(offset, credit_limit)
+    }
+
+    /// Writes up to `limit` received bytes and then a due end of stream. Returns the byte count.
+    pub fn deliver_data(&mut self, limit: usize, memory: &MemoryAccount, now: Instant) -> usize {
+        let can_deliver_data = self.can_deliver_data();
+        let Some(connection) = &mut self.connection else {
+            return 0;
+        };
+        let mut byte_count = 0;
+        if can_deliver_data {
+            byte_count = connection.write_data(self.receiver.peek_data(), limit, now);
+        }
+        if byte_count > 0 {
+            let spare_memory = memory.get_spare_window_bytes(self.charge);
+            self.receiver
+                .record_delivered(byte_count, spare_memory, now);
+            self.last_progress_at = now;
+        }
+        if self.receiver.take_end()
+            && let Err(error) = connection.socket.shut_down_writes()
+        {
+            connection.record_error(&error, now);
+        }
+        byte_count
+    }
+
     pub fn can_deliver_data(&self) -> bool {
         self.receiver.get_undelivered_bytes() > 0
-            && self.connection.as_ref().is_some_and(|connection| {
-                connection.is_writable && !connection.input.is_request_held()
-            })
+            && self
+                .connection
+                .as_ref()
+                .is_some_and(Connection::accepts_data)
     }
 }
