@@ -2,7 +2,7 @@
 
 ## Ready, or built on demand
 
-Added latency of the low-rate exchanges that a fault hits, p99 in ms, median (range), in real time at 9e313fa. The alternative is ALTCOMMIT.
+Added latency of the low-rate exchanges that a fault hits, p99 in ms, median (range), in real time at 9e313fa. The alternative is 5cb3d9c.
 
 | Scenario | Ready standby | Built after the stall |
 |---|---|---|
@@ -63,7 +63,7 @@ Streams that one client opened through two middles with `max_circuits = 100`, on
 | No standbys | 200 | |
 | A standby takes a tenth of a slot | 180 | Exactly the 10% that is allowed |
 | The client closes standbys when it is refused (09fb193) | 200 | After a fault, admitted streams froze for 15 to 19 s in 6 of 15 runs. We suspect that other clients' spares and standbys took the freed slots |
-| **Relays keep a reserve for standbys and moves** | RESERVECOUNT | Three of those runs resume in 0.35 s |
+| **Relays keep a reserve for standbys and moves** | 200 | Three of those runs resume in 0.35 s |
 
 A dropped circuit handle closes only after seconds, so new streams failed for up to 3 s after others had ended. A refusal now closes
 idle circuits at once.
