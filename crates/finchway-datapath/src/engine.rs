@@ -130,6 +130,8 @@ pub struct Engine {
     memory: MemoryAccount,
     statistics: Statistics,
     history: History,
+    #[cfg(any(test, feature = "testing"))]
+    violations: Vec<finchway_protocol::ProtocolError>,
 }
 
 impl Engine {
@@ -173,6 +175,8 @@ impl Engine {
             memory: MemoryAccount::default(),
             statistics: Statistics::default(),
             history: History::new(settings.records_history),
+            #[cfg(any(test, feature = "testing"))]
+            violations: Vec::new(),
         });
         let mut engines: Vec<_> = engines.collect();
         engines.iter_mut().for_each(Self::synchronize_memory);

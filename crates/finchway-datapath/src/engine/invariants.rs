@@ -1,5 +1,6 @@
 //! What must hold between any two events of an engine.
 
+use finchway_protocol::ProtocolError;
 use finchway_scheduler::priority::Backlog;
 
 use super::Engine;
@@ -53,6 +54,10 @@ impl Engine {
             }
         }
         assert_eq!(total.get_own_charge(), self.memory.get_own_charge());
+    }
+
+    pub(crate) fn get_violations(&self) -> &[ProtocolError] {
+        &self.violations
     }
 
     /// Returns each channel's name, the bytes that it may send, and those that it has granted.

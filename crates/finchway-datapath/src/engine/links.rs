@@ -186,6 +186,8 @@ impl Engine {
         let read_result = self.read_plaintext(key, &mut plaintext);
         if let Err(error) = self.handle_frames(key, &plaintext) {
             tracing::debug!(%error, "protocol violation on a link");
+            #[cfg(any(test, feature = "testing"))]
+            self.violations.push(error);
             self.close_link(key, TeardownReason::ProtocolViolation);
         } else if read_result.is_err() {
             self.close_link(key, TeardownReason::LinkClosed);

@@ -42,6 +42,8 @@ impl Engine {
 
     pub(super) fn reject_circuit_input(&mut self, key: ChannelKey, error: ProtocolError) {
         tracing::debug!(%error, "protocol violation on a circuit");
+        #[cfg(any(test, feature = "testing"))]
+        self.violations.push(error);
         self.tear_down_circuit(key, TeardownReason::ProtocolViolation);
     }
 

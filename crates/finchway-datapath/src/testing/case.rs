@@ -56,6 +56,17 @@ pub fn run_case(bytes: &[u8]) {
     case.finish_streams();
     case.check_outcomes();
     case.check_release();
+    if peer_weight == 0 {
+        for (index, node) in case.network.nodes.iter().enumerate() {
+            for worker in &node.workers {
+                assert_eq!(
+                    worker.engine.get_violations(),
+                    [],
+                    "node {index} rejected an honest peer's input"
+                );
+            }
+        }
+    }
 }
 
 fn choose_wire_settings(choices: &mut Choices<'_>) -> WireSettings {
