@@ -6,27 +6,10 @@
 //! | `estimator`, `downlink` | The downlink's rate, from the input of all workers |
 //! | `division` | Each source's share of that rate |
 //! | `link_rates` | Announces the shares to peers |
-//! | `server_windows` | Opens servers' windows at the rate that links leave |
+//! | `server_windows`, `turn_pacer`, `request_pacer` | Open servers' windows at the rate that links leave |
 //! | `stream_input`, `receive_buffer`, `initial_window` | The window of one server |
-
-macro_rules! tunable {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("I_", $name)).map_or($default, |value| value.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-
-macro_rules! trace {
-    ($($argument:tt)*) => {
-        if tunable!("TRACE", 0.0) > 1.0 {
-            let line = format!("{:.4} {}\n", crate::ingress::EPOCH.elapsed().as_secs_f64(), format_args!($($argument)*));
-            eprint!("{line}");
-        }
-    };
-}
-static EPOCH: std::sync::LazyLock<Instant> = std::sync::LazyLock::new(Instant::now);
+//!
+//! `journal/ingress.md` has the measurements behind the constants.
 
 mod division;
 mod downlink;
@@ -38,6 +21,9 @@ pub(crate) mod receive_buffer;
 mod request_pacer;
 mod server_windows;
 mod stream_input;
+#[cfg(test)]
+mod tests;
+mod turn_limits;
 mod turn_pacer;
 
 use std::{
@@ -57,15 +43,20 @@ use self::{
 };
 pub(crate) use self::{
     meter::Transfer,
-    stream_input::{KERNEL_BUFFER_BYTES, StreamInput, Turn, TurnLimits},
+    stream_input::{KERNEL_BUFFER_BYTES, StreamInput, Turn},
+    turn_limits::TurnLimits,
 };
-use crate::{PACKET_HEADER_BYTES, SocketIo, table::StreamKey};
+use crate::{PACKET_HEADER_BYTES, SocketIo, Uplink, table::StreamKey};
 
 /// The payload of a full segment with timestamps.
 const SEGMENT_PAYLOAD_BYTES: usize = 1448;
 
-/// The time between two divisions of the downlink, unless a link starts to send bulk.
+/// The time between two divisions of the downlink, unless a link starts to send bulk or the
+/// estimate changes by [`URGENT_CHANGE`].
 const DIVISION_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A change of this fraction of the downlink's rate uses up the estimate's margin.
+const URGENT_CHANGE: f64 = 0.03;
 
 /// One worker's part of the downlink.
 ///
@@ -92,7 +83,6 @@ pub(crate) struct Ingress {
 
 impl Ingress {
     pub fn new(worker: usize, downlink: Arc<Downlink>, kind: SchedulerKind, now: Instant) -> Self {
-        let _ = *EPOCH;
         Self {
             worker,
             is_enabled: kind == SchedulerKind::Paced,
@@ -124,12 +114,10 @@ impl Ingress {
     }
 
     pub fn record_link_input(&mut self, socket: usize, byte_count: usize, now: Instant) {
-        if !self.links.contains_link(socket) {
-            return;
-        }
         let wire_bytes = to_wire_bytes(byte_count);
-        self.links.record_input(socket, wire_bytes, now);
-        self.record_unpaced_input(wire_bytes, now);
+        if self.links.record_input(socket, wire_bytes, now) {
+            self.record_unpaced_input(wire_bytes, now);
+        }
     }
 
     /// Attributes `byte_count` bytes of the link's input to the cells of `transfer`.
@@ -141,11 +129,9 @@ impl Ingress {
         demand: Demand,
         now: Instant,
     ) {
+        let wire_bytes = to_wire_bytes(byte_count);
         if demand != Demand::Low
-            && self.links.contains_link(socket)
-            && self
-                .links
-                .record_bulk(socket, transfer, to_wire_bytes(byte_count), demand, now)
+            && (self.links).record_bulk(socket, Some(transfer), wire_bytes, demand, now)
         {
             self.division_due_at = now;
         }
@@ -153,12 +139,10 @@ impl Ingress {
 
     /// The padding with which a peer tests its uplink counts as one long transfer.
     pub fn record_padding(&mut self, socket: usize, byte_count: usize, now: Instant) {
-        if !self.links.contains_link(socket) {
-            return;
+        let wire_bytes = to_wire_bytes(byte_count);
+        if (self.links).record_bulk(socket, None, wire_bytes, Demand::MAX, now) {
+            self.division_due_at = now;
         }
-        let mut transfer = *self.links.get_padding(socket);
-        self.record_cells(socket, &mut transfer, byte_count, Demand::MAX, now);
-        *self.links.get_padding(socket) = transfer;
     }
 
     /// Returns the queueing delay of a heartbeat that was written `interval` after the previous one.
@@ -168,9 +152,6 @@ impl Ingress {
         interval: Duration,
         now: Instant,
     ) -> Duration {
-        if !self.links.contains_link(socket) {
-            return Duration::ZERO;
-        }
         Duration::from_secs_f64(self.links.record_heartbeat(socket, interval, now))
     }
 
@@ -253,43 +234,33 @@ impl Ingress {
     }
 
     /// Exchanges measurements for the current budget, if that is due.
-    pub fn update_rates(&mut self, get_uplink_rate: impl FnOnce() -> (u64, bool), now: Instant) {
-        if now - self.reported_at < REPORT_INTERVAL || !self.is_enabled {
-            return;
+    pub fn update_rates(&mut self, uplink: &Uplink, now: Instant) {
+        if now - self.reported_at >= REPORT_INTERVAL && self.is_enabled {
+            self.downlink
+                .set_uplink_rate(uplink.get_rate() as f64, uplink.has_filled_link());
+            self.update_budget(now);
         }
+    }
+
+    fn update_budget(&mut self, now: Instant) {
         self.reported_at = now;
-        let (uplink_rate, is_uplink_known) = get_uplink_rate();
         let source = SourceId {
             worker: self.worker,
             socket: None,
         };
         let mut samples = self.links.collect_samples(self.worker, now);
-        let rate = self.servers.get_meter().get_rate(now);
         samples.extend(self.servers.compute_sample(source, now));
         let wire_bytes = mem::take(&mut self.unreported_bytes);
-        self.budget = self.downlink.report_input(
-            self.worker,
-            wire_bytes,
-            samples,
-            (uplink_rate as f64).max(if is_uplink_known {
-                0.0
-            } else {
-                estimator::INITIAL_RATE
-            }),
-            now,
-        );
-        if now >= self.division_due_at || (self.budget.rate / self.divided_rate - 1.0).abs() > 0.03
-        {
+        self.budget = (self.downlink).report_input(self.worker, wire_bytes, samples, now);
+        let change = self.budget.rate / self.divided_rate - 1.0;
+        if now >= self.division_due_at || change.abs() > URGENT_CHANGE {
             (self.division_due_at, self.divided_rate) = (now + DIVISION_INTERVAL, self.budget.rate);
             self.divide_budget(now);
         }
-        let mut total_rate = self.budget_fraction * self.budget.rate;
-        if let Some((dominant, limit)) = self.budget.dominant_limit
-            && dominant == source
-        {
-            total_rate = total_rate.min(limit + self.input.get_rate(now) - rate);
-        }
-        self.servers.set_rate(total_rate, &self.budget, now);
+        let rate = self.budget_fraction * self.budget.rate;
+        let link_rate = self.input.get_rate(now) - self.servers.get_meter().get_rate(now);
+        let rate = rate.min(self.budget.get_source_limit(source) + link_rate);
+        self.servers.set_rate(rate, &self.budget, now);
     }
 
     fn divide_budget(&mut self, now: Instant) {

@@ -78,6 +78,7 @@ async fn connect_backlogged_socket() -> (LinuxSocket, ReceiveBuffer) {
     let (socket, mut server) = connect_pair().await;
     thread::spawn(move || server.write_all(&vec![0; 8 << 20]));
     let mut buffer = ReceiveBuffer::new(&socket);
+    buffer.take_control(&socket).unwrap();
     wait_until_full(&socket, &mut buffer);
     (socket, buffer)
 }

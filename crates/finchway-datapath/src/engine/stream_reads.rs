@@ -27,15 +27,7 @@ const MIN_RESEND_BUFFER: usize = ACKNOWLEDGEMENT_THRESHOLD as usize;
 impl Engine {
     /// Sends the announcements and the requests, and opens the windows, that are due.
     pub(super) fn serve_ingress(&mut self) {
-        self.ingress.update_rates(
-            || {
-                (
-                    self.shared.uplink.get_rate(),
-                    self.shared.uplink.has_filled_link(),
-                )
-            },
-            self.now,
-        );
+        self.ingress.update_rates(&self.shared.uplink, self.now);
         self.send_announcements();
         while let Some(key) = self.ingress.pop_request(self.now) {
             if let Some((connection, _)) = self

@@ -1,5 +1,10 @@
 //! Divides the bulk part of the downlink among sources: links, and each worker's servers.
 
+/// A source's demand is a multiple of its peak rate, plus a fraction of the mean share. What it
+/// leaves unused is lost until the next division, so only a starting source gets much.
+const STEADY_GROWTH: (f64, f64) = (1.06, 0.03);
+const START_GROWTH: (f64, f64) = (2.0, 0.4);
+
 /// What one source asks for. Rates are in wire bytes per second.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Claim {
@@ -21,13 +26,12 @@ pub(super) fn divide_rate(total_rate: f64, claims: &[Claim]) -> Vec<f64> {
         .map(|(index, claim)| {
             // As in the scheduler, long transfers keep half of an equal share beside new ones.
             let fraction = (claim.weight / total_weight + claim.flow_count / total_count) / 2.0;
-            let demand = if claim.is_starting {
-                tunable!("START_GAIN", 2.0)
-                    * (claim.peak_bulk_rate + tunable!("START_HEADROOM", 0.2) * mean_rate)
+            let (gain, headroom) = if claim.is_starting {
+                START_GROWTH
             } else {
-                tunable!("DEMAND_GAIN", 1.06) * claim.peak_bulk_rate
-                    + tunable!("HEADROOM", 0.03) * mean_rate
+                STEADY_GROWTH
             };
+            let demand = gain * claim.peak_bulk_rate + headroom * mean_rate;
             (demand, fraction, index)
         })
         .collect();

@@ -18,6 +18,12 @@ pub(super) const REPORT_INTERVAL: Duration = Duration::from_millis(10);
 /// The time over which the downlink counts as loaded or not, in seconds.
 const LOAD_WINDOW: f64 = 0.2;
 
+/// Delays within this factor agree. Behind a queue per flow, sources wait for unequal times.
+const AGREEMENT_FACTOR: f64 = 2.0;
+
+/// One source's delay may be in its own uplink, whose controller gets this many seconds to react first.
+const SENDER_QUEUE_DELAY: f64 = 0.002;
+
 /// A worker's link with this socket index, or else its servers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct SourceId {
@@ -44,6 +50,16 @@ pub(super) struct Budget {
     pub dominant_limit: Option<(SourceId, f64)>,
 }
 
+impl Budget {
+    /// Returns the limit that applies to `source` alone, which is infinite unless it dominates.
+    pub fn get_source_limit(&self, source: SourceId) -> f64 {
+        match self.dominant_limit {
+            Some((dominant, limit)) if dominant == source => limit,
+            _ => f64::INFINITY,
+        }
+    }
+}
+
 #[derive(Debug)]
 pub struct Downlink {
     state: Mutex<State>,
@@ -64,7 +80,6 @@ struct State {
     /// client, no other source meets the same queue; but a peer can also make up its delay.
     dominant: Option<(DelaySample, Estimator)>,
     uplink_rate: f64,
-    epoch: Instant,
 }
 
 impl Downlink {
@@ -79,7 +94,6 @@ impl Downlink {
                 shared: Estimator::default(),
                 dominant: None,
                 uplink_rate: INITIAL_RATE,
-                epoch: now,
             }),
             reserved_window_bytes: AtomicUsize::new(0),
         }
@@ -93,6 +107,21 @@ impl Downlink {
 
     pub(super) fn get_budget(&self) -> Budget {
         self.state.lock().compute_budget()
+    }
+
+    /// Unless the uplink `is_measured`, its `rate` is only a lower bound.
+    pub(super) fn set_uplink_rate(&self, rate: f64, is_measured: bool) {
+        let mut state = self.state.lock();
+        // Few downlinks are slower than their uplink, whose estimate may be twice its rate.
+        state.shared.assume_capacity(rate / 2.0);
+        if let Some((_, estimator)) = &mut state.dominant {
+            estimator.assume_capacity(rate / 2.0);
+        }
+        state.uplink_rate = if is_measured {
+            rate
+        } else {
+            rate.max(INITIAL_RATE)
+        };
     }
 
     /// Returns the measured rate. Until there is one, the uplink's rate is the best guess.
@@ -111,13 +140,11 @@ impl Downlink {
         worker: usize,
         wire_bytes: f64,
         samples: Vec<DelaySample>,
-        uplink_rate: f64,
         now: Instant,
     ) -> Budget {
         let mut state = self.state.lock();
         state.total_bytes += wire_bytes;
         state.samples[worker] = samples;
-        state.uplink_rate = uplink_rate;
         if now - state.updated_at >= REPORT_INTERVAL {
             state.update_estimates(now);
         }
@@ -159,11 +186,9 @@ impl State {
         let largest = samples.iter().max_by(|a, b| a.rate.total_cmp(&b.rate));
         let others = (samples.iter())
             .filter(|sample| largest.is_some_and(|largest| largest.source != sample.source));
-        let delays = [find_median_delay(samples.iter()), find_median_delay(others)];
-        // Behind a queue per flow, sources wait for unequal times.
-        let delay = delays[1]
-            .min(tunable!("AGREE", 2.0) * delays[0])
-            .max(delays[0].min(tunable!("AGREE2", 2.0) * delays[1]));
+        // The largest source cannot raise the result above twice the delay of the others.
+        let (all, others) = (find_median_delay(samples.iter()), find_median_delay(others));
+        let delay = all.max(others).min(AGREEMENT_FACTOR * all.min(others));
         self.shared
             .update_limit(&self.history, (samples.len() > 1).then_some(delay), elapsed);
 
@@ -176,7 +201,7 @@ impl State {
         if let Some((dominant, estimator)) = &mut self.dominant {
             let sample = samples
                 .iter()
-                .find(|sample| sample.source == dominant.source);
+                .find(|sample| sample.source == dominant.source && sample.rate > 0.0);
             *dominant = *sample.unwrap_or(&DelaySample {
                 delay: 0.0,
                 ..*dominant
@@ -184,36 +209,11 @@ impl State {
             if self.shared.has_queue() {
                 *estimator = self.shared;
             }
-            // The queue may be in the sender's uplink, whose controller should react first.
             estimator.update_limit(
                 &self.history,
-                sample.map(|sample| (sample.delay - tunable!("DOMINANT", 0.002)).max(0.0)),
+                sample.map(|sample| (sample.delay - SENDER_QUEUE_DELAY).max(0.0)),
                 elapsed,
             );
-        }
-        if tunable!("TRACE", 0.0) > 0.0 {
-            let d = self.dominant.map(|(s, e)| {
-                format!(
-                    "{:?} {:.1} {:.2} {}",
-                    s.source.socket,
-                    s.delay * 1e3,
-                    e.get_limit() * 8e-6,
-                    e.is_measured() as u8
-                )
-            });
-            let line = format!(
-                "D {:.2} lim {:.2} {} arr {:.2} {:.2} delay {:.1} n {} up {:.2} dom {}\n",
-                (now - self.epoch).as_secs_f64(),
-                self.shared.get_limit() * 8e-6,
-                self.shared.is_measured() as u8,
-                self.history.compute_rate(0.03) * 8e-6,
-                self.history.compute_rate(0.5) * 8e-6,
-                delay * 1e3,
-                samples.len(),
-                self.uplink_rate * 8e-6,
-                d.unwrap_or_default()
-            );
-            eprint!("{line}");
         }
     }
 

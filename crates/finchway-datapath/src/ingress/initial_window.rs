@@ -23,6 +23,18 @@ pub(super) const BURST_WINDOW_BYTES: usize = 12 * SEGMENT_BYTES;
 /// Selects the window scale. With a coarser one, rounding overflows a small buffer.
 pub(super) const MAX_WINDOW_BYTES: usize = u16::MAX as usize * WINDOW_UNIT_BYTES;
 
+/// Each window is offered until the unused ones would occupy the downlink for this many seconds.
+/// Then a window is one segment, which a Linux server splits into two.
+const WINDOW_TIERS: [(usize, f64); 3] = [
+    (ORDINARY_WINDOW_BYTES, 0.02),
+    (BURST_WINDOW_BYTES, 0.08),
+    (3 * SEGMENT_BYTES, 0.3),
+];
+
+/// A server sends its whole window at once. That may take this many seconds of a measured downlink.
+const IDLE_BURST_DURATION: f64 = 0.03;
+const LOADED_BURST_DURATION: f64 = 0.008;
+
 const TIMESTAMP_OPTION_BYTES: usize = 12;
 
 /// Counts toward its downlink's sum until it is dropped. The default is for a local destination.
@@ -37,26 +49,17 @@ impl Downlink {
     pub fn reserve_window(self: &Arc<Self>) -> InitialWindow {
         let reserved_seconds =
             self.reserved_window_bytes.load(Relaxed) as f64 / self.guess_rate().max(1.0);
-        // The server sends its whole window at once.
         let budget = self.get_budget();
-        let max_seconds = match (budget.is_measured, budget.is_loaded) {
+        let burst_duration = match (budget.is_measured, budget.is_loaded) {
             (false, _) => f64::INFINITY,
-            (true, false) => 0.03,
-            (true, true) => tunable!("FIRST_BURST", 0.008),
+            (true, false) => IDLE_BURST_DURATION,
+            (true, true) => LOADED_BURST_DURATION,
         };
-        let fits_downlink = |byte_count| byte_count as f64 <= max_seconds * budget.rate;
-        let byte_count = if reserved_seconds < tunable!("ORDINARY", 0.02)
-            && fits_downlink(ORDINARY_WINDOW_BYTES)
-        {
-            ORDINARY_WINDOW_BYTES
-        } else if reserved_seconds < tunable!("WIDE", 0.08) && fits_downlink(BURST_WINDOW_BYTES) {
-            BURST_WINDOW_BYTES
-        } else if reserved_seconds < tunable!("NARROW", 0.3) {
-            3 * SEGMENT_BYTES
-        } else {
-            SEGMENT_BYTES
-        };
-        self.reserve_bytes(byte_count)
+        let max_bytes = ((burst_duration * budget.rate) as usize).max(3 * SEGMENT_BYTES);
+        let tier = WINDOW_TIERS.into_iter().find(|&(byte_count, max_seconds)| {
+            byte_count <= max_bytes && reserved_seconds < max_seconds
+        });
+        self.reserve_bytes(tier.map_or(SEGMENT_BYTES, |(byte_count, _)| byte_count))
     }
 
     pub(super) fn reserve_bytes(self: &Arc<Self>, byte_count: usize) -> InitialWindow {
@@ -108,5 +111,26 @@ impl Drop for InitialWindow {
                 .reserved_window_bytes
                 .fetch_sub(self.byte_count, Relaxed);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+
+    #[test]
+    fn windows_shrink_while_earlier_ones_are_unused() {
+        let downlink = Arc::new(Downlink::new(1, Instant::now()));
+        let windows = [(); 100].map(|()| downlink.reserve_window());
+        let mut segment_counts: Vec<_> = windows
+            .iter()
+            .map(|window| window.byte_count / SEGMENT_BYTES)
+            .collect();
+        segment_counts.dedup();
+        assert_eq!(segment_counts, [46, 12, 3, 1]);
+        drop(windows);
+        assert_eq!(downlink.reserve_window().byte_count, ORDINARY_WINDOW_BYTES);
     }
 }

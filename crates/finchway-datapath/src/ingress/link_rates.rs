@@ -5,20 +5,32 @@ use std::time::{Duration, Instant};
 use finchway_protocol::frame::{Demand, Frame};
 
 use super::{
+    URGENT_CHANGE,
     division::Claim,
     downlink::{Budget, DelaySample, SourceId},
     initial_window::BURST_WINDOW_BYTES,
     meter::{DelayMeter, SourceMeter, Transfer},
 };
 
-/// A [`Frame::Rate`] to be written to `socket` . Unless it is urgent, it waits for another write.
+const UNLIMITED_RATE: f64 = u32::MAX as f64;
+
+/// The fraction of the downlink at which an idle link may start a transfer, until its first share arrives.
+const IDLE_FRACTION: f64 = 0.125;
+
+/// The fraction of the downlink by which the sum of the announced rates may be out of date.
+const MAX_TOTAL_ERROR: f64 = 0.004;
+
+/// A peer may write what the downlink takes in this many seconds at once.
+const BURST_DURATION: f64 = 0.0001;
+
+/// A [`Frame::Rate`] to be written to `socket`. Unless it is urgent, it waits for another write.
 pub(crate) struct Announcement {
     pub socket: usize,
     pub frame: Frame<'static>,
     pub is_urgent: bool,
 }
 
-/// Methods that take a `socket` panic unless a link has that socket index.
+/// Methods ignore a `socket` that has not been added.
 #[derive(Default)]
 pub(super) struct LinkRates {
     links: Vec<Option<Box<LinkInput>>>,
@@ -44,7 +56,7 @@ impl LinkRates {
         self.links[socket] = Some(Box::new(LinkInput {
             meter: SourceMeter::new(now),
             delay: DelayMeter::new(now),
-            announced_rate: u32::MAX.into(),
+            announced_rate: UNLIMITED_RATE,
             padding: Transfer::default(),
             is_sampled: false,
             has_bulk: false,
@@ -57,34 +69,36 @@ impl LinkRates {
         self.bulk_sockets.retain(|&other| other != socket);
     }
 
-    pub fn record_input(&mut self, socket: usize, wire_bytes: f64, now: Instant) {
-        get_link(&mut self.links, socket)
-            .meter
-            .record_input(wire_bytes, now);
+    /// Returns whether the link crosses the downlink.
+    pub fn record_input(&mut self, socket: usize, wire_bytes: f64, now: Instant) -> bool {
+        let link = find_link(&mut self.links, socket);
+        link.map(|link| link.meter.record_input(wire_bytes, now))
+            .is_some()
     }
 
-    /// Returns whether the link had no bulk flow.
+    /// Records bytes of `transfer`, or else of padding. Returns whether the link had no bulk flow.
     pub fn record_bulk(
         &mut self,
         socket: usize,
-        transfer: &mut Transfer,
+        transfer: Option<&mut Transfer>,
         wire_bytes: f64,
         demand: Demand,
         now: Instant,
     ) -> bool {
-        let link = get_link(&mut self.links, socket);
+        let Some(link) = find_link(&mut self.links, socket) else {
+            return false;
+        };
+        let transfer = transfer.unwrap_or(&mut link.padding);
         link.meter.record_bulk(transfer, wire_bytes, demand, now);
         let was_idle = !std::mem::replace(&mut link.has_bulk, true);
         self.bulk_sockets.extend(was_idle.then_some(socket));
         was_idle
     }
 
-    pub fn get_padding(&mut self, socket: usize) -> &mut Transfer {
-        &mut get_link(&mut self.links, socket).padding
-    }
-
     pub fn record_heartbeat(&mut self, socket: usize, interval: Duration, now: Instant) -> f64 {
-        let link = get_link(&mut self.links, socket);
+        let Some(link) = find_link(&mut self.links, socket) else {
+            return 0.0;
+        };
         if !std::mem::replace(&mut link.is_sampled, true) {
             self.sampled_sockets.push(socket);
         }
@@ -131,34 +145,13 @@ impl LinkRates {
             let rate = if budget.is_measured {
                 share + link.meter.compute_low_rate(now)
             } else {
-                u32::MAX.into()
+                UNLIMITED_RATE
             };
-            if tunable!("TRACE", 0.0) > 0.0 && socket < 30 {
-                let c = link.meter.compute_claim(now).unwrap();
-                let l = format!(
-                    "L {:.2} s{socket} rate {:.2} bulk {:.2} low {:.2} n {:.1} w {:.4} {}\n",
-                    super::EPOCH.elapsed().as_secs_f64(),
-                    rate * 8e-6,
-                    c.bulk_rate * 8e-6,
-                    link.meter.compute_low_rate(now) * 8e-6,
-                    c.flow_count,
-                    c.weight,
-                    c.is_starting as u8
-                );
-                eprint!("{l}");
-            }
-            let rate = match budget.dominant_limit {
-                Some((source, limit))
-                    if source
-                        == (SourceId {
-                            worker,
-                            socket: Some(socket),
-                        }) =>
-                {
-                    rate.min(limit)
-                }
-                _ => rate,
+            let source = SourceId {
+                worker,
+                socket: Some(socket),
             };
+            let rate = rate.min(budget.get_source_limit(source));
             self.announcements
                 .extend(link.change_rate(socket, rate, budget, &mut total_error));
         }
@@ -167,28 +160,19 @@ impl LinkRates {
     /// Gives a link without bulk flows a rate that does not depend on other links' load. Its peer
     /// paces the first cells of new circuits too, so the rate stays ahead of the link's own input.
     pub fn assign_idle_rate(&mut self, socket: usize, budget: &Budget, now: Instant) {
-        let Some(link) = self.find_link(socket).filter(|link| !link.has_bulk) else {
+        let Some(link) = find_link(&mut self.links, socket).filter(|link| !link.has_bulk) else {
             return;
         };
         let rate = if budget.is_measured {
-            (budget.rate * tunable!("IDLE_SHARE", 0.125) + 4.0 * link.meter.get_rate(now))
-                .min(budget.rate)
+            (budget.rate * IDLE_FRACTION + 4.0 * link.meter.get_rate(now)).min(budget.rate)
         } else {
-            u32::MAX.into()
+            UNLIMITED_RATE
         };
         if !(0.5..4.0).contains(&(link.announced_rate / rate)) {
             let announcement =
                 link.change_rate(socket, rate.log2().round().exp2(), budget, &mut 0.0);
             self.announcements.extend(announcement);
         }
-    }
-
-    fn find_link(&mut self, socket: usize) -> Option<&mut LinkInput> {
-        self.links.get_mut(socket)?.as_deref_mut()
-    }
-
-    pub fn contains_link(&self, socket: usize) -> bool {
-        self.links.get(socket).is_some_and(Option::is_some)
     }
 
     pub fn pop_announcement(&mut self) -> Option<Announcement> {
@@ -207,7 +191,7 @@ impl LinkInput {
     ) -> Option<Announcement> {
         // Small errors of many links add up.
         let change = rate - self.announced_rate;
-        if (*total_error + change).abs() < (0.004 * budget.rate).max(total_error.abs())
+        if (*total_error + change).abs() < (MAX_TOTAL_ERROR * budget.rate).max(total_error.abs())
             && change.abs() < 0.25 * self.announced_rate
         {
             *total_error += change;
@@ -215,7 +199,7 @@ impl LinkInput {
         }
         self.announced_rate = rate;
         // A small object need not wait for its link's share, and a fast downlink absorbs large writes.
-        let burst_bytes = ((budget.rate * tunable!("BURST", 0.0001)) as usize)
+        let burst_bytes = ((budget.rate * BURST_DURATION) as usize)
             .max(usize::from(!self.has_bulk) * BURST_WINDOW_BYTES);
         Some(Announcement {
             socket,
@@ -223,13 +207,16 @@ impl LinkInput {
                 bytes_per_second: rate as u32,
                 burst_bytes: burst_bytes as u32,
             },
-            is_urgent: (self.has_bulk && change.abs() > 0.03 * budget.rate) || change > rate / 2.0,
+            is_urgent: (self.has_bulk && change.abs() > URGENT_CHANGE * budget.rate)
+                || change > rate / 2.0,
         })
     }
 }
 
+fn find_link(links: &mut [Option<Box<LinkInput>>], socket: usize) -> Option<&mut LinkInput> {
+    links.get_mut(socket)?.as_deref_mut()
+}
+
 fn get_link(links: &mut [Option<Box<LinkInput>>], socket: usize) -> &mut LinkInput {
-    links[socket]
-        .as_mut()
-        .expect("socket must have been registered with add_link")
+    find_link(links, socket).expect("remove_link removes a socket from all lists")
 }

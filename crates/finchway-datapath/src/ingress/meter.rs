@@ -1,11 +1,18 @@
 //! Measures the input of one source: its rates, its bulk flows and its one-way delay.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use finchway_protocol::frame::Demand;
 use finchway_scheduler::{DecayingMaximum, RateMeter, WindowedMinimum};
 
-use super::{division::Claim, estimator::SHORT_WINDOW};
+use super::{
+    division::Claim,
+    downlink::{DelaySample, SourceId},
+    estimator::SHORT_WINDOW,
+};
 
 pub(super) const RATE_TIME_CONSTANT: Duration = Duration::from_millis(200);
 
@@ -14,6 +21,12 @@ const FLOW_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Clocks that differ by 100 ppm drift apart by at most 1 ms before the least delay expires.
 const BASE_DELAY_WINDOW: Duration = Duration::from_secs(5);
+
+/// A minimum spans one to two of these, so about [`SHORT_WINDOW`].
+const DELAY_WINDOW: Duration = Duration::from_millis(20);
+
+/// Longer than a loss recovery on any usable path.
+const MAX_RECOVERY_DURATION: f64 = 1.0;
 
 /// The bulk input of one circuit or stream.
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,10 +53,7 @@ impl SourceMeter {
             input: RateMeter::new(RATE_TIME_CONSTANT, now),
             bulk_input: RateMeter::new(RATE_TIME_CONSTANT, now),
             low_rate_input: RateMeter::new(FLOW_TIMEOUT, now),
-            peak_bulk_rate: DecayingMaximum::new(
-                FLOW_TIMEOUT.mul_f64(tunable!("PEAK_TIME", 2.0)),
-                now,
-            ),
+            peak_bulk_rate: DecayingMaximum::new(2 * FLOW_TIMEOUT, now),
             flow_time: RateMeter::new(FLOW_TIMEOUT, now),
             weighted_flow_time: RateMeter::new(FLOW_TIMEOUT, now),
             transfer_started_at: now,
@@ -107,6 +117,8 @@ pub(super) struct DelayMeter {
     offset: f64,
     base_offset: WindowedMinimum<f64>,
     recent_delay: WindowedMinimum<f64>,
+    /// Until then, delay is taken for the next loss recovery and not for a queue.
+    recovery_ends_at: Instant,
 }
 
 impl DelayMeter {
@@ -115,23 +127,82 @@ impl DelayMeter {
             heartbeat_at: now,
             offset: 0.0,
             base_offset: WindowedMinimum::new(BASE_DELAY_WINDOW, now),
-            recent_delay: WindowedMinimum::new(
-                Duration::from_secs_f64(SHORT_WINDOW * tunable!("MIN_WINDOW", 0.67)),
-                now,
-            ),
+            recent_delay: WindowedMinimum::new(DELAY_WINDOW, now),
+            recovery_ends_at: now,
         }
     }
 
     /// Returns the delay of a heartbeat that was written `interval` after the previous one.
     pub fn record_heartbeat(&mut self, interval: Duration, now: Instant) -> f64 {
-        self.offset += (now - self.heartbeat_at).as_secs_f64() - interval.as_secs_f64();
-        self.heartbeat_at = now;
+        let gap = now - std::mem::replace(&mut self.heartbeat_at, now);
+        self.offset += gap.as_secs_f64() - interval.as_secs_f64();
         let delay = self.offset - self.base_offset.record_sample(self.offset, now);
         self.recent_delay.record_sample(delay, now);
+        // Heartbeats that arrive together have waited for a retransmission or for this process. A
+        // bottleneck would have kept them apart.
+        if gap.is_zero() {
+            let duration = Duration::from_secs_f64((2.0 * delay).min(MAX_RECOVERY_DURATION));
+            self.recovery_ends_at = self.recovery_ends_at.max(now + duration);
+        }
         delay
     }
 
     pub fn get_delay(&self, now: Instant) -> Option<f64> {
-        self.recent_delay.get_minimum(now)
+        (self.recent_delay.get_minimum(now)).filter(|_| now >= self.recovery_ends_at)
+    }
+}
+
+/// The queueing delay of servers' input, in seconds.
+#[derive(Debug)]
+pub(super) struct ServerDelayMeter {
+    /// The times beyond the RTT in which reopened windows were used.
+    refill_delays: VecDeque<(Instant, f64)>,
+    /// The time beyond the RTT until a held request was answered, which includes the server's work.
+    answer_delay: WindowedMinimum<f64>,
+}
+
+impl ServerDelayMeter {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            refill_delays: VecDeque::new(),
+            answer_delay: WindowedMinimum::new(DELAY_WINDOW, now),
+        }
+    }
+
+    pub fn record_refill(&mut self, delay: f64, now: Instant) {
+        self.refill_delays.push_back((now, delay.max(0.0)));
+    }
+
+    pub fn record_answer(&mut self, delay: Duration, now: Instant) {
+        self.answer_delay.record_sample(delay.as_secs_f64(), now);
+    }
+
+    /// Returns the sample of `source`, whose input has `rate`.
+    pub fn compute_sample(
+        &mut self,
+        source: SourceId,
+        rate: f64,
+        now: Instant,
+    ) -> Option<DelaySample> {
+        (self.refill_delays).retain(|(time, _)| (now - *time).as_secs_f64() < SHORT_WINDOW);
+        let mut delays: Vec<_> = self.refill_delays.iter().map(|(_, delay)| *delay).collect();
+        // One late window may only show that its server had nothing to send.
+        let (delay, rate) = if delays.len() < 2 {
+            // An upper bound can confirm the delay of a link, and needs no weight for that.
+            (self.answer_delay.get_minimum(now)?, 0.0)
+        } else {
+            let quartile_index = (delays.len() - 1) / 4;
+            (
+                *delays
+                    .select_nth_unstable_by(quartile_index, f64::total_cmp)
+                    .1,
+                rate,
+            )
+        };
+        Some(DelaySample {
+            source,
+            delay,
+            rate,
+        })
     }
 }

@@ -7,17 +7,35 @@ use std::{
 
 use finchway_scheduler::TokenBucket;
 
-use super::{to_wire_bytes, turn_pacer::BUCKET_DEPTH};
+use super::{initial_window::BURST_WINDOW_BYTES, to_wire_bytes, turn_pacer::BUCKET_DEPTH};
 use crate::table::StreamKey;
 
 /// A request is held no longer, so that its answer can begin within a second.
 const MAX_DELAY: Duration = Duration::from_millis(700);
+
+/// Leaves some of the downlink to the streams that have started.
+const RATE_FRACTION: f64 = 0.9;
+
+/// Answers may queue in the downlink for this many seconds: 40 ms while it is idle, so that the
+/// first requests of a page pass at once, and 10 ms otherwise.
+const IDLE_DEPTH: f64 = 0.04;
+const CONTENDED_DEPTH: f64 = 0.01;
+const MAX_DEPTH_BYTES: f64 = 40_000.0;
+
+/// Fewer requests, or those of a shorter time in seconds, coincide by chance.
+const MIN_BACKLOG_COUNT: usize = 4;
+const MIN_BACKLOG_DURATION: f64 = 0.02;
+
+/// Bounds the queue, to eight round trips, if downloads suddenly follow small answers.
+const MIN_WINDOW_FRACTION: f64 = 0.125;
 
 /// Spacing follows a rate and never an answer, so a server that does not answer holds nothing.
 pub(super) struct RequestPacer {
     /// Oldest first.
     requests: VecDeque<(Instant, StreamKey)>,
     bucket: TokenBucket,
+    /// The fraction of their windows that recent answers have used.
+    mean_fraction: f64,
 }
 
 impl RequestPacer {
@@ -25,19 +43,25 @@ impl RequestPacer {
         Self {
             requests: VecDeque::new(),
             bucket: TokenBucket::new(rate, 0.0, now),
+            mean_fraction: 1.0,
         }
     }
 
     pub fn set_rate(&mut self, rate: f64, is_contended: bool, now: Instant) {
-        let depth = (rate * if is_contended { 0.01 } else { 0.04 })
-            .min(tunable!("REQUEST_BYTES", 40000.0))
+        let depth = (rate
+            * if is_contended {
+                CONTENDED_DEPTH
+            } else {
+                IDLE_DEPTH
+            })
+        .min(MAX_DEPTH_BYTES)
             + rate * BUCKET_DEPTH.as_secs_f64();
-        self.bucket
-            .set_rate(tunable!("REQUEST_SHARE", 0.9) * rate, depth, now);
+        self.bucket.set_rate(RATE_FRACTION * rate, depth, now);
     }
 
     pub fn has_backlog(&self) -> bool {
-        self.requests.len() >= tunable!("SURGE", 4.0) as usize
+        let byte_count = (MIN_BACKLOG_DURATION * self.bucket.get_rate()) as usize;
+        self.requests.len() >= MIN_BACKLOG_COUNT.max(byte_count / BURST_WINDOW_BYTES)
     }
 
     pub fn push_request(&mut self, key: StreamKey, now: Instant) {
@@ -55,11 +79,20 @@ impl RequestPacer {
         Some(request?.1)
     }
 
-    /// Charges the answer to a request, unless the request was overdue.
-    pub fn charge_answer(&mut self, byte_count: usize, now: Instant) {
-        if self.bucket.get_tokens(now) >= 0.0 {
-            self.bucket.charge_tokens(to_wire_bytes(byte_count), now);
+    /// Charges the likely answer to a request. Returns its size, or 0 if the request was overdue.
+    pub fn charge_answer(&mut self, window_bytes: usize, now: Instant) -> usize {
+        if self.bucket.get_tokens(now) < 0.0 {
+            return 0;
         }
+        let fraction = (2.0 * self.mean_fraction).clamp(MIN_WINDOW_FRACTION, 1.0);
+        let byte_count = (fraction * window_bytes as f64) as usize;
+        self.bucket.charge_tokens(to_wire_bytes(byte_count), now);
+        byte_count
+    }
+
+    pub fn record_answer(&mut self, answer_bytes: usize, window_bytes: usize) {
+        let fraction = (answer_bytes as f64 / window_bytes as f64).min(1.0);
+        self.mean_fraction += (fraction - self.mean_fraction) / 8.0;
     }
 
     pub fn get_next_timeout(&self, earliest_time: Instant, now: Instant) -> Option<Instant> {

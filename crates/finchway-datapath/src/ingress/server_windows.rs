@@ -1,27 +1,27 @@
 //! Paces the input from a worker's servers. A *turn* reads one stream's socket and opens its window.
 
 use std::{
-    collections::VecDeque,
     mem,
     time::{Duration, Instant},
 };
 
 use finchway_protocol::frame::Demand;
 use finchway_scheduler::{
-    SchedulerKind, TokenBucket, Urgency, WindowedMinimum,
+    SchedulerKind, TokenBucket, Urgency,
     priority::{Backlog, FlowClass, FlowId, Scheduler, Source},
 };
 
 use super::{
     InitialWindow, Transfer,
     downlink::{Budget, DelaySample, SourceId},
-    estimator::{INITIAL_RATE, SHORT_WINDOW},
-    initial_window::{BURST_WINDOW_BYTES, MAX_WINDOW_BYTES},
-    meter::SourceMeter,
+    estimator::INITIAL_RATE,
+    initial_window::BURST_WINDOW_BYTES,
+    meter::{ServerDelayMeter, SourceMeter},
     receive_buffer::SEGMENT_BYTES,
     request_pacer::RequestPacer,
-    stream_input::{StreamInput, Turn, TurnLimits},
+    stream_input::{StreamInput, Turn, has_partial_segment},
     to_wire_bytes,
+    turn_limits::{Conditions, TurnLimits, compute_step_bytes},
     turn_pacer::TurnPacer,
 };
 use crate::table::StreamKey;
@@ -34,6 +34,14 @@ const IDLE_DURATION: Duration = Duration::from_secs(2);
 
 /// A server that uses a window this soon after one round trip had data waiting.
 const MAX_REFILL_DELAY: Duration = Duration::from_millis(30);
+
+/// First answers keep their priority within this fraction of the rate and three low-rate bursts, as
+/// when a page's first objects arrive together.
+const FIRST_ANSWER_FRACTION: f64 = 0.25;
+const FIRST_ANSWER_DEPTH_BYTES: f64 = 3.0 * BURST_WINDOW_BYTES as f64;
+
+/// Lets one window grow as in slow start, but not those of a surge of downloads.
+const GROWTH_DEPTH_BYTES: f64 = 100_000.0;
 
 pub(super) struct ServerWindows {
     meter: SourceMeter,
@@ -48,9 +56,7 @@ pub(super) struct ServerWindows {
     is_measured: bool,
     /// Bounds that growth.
     growth: TokenBucket,
-    delay_samples: VecDeque<(Instant, f64)>,
-    /// The time beyond the RTT until a held request was answered, which includes the server's work.
-    answer_delay: WindowedMinimum<f64>,
+    delay: ServerDelayMeter,
 }
 
 /// The part of a [`StreamInput`] that belongs to one worker.
@@ -68,6 +74,8 @@ pub(super) struct PacedStream {
     active_at: Option<Instant>,
     /// The time of the latest bulk turn, until the next arrival.
     opened_at: Option<Instant>,
+    /// The window when the latest held request was released, until its answer ends or fills it.
+    request_window_bytes: Option<usize>,
     pub request: Request,
 }
 
@@ -89,8 +97,7 @@ impl ServerWindows {
             is_contended: false,
             is_measured: false,
             growth: TokenBucket::new(0.0, f64::INFINITY, now),
-            delay_samples: VecDeque::new(),
-            answer_delay: WindowedMinimum::new(Duration::from_secs_f64(SHORT_WINDOW / 2.0), now),
+            delay: ServerDelayMeter::new(now),
         }
     }
 
@@ -103,13 +110,8 @@ impl ServerWindows {
         self.pacer.set_rate(rate, now);
         self.is_measured = budget.is_measured;
         self.requests.set_rate(rate, self.is_contended, now);
-        self.first_answers.set_rate(
-            rate * tunable!("FIRST_SHARE", 0.25),
-            tunable!("FIRST_DEPTH", 3.0) * BURST_WINDOW_BYTES as f64,
-            now,
-        );
-        self.growth
-            .set_rate(rate * 0.5, tunable!("GROWTH_BYTES", 100000.0), now);
+        (self.first_answers).set_rate(rate * FIRST_ANSWER_FRACTION, FIRST_ANSWER_DEPTH_BYTES, now);
+        self.growth.set_rate(rate / 2.0, GROWTH_DEPTH_BYTES, now);
         self.is_contended = budget.is_loaded
             || self.requests.has_backlog()
             || self.growth.get_tokens(now) < 0.0
@@ -132,6 +134,7 @@ impl ServerWindows {
             answer_bytes: 0,
             prepaid_bytes: 0,
             active_at: None,
+            request_window_bytes: None,
             opened_at: None,
             request: Request::Unpaced,
         }));
@@ -156,7 +159,7 @@ impl ServerWindows {
         };
         if let Some((delay, refill_bytes)) = refill {
             let delay = delay.as_secs_f64() - to_wire_bytes(refill_bytes) / self.pacer.get_rate();
-            self.delay_samples.push_back((now, delay.max(0.0)));
+            self.delay.record_refill(delay, now);
         }
         if (stream.opened_at.take())
             .is_some_and(|opened_at| now - opened_at < input.min_rtt + MAX_REFILL_DELAY)
@@ -165,7 +168,7 @@ impl ServerWindows {
         }
         if let Request::ReleasedAt(released_at) = stream.request {
             let delay = (now - released_at).saturating_sub(input.min_rtt);
-            self.answer_delay.record_sample(delay.as_secs_f64(), now);
+            self.delay.record_answer(delay, now);
             stream.request = Request::Unpaced;
         }
         stream.active_at = Some(now);
@@ -177,6 +180,13 @@ impl ServerWindows {
             now,
         );
         stream.prepaid_bytes = stream.prepaid_bytes.saturating_sub(byte_count);
+        let is_complete = has_partial_segment(stream.answer_bytes);
+        if let Some(window_bytes) = (stream.request_window_bytes)
+            .take_if(|bytes| is_complete || stream.answer_bytes >= *bytes)
+        {
+            self.requests
+                .record_answer(stream.answer_bytes, window_bytes);
+        }
 
         let is_surge = stream.received_bytes == stream.answer_bytes
             && !self.first_answers.try_charge_tokens(byte_count as f64, now);
@@ -191,12 +201,6 @@ impl ServerWindows {
         let (demand, wire_bytes) = (
             self.turns.get_demand(stream.flow, now),
             to_wire_bytes(byte_count),
-        );
-        trace!(
-            "A {:?} {byte_count} unread {} size {} {demand:?}",
-            stream.flow,
-            input.buffer.get_unread_bytes(),
-            input.buffer.get_size()
         );
         self.meter.record_input(wire_bytes, now);
         if demand != Demand::Low {
@@ -217,11 +221,12 @@ impl ServerWindows {
             return false;
         };
         // Single segments would fill no cell, and would never show that the window limits the server.
-        let (step_bytes, unread_bytes) =
-            (self.compute_step_bytes(), input.buffer.get_unread_bytes());
+        let (step_bytes, unread_bytes) = (
+            compute_step_bytes(self.pacer.get_rate()),
+            input.buffer.get_unread_bytes(),
+        );
         let is_arriving = (1..step_bytes.min(BURST_WINDOW_BYTES)).contains(&unread_bytes)
-            && !input.buffer.is_full()
-            && tunable!("HOLD", 1.0) > 0.0;
+            && !input.buffer.is_full();
         if input.needs_turn(unsent_bytes) {
             if is_arriving {
                 let step_time = Duration::from_secs_f64(step_bytes as f64 / self.pacer.get_rate());
@@ -252,46 +257,16 @@ impl ServerWindows {
             .pacing
             .as_ref()
             .expect("only paced streams take turns");
-        let (rate, round_trip) = (
-            self.pacer.get_rate(),
-            input.min_rtt.as_secs_f64() + tunable!("RTT_SLACK", 0.008),
-        );
-        let round_bytes =
-            (quantum * tunable!("QUANTA", 2.0) as usize).next_multiple_of(SEGMENT_BYTES);
-        let step_bytes = self.compute_step_bytes().min(round_bytes);
-        let is_bulk = self.turns.is_bulk(stream.flow, now);
-        let (gain, max_grant_bytes) = if is_bulk && self.is_contended {
-            // A window whose turns wait for a third of a round trip is large enough.
-            let wait = self.turns.get_wait(stream.flow, now).as_secs_f64();
-            let max_grant_bytes = (rate * tunable!("MAX_GRANT", 0.006)) as usize;
-            (
-                tunable!("GAIN", 2.0) * round_trip / (round_trip + tunable!("WAIT", 3.0) * wait),
-                max_grant_bytes.max(2 * step_bytes),
-            )
-        } else if self.is_contended || (!is_bulk && input.buffer.get_size() < BURST_WINDOW_BYTES) {
-            (1.0, MAX_WINDOW_BYTES)
-        } else {
-            (4.0, MAX_WINDOW_BYTES)
+        let conditions = Conditions {
+            rate: self.pacer.get_rate(),
+            is_measured: self.is_measured,
+            is_contended: self.is_contended,
+            is_bulk: self.turns.is_bulk(stream.flow, now),
+            wait: self.turns.get_wait(stream.flow, now),
+            quantum,
+            answer_bytes: stream.answer_bytes,
         };
-        let max_rate = rate
-            * if self.is_measured {
-                1.0
-            } else {
-                tunable!("IDLE_CAP", 3.0)
-            };
-        TurnLimits {
-            step_bytes,
-            gain,
-            max_grant_bytes,
-            max_window_bytes: if stream.answer_bytes < BURST_WINDOW_BYTES {
-                input.buffer.get_size().max(BURST_WINDOW_BYTES)
-            } else if self.is_contended {
-                2 * step_bytes
-            } else {
-                input.buffer.get_size()
-            }
-            .max((max_rate * (input.min_rtt.as_secs_f64() + tunable!("MAXW", 0.004))) as usize),
-        }
+        conditions.compute_limits(input.buffer.get_size(), input.min_rtt)
     }
 
     pub fn finish_turn(&mut self, input: &mut StreamInput, turn: Turn, now: Instant) {
@@ -303,13 +278,6 @@ impl ServerWindows {
         let Some(stream) = &mut input.pacing else {
             return;
         };
-        trace!(
-            "T {:?} {turn:?} size {} bulk {} ready {}",
-            stream.flow,
-            input.buffer.get_size(),
-            self.turns.is_bulk(stream.flow, now),
-            self.turns.get_ready_flow_count()
-        );
         if turn.was_full {
             // The window has hidden the demand for as long as the stream has waited.
             self.turns
@@ -343,6 +311,8 @@ impl ServerWindows {
         let Some(stream) = &mut input.pacing else {
             return;
         };
+        // The server may have had nothing to send before this request.
+        input.opening = None;
         let answer_bytes = mem::take(&mut stream.answer_bytes);
         if (stream.active_at.replace(now)).is_none_or(|active_at| now - active_at >= IDLE_DURATION)
         {
@@ -350,9 +320,11 @@ impl ServerWindows {
             self.requests.push_request(key, now);
         } else if self.is_contended
             && !self.turns.is_bulk(stream.flow, now)
-            && tunable!("PREPAY", 1.0) > 0.0
+            && answer_bytes > stream.prepaid_bytes
         {
-            self.expect_answer(stream, answer_bytes, input.min_rtt, now);
+            // The turns leave a gap for an answer like the previous one.
+            let prepaid_bytes = mem::replace(&mut stream.prepaid_bytes, answer_bytes);
+            (self.pacer).charge_opening(answer_bytes - prepaid_bytes, input.min_rtt, now);
         }
     }
 
@@ -365,12 +337,14 @@ impl ServerWindows {
         let Some(stream) = &mut input.pacing else {
             return;
         };
-        trace!("Q {:?} size {}", stream.flow, input.buffer.get_size());
         stream.request = Request::ReleasedAt(now);
         let window_bytes = input.buffer.get_size().min(BURST_WINDOW_BYTES);
-        self.requests.charge_answer(window_bytes, now);
+        stream.request_window_bytes = Some(window_bytes);
+        let expected_bytes = self.requests.charge_answer(window_bytes, now);
         if self.requests.has_backlog() {
-            self.expect_answer(stream, window_bytes, input.min_rtt, now);
+            self.pacer
+                .charge_opening(expected_bytes, input.min_rtt, now);
+            stream.prepaid_bytes = expected_bytes;
         }
     }
 
@@ -389,26 +363,7 @@ impl ServerWindows {
     }
 
     pub fn compute_sample(&mut self, source: SourceId, now: Instant) -> Option<DelaySample> {
-        let samples = &mut self.delay_samples;
-        samples.retain(|(sampled_at, _)| (now - *sampled_at).as_secs_f64() < SHORT_WINDOW);
-        // One late window may only show that its server had nothing to send.
-        if samples.len() < 2 {
-            // An upper bound can confirm the delay of a link, and needs no weight for that.
-            let delay = self.answer_delay.get_minimum(now)?;
-            return Some(DelaySample {
-                source,
-                delay,
-                rate: 0.0,
-            });
-        }
-        let mut delays: Vec<_> = samples.iter().map(|(_, delay)| *delay).collect();
-        let (_, &mut delay, _) =
-            delays.select_nth_unstable_by((samples.len() - 1) / 4, f64::total_cmp);
-        Some(DelaySample {
-            source,
-            delay,
-            rate: self.meter.get_rate(now),
-        })
+        (self.delay).compute_sample(source, self.meter.get_rate(now), now)
     }
 
     /// A backlog of requests shares the downlink with the other input, and precedes the turns.
@@ -418,26 +373,5 @@ impl ServerWindows {
         } else {
             now
         }
-    }
-
-    /// Makes the turns leave a gap for an answer of `byte_count` bytes.
-    fn expect_answer(
-        &mut self,
-        stream: &mut PacedStream,
-        byte_count: usize,
-        round_trip: Duration,
-        now: Instant,
-    ) {
-        if byte_count > stream.prepaid_bytes {
-            self.pacer
-                .charge_opening(byte_count - stream.prepaid_bytes, round_trip, now);
-            stream.prepaid_bytes = byte_count;
-        }
-    }
-
-    fn compute_step_bytes(&self) -> usize {
-        let segment_count =
-            (self.pacer.get_rate() * tunable!("STEP", 0.001)) as usize / SEGMENT_BYTES;
-        segment_count.max(tunable!("STEP_SEGMENTS", 3.0) as usize) * SEGMENT_BYTES
     }
 }

@@ -13,6 +13,7 @@ use super::{
     initial_window::{BURST_WINDOW_BYTES, MAX_WINDOW_BYTES},
     receive_buffer::{ReceiveBuffer, SEGMENT_BYTES},
     server_windows::{PacedStream, Request},
+    turn_limits::TurnLimits,
 };
 use crate::socket::{SocketIo, SocketOption};
 
@@ -26,16 +27,10 @@ const STARVED_BYTES: usize = CellSize::Large.to_bytes();
 /// Added to the RTT: the time for which this process or its peer may be busy with other sockets.
 const READ_DELAY: Duration = Duration::from_millis(1);
 
-/// What one turn of a stream may do.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct TurnLimits {
-    /// The bytes to read from a stream that has a backlog, and the window of a slow one.
-    pub(super) step_bytes: usize,
-    /// The window of a starved stream opens by this multiple of the bytes read.
-    pub(super) gain: f64,
-    pub(super) max_grant_bytes: usize,
-    pub(super) max_window_bytes: usize,
-}
+/// The window of a stream with a backlog decays with this time constant, in seconds, toward this
+/// multiple of what it reads in a round trip.
+const SHRINK_TIME_CONSTANT: f64 = 0.15;
+const BACKLOG_WINDOW_GAIN: f64 = 1.25;
 
 #[derive(Debug)]
 pub(crate) struct StreamInput {
@@ -48,7 +43,7 @@ pub(crate) struct StreamInput {
     /// Since the latest read, bytes have arrived while the stream was starved.
     was_starved: bool,
     /// When a closed window was opened, and how many bytes complete the delay sample.
-    opening: Option<(Instant, usize)>,
+    pub(super) opening: Option<(Instant, usize)>,
     /// Present while the worker paces the socket's window.
     pub(super) pacing: Option<Box<PacedStream>>,
 }
@@ -109,15 +104,8 @@ impl StreamInput {
         self.was_starved |= is_starved && new_bytes > 0;
         // Without an ACK, a server that has filled its window sends a loss probe, and Nagle's
         // algorithm holds back the rest of a message.
-        let is_closing =
-            self.is_paced() && self.buffer.is_full() && tunable!("QUICK_ACK", 1.0) > 0.0;
-        if new_bytes > 0
-            && (is_closing
-                || (is_starved
-                    && ![SEGMENT_BYTES, SEGMENT_PAYLOAD_BYTES]
-                        .iter()
-                        .any(|&size| new_bytes.is_multiple_of(size))))
-        {
+        let is_closing = self.is_paced() && self.buffer.is_full();
+        if new_bytes > 0 && (is_closing || (is_starved && has_partial_segment(new_bytes))) {
             let _ = socket.set_option(SocketOption::QuickAck);
         }
         new_bytes
@@ -201,14 +189,13 @@ impl StreamInput {
     /// frees them together, so however it is read, a large backlog reopens the window in large steps.
     fn compute_backlogged_size(&mut self, min_bytes: usize, now: Instant) -> usize {
         let size = self.buffer.get_size();
-        let decay = (-(now - self.resized_at).as_secs_f64() / tunable!("SHRINK_TIME", 0.15)).exp();
+        let decay = (-(now - self.resized_at).as_secs_f64() / SHRINK_TIME_CONSTANT).exp();
         // Each change costs four system calls.
         if decay > 0.875 {
             return size;
         }
         self.resized_at = now;
-        let needed_bytes =
-            min_bytes + (tunable!("KEEP_GAIN", 1.25) * self.reads.get_sum(now)) as usize;
+        let needed_bytes = min_bytes + (BACKLOG_WINDOW_GAIN * self.reads.get_sum(now)) as usize;
         needed_bytes.clamp((size as f64 * decay) as usize, size)
     }
 
@@ -226,4 +213,9 @@ impl StreamInput {
     pub fn compute_read_length(&self, new_bytes: usize) -> usize {
         self.buffer.get_peeked_bytes() + new_bytes.min(self.get_pending_bytes())
     }
+}
+
+/// Returns whether `byte_count` bytes end in a short segment, as a message does.
+pub(super) fn has_partial_segment(byte_count: usize) -> bool {
+    !byte_count.is_multiple_of(SEGMENT_BYTES) && !byte_count.is_multiple_of(SEGMENT_PAYLOAD_BYTES)
 }

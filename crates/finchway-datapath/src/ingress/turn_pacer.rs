@@ -16,6 +16,11 @@ pub(super) const BUCKET_DEPTH: Duration = Duration::from_millis(2);
 /// Input that nobody paces stops the turns for no longer than this, in seconds.
 const MAX_DEBT: f64 = 0.05;
 
+/// Two equal buckets in series would each lose the time for which the other is closed. So the
+/// arrival bucket has this multiple of the rate, and these extra bytes of depth.
+const ARRIVAL_GAIN: f64 = 1.15;
+const ARRIVAL_DEPTH_BYTES: f64 = 8800.0;
+
 /// Charged with all of a worker's input. Only turns wait for it, so they take what links leave.
 pub(super) struct TurnPacer {
     /// Charged when a window opens.
@@ -41,13 +46,10 @@ impl TurnPacer {
     }
 
     pub fn set_rate(&mut self, rate: f64, now: Instant) {
-        let depth = rate * BUCKET_DEPTH.as_secs_f64() * tunable!("DEPTH", 1.0);
+        let depth = rate * BUCKET_DEPTH.as_secs_f64();
         self.opening_bucket.set_rate(rate, depth, now);
-        self.arrival_bucket.set_rate(
-            rate * tunable!("DUE_GAIN", 1.03),
-            depth + tunable!("DUE_BYTES", 8800.0),
-            now,
-        );
+        self.arrival_bucket
+            .set_rate(rate * ARRIVAL_GAIN, depth + ARRIVAL_DEPTH_BYTES, now);
     }
 
     pub fn charge_arrival(&mut self, wire_bytes: f64, now: Instant) {
@@ -78,6 +80,6 @@ impl TurnPacer {
 }
 
 fn charge_bucket(bucket: &mut TokenBucket, wire_bytes: f64, now: Instant) {
-    let max_bytes = bucket.get_tokens(now) + bucket.get_rate() * MAX_DEBT * tunable!("DEBT", 1.0);
+    let max_bytes = bucket.get_tokens(now) + bucket.get_rate() * MAX_DEBT;
     bucket.charge_tokens(wire_bytes.min(max_bytes), now);
 }

@@ -1,0 +1,3 @@
+mod downlink_model;
+mod links;
+mod servers;

@@ -1,0 +1,96 @@
+//! How far one turn may open a server's window.
+
+use std::time::Duration;
+
+use super::{
+    initial_window::{BURST_WINDOW_BYTES, MAX_WINDOW_BYTES},
+    receive_buffer::SEGMENT_BYTES,
+};
+
+/// A step occupies the downlink for this many seconds, but has at least this many segments. Each
+/// costs a window update and up to six system calls.
+const STEP_DURATION: f64 = 0.001;
+const MIN_STEP_SEGMENTS: f64 = 3.0;
+
+/// A server sends an opened window at once. Under contention that may take this many seconds.
+const MAX_GRANT_DURATION: f64 = 0.006;
+
+/// The factor by which a window that limits its stream grows in each round trip. An idle downlink
+/// keeps it ahead of the server's slow start.
+const CONTENDED_GAIN: f64 = 2.0;
+const IDLE_GAIN: f64 = 4.0;
+
+/// Added to a server's RTT, in seconds: two ticks, and the queue that the estimate tolerates.
+const ROUND_TRIP_SLACK: f64 = 0.004;
+
+/// Until the downlink is measured, windows may be this far ahead of the limit, which grows with their use.
+const UNMEASURED_GAIN: f64 = 3.0;
+
+/// What one turn of a stream may do.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct TurnLimits {
+    /// The bytes to read from a stream that has a backlog, and the window of a slow one.
+    pub(super) step_bytes: usize,
+    /// The window of a starved stream opens by this multiple of the bytes read.
+    pub(super) gain: f64,
+    pub(super) max_grant_bytes: usize,
+    pub(super) max_window_bytes: usize,
+}
+
+/// The state of the downlink and of a stream at the start of its turn.
+pub(super) struct Conditions {
+    pub rate: f64,
+    pub is_measured: bool,
+    pub is_contended: bool,
+    pub is_bulk: bool,
+    /// The time for which the stream has waited for this turn.
+    pub wait: Duration,
+    pub quantum: usize,
+    /// The bytes since the latest request.
+    pub answer_bytes: usize,
+}
+
+impl Conditions {
+    pub fn compute_limits(&self, window_bytes: usize, min_rtt: Duration) -> TurnLimits {
+        // With many streams, smaller steps let each move within the scheduler's progress floor.
+        let round_bytes = (2 * self.quantum).next_multiple_of(SEGMENT_BYTES);
+        let step_bytes = compute_step_bytes(self.rate).min(round_bytes);
+        let round_trip = min_rtt.as_secs_f64() + ROUND_TRIP_SLACK;
+        let (gain, max_grant_bytes) = if self.is_bulk && self.is_contended {
+            // A window whose turns wait for a third of a round trip is large enough.
+            let waited_thirds = 3.0 * self.wait.as_secs_f64() / (round_trip + ROUND_TRIP_SLACK);
+            let max_grant_bytes = (self.rate * MAX_GRANT_DURATION) as usize;
+            (
+                CONTENDED_GAIN / (1.0 + waited_thirds),
+                max_grant_bytes.max(2 * step_bytes),
+            )
+        } else if self.is_contended || (!self.is_bulk && window_bytes < BURST_WINDOW_BYTES) {
+            (1.0, MAX_WINDOW_BYTES)
+        } else {
+            (IDLE_GAIN, MAX_WINDOW_BYTES)
+        };
+        let allowed_bytes = if self.answer_bytes < BURST_WINDOW_BYTES {
+            window_bytes.max(BURST_WINDOW_BYTES)
+        } else if self.is_contended {
+            2 * step_bytes
+        } else {
+            window_bytes
+        };
+        let max_rate = self.rate
+            * if self.is_measured {
+                1.0
+            } else {
+                UNMEASURED_GAIN
+            };
+        TurnLimits {
+            step_bytes,
+            gain,
+            max_grant_bytes,
+            max_window_bytes: allowed_bytes.max((max_rate * round_trip) as usize),
+        }
+    }
+}
+
+pub(super) fn compute_step_bytes(rate: f64) -> usize {
+    (rate * STEP_DURATION / SEGMENT_BYTES as f64).max(MIN_STEP_SEGMENTS) as usize * SEGMENT_BYTES
+}
