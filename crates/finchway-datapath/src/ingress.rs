@@ -58,6 +58,9 @@ const DIVISION_INTERVAL: Duration = Duration::from_millis(50);
 /// A change of this fraction of the downlink's rate uses up the estimate's margin.
 const URGENT_CHANGE: f64 = 0.03;
 
+/// From this fraction of its limit, the downlink counts as full.
+const SATURATED_FRACTION: f64 = 0.85;
+
 /// One worker's part of the downlink.
 ///
 /// Record all input and all writes. In each iteration of the event loop, call
@@ -231,6 +234,16 @@ impl Ingress {
 
     pub fn get_next_timeout(&self, now: Instant) -> Option<Instant> {
         self.servers.get_next_timeout(now)
+    }
+
+    /// Returns the arrival rate in bytes per second, if a measured limit holds it there.
+    pub fn get_saturated_rate(&self) -> Option<f64> {
+        let budget = &self.budget;
+        let dominant_limit = budget
+            .dominant_limit
+            .map(|(_, limit)| limit.min(budget.rate));
+        let limit = dominant_limit.or(budget.is_measured.then_some(budget.rate))?;
+        Some(budget.arrival_rate).filter(|&rate| rate > SATURATED_FRACTION * limit)
     }
 
     /// Exchanges measurements for the current budget, if that is due.

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Instant};
 
-use finchway_protocol::{cell::CellSize, frame::Demand};
+use finchway_protocol::cell::CellSize;
 use finchway_scheduler::{TokenBucket, priority::LOW_RATE_CELL_BYTES_PER_SECOND};
 
 use crate::table::StreamKey;
@@ -23,8 +23,6 @@ pub(crate) struct SendQueue {
     streams: VecDeque<(usize, StreamKey)>,
     /// Cell bytes that the first stream has filled in its current turn.
     turn_bytes: usize,
-    /// When a cell in either direction was last marked as backlogged.
-    backlogged_at: Option<Instant>,
     partial_cells: TokenBucket,
 }
 
@@ -33,7 +31,6 @@ impl SendQueue {
         Self {
             streams: VecDeque::new(),
             turn_bytes: 0,
-            backlogged_at: None,
             partial_cells: TokenBucket::new(
                 PARTIAL_CELLS_PER_SECOND,
                 PARTIAL_CELL_BURST_COUNT,
@@ -86,15 +83,5 @@ impl SendQueue {
     /// Returns when the next partly filled cell is permitted, if that is after `now`.
     pub fn find_partial_cell_time(&self, now: Instant) -> Option<Instant> {
         Some(self.partial_cells.compute_ready_time(1.0, now)).filter(|&time| time > now)
-    }
-
-    pub fn record_demand(&mut self, demand: Demand, now: Instant) {
-        if demand != Demand::Low {
-            self.backlogged_at = Some(now);
-        }
-    }
-
-    pub fn get_backlogged_time(&self) -> Option<Instant> {
-        self.backlogged_at
     }
 }

@@ -64,8 +64,9 @@ impl Engine {
         let stream = &mut *self.streams[key];
         if let (Side::Client(client), Some(attachment)) = (&stream.side, &stream.attachment)
             && let Some(multiplexer) = self.channels[attachment.channel].get_multiplexer()
-            && let backlogged_at = multiplexer.send_queue.get_backlogged_time()
-            && let Some(event) = stream.traffic.poll_event(backlogged_at, self.now)
+            && let Some(event) = stream
+                .traffic
+                .poll_event(multiplexer.streams.len() > 1, self.now)
         {
             self.effects
                 .push_back(Effect::Stream(client.create_update(event)));
@@ -86,7 +87,6 @@ impl Engine {
         let demand = self.scheduler.get_demand(channel.flow, self.now);
         let multiplexer = channel.get_multiplexer()?;
         multiplexer.last_used_at = self.now;
-        multiplexer.send_queue.record_demand(demand, self.now);
         multiplexer.monitor.start_cell(&mut writer, self.now);
         while let Some(&(id, reason)) = multiplexer.resets.front()
             && writer.append_message(&Message::Stream(id, StreamMessage::Reset(reason)))

@@ -64,7 +64,8 @@ impl Engine {
             }
             WorkerCommand::Expedite(key, byte_count) => {
                 if let Some(channel) = self.channels.get(key) {
-                    self.scheduler.expedite_bytes(channel.flow, byte_count);
+                    self.scheduler
+                        .expedite_bytes(channel.flow, byte_count, self.now);
                 }
             }
             WorkerCommand::TearDown {

@@ -61,7 +61,6 @@ impl Engine {
                 self.now + self.suspended_duration - multiplexer.handshake_at,
             )?;
         }
-        multiplexer.send_queue.record_demand(demand, self.now);
         multiplexer
             .monitor
             .prober

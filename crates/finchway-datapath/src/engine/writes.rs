@@ -54,8 +54,12 @@ impl Engine {
         let flow_count = self.scheduler.get_ready_flow_count();
         let rate = self.gate.get_rate();
         self.shard_rate = self.shard.share_rate(rate, flow_count);
-        self.scheduler
-            .merge_common_state(&self.shard, rate, self.now);
+        self.scheduler.merge_common_state(
+            &self.shard,
+            rate,
+            self.ingress.get_saturated_rate(),
+            self.now,
+        );
         self.scheduler
             .promote_overdue_flows(self.shard_rate, self.now);
     }

@@ -46,6 +46,7 @@ pub(super) struct Budget {
     pub is_measured: bool,
     /// Half of `rate` is in use.
     pub is_loaded: bool,
+    pub arrival_rate: f64,
     /// The limit of a source that sends most of the input, and has met a queue.
     pub dominant_limit: Option<(SourceId, f64)>,
 }
@@ -229,6 +230,7 @@ impl State {
             rate,
             is_measured: self.shared.is_measured(),
             is_loaded: arrival_rate > rate / 2.0,
+            arrival_rate,
             dominant_limit: dominant.map(|(sample, estimator)| {
                 let (limit, other_rate) = (estimator.get_limit(), arrival_rate - sample.rate);
                 (sample.source, limit - other_rate.clamp(0.0, limit / 2.0))

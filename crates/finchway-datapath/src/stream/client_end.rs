@@ -27,7 +27,7 @@ pub enum StreamEvent {
     Detached { is_pinned: bool, is_idle: bool },
     /// The stream has carried more than a short transfer, and should not share its circuit.
     SustainedBulk,
-    /// The stream is active and low-rate, and other streams keep its circuit backlogged.
+    /// The stream is active and low-rate, and shares its circuit.
     LowRate,
     /// The last event. After an error, dropping the handle resets the application's connection.
     Closed(Result<(), ResetReason>),

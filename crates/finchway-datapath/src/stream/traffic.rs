@@ -10,14 +10,15 @@ use super::client_end::StreamEvent;
 /// The largest burst of a low-rate stream.
 const BURST_BYTES: usize = 16 * 1024;
 
-/// A run of this size and duration is sustained bulk. Most objects of a page finish earlier.
+/// A run of this size and duration is sustained bulk. Most pages finish earlier.
 const SUSTAINED_BYTES: usize = 2 * BURST_BYTES;
-const SUSTAINED_DURATION: Duration = Duration::from_millis(350);
+const SUSTAINED_DURATION: Duration = Duration::from_secs(3);
 
 /// A request after a longer gap ends a run. A gap alone does not, since a slow download has them too.
 const MAX_RUN_GAP: Duration = Duration::from_millis(500);
 
-/// A stream is low-rate once its low-rate cells span this time without a run of over [`BURST_BYTES`].
+/// A stream is low-rate once it has been active for this long without a run of over [`BURST_BYTES`].
+/// A message counts for up to [`MAX_RUN_GAP`].
 const MIN_LOW_RATE_DURATION: Duration = Duration::from_secs(2);
 
 /// A stream without data for this long is not worth a move.
@@ -31,7 +32,7 @@ pub(crate) struct StreamTraffic {
     /// What the stream declares on its next circuit, so that a move gains it no weight.
     demand: Demand,
     run: Option<Run>,
-    low_rate_since: Option<Instant>,
+    low_rate_duration: Duration,
     /// When the stream last had data in a cell of a low-rate circuit.
     low_rate_at: Instant,
     last_event: Option<StreamEvent>,
@@ -54,7 +55,7 @@ impl StreamTraffic {
             drained_at: None,
             demand: Demand::Low,
             run: None,
-            low_rate_since: None,
+            low_rate_duration: Duration::ZERO,
             low_rate_at: now,
             last_event: None,
             is_reported: false,
@@ -68,8 +69,8 @@ impl StreamTraffic {
     /// Records `byte_count` bytes of data that were received or sent in a cell of `demand`.
     pub fn record_data(&mut self, byte_count: usize, demand: Demand, now: Instant) {
         if demand == Demand::Low {
+            self.low_rate_duration += (now - self.low_rate_at).min(MAX_RUN_GAP);
             self.low_rate_at = now;
-            self.low_rate_since.get_or_insert(now);
             self.run.take_if(|run| now - run.updated_at > MAX_RUN_GAP);
             return;
         }
@@ -82,7 +83,7 @@ impl StreamTraffic {
                 .saturating_add(byte_count),
         });
         if run.byte_count > BURST_BYTES {
-            self.low_rate_since = None;
+            self.low_rate_duration = Duration::ZERO;
         }
     }
 
@@ -97,9 +98,9 @@ impl StreamTraffic {
         self.record_data(byte_count, demand, now);
         self.recent_bytes = (self.compute_recent_bytes(now) + byte_count).min(BURST_BYTES);
         self.drained_at = (unsent_bytes == 0).then_some(now);
-        self.demand = match (self.low_rate_since, self.run) {
+        self.demand = match self.run {
             // The circuit's age may be that of other streams, or have accrued only at a later hop.
-            (None, Some(run)) => {
+            Some(run) if run.byte_count > BURST_BYTES => {
                 let age_seconds = (now - run.started_at).as_secs_f32() as u8;
                 Demand::Backlogged { age_seconds }.clamp(self.demand, Demand::MAX)
             }
@@ -119,7 +120,7 @@ impl StreamTraffic {
 
     /// Returns whether the stream's latest data belonged to more than a low-rate burst.
     pub fn is_transfer(&self) -> bool {
-        self.run.is_some() && self.low_rate_since.is_none()
+        self.run.is_some_and(|run| run.byte_count > BURST_BYTES)
     }
 
     /// Returns whether the stream is still backlogged, and has been so for seconds.
@@ -131,13 +132,9 @@ impl StreamTraffic {
         self.demand
     }
 
-    /// Returns an event if the stream's class is new, or new to its attachment. Its circuit last
-    /// carried a backlogged cell at `circuit_backlogged_at`.
-    pub fn poll_event(
-        &mut self,
-        circuit_backlogged_at: Option<Instant>,
-        now: Instant,
-    ) -> Option<StreamEvent> {
+    /// Returns an event if the stream's class is new, or new to its attachment. A low-rate stream is
+    /// reported as soon as it `shares_circuit`, because a move takes longer than a download's start.
+    pub fn poll_event(&mut self, shares_circuit: bool, now: Instant) -> Option<StreamEvent> {
         // A stream that has moved beside other low-rate ones must leave them without delay.
         let was_low_rate = self.last_event == Some(StreamEvent::LowRate);
         let is_sustained = |run: Run| {
@@ -147,9 +144,9 @@ impl StreamTraffic {
         };
         let event = if self.get_current_run(now).is_some_and(is_sustained) {
             StreamEvent::SustainedBulk
-        } else if self.low_rate_at - self.low_rate_since? >= MIN_LOW_RATE_DURATION
+        } else if shares_circuit
+            && self.low_rate_duration >= MIN_LOW_RATE_DURATION
             && now - self.low_rate_at < IDLE_TIMEOUT
-            && now - circuit_backlogged_at? <= MAX_RUN_GAP
         {
             StreamEvent::LowRate
         } else {
@@ -184,7 +181,7 @@ mod tests {
             if byte_count > 0 {
                 traffic.record_data(byte_count, Demand::NEW_BACKLOG, now);
             }
-            Some((index, traffic.poll_event(Some(now), now)?))
+            Some((index, traffic.poll_event(true, now)?))
         };
         byte_counts
             .into_iter()
@@ -197,7 +194,7 @@ mod tests {
     fn a_download_is_reported_once() {
         assert_eq!(
             collect_events([20_000; 100]),
-            [(4, StreamEvent::SustainedBulk)]
+            [(30, StreamEvent::SustainedBulk)]
         );
     }
 
@@ -237,7 +234,7 @@ mod tests {
     fn a_chat_is_low_rate_until_its_first_large_burst() {
         assert_eq!(
             collect_events([100; 50].into_iter().chain([50_000])),
-            [(20, StreamEvent::LowRate), (50, StreamEvent::SustainedBulk)]
+            [(19, StreamEvent::LowRate), (50, StreamEvent::SustainedBulk)]
         );
     }
 

@@ -16,8 +16,8 @@ const SHARE_COUNT: f64 = 2.5;
 
 /// The bytes, in seconds of the uplink, by which a client runs ahead of its share at full weight.
 /// Its weight then falls to the minimum within the second amount.
-const LEAD_SECONDS: f64 = 0.75;
-const MAX_DEBT_SECONDS: f64 = 1.0;
+const LEAD_SECONDS: f64 = 1.5;
+const MAX_DEBT_SECONDS: f64 = 0.7;
 
 /// What the flows of one client have in common, in both directions and on all workers.
 #[derive(Clone, Debug)]
@@ -32,6 +32,7 @@ struct State {
     /// The sum of the weights of the client's queued bulk flows.
     total_weight: u32,
     peak_weight: DecayingMaximum,
+    bulk_served_at: Instant,
 }
 
 impl ClientShare {
@@ -40,6 +41,7 @@ impl ClientShare {
             all_service: TokenBucket::new(0.0, LEAD_SECONDS, now),
             priority_bytes: TokenBucket::new(0.0, f64::MAX, now),
             total_weight: 0,
+            bulk_served_at: now,
             peak_weight: DecayingMaximum::new(Duration::from_secs_f64(MAX_DEBT_SECONDS), now),
         })))
     }
@@ -49,11 +51,20 @@ impl ClientShare {
         self.0.lock().priority_bytes.get_tokens(now) > 0.0
     }
 
-    /// Changes the weight of one flow, and returns the client's total weight before and after.
-    pub(super) fn replace_weight(&self, [from, to]: [u32; 2]) -> [u32; 2] {
+    /// Changes the weight of one flow.
+    pub(super) fn replace_weight(&self, from: u32, to: u32) {
         let total_weight = &mut self.0.lock().total_weight;
-        let previous = std::mem::replace(total_weight, *total_weight - from + to);
-        [previous, *total_weight]
+        *total_weight = *total_weight - from + to;
+    }
+
+    /// Returns how far the client is beyond its lead, from 0 to 1.
+    pub(super) fn compute_debt_fraction(&self, now: Instant) -> f64 {
+        (-self.0.lock().all_service.get_tokens(now) / MAX_DEBT_SECONDS).max(0.0)
+    }
+
+    /// Returns the time since the previous call.
+    pub(super) fn take_bulk_interval(&self, now: Instant) -> Duration {
+        now - std::mem::replace(&mut self.0.lock().bulk_served_at, now)
     }
 
     /// Returns the factor on the weights of the client's flows. It falls as the client runs ahead
@@ -63,12 +74,12 @@ impl ClientShare {
         byte_count: usize,
         urgency: Urgency,
         rate: f64,
-        user_count: usize,
+        user_count: f64,
         now: Instant,
     ) -> f32 {
         let state = &mut *self.0.lock();
         // A client that is alone already leaves room for the next one.
-        let share = SHARE_COUNT / (user_count.max(2) as f64 + SHARE_COUNT);
+        let share = SHARE_COUNT / (user_count.max(2.0) + SHARE_COUNT);
         if urgency != Urgency::Bulk {
             let rate = (share * rate).max(SHARE_COUNT * LOW_RATE_CELL_BYTES_PER_SECOND as f64);
             state

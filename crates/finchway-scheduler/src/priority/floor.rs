@@ -4,15 +4,24 @@ use finchway_protocol::cell::CellSize;
 
 use super::{Micros, ROUND_DURATION};
 
-/// A flow is promoted this long after its last service, once it has waited for half a round. Only
-/// that wait adds up over the hops of a circuit, so three of them leave a gap of 700 ms at most.
-const SERVICE_INTERVAL: Micros = 450_000;
+/// A flow is promoted one round after its last service, once it has waited for half a round. Among
+/// so many flows that the floor would exceed this share, the interval grows up to the maximum. Only
+/// the waits add up over the hops of a circuit, so three of them leave a gap of 700 ms at most.
+const TARGET_SHARE: f64 = 0.1;
+pub(super) const MAX_SERVICE_INTERVAL: Micros = 450_000;
 
 /// This long after its promotion, a flow may pass low-rate flows too.
 const ESCALATION_WAIT: Micros = 100_000;
 
-pub(super) fn compute_promotion_time(waiting_since: Micros, served_at: Option<Micros>) -> Micros {
-    (waiting_since + ROUND_DURATION / 2).max(served_at.map_or(0, |time| time + SERVICE_INTERVAL))
+/// `equal_rate` is one flow's equal share, in bytes per second.
+pub(super) fn compute_promotion_time(
+    waiting_since: Micros,
+    served_at: Option<Micros>,
+    equal_rate: f64,
+) -> Micros {
+    let interval = 1e6 * CellSize::Large.to_bytes() as f64 / (TARGET_SHARE * equal_rate);
+    let interval = (interval as Micros).clamp(ROUND_DURATION, MAX_SERVICE_INTERVAL);
+    (waiting_since + ROUND_DURATION / 2).max(served_at.map_or(0, |time| time + interval))
 }
 
 /// When low-rate flows fill the uplink or a socket, promoted flows match them byte for byte.

@@ -38,6 +38,8 @@ pub(super) struct Flow<T> {
     pub last_service_bytes: usize,
     /// The bytes that still rank with the floor.
     pub setup_bytes: usize,
+    /// The bulk bytes that cost no virtual time.
+    pub surplus_bytes: usize,
     /// Present while the flow is ready.
     pub entry: Option<QueueEntry>,
     /// When the flow becomes ready, or is promoted if it is ready.
@@ -66,6 +68,7 @@ impl<T> Flow<T> {
             served_at: None,
             last_service_bytes: 0,
             setup_bytes: usize::from(class == FlowClass::Circuit) * SETUP_BYTES,
+            surplus_bytes: 0,
             entry: None,
             timeout_at: None,
         }

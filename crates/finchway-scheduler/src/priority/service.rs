@@ -1,6 +1,6 @@
 //! What the service of a flow is charged to.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use finchway_protocol::cell::CellSize;
 
@@ -29,13 +29,14 @@ impl<T: Copy> Scheduler<T> {
             .record_service(scaled_bytes, entry.is_some_and(|entry| entry.weight > 0));
         flow.activity
             .record_service(scaled_bytes, backlog == Backlog::Empty, time);
-        (flow.served_at, flow.last_service_bytes) = (Some(time), byte_count);
         flow.setup_bytes = flow.setup_bytes.saturating_sub(byte_count);
         match (self.kind, entry) {
             (SchedulerKind::Paced, Some(entry)) => self.charge_shares(id, entry, byte_count, now),
             (SchedulerKind::Kist, _) => flow.decayed_count.add_bytes(byte_count, time),
             _ => {}
         }
+        let flow = &mut self.flows[id.0];
+        (flow.served_at, flow.last_service_bytes) = (Some(time), byte_count);
         match backlog {
             Backlog::Ready => self.enqueue_flow(id, time, now),
             Backlog::Empty | Backlog::Blocked => self.set_entry(id, None, None),
@@ -53,19 +54,26 @@ impl<T: Copy> Scheduler<T> {
             self.get_weight(id).max(min_weight),
             self.total_rate.max(self.rate),
         );
-        let (flow, user_count) = (
-            &mut self.flows[id.0],
-            self.common.user_count.max(0) as usize,
-        );
+        let (time, user_count) = (self.to_micros(now), self.user_count);
+        let flow = &mut self.flows[id.0];
+        if entry.weight > 0 {
+            self.common.record_user(match &flow.client {
+                Some(client) => client.take_bulk_interval(now),
+                None => Duration::from_micros(time.saturating_sub(flow.served_at.unwrap_or(time))),
+            });
+        }
         let factor = flow.client.as_ref().map_or(1.0, |client| {
+            let rate = rate.min(self.downlink_rate.unwrap_or(rate));
             client.record_service(byte_count, entry.rank.get_urgency(), rate, user_count, now)
         });
-        let cost = compute_cost(byte_count, weight * factor);
+        let surplus_bytes = flow.surplus_bytes.min(byte_count);
+        flow.surplus_bytes -= surplus_bytes;
+        let cost = compute_cost(byte_count - surplus_bytes, weight * factor);
         let effective_weight = match entry.rank {
             Rank::VirtualTime(start) => {
                 flow.virtual_finish = start + cost;
                 // The factor changes no ratio between the flows of a client that is alone.
-                if user_count > 1 {
+                if user_count > 1.0 {
                     weight * factor
                 } else {
                     weight
@@ -76,7 +84,7 @@ impl<T: Copy> Scheduler<T> {
                 flow.virtual_finish = self.sockets.get_local_time(flow.socket) + cost;
                 1.0
             }
-            _ if user_count > 0
+            _ if self.total_weight > 0
                 && byte_count >= CellSize::Large.to_bytes()
                 && flow.usage.is_in_first_flight() =>
             {

@@ -11,7 +11,7 @@ use finchway_protocol::{cell::CellSize, frame::Demand};
 use super::{LOW_RATE_BYTES_PER_SECOND, Micros};
 
 /// Base 2. A new flow has this exponent beside a flow of [`MAX_AGE_SECONDS`].
-const MAX_EXPONENT: f32 = 10.0;
+const MAX_EXPONENT: f32 = 12.0;
 const MAX_AGE_SECONDS: f32 = Demand::MAX_AGE_SECONDS as f32;
 
 /// Declared ages are rounded down to this, so a smaller difference gives no weight.
@@ -27,8 +27,10 @@ const STEADY_AGE_SECONDS: f32 = -10.0;
 /// Leaves every backlogged flow 43% of an equal share.
 const MAX_EXCESS_SHARE: f32 = 0.57;
 
-/// A limit's exponent falls by this for each second of the uplink that is served beyond a share.
+/// The limit's exponent falls by this for each second of the uplink that is served beyond that share,
+/// after a lead that lets a page have the whole uplink for about 3 s.
 const EXPONENT_PER_SECOND: f32 = 7.5;
+const LEAD_SECONDS: f32 = 0.45;
 
 /// Even before the limit acts, no flow weighs less than this fraction of the mean.
 pub(super) const MIN_RELATIVE_WEIGHT: f32 = 0.17;
@@ -88,12 +90,8 @@ impl FlowUsage {
         }
     }
 
-    /// Permits `byte_count` bulk bytes at the highest weight, unless the flow is young. The windows of
-    /// young flows collapse whenever the limit slows them, and this would bypass it.
-    pub fn expedite_bytes(&mut self, byte_count: usize) {
-        if self.age_seconds >= AGE_HALF_LIFE_SECONDS {
-            self.recovery_bytes = self.recovery_bytes.max(byte_count as f32);
-        }
+    pub fn is_long_transfer(&self) -> bool {
+        self.age_seconds >= AGE_HALF_LIFE_SECONDS
     }
 
     pub fn raise_age(&mut self, age_seconds: u8) {
@@ -186,6 +184,9 @@ impl WeightLimit {
     }
 
     fn add_reduction(&mut self, change: f32) {
-        self.reduction = (self.reduction + change).clamp(0.0, MAX_EXPONENT + BURST_EXPONENT);
+        self.reduction = (self.reduction + change).clamp(
+            -LEAD_SECONDS * EXPONENT_PER_SECOND,
+            MAX_EXPONENT + BURST_EXPONENT,
+        );
     }
 }

@@ -9,6 +9,7 @@ use std::{
 use finchway_scheduler::{
     SchedulerKind,
     priority::{Backlog, FlowClass, FlowId, Scheduler, Source},
+    shards::Shard,
 };
 
 pub const CELL_SIZE: usize = 512;
@@ -30,6 +31,8 @@ pub struct Flow {
 pub struct Uplink {
     pub scheduler: Scheduler<usize>,
     pub flows: BTreeMap<usize, Flow>,
+    shard: Shard,
+    pub downlink_rate: Option<f64>,
     socket_count: usize,
     rate: u64,
     pub now: Instant,
@@ -42,6 +45,8 @@ impl Uplink {
         Self {
             scheduler: Scheduler::new(kind, now),
             flows: BTreeMap::new(),
+            shard: Shard::create_all(1).next().unwrap(),
+            downlink_rate: None,
             socket_count,
             rate,
             now,
@@ -83,6 +88,8 @@ impl Uplink {
 
     /// Returns false if no socket is ready. Panics if the scheduler selects a flow without cells.
     pub fn write_once(&mut self) -> bool {
+        self.scheduler
+            .merge_common_state(&self.shard, self.rate, self.downlink_rate, self.now);
         self.scheduler.promote_overdue_flows(self.rate, self.now);
         let Some((socket, urgency)) = self.scheduler.select_socket() else {
             return false;

@@ -238,9 +238,9 @@ fn a_client_with_many_circuits_leaves_others_half_an_equal_share() {
 fn a_new_flow_has_weight_beside_the_downloads_of_another_worker() {
     let mut uplinks = [(20, 25 * SECOND), (1, Duration::ZERO)]
         .map(|(count, duration)| start_downloads(count, duration));
-    let now = uplinks[0].now;
+    let now = uplinks[0].now + STEP;
     for (uplink, shard) in uplinks.iter_mut().zip(Shard::create_all(2)) {
-        uplink.scheduler.merge_common_state(&shard, RATE, now);
+        uplink.scheduler.merge_common_state(&shard, RATE, None, now);
     }
     assert_eq!(
         uplinks.map(|uplink| uplink
@@ -248,7 +248,7 @@ fn a_new_flow_has_weight_beside_the_downloads_of_another_worker() {
             .get_weight(uplink.flows[&0].id)
             .log2()
             .round()),
-        [0.0, 10.0]
+        [0.0, 12.0]
     );
 }
 
@@ -259,4 +259,22 @@ fn a_download_keeps_a_sixth_of_an_equal_share_when_many_start() {
     uplink.run_for(SECOND / 2, 0..0);
     let share = measure_share(&mut uplink, 0..1, |uplink| uplink.run_for(SECOND, 0..0));
     assert!(20.0 * share > 0.15, "{share}");
+}
+
+#[test]
+fn a_client_is_held_to_its_share_of_a_full_downlink() {
+    let mut uplink = connect_clients(4..54);
+    (0..4).for_each(|index| uplink.remove_flow(index));
+    (4..54).for_each(|index| uplink.enqueue_cells(index, ENDLESS_CELL_COUNT));
+    uplink.downlink_rate = Some(RATE as f64);
+    // The other download has no queue here, so weights alone would leave the client 95%.
+    let run_seconds = |uplink: &mut Uplink| {
+        for _ in 0..500 {
+            uplink.enqueue_cells(0, 4);
+            uplink.run_for(STEP, 0..0);
+        }
+    };
+    run_seconds(&mut uplink);
+    let share = measure_share(&mut uplink, 4..54, run_seconds);
+    assert!((0.5..0.6).contains(&share), "{share}");
 }

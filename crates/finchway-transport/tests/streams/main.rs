@@ -1,5 +1,6 @@
 //! Streams over real sockets and three real data paths.
 
+mod nagle;
 mod network;
 
 use std::{io::ErrorKind, time::Duration};
