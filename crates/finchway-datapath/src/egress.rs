@@ -3,6 +3,7 @@
 mod delay_meter;
 mod kist;
 mod local_destination;
+mod round;
 mod socket;
 pub(crate) mod teardown_pacer;
 #[cfg(test)]
@@ -17,7 +18,7 @@ use std::{
 
 use delay_meter::DelayMeter;
 pub use finchway_scheduler::Blocked;
-use finchway_scheduler::{SchedulerKind, Urgency, compute_tick};
+use finchway_scheduler::{SchedulerKind, Urgency, compute_tick, shards::Shard};
 use kist::KistRounds;
 use socket::GatedSocket;
 pub use uplink::Uplink;
@@ -42,11 +43,11 @@ pub(crate) enum FlowOwner {
 
 /// One worker's view of the uplink and of its sockets.
 ///
-/// For each write, call [`check_pacer`](Self::check_pacer) and
+/// For each write, call [`request_write`](Self::request_write) and
 /// [`check_socket`](Self::check_socket), write the smaller number of bytes, and call
 /// [`record_write`](Self::record_write). Methods that take an `index` panic if no socket has it.
 #[derive(Debug)]
-pub struct WriteGate {
+pub struct Egress {
     uplink: Arc<Uplink>,
     sockets: Vec<Option<GatedSocket>>,
     meter: DelayMeter,
@@ -57,11 +58,20 @@ pub struct WriteGate {
     /// too, minus those that were not. They are paced while this is positive.
     local_queue_score: i32,
     kist_rounds: KistRounds,
+    shard: Shard,
+    shard_rate: u64,
+    remaining_bulk_bytes: usize,
+    /// When to continue, if the round ended with sockets remaining.
+    continue_at: Option<Instant>,
 }
 
-impl WriteGate {
-    pub fn new(uplink: Arc<Uplink>, now: Instant) -> Self {
+impl Egress {
+    pub fn new(uplink: Arc<Uplink>, shard: Shard, now: Instant) -> Self {
         Self {
+            shard,
+            shard_rate: uplink.get_rate(),
+            remaining_bulk_bytes: 0,
+            continue_at: None,
             uplink,
             sockets: Vec::new(),
             meter: DelayMeter::new(now),
@@ -103,12 +113,14 @@ impl WriteGate {
 
     /// Returns for how long events should accumulate, if a write has recently waited for a rate limit.
     pub fn get_tick(&self, now: Instant) -> Option<Duration> {
-        (self.uplink.kind == SchedulerKind::Paced && now < self.ticks_until)
-            .then(|| compute_tick(self.get_rate()))
+        (self.uplink.kind == SchedulerKind::Paced
+            && now < self.ticks_until
+            && self.continue_at != Some(now))
+        .then(|| compute_tick(self.get_rate()))
     }
 
     /// Returns the size of the next write, or the time at which to ask again.
-    pub fn check_pacer(&mut self, urgency: Urgency, now: Instant) -> Result<usize, Instant> {
+    fn check_pacer(&mut self, urgency: Urgency, now: Instant) -> Result<usize, Instant> {
         self.uplink
             .check_write(urgency, now)
             .inspect_err(|_| self.ticks_until = now + TICK_HOLD_DURATION)
@@ -169,9 +181,11 @@ impl WriteGate {
     }
 
     pub fn get_next_timeout(&self) -> Option<Instant> {
-        self.meter
+        let poll_at = self
+            .meter
             .get_next_timeout()
-            .or(self.kist_rounds.get_open_round())
+            .or(self.kist_rounds.get_open_round());
+        poll_at.into_iter().chain(self.continue_at).min()
     }
 
     /// Returns the socket's minimum RTT as of its latest sample.

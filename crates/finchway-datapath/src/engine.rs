@@ -49,12 +49,12 @@ use finchway_scheduler::{priority::Scheduler, shards::Shard};
 use foldhash::HashMap;
 use rand::{SeedableRng, rngs::StdRng};
 
-use self::{maintenance::MaintenanceTimer, teardown::Teardown, writes::WriteRound};
+use self::{maintenance::MaintenanceTimer, teardown::Teardown};
 use crate::{
     circuit::channel::Channel,
     command::{CommandBatch, StreamAction, WorkerCommand},
     effect::{CircuitUpdate, Effect},
-    egress::{FlowOwner, WriteGate, teardown_pacer::TeardownPacer},
+    egress::{Egress, FlowOwner, teardown_pacer::TeardownPacer},
     history::History,
     ingress::Ingress,
     link::LinkState,
@@ -97,13 +97,8 @@ pub struct Engine {
     channels: Table<ChannelKind, Channel>,
     streams: Table<StreamKind, Box<StreamState>>,
 
-    gate: WriteGate,
+    egress: Egress,
     scheduler: Scheduler<FlowOwner>,
-    shard: Shard,
-    /// The part of the pacer's rate that is due to this worker's flows, in bytes per second.
-    shard_rate: u64,
-    write_round: WriteRound,
-
     is_relay: bool,
     ingress: Ingress,
 
@@ -150,11 +145,8 @@ impl Engine {
             links: Table::new(),
             channels: Table::new(),
             streams: Table::new(),
-            gate: WriteGate::new(shared.uplink.clone(), now),
+            egress: Egress::new(shared.uplink.clone(), shard, now),
             scheduler: Scheduler::new(settings.scheduler, now),
-            shard,
-            shard_rate: shared.uplink.get_rate(),
-            write_round: WriteRound::default(),
             is_relay: settings.is_relay,
             ingress: Ingress::new(index, shared.downlink.clone(), settings.scheduler, now),
             effects: VecDeque::new(),

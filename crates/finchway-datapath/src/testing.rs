@@ -24,4 +24,4 @@ mod tests;
 mod traffic_tests;
 
 pub use self::case::{run_case, run_seeded_case};
-pub use crate::{egress::WriteGate, ingress::receive_buffer::ReceiveBuffer};
+pub use crate::{egress::Egress, ingress::receive_buffer::ReceiveBuffer};

@@ -10,9 +10,9 @@ use std::{
 
 use finchway_datapath::{
     SocketIo, Uplink,
-    testing::{ReceiveBuffer, WriteGate},
+    testing::{Egress, ReceiveBuffer},
 };
-use finchway_scheduler::{SchedulerKind, Urgency};
+use finchway_scheduler::{SchedulerKind, Urgency, shards::Shard};
 
 use crate::{linux_socket::LinuxSocket, tcp_socket::connect_destination};
 
@@ -34,17 +34,17 @@ fn wait_until(mut is_done: impl FnMut() -> bool) {
 }
 
 /// Writes until bytes wait unsent and no more are accepted. Returns the byte count.
-fn fill_socket(gate: &mut WriteGate, socket: &LinuxSocket) -> usize {
+fn fill_socket(egress: &mut Egress, socket: &LinuxSocket) -> usize {
     let mut total_bytes = 0;
     loop {
-        match gate.check_socket(0, Urgency::Bulk, Instant::now()) {
+        match egress.check_socket(0, Urgency::Bulk, Instant::now()) {
             Ok(granted_bytes) => {
                 let bytes = IoSlice::new(&[0; 16_384][..granted_bytes.min(16_384)]);
-                // `TCP_NOTSENT_LOWAT` may refuse the write before the gate does.
+                // `TCP_NOTSENT_LOWAT` may refuse the write before egress does.
                 let Ok(byte_count) = socket.write(&[bytes]) else {
                     return total_bytes;
                 };
-                gate.record_write(0, byte_count, Instant::now());
+                egress.record_write(0, byte_count, Instant::now());
                 total_bytes += byte_count;
             }
             Err(blocked) if blocked.wait_for_writable => return total_bytes,
@@ -57,10 +57,14 @@ fn fill_socket(gate: &mut WriteGate, socket: &LinuxSocket) -> usize {
 async fn stopped_reader_neither_floods_nor_freezes_the_socket() {
     let (socket, mut receiver) = connect_pair().await;
     let (socket, now) = (Arc::new(socket), Instant::now());
-    let mut gate = WriteGate::new(Arc::new(Uplink::new(SchedulerKind::Paced, None, now)), now);
-    gate.add_socket(0, socket.clone(), now).unwrap();
+    let mut egress = Egress::new(
+        Arc::new(Uplink::new(SchedulerKind::Paced, None, now)),
+        Shard::create_all(1).next().unwrap(),
+        now,
+    );
+    egress.add_socket(0, socket.clone(), now).unwrap();
     for _ in 0..3 {
-        let written_bytes = fill_socket(&mut gate, &socket);
+        let written_bytes = fill_socket(&mut egress, &socket);
         assert!(written_bytes > 0);
         assert!(socket.read_tcp_info().unwrap().unsent_bytes <= 256 * 1024);
         receiver.read_exact(&mut vec![0; written_bytes]).unwrap();

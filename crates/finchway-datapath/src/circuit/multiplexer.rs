@@ -11,7 +11,7 @@ use std::{
 use finchway_protocol::{
     ProtocolError,
     identity::Identity,
-    message::{StreamId, StreamMessage},
+    message::{ControlMessage, Message, PayloadWriter, StreamId, StreamMessage},
     reason::ResetReason,
     stream::MAX_UNCONFIRMED_BYTES,
 };
@@ -70,22 +70,22 @@ impl EarlyInput {
 
 pub(crate) struct Multiplexer {
     /// The control plane no longer refers to the circuit.
-    pub is_released: bool,
+    is_released: bool,
     pub streams: HashMap<StreamId, StreamKey>,
-    pub arriving_streams: HashMap<StreamId, EarlyInput>,
+    arriving_streams: HashMap<StreamId, EarlyInput>,
     /// A client's streams that have moved away, each with the offset that this circuit has reached.
     /// They still take its data, so that a needless move delays nothing.
-    pub departed_streams: HashMap<StreamId, (StreamKey, u64)>,
+    departed_streams: HashMap<StreamId, (StreamKey, u64)>,
     pub monitor: Monitor,
     pub input_filter: InputFilter,
     pub send_queue: SendQueue,
-    pub resets: VecDeque<(StreamId, ResetReason)>,
+    resets: VecDeque<(StreamId, ResetReason)>,
     /// Used by the client only, like `far_end`.
-    pub next_stream_id: u32,
+    next_stream_id: u32,
     /// The identity of the last hop.
-    pub far_end: Option<Identity>,
+    far_end: Option<Identity>,
     /// At a client, this includes the time for which the host had been suspended.
-    pub handshake_at: Instant,
+    handshake_at: Instant,
     pub last_used_at: Instant,
     /// How long the circuit was blocked before its latest grant.
     pub last_credit_wait: Duration,
@@ -111,7 +111,126 @@ impl Multiplexer {
     }
 
     pub fn has_messages(&self) -> bool {
-        !self.send_queue.is_empty() || !self.resets.is_empty() || self.monitor.has_messages()
+        !self.send_queue.is_empty() || self.has_resets() || self.monitor.has_messages()
+    }
+
+    pub fn record_handshake(&mut self, now: Instant) {
+        self.handshake_at = now;
+    }
+
+    /// Makes `identity` the far end of a client's circuit.
+    pub fn add_hop(
+        &mut self,
+        identity: Identity,
+        is_complete: bool,
+        suspended_duration: Duration,
+        now: Instant,
+    ) {
+        (self.far_end, self.handshake_at) = (Some(identity), now + suspended_duration);
+        self.monitor = Monitor::new(true, now);
+        self.monitor.is_complete = is_complete;
+        self.monitor
+            .prober
+            .assume_round_trip(now - self.last_used_at);
+    }
+
+    pub fn record_control_message(&mut self, message: &ControlMessage, now: Instant) {
+        self.last_used_at = now;
+        if let ControlMessage::Extend { .. } = message {
+            self.input_filter.record_extend();
+            self.monitor.is_complete = false;
+        }
+    }
+
+    pub fn get_far_end(&self) -> Option<Identity> {
+        self.far_end
+    }
+
+    pub fn compute_age(&self, now: Instant) -> Duration {
+        now - self.handshake_at
+    }
+
+    /// Returns the milliseconds from the handshake to `time`, rounded down.
+    pub fn encode_send_time(&self, time: Instant) -> i64 {
+        (time - self.handshake_at).as_millis() as i64
+            - (self.handshake_at - time).as_micros().div_ceil(1000) as i64
+    }
+
+    pub fn decode_send_time(&self, send_time_ms: i64) -> Option<Instant> {
+        let distance = Duration::from_millis(send_time_ms.unsigned_abs());
+        match send_time_ms {
+            ..0 => self.handshake_at.checked_sub(distance),
+            0.. => self.handshake_at.checked_add(distance),
+        }
+    }
+
+    /// Returns whether a client may call [`Self::allocate_stream_id`].
+    pub fn has_vacancy(&self) -> bool {
+        self.streams.len() < MAX_STREAMS_PER_CIRCUIT && self.next_stream_id < u32::MAX
+    }
+
+    pub fn allocate_stream_id(&mut self) -> StreamId {
+        self.input_filter.record_open();
+        self.next_stream_id += 1;
+        StreamId(self.next_stream_id - 1)
+    }
+
+    pub fn insert_arriving_stream(&mut self, id: StreamId) {
+        self.arriving_streams.insert(id, EarlyInput::default());
+    }
+
+    pub fn get_early_input(&mut self, id: StreamId) -> Option<&mut EarlyInput> {
+        self.arriving_streams.get_mut(&id)
+    }
+
+    pub fn take_early_input(&mut self, id: StreamId) -> EarlyInput {
+        self.arriving_streams.remove(&id).unwrap_or_default()
+    }
+
+    pub fn insert_departed_stream(&mut self, id: StreamId, key: StreamKey, input_offset: u64) {
+        if self.departed_streams.len() >= MAX_STREAMS_PER_CIRCUIT {
+            self.departed_streams.clear();
+        }
+        self.departed_streams.insert(id, (key, input_offset));
+    }
+
+    /// Checks a message for a client's stream that has left. Returns the stream and this circuit's
+    /// offset, if it still takes the message.
+    pub fn absorb_message(
+        &mut self,
+        id: StreamId,
+        message: &StreamMessage<'_>,
+    ) -> Result<Option<&mut (StreamKey, u64)>, ProtocolError> {
+        if id.0 >= self.next_stream_id {
+            return Err(ProtocolError::Unexpected("a message for an unknown stream"));
+        }
+        if let StreamMessage::Data(data) = message {
+            self.input_filter.absorb_data(data.len())?;
+        }
+        Ok(self.departed_streams.get_mut(&id))
+    }
+
+    pub fn queue_reset(&mut self, id: StreamId, reason: ResetReason) {
+        self.arriving_streams.remove(&id);
+        self.resets.push_back((id, reason));
+    }
+
+    pub fn has_resets(&self) -> bool {
+        !self.resets.is_empty()
+    }
+
+    /// Writes the messages that belong to no attached stream.
+    pub fn start_cell(&mut self, writer: &mut PayloadWriter<'_>, now: Instant) {
+        self.monitor.start_cell(writer, now);
+        while let Some(&(id, reason)) = self.resets.front()
+            && writer.append_message(&Message::Stream(id, StreamMessage::Reset(reason)))
+        {
+            self.resets.pop_front();
+        }
+    }
+
+    pub fn mark_released(&mut self) {
+        self.is_released = true;
     }
 
     pub fn is_abandoned(&self, now: Instant) -> bool {

@@ -7,16 +7,16 @@ use std::time::{Duration, Instant};
 
 use finchway_scheduler::Urgency;
 
-use super::{WriteGate, get_socket};
+use super::{Egress, get_socket};
 
 /// A destination with a shorter RTT is on this host or its LAN.
 const MAX_LOCAL_RTT: Duration = Duration::from_millis(1);
-/// Bounds of [`WriteGate::local_queue_score`]. Pacing starts sooner than it ends, because the end of a
+/// Bounds of [`Egress::local_queue_score`]. Pacing starts sooner than it ends, because the end of a
 /// queue reaches local sockets a round trip before the rate controller.
 const MIN_LOCAL_QUEUE_SCORE: i32 = -64;
 const MAX_LOCAL_QUEUE_SCORE: i32 = 1024;
 
-impl WriteGate {
+impl Egress {
     /// Returns whether the destination is exempt from pacing. `bandwidth_rate` covers all sockets.
     pub fn bypasses_uplink(&self, index: usize) -> bool {
         self.get_min_rtt(index) < MAX_LOCAL_RTT

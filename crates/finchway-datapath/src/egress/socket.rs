@@ -1,4 +1,4 @@
-//! The write gate's state for one socket.
+//! Egress's state for one socket.
 
 use std::{
     io,

@@ -1,33 +1,38 @@
-//! The write gate on a socket in memory.
+//! Egress on a socket in memory.
 
 use super::*;
 use crate::testing::memory_socket::Wire;
 
-/// Returns a gate whose socket has index 0.
-fn create_gate(kind: SchedulerKind) -> WriteGate {
+/// Returns a egress whose socket has index 0.
+fn create_gate(kind: SchedulerKind) -> Egress {
     let (now, (_, [socket, _])) = (Instant::now(), Wire::create_pair(0, Default::default()));
-    let mut gate = WriteGate::new(Arc::new(Uplink::new(kind, None, now)), now);
-    gate.add_socket(0, socket, now).unwrap();
-    gate
+    let mut egress = Egress::new(
+        Arc::new(Uplink::new(kind, None, now)),
+        Shard::create_all(1).next().unwrap(),
+        now,
+    );
+    egress.add_socket(0, socket, now).unwrap();
+    egress
 }
 
 #[test]
 fn few_interactive_writes_need_no_reading_and_leave_no_timer() {
-    let mut gate = create_gate(SchedulerKind::Paced);
+    let mut egress = create_gate(SchedulerKind::Paced);
     for _ in 0..10 {
         assert!(
-            gate.check_socket(0, Urgency::Interactive, Instant::now())
+            egress
+                .check_socket(0, Urgency::Interactive, Instant::now())
                 .unwrap()
                 >= 512
         );
 
-        gate.record_write(0, 100, Instant::now());
+        egress.record_write(0, 100, Instant::now());
     }
-    assert_eq!(gate.get_kernel_unsent_bytes(Instant::now()), 0);
+    assert_eq!(egress.get_kernel_unsent_bytes(Instant::now()), 0);
     assert_eq!(
         (
-            gate.uplink.get_tcp_info_read_count(),
-            gate.get_next_timeout()
+            egress.uplink.get_tcp_info_read_count(),
+            egress.get_next_timeout()
         ),
         (0, None)
     );
@@ -35,21 +40,24 @@ fn few_interactive_writes_need_no_reading_and_leave_no_timer() {
 
 #[test]
 fn kist_grants_its_limit_once_per_round() {
-    let mut gate = create_gate(SchedulerKind::Kist);
+    let mut egress = create_gate(SchedulerKind::Kist);
     let now = Instant::now() + Duration::from_secs(1);
-    let expected_bytes = get_socket(&mut gate.sockets, 0)
+    let expected_bytes = get_socket(&mut egress.sockets, 0)
         .window
         .get_sample()
         .compute_kist_limit();
-    assert_eq!(gate.check_socket(0, Urgency::Bulk, now), Ok(expected_bytes));
-    gate.record_write(0, expected_bytes, now);
-    let retry_at = gate
+    assert_eq!(
+        egress.check_socket(0, Urgency::Bulk, now),
+        Ok(expected_bytes)
+    );
+    egress.record_write(0, expected_bytes, now);
+    let retry_at = egress
         .check_socket(0, Urgency::Bulk, now)
         .unwrap_err()
         .retry_at;
     assert_eq!(retry_at, now + Duration::from_millis(2));
     assert_eq!(
-        gate.check_socket(0, Urgency::Bulk, retry_at),
+        egress.check_socket(0, Urgency::Bulk, retry_at),
         Ok(expected_bytes)
     );
 }
@@ -73,17 +81,17 @@ fn bandwidth_rate_bounds_the_rate_and_the_capacity_of_every_kind() {
 
 #[test]
 fn single_segment_is_timed_only_with_an_ack_request() {
-    let (gate, now) = (&mut create_gate(SchedulerKind::Paced), Instant::now());
+    let (egress, now) = (&mut create_gate(SchedulerKind::Paced), Instant::now());
     for expected in [false, false, false, true] {
-        assert_eq!(gate.request_ack(0, 500), expected);
-        gate.record_write(0, 500, now);
-        assert_eq!(gate.get_next_timeout().is_some(), expected);
+        assert_eq!(egress.request_ack(0, 500), expected);
+        egress.record_write(0, 500, now);
+        assert_eq!(egress.get_next_timeout().is_some(), expected);
     }
-    assert!(!gate.request_ack(0, 500));
+    assert!(!egress.request_ack(0, 500));
 }
 
-fn set_local_rtt(gate: &mut WriteGate, rtt_ms: u64, now: Instant) {
-    let window = &mut get_socket(&mut gate.sockets, 0).window;
+fn set_local_rtt(egress: &mut Egress, rtt_ms: u64, now: Instant) {
+    let window = &mut get_socket(&mut egress.sockets, 0).window;
     let mut sample = *window.get_sample();
     (sample.min_rtt, sample.smoothed_rtt) = (Duration::ZERO, Duration::from_millis(rtt_ms));
     window.handle_sample(sample, now);
@@ -91,18 +99,18 @@ fn set_local_rtt(gate: &mut WriteGate, rtt_ms: u64, now: Instant) {
 
 #[test]
 fn local_destination_is_charged_only_while_it_shares_the_queue() {
-    let (gate, now) = (&mut create_gate(SchedulerKind::Paced), Instant::now());
+    let (egress, now) = (&mut create_gate(SchedulerKind::Paced), Instant::now());
     for (queue_ms, rtt_ms, is_charged) in
         [(0, 5, false), (20, 0, false), (20, 5, true), (0, 0, true)]
     {
-        set_local_rtt(gate, rtt_ms, now);
-        gate.meter.delay = Duration::from_millis(queue_ms);
-        let initial_bytes = gate.uplink.describe_pacer(now).charged_bytes;
+        set_local_rtt(egress, rtt_ms, now);
+        egress.meter.delay = Duration::from_millis(queue_ms);
+        let initial_bytes = egress.uplink.describe_pacer(now).charged_bytes;
         for _ in 0..100 {
-            gate.record_destination_write(0, 100_000, Urgency::Bulk, now);
+            egress.record_destination_write(0, 100_000, Urgency::Bulk, now);
         }
         assert_eq!(
-            gate.uplink.describe_pacer(now).charged_bytes > initial_bytes,
+            egress.uplink.describe_pacer(now).charged_bytes > initial_bytes,
             is_charged
         );
     }
@@ -110,9 +118,9 @@ fn local_destination_is_charged_only_while_it_shares_the_queue() {
 
 #[test]
 fn bandwidth_rate_covers_local_destinations() {
-    let (gate, now) = (&mut create_gate(SchedulerKind::Paced), Instant::now());
-    set_local_rtt(gate, 0, now);
-    assert!(gate.bypasses_uplink(0));
-    gate.uplink.set_bandwidth_rate(Some(100_000), now);
-    assert!(!gate.bypasses_uplink(0));
+    let (egress, now) = (&mut create_gate(SchedulerKind::Paced), Instant::now());
+    set_local_rtt(egress, 0, now);
+    assert!(egress.bypasses_uplink(0));
+    egress.uplink.set_bandwidth_rate(Some(100_000), now);
+    assert!(!egress.bypasses_uplink(0));
 }

@@ -84,12 +84,12 @@ impl Uplink {
         self.state.lock().controller.has_filled_link()
     }
 
-    /// Returns the number of `TCP_INFO` reads by all write gates.
+    /// Returns the number of `TCP_INFO` reads by all workers.
     pub fn get_tcp_info_read_count(&self) -> u64 {
         self.tcp_info_read_count.load(Relaxed)
     }
 
-    /// Charges bytes that reach the uplink without passing a write gate.
+    /// Charges bytes that reach the uplink without passing egress.
     pub fn charge_external_bytes(&self, byte_count: usize, now: Instant) {
         self.state
             .lock()

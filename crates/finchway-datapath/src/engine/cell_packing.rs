@@ -2,11 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use finchway_protocol::{
-    cell::CellSize,
-    frame::Demand,
-    message::{Message, PayloadWriter, StreamMessage},
-};
+use finchway_protocol::{cell::CellSize, frame::Demand, message::PayloadWriter};
 use finchway_scheduler::priority::Source;
 
 use super::Engine;
@@ -87,12 +83,7 @@ impl Engine {
         let demand = self.scheduler.get_demand(channel.flow, self.now);
         let multiplexer = channel.get_multiplexer()?;
         multiplexer.last_used_at = self.now;
-        multiplexer.monitor.start_cell(&mut writer, self.now);
-        while let Some(&(id, reason)) = multiplexer.resets.front()
-            && writer.append_message(&Message::Stream(id, StreamMessage::Reset(reason)))
-        {
-            multiplexer.resets.pop_front();
-        }
+        multiplexer.start_cell(&mut writer, self.now);
         let first_stream = multiplexer.send_queue.iter().next();
         // A stream that gains a message by its write, such as its reset, is queued again. Its second
         // turn must not displace a stream whose data the cell's size was selected for.
@@ -122,7 +113,7 @@ impl Engine {
         let sendable_bytes = self.count_sendable_bytes(&multiplexer.send_queue);
         let small_payload_size = channel.onion.get_payload_size(CellSize::Small);
         let is_large = sendable_bytes > (SMALL_CELLS_PER_LARGE_CELL - 1) * small_payload_size
-            && multiplexer.resets.is_empty()
+            && !multiplexer.has_resets()
             && quantum >= MIN_LARGE_CELL_QUANTUM
             && multiplexer.last_credit_wait <= MAX_LARGE_CELL_CREDIT_WAIT;
         if is_large {
@@ -142,7 +133,7 @@ impl Engine {
         let queue = &multiplexer.send_queue;
         let deadline = queue
             .find_partial_cell_time(self.now)?
-            .min(multiplexer.last_used_at + self.gate.get_min_rtt(channel.socket_index));
+            .min(multiplexer.last_used_at + self.egress.get_min_rtt(channel.socket_index));
         let is_partial = channel.queue.peek_cell().is_none()
             && self.count_sendable_bytes(queue) < channel.onion.get_payload_size(CellSize::Small);
         (is_partial && deadline > self.now).then_some(deadline)

@@ -19,7 +19,6 @@ use crate::{
     circuit::{
         cell_queue::CellBatch,
         channel::{Channel, Role},
-        monitor::Monitor,
         multiplexer::Multiplexer,
     },
     command::WorkerCommand,
@@ -79,7 +78,7 @@ impl Engine {
         };
         channel.onion = onion;
         if let Some(multiplexer) = channel.get_multiplexer() {
-            multiplexer.handshake_at = self.now;
+            multiplexer.record_handshake(self.now);
         }
         self.statistics.circuit_count += 1;
         self.history.record_event(|| Event::Created {
@@ -120,14 +119,7 @@ impl Engine {
         channel.onion.add_hop(keys);
         let is_complete = channel.onion.get_last_position() >= Some(EXIT_POSITION);
         if let Some(multiplexer) = channel.get_multiplexer() {
-            multiplexer.far_end = Some(identity);
-            multiplexer.monitor = Monitor::new(true, self.now);
-            multiplexer.monitor.is_complete = is_complete;
-            multiplexer.handshake_at = self.now + self.suspended_duration;
-            multiplexer
-                .monitor
-                .prober
-                .assume_round_trip(self.now - multiplexer.last_used_at);
+            multiplexer.add_hop(identity, is_complete, self.suspended_duration, self.now);
         }
     }
 
@@ -178,11 +170,7 @@ impl Engine {
             return;
         };
         if let Some(multiplexer) = channel.get_multiplexer() {
-            multiplexer.last_used_at = self.now;
-            if let ControlMessage::Extend { .. } = message {
-                multiplexer.input_filter.record_extend();
-                multiplexer.monitor.is_complete = false;
-            }
+            multiplexer.record_control_message(&message, self.now);
         }
         let mut cell = Cell::zeroed(CellSize::Small);
         let mut writer =
@@ -321,7 +309,7 @@ impl Engine {
             channel: link.derive_channel_name(circuit_id),
             direction,
             reason,
-            link_min_rtt_us: self.gate.get_min_rtt(link.socket_index).as_micros() as u64,
+            link_min_rtt_us: self.egress.get_min_rtt(link.socket_index).as_micros() as u64,
         });
     }
 }

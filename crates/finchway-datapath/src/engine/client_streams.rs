@@ -1,9 +1,6 @@
 //! The client's side of opening and resuming a stream.
 
-use std::{
-    mem,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use finchway_protocol::{
     ProtocolError,
@@ -16,7 +13,7 @@ use rand::RngExt;
 
 use super::Engine;
 use crate::{
-    circuit::{channel::Channel, multiplexer::MAX_STREAMS_PER_CIRCUIT},
+    circuit::channel::Channel,
     command::{Arrival, NewStream, WorkerCommand},
     effect::Effect,
     history::StreamChange,
@@ -58,11 +55,9 @@ impl Engine {
         circuit: Address,
         attach_count: u32,
     ) {
-        // Calls that chase a stream between workers can arrive out of order.
         if let Side::Client(client) = &mut self.streams[key].side
-            && attach_count > client.attach_count
+            && client.accept_attach_request(attach_count)
         {
-            client.attach_count = attach_count;
             self.prepare_move(key);
             self.transfer_stream(key, circuit, Arrival::SendOpen);
         }
@@ -98,11 +93,11 @@ impl Engine {
         {
             let prober = &multiplexer.monitor.prober;
             // A receipt does not show that the far end has accepted the open.
-            if !client.is_awaiting_confirmation
+            if !client.is_awaiting_confirmation()
                 && let Some(offset) =
                     attachment.take_received_offset(prober.get_answered_probe_count())
             {
-                client.confirmed_offset = client.confirmed_offset.max(offset);
+                client.raise_confirmed_offset(offset);
             }
             attachment.add_mark(
                 prober.get_next_probe_number(),
@@ -125,24 +120,17 @@ impl Engine {
         else {
             return;
         };
-        client.earlier_attachments.push((
-            Address {
-                worker: self.index,
-                key: attachment.channel,
-            },
-            attachment.id,
-        ));
+        let circuit = Address {
+            worker: self.index,
+            key: attachment.channel,
+        };
+        client.record_departure(circuit, attachment.id);
         // A transfer would then wait for the new circuit to pass the same data.
         if client.has_opened()
             && !stream.traffic.is_transfer()
             && let Some(multiplexer) = self.channels[attachment.channel].get_multiplexer()
         {
-            if multiplexer.departed_streams.len() >= MAX_STREAMS_PER_CIRCUIT {
-                multiplexer.departed_streams.clear();
-            }
-            multiplexer
-                .departed_streams
-                .insert(attachment.id, (key, attachment.input_offset));
+            multiplexer.insert_departed_stream(attachment.id, key, attachment.input_offset);
         }
     }
 
@@ -162,11 +150,10 @@ impl Engine {
         let is_resume = stream.epoch > 0;
         let channel = attachment.channel;
         stream.sender.confirm_move(resume_point)?;
-        client.confirmed_offset = resume_point.received_offset;
-        let mut earlier_attachments = mem::take(&mut client.earlier_attachments);
+        let mut earlier_attachments = client.take_earlier_attachments();
         // Before the first confirmation, one of them may have led to another exit.
         earlier_attachments.retain(|_| !client.has_opened());
-        if let Some((_, success_reply)) = client.request.take() {
+        if let Some(success_reply) = client.handle_confirmation(resume_point.received_offset) {
             connection.write_reply(&success_reply, self.now);
             stream.sender.hold_end(stream.sender.has_held_end());
         }
@@ -194,9 +181,8 @@ impl Engine {
             .get_mut(channel)
             .and_then(Channel::get_multiplexer);
         let Some(multiplexer) = multiplexer.filter(|multiplexer| {
-            multiplexer.streams.len() < MAX_STREAMS_PER_CIRCUIT
-                && multiplexer.next_stream_id < u32::MAX
-                && (multiplexer.far_end == client.far_end || !client.is_pinned())
+            multiplexer.has_vacancy()
+                && (multiplexer.get_far_end() == client.get_far_end() || !client.is_pinned())
         }) else {
             return self
                 .effects
@@ -204,38 +190,31 @@ impl Engine {
         };
 
         let mut send_offset = 0;
-        if client.far_end == multiplexer.far_end {
+        if client.get_far_end() == multiplexer.get_far_end() {
             stream.epoch += 1;
-            send_offset = stream.sender.start_move(client.confirmed_offset);
+            send_offset = stream.sender.start_move(client.get_confirmed_offset());
         } else if has_failed {
             return self.close_stream(key, Err(ResetReason::ConnectionReset));
         } else {
-            (client.far_end, client.token, stream.epoch) =
-                (multiplexer.far_end, StreamToken(self.rng.random()), 0);
+            client.set_far_end(multiplexer.get_far_end(), StreamToken(self.rng.random()));
+            stream.epoch = 0;
             let rewound = stream.sender.rewind_to(ResumePoint {
                 received_offset: 0,
                 credit_limit: UPLOAD_WINDOW.into(),
             });
             rewound.expect("nothing is acknowledged before the stream opens");
         }
-        client.is_awaiting_confirmation = true;
-        let sent_at = client
-            .first_sent_at
-            .unwrap_or(self.now + self.suspended_duration);
-        let target = client
-            .request
-            .as_ref()
+        let (target, sent_at) = client
+            .start_open(self.now + self.suspended_duration)
             .filter(|_| !has_failed)
-            .map(|(target, _)| target.clone());
+            .unzip();
         let resume_point = stream.receiver.take_resume_point();
         let request = OpenRequest {
-            token: client.token,
+            token: client.get_token(),
             epoch: stream.epoch,
             resume_point,
             send_offset,
-            send_time_ms: target
-                .as_ref()
-                .map_or(0, |_| subtract_times(sent_at, multiplexer.handshake_at)),
+            send_time_ms: sent_at.map_or(0, |time| multiplexer.encode_send_time(time)),
             round_trip_ms: multiplexer
                 .monitor
                 .prober
@@ -245,9 +224,7 @@ impl Engine {
                 .unwrap_or(u16::MAX),
             target,
         };
-        let id = StreamId(multiplexer.next_stream_id);
-        multiplexer.next_stream_id += 1;
-        multiplexer.input_filter.record_open();
+        let id = multiplexer.allocate_stream_id();
         self.attach_stream(
             key,
             channel,
@@ -256,9 +233,4 @@ impl Engine {
             resume_point.received_offset,
         );
     }
-}
-
-/// Returns milliseconds, rounded down.
-fn subtract_times(time: Instant, origin: Instant) -> i64 {
-    (time - origin).as_millis() as i64 - (origin - time).as_micros().div_ceil(1000) as i64
 }

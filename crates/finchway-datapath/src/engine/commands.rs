@@ -108,7 +108,7 @@ impl Engine {
             CircuitCommand::SendMessage(message) => self.send_control_message(key, message),
             CircuitCommand::SetStandby(standby) => self.set_standby(key, standby),
             CircuitCommand::Release => match self.get_multiplexer(key) {
-                Some(multiplexer) => multiplexer.is_released = true,
+                Some(multiplexer) => multiplexer.mark_released(),
                 None => self.tear_down_circuit(key, TeardownReason::Finished),
             },
             CircuitCommand::Close(reason) => self.tear_down_circuit(key, reason),

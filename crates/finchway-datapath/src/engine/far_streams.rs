@@ -1,6 +1,6 @@
 //! The far end's side of opening and resuming a stream.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use finchway_protocol::{
     ProtocolError,
@@ -11,7 +11,6 @@ use finchway_protocol::{
 
 use super::Engine;
 use crate::{
-    circuit::multiplexer::EarlyInput,
     command::{Arrival, StreamAction, WorkerCommand},
     effect::CircuitUpdate,
     memory::Permit,
@@ -43,19 +42,14 @@ impl Engine {
         }
     }
 
-    /// `handshake_at` is when this node accepted the circuit.
+    /// `sent_at` is `None` if the request's send time is out of range.
     pub(super) fn handle_open(
         &mut self,
         channel: ChannelKey,
         id: StreamId,
         mut request: OpenRequest,
-        handshake_at: Instant,
+        sent_at: Option<Instant>,
     ) -> Result<(), ProtocolError> {
-        let distance = Duration::from_millis(request.send_time_ms.unsigned_abs());
-        let sent_at = match request.send_time_ms {
-            ..0 => handshake_at.checked_sub(distance),
-            0.. => handshake_at.checked_add(distance),
-        };
         if let Some(target) = request.target.take()
             && let Some(sent_at) = sent_at
         {
@@ -78,9 +72,7 @@ impl Engine {
         if request.epoch > 0
             && let Some(multiplexer) = self.get_multiplexer(channel)
         {
-            multiplexer
-                .arriving_streams
-                .insert(id, EarlyInput::default());
+            multiplexer.insert_arriving_stream(id);
         }
         let circuit = self.to_address(channel);
         let token = request.token;
@@ -162,7 +154,7 @@ impl Engine {
         let Some(multiplexer) = self.get_multiplexer(channel) else {
             return;
         };
-        let early_input = multiplexer.arriving_streams.remove(&id).unwrap_or_default();
+        let early_input = multiplexer.take_early_input(id);
         let vacancy = multiplexer.check_vacancy(id);
         let stream = &mut self.streams[key];
         if let Err(error) = vacancy.and_then(|()| stream.sender.rewind_to(resume_point)) {

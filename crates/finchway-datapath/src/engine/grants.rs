@@ -32,13 +32,16 @@ impl Engine {
         let Some(channel) = self.channels.get_mut(key) else {
             return;
         };
-        let round_trip =
-            self.gate.get_sample(channel.socket_index).get_window_rtt() + CREDIT_LOOP_DELAY;
+        let round_trip = self
+            .egress
+            .get_sample(channel.socket_index)
+            .get_window_rtt()
+            + CREDIT_LOOP_DELAY;
         let next_wait = next_wait.unwrap_or(LOW_RATE_WAIT);
         let flow_count = self.scheduler.get_ready_flow_count();
         let spare_memory = self
             .memory
-            .get_spare_queue_bytes(self.shard_rate, flow_count);
+            .get_spare_queue_bytes(self.egress.get_shard_rate(), flow_count);
         channel
             .window
             .record_drained(byte_count, round_trip, self.now);

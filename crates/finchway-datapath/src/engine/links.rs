@@ -123,7 +123,7 @@ impl Engine {
 
     pub(super) fn handle_link_event(&mut self, key: LinkKey, index: usize, readiness: Readiness) {
         self.links.prefetch_entry(key);
-        self.gate.prefetch_socket(index);
+        self.egress.prefetch_socket(index);
         // Any segment from the peer may carry the acknowledgement that the socket waits for.
         self.unblock_socket(self.links[key].socket_index);
         if self.links[key].handle_readiness(readiness) {
@@ -206,7 +206,7 @@ impl Engine {
         self.statistics.received_bytes += byte_count as u64;
         self.ingress
             .record_link_input(link.socket_index, byte_count, self.now);
-        self.gate
+        self.egress
             .record_read(link.socket_index, byte_count, self.now);
         if has_more {
             self.mark_link_readable(key);
@@ -219,7 +219,7 @@ impl Engine {
         let socket = self.links[key].socket_index;
         let interval = Duration::from_micros(elapsed_micros.into());
         let delay = self.ingress.record_heartbeat(socket, interval, self.now);
-        self.gate.set_input_delay(socket, delay, self.now);
+        self.egress.set_input_delay(socket, delay, self.now);
     }
 
     fn handle_frames(&mut self, key: LinkKey, mut input: &[u8]) -> Result<(), ProtocolError> {
@@ -232,7 +232,7 @@ impl Engine {
                     burst_bytes,
                 } => {
                     let socket = self.links[key].socket_index;
-                    self.gate
+                    self.egress
                         .set_peer_rate(socket, bytes_per_second, burst_bytes, self.now);
                     self.unblock_socket(socket);
                 }

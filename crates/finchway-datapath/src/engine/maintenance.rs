@@ -123,7 +123,7 @@ impl Engine {
             self.release_free_memory();
         }
         if step.is_multiple_of(STREAM_PERIOD) {
-            self.statistics.kernel_unsent_bytes = self.gate.get_kernel_unsent_bytes(self.now);
+            self.statistics.kernel_unsent_bytes = self.egress.get_kernel_unsent_bytes(self.now);
             self.shared.streams.lock().remove_expired_tokens(self.now);
         }
     }

@@ -58,7 +58,7 @@ impl Engine {
             }
             multiplexer.input_filter.check_cell(
                 content,
-                self.now + self.suspended_duration - multiplexer.handshake_at,
+                multiplexer.compute_age(self.now + self.suspended_duration),
             )?;
         }
         multiplexer
@@ -100,13 +100,13 @@ impl Engine {
                     .monitor
                     .prober
                     .assume_round_trip(Duration::from_millis(request.round_trip_ms.into()));
-                let handshake_at = multiplexer.handshake_at;
-                self.handle_open(key, id, request, handshake_at)?;
+                let sent_at = multiplexer.decode_send_time(request.send_time_ms);
+                self.handle_open(key, id, request, sent_at)?;
             }
             Message::Stream(id, message) => {
                 if let Some(&stream) = multiplexer.streams.get(&id) {
                     self.handle_stream_message(stream, message, demand)?;
-                } else if let Some(input) = multiplexer.arriving_streams.get_mut(&id) {
+                } else if let Some(input) = multiplexer.get_early_input(id) {
                     input.push_message(&message)?;
                 } else if is_client {
                     self.absorb_message(key, id, &message, demand)?;
@@ -139,14 +139,8 @@ impl Engine {
         message: &StreamMessage<'_>,
         demand: Demand,
     ) -> Result<(), ProtocolError> {
-        let multiplexer = self.channels[key]
-            .get_multiplexer()
-            .filter(|multiplexer| id.0 < multiplexer.next_stream_id)
-            .ok_or(ProtocolError::Unexpected("a message for an unknown stream"))?;
-        if let StreamMessage::Data(data) = message {
-            multiplexer.input_filter.absorb_data(data.len())?;
-        }
-        if let Some((stream_key, offset)) = multiplexer.departed_streams.get_mut(&id)
+        if let Some(multiplexer) = self.channels[key].get_multiplexer()
+            && let Some((stream_key, offset)) = multiplexer.absorb_message(id, message)?
             && let Some(stream) = self.streams.get_mut(*stream_key)
         {
             let (stream_key, byte_count) = (
@@ -160,8 +154,7 @@ impl Engine {
 
     pub(super) fn send_reset(&mut self, key: ChannelKey, id: StreamId, reason: ResetReason) {
         if let Some(multiplexer) = self.get_multiplexer(key) {
-            multiplexer.arriving_streams.remove(&id);
-            multiplexer.resets.push_back((id, reason));
+            multiplexer.queue_reset(id, reason);
             self.schedule_channel(key);
         }
     }

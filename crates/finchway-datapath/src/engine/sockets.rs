@@ -1,4 +1,4 @@
-//! Makes a socket known to the driver, the write gate and the scheduler.
+//! Makes a socket known to the driver, egress and the scheduler.
 
 use std::io;
 
@@ -34,7 +34,7 @@ impl Engine {
         socket.set_option(SocketOption::NoDelay)?;
         let index = self.sockets.peek_next_index();
         if pacing == Pacing::Paced {
-            self.gate.add_socket(index, socket.clone(), self.now)?;
+            self.egress.add_socket(index, socket.clone(), self.now)?;
         }
         self.effects
             .push_back(Effect::RegisterSocket(index, socket.clone()));
@@ -46,7 +46,7 @@ impl Engine {
         self.scheduler.unblock_socket(index);
         let (socket, pacing) = self.sockets.remove_socket(index);
         if pacing == Pacing::Paced {
-            self.gate.remove_socket(index);
+            self.egress.remove_socket(index);
         }
         self.effects.push_back(Effect::DeregisterSocket(socket));
     }

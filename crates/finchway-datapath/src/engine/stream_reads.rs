@@ -137,7 +137,7 @@ impl Engine {
         };
         if let Some((index, Some(_))) = connection.registration {
             self.statistics.received_bytes += byte_count as u64;
-            self.gate.record_read(index, byte_count, self.now);
+            self.egress.record_read(index, byte_count, self.now);
         }
         if let Some(channel) = stream
             .attachment

@@ -48,7 +48,7 @@ impl Engine {
         }
         self.deregister_connection(key);
         if let Side::Client(client) = &mut self.streams[key].side {
-            let attachments = mem::take(&mut client.earlier_attachments);
+            let attachments = client.take_earlier_attachments();
             self.reset_attachments(attachments);
         }
         let stream = &mut *self.streams[key];

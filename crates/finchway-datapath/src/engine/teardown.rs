@@ -32,7 +32,7 @@ impl Engine {
         for key in self.channels.collect_key_slice(0, 1) {
             let channel = &mut self.channels[key];
             let is_new = channel.get_multiplexer().is_some_and(|end| {
-                end.streams.is_empty() && self.now - end.handshake_at < ANNOUNCEMENT_DELAY
+                end.streams.is_empty() && end.compute_age(self.now) < ANNOUNCEMENT_DELAY
             });
             if channel.is_inbound && !is_new {
                 self.send_draining(key, None);

@@ -1,6 +1,9 @@
-//! The write path: the scheduler selects a socket, and the gate says how much it may receive.
+//! The write path: the scheduler selects a socket, and egress says how much it may receive.
 
-use std::{mem, time::Instant};
+use std::{
+    mem,
+    time::{Duration, Instant},
+};
 
 use finchway_protocol::{
     frame::{Frame, MAX_FRAME_SIZE},
@@ -15,69 +18,44 @@ use crate::{
     socket::table::SocketOwner,
     stream::connection::Connection,
     table::{LinkKey, StreamKey},
-    timer::TIMER_RESOLUTION,
 };
 
 /// A write is rounded up to a whole frame.
 pub(super) const WRITE_BUFFER_SIZE: usize = IO_BUFFER_SIZE + MAX_FRAME_SIZE;
 
-/// Bulk bytes that one loop iteration writes before it reads again: about 0.5 ms of work. When the
-/// CPU is the bottleneck, this keeps the backlog in the circuit queues, where priority applies.
-const BULK_BYTES_PER_ITERATION: usize = 256 * 1024;
-
-/// The fixed cost of a write, in bytes that take as long to process.
-const WRITE_COST_BYTES: usize = 16 * 1024;
-
 /// A write to a destination is rounded up to a full segment, as a write to a link is to a cell.
 const MIN_DESTINATION_WRITE: usize = 1448;
 
-/// The state of one loop iteration's writes.
-#[derive(Default)]
-pub(super) struct WriteRound {
-    remaining_bulk_bytes: usize,
-    /// When to continue, if the round ended with sockets remaining.
-    continue_at: Option<Instant>,
-}
-
 impl Engine {
     pub(super) fn start_write_round(&mut self) {
-        self.write_round = WriteRound {
-            remaining_bulk_bytes: BULK_BYTES_PER_ITERATION,
-            continue_at: None,
-        };
-        self.gate.handle_timeouts(self.now);
+        self.egress.handle_timeouts(self.now);
         while let Some((retry_at, socket)) = self.sockets.get_first_retry_timer()
             && retry_at <= self.now
         {
             self.unblock_socket(socket);
         }
-        let flow_count = self.scheduler.get_ready_flow_count();
-        let rate = self.gate.get_rate();
-        self.shard_rate = self.shard.share_rate(rate, flow_count);
+        self.egress
+            .start_round(self.scheduler.get_ready_flow_count());
+        let rate = self.egress.get_rate();
         self.scheduler.merge_common_state(
-            &self.shard,
+            self.egress.get_shard(),
             rate,
             self.ingress.get_saturated_rate(),
             self.now,
         );
         self.scheduler
-            .promote_overdue_flows(self.shard_rate, self.now);
+            .promote_overdue_flows(self.egress.get_shard_rate(), self.now);
     }
 
     /// Returns the interval between loop iterations, or `None` if the next event should start one.
-    pub fn get_tick(&self) -> Option<std::time::Duration> {
-        let has_work = self.write_round.continue_at == Some(self.now)
-            || !self.readable_links.is_empty()
-            || self.teardowns.has_backlog();
-        self.gate
-            .get_tick(self.now)
-            .filter(|t| !has_work && !t.is_zero())
+    pub fn get_tick(&self) -> Option<Duration> {
+        let has_work = !self.readable_links.is_empty() || self.teardowns.has_backlog();
+        self.egress.get_tick(self.now).filter(|_| !has_work)
     }
 
     pub(super) fn get_write_timeout(&self) -> Option<Instant> {
         let timeouts = [
-            self.write_round.continue_at,
-            self.gate.get_next_timeout(),
+            self.egress.get_next_timeout(),
             self.sockets
                 .get_first_retry_timer()
                 .map(|(retry_at, _)| retry_at),
@@ -91,27 +69,24 @@ impl Engine {
     pub fn write_next_socket(&mut self, now: Instant) -> bool {
         self.now = now;
         let Some((socket, urgency)) = self.scheduler.select_socket() else {
-            self.shard.stop_waiting();
+            self.egress.get_shard().stop_waiting();
             return false;
         };
-        self.write_round.continue_at = self.serve_socket(socket, urgency).err();
+        let Some(batch_bytes) = self.egress.request_write(urgency, &self.scheduler, now) else {
+            return false;
+        };
+        self.serve_socket(socket, urgency, batch_bytes);
         self.finish_event();
-        self.write_round.continue_at.is_none()
+        true
     }
 
-    /// Returns the time to continue at if no socket may be written now.
-    fn serve_socket(&mut self, socket: usize, urgency: Urgency) -> Result<(), Instant> {
-        let budget = self.write_round.remaining_bulk_bytes;
-        if budget == 0 {
-            return Err(self.now);
-        }
-        let batch_bytes = self.check_pacer(urgency)?;
-        self.gate.prefetch_socket(socket);
+    fn serve_socket(&mut self, socket: usize, urgency: Urgency, batch_bytes: usize) {
+        self.egress.prefetch_socket(socket);
         let owner = self.sockets.get_owner(socket).expect("a flow has a socket");
         if let SocketOwner::Link(key) = owner {
             self.links.prefetch_entry(key);
         }
-        match self.gate.check_socket(socket, urgency, self.now) {
+        match self.egress.check_socket(socket, urgency, self.now) {
             Ok(granted_bytes) => {
                 let limit = granted_bytes.min(batch_bytes).clamp(1, IO_BUFFER_SIZE);
                 let byte_count = match owner {
@@ -120,10 +95,7 @@ impl Engine {
                         self.write_destination(key, socket, urgency, limit, granted_bytes)
                     }
                 };
-                if urgency != Urgency::Interactive {
-                    self.write_round.remaining_bulk_bytes =
-                        budget.saturating_sub(byte_count + WRITE_COST_BYTES);
-                }
+                self.egress.charge_round(byte_count, urgency);
             }
             Err(blocked) => {
                 self.scheduler.block_socket(socket, urgency);
@@ -133,27 +105,6 @@ impl Engine {
                     self.effects.push_back(effect);
                 }
             }
-        }
-        Ok(())
-    }
-
-    /// Returns the size of the next write, or the time at which to ask again.
-    fn check_pacer(&mut self, urgency: Urgency) -> Result<usize, Instant> {
-        let result = self.gate.check_pacer(urgency, self.now);
-        if urgency != Urgency::Bulk {
-            return result;
-        }
-        let quantum = self
-            .scheduler
-            .compute_quantum(self.shard_rate)
-            .max(MAX_FRAME_SIZE);
-        if self
-            .shard
-            .request_turn(self.scheduler.get_served_bytes(), quantum, result.is_ok())
-        {
-            result
-        } else {
-            result.and(Err(self.now + TIMER_RESOLUTION))
         }
     }
 
@@ -179,7 +130,7 @@ impl Engine {
             self.scheduler.mark_ready(link.control_flow, self.now);
             self.scheduler.block_socket(socket, Urgency::Interactive);
         }
-        self.gate.record_write(socket, byte_count, self.now);
+        self.egress.record_write(socket, byte_count, self.now);
         self.count_write(byte_count);
         byte_count
     }
@@ -192,7 +143,7 @@ impl Engine {
         limit: usize,
         buffer: &mut [u8],
     ) -> usize {
-        let (socket, rate) = (self.links[key].socket_index, self.shard_rate);
+        let (socket, rate) = (self.links[key].socket_index, self.egress.get_shard_rate());
         let mut length = 0;
         self.links[key].queue_heartbeat(self.now);
         if self.links[key].has_control_bytes() {
@@ -213,7 +164,7 @@ impl Engine {
         // Queued control bytes may be the rest of a frame.
         if length > 0
             && !self.links[key].has_control_bytes()
-            && self.gate.request_ack(socket, length)
+            && self.egress.request_ack(socket, length)
         {
             length += Frame::AckRequest.encode(&mut buffer[length..]);
         }
@@ -243,11 +194,11 @@ impl Engine {
     ) -> usize {
         let selection = self
             .scheduler
-            .select_flow(socket, urgency, self.gate.get_rate());
+            .select_flow(socket, urgency, self.egress.get_rate());
         let quantum = selection
             .map_or(0, |(_, quantum)| quantum)
             .max(MIN_DESTINATION_WRITE);
-        let limit = if self.gate.bypasses_uplink(socket) {
+        let limit = if self.egress.bypasses_uplink(socket) {
             granted_bytes.min(IO_BUFFER_SIZE)
         } else {
             limit.min(quantum)
@@ -266,7 +217,7 @@ impl Engine {
             backlog,
             self.now,
         );
-        self.gate
+        self.egress
             .record_destination_write(socket, byte_count, urgency, self.now);
         self.count_write(byte_count);
         self.update_stream(key);

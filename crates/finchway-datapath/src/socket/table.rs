@@ -1,4 +1,4 @@
-//! An engine's sockets, with retry timers for those that the write gate has blocked.
+//! An engine's sockets, with retry timers for those that egress has blocked.
 
 use std::{collections::BTreeSet, mem, time::Instant};
 
@@ -13,7 +13,7 @@ pub(crate) enum SocketOwner {
     Stream(StreamKey),
 }
 
-/// A socket's index here also names it to the driver, the write gate and the scheduler.
+/// A socket's index here also names it to the driver, egress and the scheduler.
 #[derive(Default)]
 pub(crate) struct SocketTable {
     entries: Slab<SocketEntry>,

@@ -44,20 +44,20 @@ pub struct StreamUpdate {
 pub(crate) struct ClientEnd {
     locator: StreamToken,
     /// Replaced with each new far end, so that an earlier one cannot take the stream over.
-    pub token: StreamToken,
-    pub far_end: Option<Identity>,
+    token: StreamToken,
+    far_end: Option<Identity>,
     /// Present until the stream first opens.
-    pub request: Option<(Target, Vec<u8>)>,
+    request: Option<(Target, Vec<u8>)>,
     /// Includes the time for which the host had been suspended.
-    pub first_sent_at: Option<Instant>,
+    first_sent_at: Option<Instant>,
     /// The far end is known to have received everything below this offset.
-    pub confirmed_offset: u64,
+    confirmed_offset: u64,
     /// When data was last sent or received, or else when the stream was created.
     last_data_at: Instant,
-    pub is_awaiting_confirmation: bool,
+    is_awaiting_confirmation: bool,
     /// Where a far end may still have the stream attached, until the next confirmation.
-    pub earlier_attachments: Vec<(Address, StreamId)>,
-    pub attach_count: u32,
+    earlier_attachments: Vec<(Address, StreamId)>,
+    attach_count: u32,
 }
 
 impl ClientEnd {
@@ -80,6 +80,60 @@ impl ClientEnd {
             earlier_attachments: Vec::new(),
             attach_count: 0,
         }
+    }
+
+    pub fn get_token(&self) -> StreamToken {
+        self.token
+    }
+
+    pub fn get_far_end(&self) -> Option<Identity> {
+        self.far_end
+    }
+
+    pub fn set_far_end(&mut self, far_end: Option<Identity>, token: StreamToken) {
+        (self.far_end, self.token) = (far_end, token);
+    }
+
+    pub fn get_confirmed_offset(&self) -> u64 {
+        self.confirmed_offset
+    }
+
+    pub fn raise_confirmed_offset(&mut self, offset: u64) {
+        self.confirmed_offset = self.confirmed_offset.max(offset);
+    }
+
+    pub fn is_awaiting_confirmation(&self) -> bool {
+        self.is_awaiting_confirmation
+    }
+
+    /// Returns whether the request is the latest. Requests that follow a stream between workers can
+    /// arrive out of order.
+    pub fn accept_attach_request(&mut self, attach_count: u32) -> bool {
+        let is_latest = attach_count > self.attach_count;
+        self.attach_count = self.attach_count.max(attach_count);
+        is_latest
+    }
+
+    pub fn record_departure(&mut self, circuit: Address, id: StreamId) {
+        self.earlier_attachments.push((circuit, id));
+    }
+
+    pub fn take_earlier_attachments(&mut self) -> Vec<(Address, StreamId)> {
+        std::mem::take(&mut self.earlier_attachments)
+    }
+
+    /// Returns the target and the send time of an open, until the stream has opened. `now` includes
+    /// the time for which the host has been suspended.
+    pub fn start_open(&mut self, now: Instant) -> Option<(Target, Instant)> {
+        self.is_awaiting_confirmation = true;
+        let (target, _) = self.request.as_ref()?;
+        Some((target.clone(), self.first_sent_at.unwrap_or(now)))
+    }
+
+    /// Returns the application's reply if this confirmation is the first.
+    pub fn handle_confirmation(&mut self, received_offset: u64) -> Option<Vec<u8>> {
+        self.confirmed_offset = received_offset;
+        self.request.take().map(|(_, success_reply)| success_reply)
     }
 
     pub fn has_opened(&self) -> bool {

@@ -108,7 +108,7 @@ impl Connection {
     }
 
     pub fn bound_send_buffer(&self) -> io::Result<()> {
-        // The write gate replaces this with its own limits on a paced socket.
+        // Egress replaces this with its own limits on a paced socket.
         self.socket
             .set_option(SocketOption::UnsentLowWater(KERNEL_BUFFER_BYTES))
     }

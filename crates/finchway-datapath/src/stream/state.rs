@@ -84,7 +84,7 @@ impl StreamState {
     pub fn record_change(&self, history: &mut History, change: StreamChange) {
         history.record_event(|| {
             let (token, is_client) = match &self.side {
-                Side::Client(client) => (client.token, true),
+                Side::Client(client) => (client.get_token(), true),
                 Side::Far(_) => (self.locator, false),
             };
             let offsets = StreamOffsets {
@@ -181,13 +181,14 @@ impl StreamState {
     }
 
     pub fn is_confirmed(&self) -> bool {
-        !matches!(&self.side, Side::Client(client) if client.is_awaiting_confirmation)
+        !matches!(&self.side, Side::Client(client) if client.is_awaiting_confirmation())
     }
 
     /// Returns whether a fault could still lose the reset, or the data before it.
     pub fn needs_reset_confirmation(&self) -> bool {
         let has_ended = self.sender.is_finished() && self.receiver.is_ended();
-        let has_peer = !matches!(&self.side, Side::Client(client) if client.far_end.is_none());
+        let has_peer =
+            !matches!(&self.side, Side::Client(client) if client.get_far_end().is_none());
         has_peer && !self.has_lost_peer && !has_ended
     }
 

@@ -1,0 +1,78 @@
+//! One loop iteration's writes, and this worker's part in the order of all workers' bulk.
+
+use std::time::Instant;
+
+use finchway_protocol::frame::MAX_FRAME_SIZE;
+use finchway_scheduler::{Urgency, priority::Scheduler, shards::Shard};
+
+use super::{Egress, FlowOwner};
+use crate::timer::TIMER_RESOLUTION;
+
+/// Bulk bytes that one loop iteration writes before it reads again: about 0.5 ms of work. When the
+/// CPU is the bottleneck, this keeps the backlog in the circuit queues, where priority applies.
+const BULK_BYTES_PER_ITERATION: usize = 256 * 1024;
+
+/// The fixed cost of a write, in bytes that take as long to process.
+const WRITE_COST_BYTES: usize = 16 * 1024;
+
+impl Egress {
+    pub fn start_round(&mut self, ready_flow_count: usize) {
+        (self.remaining_bulk_bytes, self.continue_at) = (BULK_BYTES_PER_ITERATION, None);
+        self.shard_rate = self.shard.share_rate(self.get_rate(), ready_flow_count);
+    }
+
+    /// Returns the size of the next write, or `None` if no socket may be written in this round.
+    pub(crate) fn request_write(
+        &mut self,
+        urgency: Urgency,
+        scheduler: &Scheduler<FlowOwner>,
+        now: Instant,
+    ) -> Option<usize> {
+        let result = self.check_round(urgency, scheduler, now);
+        self.continue_at = result.err();
+        result.ok()
+    }
+
+    pub fn charge_round(&mut self, byte_count: usize, urgency: Urgency) {
+        if urgency != Urgency::Interactive {
+            self.remaining_bulk_bytes = self
+                .remaining_bulk_bytes
+                .saturating_sub(byte_count + WRITE_COST_BYTES);
+        }
+    }
+
+    pub fn get_shard(&self) -> &Shard {
+        &self.shard
+    }
+
+    /// Returns the part of the uplink's rate that is due to this worker's flows.
+    pub fn get_shard_rate(&self) -> u64 {
+        self.shard_rate
+    }
+
+    fn check_round(
+        &mut self,
+        urgency: Urgency,
+        scheduler: &Scheduler<FlowOwner>,
+        now: Instant,
+    ) -> Result<usize, Instant> {
+        if self.remaining_bulk_bytes == 0 {
+            return Err(now);
+        }
+        let result = self.check_pacer(urgency, now);
+        if urgency != Urgency::Bulk {
+            return result;
+        }
+        let quantum = scheduler
+            .compute_quantum(self.shard_rate)
+            .max(MAX_FRAME_SIZE);
+        if self
+            .shard
+            .request_turn(scheduler.get_served_bytes(), quantum, result.is_ok())
+        {
+            result
+        } else {
+            result.and(Err(now + TIMER_RESOLUTION))
+        }
+    }
+}
