@@ -7,7 +7,7 @@
 //! | `division` | Each source's share of that rate |
 //! | `link_rates` | Announces the shares to peers |
 //! | `server_windows`, `turn_pacer`, `request_pacer` | Open servers' windows at the rate that links leave |
-//! | `stream_input`, `receive_buffer`, `initial_window` | The window of one server |
+//! | `stream_input`, `paced_stream`, `receive_buffer`, `initial_window` | The window of one server |
 //!
 //! `journal/ingress.md` has the measurements behind the constants.
 
@@ -17,6 +17,7 @@ mod estimator;
 mod initial_window;
 mod link_rates;
 mod meter;
+mod paced_stream;
 pub(crate) mod receive_buffer;
 mod request_pacer;
 mod server_windows;

@@ -26,8 +26,9 @@ pub struct Statistics {
     pub teardown_counts: [u64; TeardownReason::VARIANTS.len()],
     pub interactive_delay: DelayHistogram,
     pub bulk_delay: DelayHistogram,
-    /// Bytes written for interactive flows, decayed with a time constant of one second.
+    /// Bytes per second of interactive flows, over about a second.
     pub interactive_rate: f64,
+    pub(crate) unmetered_interactive_bytes: usize,
     pub event_loop_lag: Duration,
 }
 
@@ -37,7 +38,7 @@ impl Statistics {
         if is_bulk {
             self.bulk_delay.record_delay(delay);
         } else {
-            self.interactive_rate += byte_count as f64;
+            self.unmetered_interactive_bytes += byte_count;
             self.interactive_delay.record_delay(delay);
         }
     }

@@ -67,10 +67,10 @@ impl Pacer {
 
     pub fn charge_write(&mut self, wire_bytes: usize, now: Instant) {
         self.count_bytes(wire_bytes, now);
-        let repaid_bytes = self.deferred_bytes.min(wire_bytes as f64);
-        self.deferred_bytes -= repaid_bytes;
+        let deferred_charge = self.deferred_bytes.min(wire_bytes as f64);
+        self.deferred_bytes -= deferred_charge;
         self.bucket
-            .charge_tokens(wire_bytes as f64 + repaid_bytes, now);
+            .charge_tokens(wire_bytes as f64 + deferred_charge, now);
     }
 
     /// Charges ACKs and retransmissions. The kernel sends them unasked, so their debt is bounded:
@@ -79,9 +79,9 @@ impl Pacer {
     pub fn charge_unpaced_traffic(&mut self, wire_bytes: usize, now: Instant) {
         self.count_bytes(wire_bytes, now);
         let free_bytes = self.bucket.get_tokens(now) + self.compute_overdraft(Urgency::Floor) / 2.0;
-        let paid_bytes = free_bytes.clamp(0.0, wire_bytes as f64);
-        self.bucket.charge_tokens(paid_bytes, now);
-        self.deferred_bytes = (self.deferred_bytes + wire_bytes as f64 - paid_bytes)
+        let immediate_charge = free_bytes.clamp(0.0, wire_bytes as f64);
+        self.bucket.charge_tokens(immediate_charge, now);
+        self.deferred_bytes = (self.deferred_bytes + wire_bytes as f64 - immediate_charge)
             .min(self.compute_overdraft(Urgency::Interactive));
     }
 

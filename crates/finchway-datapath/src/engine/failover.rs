@@ -169,7 +169,14 @@ impl Engine {
             if due_at.is_some_and(|due_at| due_at <= time) {
                 return Some(time);
             }
-            self.run_next_probe_timer();
+            // The timer only moves, because a cell that it scheduled after the writes would wait for
+            // the next wake-up.
+            self.probe_timers.pop();
+            if let Some(monitor) = self.get_monitor(key) {
+                monitor.disarm_timer(time);
+                let entry = monitor.arm_timer().map(|time| Reverse((time, key)));
+                self.probe_timers.extend(entry);
+            }
         }
     }
 

@@ -9,6 +9,7 @@ use std::{
 };
 
 use finchway_protocol::liveness::HEARTBEAT_INTERVAL;
+use finchway_scheduler::RateMeter;
 
 use super::Engine;
 use crate::{effect::Effect, timer::TICK};
@@ -36,6 +37,7 @@ pub(super) struct MaintenanceTimer {
     was_active: bool,
     last_active_at: Instant,
     tick_count: usize,
+    interactive_bytes: RateMeter,
 }
 
 impl MaintenanceTimer {
@@ -47,6 +49,7 @@ impl MaintenanceTimer {
             was_active: false,
             last_active_at: now,
             tick_count: 0,
+            interactive_bytes: RateMeter::new(Duration::from_secs(1), now),
         }
     }
 }
@@ -101,7 +104,7 @@ impl Engine {
         }
         self.flush_deferred_links();
         self.enforce_memory_limit();
-        self.publish_statistics(TICK + lateness, lateness - slack);
+        self.publish_statistics(lateness - slack);
         self.effects.push_back(Effect::FlushHistory);
     }
 
@@ -134,13 +137,17 @@ impl Engine {
         self.effects.push_back(Effect::ReleaseMemory);
     }
 
-    fn publish_statistics(&mut self, elapsed: Duration, lateness: Duration) {
+    fn publish_statistics(&mut self, lateness: Duration) {
         let statistics = &mut self.statistics;
         statistics.link_count = self.links.len() as u64;
         statistics.stream_count = self.streams.len() as u64;
         statistics.event_loop_lag =
             (statistics.event_loop_lag * 15 + lateness.min(MAX_LAG_SAMPLE)) / 16;
-        statistics.interactive_rate *= (-elapsed.as_secs_f64()).exp();
+        let byte_count = mem::take(&mut statistics.unmetered_interactive_bytes);
+        self.timer
+            .interactive_bytes
+            .record_amount(byte_count as f64, self.now);
+        statistics.interactive_rate = self.timer.interactive_bytes.get_rate(self.now);
         *self.shared.statistics[self.index].lock() = statistics.clone();
     }
 }

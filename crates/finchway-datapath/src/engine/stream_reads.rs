@@ -64,19 +64,19 @@ impl Engine {
     pub(super) fn read_stream_data(&mut self, key: StreamKey) {
         self.count_stream_arrivals(key);
         while let Some((connection, sender)) = split_stream(&mut self.streams[key])
-            && !connection.is_read_finished
+            && !connection.is_read_finished()
             && let new_bytes @ 1.. = compute_read_size(sender, self.memory.get_spare_bytes())
         {
             let (input, unsent_bytes) = (&connection.input, sender.get_unsent_bytes());
             let length = input.compute_read_length(new_bytes).min(IO_BUFFER_SIZE);
-            if input.is_paced() && !connection.is_read_closed {
+            if input.is_paced() && !connection.is_read_closed() {
                 if self.ingress.schedule_stream(input, unsent_bytes, self.now) {
                     connection.read_into(sender, &mut self.read_buffer[..length], true, self.now);
                 }
                 return;
             }
             // Only a read finds the end of the stream.
-            let length = length.clamp(connection.is_read_closed.into(), UNPACED_READ_SIZE);
+            let length = length.clamp(connection.is_read_closed().into(), UNPACED_READ_SIZE);
             if unsent_bytes >= MIN_READ_SIZE
                 || length == 0
                 || !connection.read_into(sender, &mut self.read_buffer[..length], false, self.now)
@@ -92,7 +92,7 @@ impl Engine {
             split_stream(&mut self.streams[key]).expect("the stream has a socket");
         let (mut turn, now) = (Turn::default(), self.now);
         let limits = self.ingress.compute_limits(&connection.input, quantum, now);
-        if !connection.is_read_finished {
+        if !connection.is_read_finished() {
             let new_bytes = compute_read_size(sender, self.memory.get_spare_bytes());
             let length = connection
                 .input
@@ -120,7 +120,7 @@ impl Engine {
         let Some((connection, sender)) = split_stream(stream) else {
             return;
         };
-        if !std::mem::take(&mut connection.is_readable) || connection.is_read_finished {
+        if !connection.take_readiness() {
             return;
         }
         let (input, unsent_bytes) = (&mut connection.input, sender.get_unsent_bytes());
@@ -161,10 +161,10 @@ fn split_stream(stream: &mut StreamState) -> Option<(&mut Connection, &mut Strea
 
 /// Returns how many bytes `spare_memory` admits into the resend buffer.
 fn compute_read_size(sender: &StreamSender, spare_memory: usize) -> usize {
-    let affordable = sender.get_affordable_bytes(spare_memory);
-    let guaranteed = MIN_RESEND_BUFFER.saturating_sub(sender.get_buffered_bytes());
-    if affordable >= MIN_READ_SIZE || guaranteed > 0 {
-        affordable.max(guaranteed).max(MIN_READ_SIZE)
+    let free_capacity = sender.get_free_capacity(spare_memory);
+    let guaranteed_bytes = MIN_RESEND_BUFFER.saturating_sub(sender.get_buffered_bytes());
+    if free_capacity >= MIN_READ_SIZE || guaranteed_bytes > 0 {
+        free_capacity.max(guaranteed_bytes).max(MIN_READ_SIZE)
     } else {
         0
     }

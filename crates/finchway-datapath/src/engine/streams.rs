@@ -273,6 +273,9 @@ impl Engine {
     }
 
     pub(super) fn deliver_updated_streams(&mut self) {
+        // Interleaved messages would otherwise cost one update each.
+        self.updated_streams.sort_unstable();
+        self.updated_streams.dedup();
         while let Some(key) = self.updated_streams.pop() {
             self.deliver_stream_data(key);
         }

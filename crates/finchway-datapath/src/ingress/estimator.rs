@@ -100,7 +100,7 @@ struct Probe {
 struct Queue {
     age: f64,
     /// The time in which input has followed the limit. A real queue drains faster than that.
-    obedient_duration: f64,
+    rate_limited_duration: f64,
     is_standing: bool,
     max_delay: f64,
     arrival_rate: f64,
@@ -186,7 +186,7 @@ impl Estimator {
     fn drain_queue(&mut self, history: &ArrivalHistory, delay: f64, elapsed: f64) {
         let queue = self.queue.get_or_insert(Queue {
             age: 0.0,
-            obedient_duration: 0.0,
+            rate_limited_duration: 0.0,
             is_standing: false,
             max_delay: delay,
             arrival_rate: 0.0,
@@ -211,9 +211,9 @@ impl Estimator {
         let drain_fraction = (delay / DRAIN_TIME_CONSTANT).min(MAX_DRAIN_FRACTION);
         self.limit = queue.compute_capacity() * (1.0 - MARGIN - drain_fraction);
         if history.compute_rate(0.1) < 1.2 * self.limit {
-            queue.obedient_duration += elapsed;
+            queue.rate_limited_duration += elapsed;
         }
-        if queue.obedient_duration > LONG_WINDOW + queue.max_delay {
+        if queue.rate_limited_duration > LONG_WINDOW + queue.max_delay {
             self.foreign_delay += queue.max_delay;
             (self.limit, self.queue) = (queue.previous_limit, None);
         }

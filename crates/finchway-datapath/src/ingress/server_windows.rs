@@ -8,7 +8,7 @@ use std::{
 use finchway_protocol::frame::Demand;
 use finchway_scheduler::{
     SchedulerKind, TokenBucket, Urgency,
-    priority::{Backlog, FlowClass, FlowId, Scheduler, Source},
+    priority::{Backlog, FlowClass, Scheduler, Source},
 };
 
 use super::{
@@ -17,6 +17,7 @@ use super::{
     estimator::INITIAL_RATE,
     initial_window::BURST_WINDOW_BYTES,
     meter::{ServerDelayMeter, SourceMeter},
+    paced_stream::{PacedStream, Request},
     receive_buffer::SEGMENT_BYTES,
     request_pacer::RequestPacer,
     stream_input::{StreamInput, Turn, has_partial_segment},
@@ -57,33 +58,6 @@ pub(super) struct ServerWindows {
     /// Bounds that growth.
     growth: TokenBucket,
     delay: ServerDelayMeter,
-}
-
-/// The part of a [`StreamInput`] that belongs to one worker.
-#[derive(Debug)]
-pub(super) struct PacedStream {
-    flow: FlowId,
-    transfer: Transfer,
-    initial_window: Option<InitialWindow>,
-    received_bytes: usize,
-    /// The bytes since the latest request, up to one low-rate burst.
-    answer_bytes: usize,
-    /// Bytes that the pacer has been charged for, and that have not arrived.
-    prepaid_bytes: usize,
-    /// The time of the latest request or arrival.
-    active_at: Option<Instant>,
-    /// The time of the latest bulk turn, until the next arrival.
-    opened_at: Option<Instant>,
-    /// The window when the latest held request was released, until its answer ends or fills it.
-    request_window_bytes: Option<usize>,
-    pub request: Request,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Request {
-    Unpaced,
-    Held,
-    ReleasedAt(Instant),
 }
 
 impl ServerWindows {
@@ -132,7 +106,7 @@ impl ServerWindows {
             initial_window: Some(window),
             received_bytes: 0,
             answer_bytes: 0,
-            prepaid_bytes: 0,
+            precharged_bytes: 0,
             active_at: None,
             request_window_bytes: None,
             opened_at: None,
@@ -176,10 +150,10 @@ impl ServerWindows {
         stream.answer_bytes = (stream.answer_bytes + byte_count).min(BURST_WINDOW_BYTES);
         stream.initial_window = None;
         self.charge_input(
-            to_wire_bytes(byte_count.saturating_sub(stream.prepaid_bytes)),
+            to_wire_bytes(byte_count.saturating_sub(stream.precharged_bytes)),
             now,
         );
-        stream.prepaid_bytes = stream.prepaid_bytes.saturating_sub(byte_count);
+        stream.precharged_bytes = stream.precharged_bytes.saturating_sub(byte_count);
         let is_complete = has_partial_segment(stream.answer_bytes);
         if let Some(window_bytes) = (stream.request_window_bytes)
             .take_if(|bytes| is_complete || stream.answer_bytes >= *bytes)
@@ -288,8 +262,8 @@ impl ServerWindows {
         .then_some(now);
         // A low-rate stream may never use its window.
         if self.is_contended && self.turns.is_bulk(stream.flow, now) {
-            stream.prepaid_bytes =
-                (stream.prepaid_bytes + turn.grant_bytes).min(input.buffer.get_size());
+            stream.precharged_bytes =
+                (stream.precharged_bytes + turn.grant_bytes).min(input.buffer.get_size());
             self.pacer
                 .charge_opening(turn.grant_bytes, input.min_rtt, now);
         } else if turn.grant_bytes > turn.read_bytes {
@@ -320,11 +294,11 @@ impl ServerWindows {
             self.requests.push_request(key, now);
         } else if self.is_contended
             && !self.turns.is_bulk(stream.flow, now)
-            && answer_bytes > stream.prepaid_bytes
+            && answer_bytes > stream.precharged_bytes
         {
             // The turns leave a gap for an answer like the previous one.
-            let prepaid_bytes = mem::replace(&mut stream.prepaid_bytes, answer_bytes);
-            (self.pacer).charge_opening(answer_bytes - prepaid_bytes, input.min_rtt, now);
+            let precharged_bytes = mem::replace(&mut stream.precharged_bytes, answer_bytes);
+            (self.pacer).charge_opening(answer_bytes - precharged_bytes, input.min_rtt, now);
         }
     }
 
@@ -344,7 +318,7 @@ impl ServerWindows {
         if self.requests.has_backlog() {
             self.pacer
                 .charge_opening(expected_bytes, input.min_rtt, now);
-            stream.prepaid_bytes = expected_bytes;
+            stream.precharged_bytes = expected_bytes;
         }
     }
 

@@ -11,8 +11,8 @@ use finchway_scheduler::RateMeter;
 use super::{
     SEGMENT_PAYLOAD_BYTES,
     initial_window::{BURST_WINDOW_BYTES, MAX_WINDOW_BYTES},
+    paced_stream::{PacedStream, Request},
     receive_buffer::{ReceiveBuffer, SEGMENT_BYTES},
-    server_windows::{PacedStream, Request},
     turn_limits::TurnLimits,
 };
 use crate::socket::{SocketIo, SocketOption};

@@ -21,11 +21,11 @@ pub(crate) struct Connection {
     pub pacing: Pacing,
     /// The socket index, and the flow if paced, on the current worker.
     pub registration: Option<(usize, Option<FlowId>)>,
-    pub is_readable: bool,
+    is_readable: bool,
     is_writable: bool,
     /// An end of file or an error follows the unread bytes, and will raise no further event.
-    pub is_read_closed: bool,
-    pub is_read_finished: bool,
+    is_read_closed: bool,
+    is_read_finished: bool,
     has_keepalive: bool,
     pub(super) failure: Option<(Failure, Instant)>,
     pub input: StreamInput,
@@ -122,6 +122,19 @@ impl Connection {
         {
             self.record_error(&error, now);
         }
+    }
+
+    /// Returns whether bytes may have arrived since the previous call.
+    pub fn take_readiness(&mut self) -> bool {
+        std::mem::take(&mut self.is_readable) && !self.is_read_finished
+    }
+
+    pub fn is_read_closed(&self) -> bool {
+        self.is_read_closed
+    }
+
+    pub fn is_read_finished(&self) -> bool {
+        self.is_read_finished
     }
 
     pub fn accepts_data(&self) -> bool {

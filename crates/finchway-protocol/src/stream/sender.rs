@@ -181,7 +181,7 @@ impl StreamSender {
     }
 
     /// Returns how many bytes can be pushed if the buffer may grow by `spare_memory`.
-    pub fn get_affordable_bytes(&self, spare_memory: usize) -> usize {
+    pub fn get_free_capacity(&self, spare_memory: usize) -> usize {
         spare_memory.min((2 * MAX_WINDOW as usize).saturating_sub(self.get_buffered_bytes()))
     }
 

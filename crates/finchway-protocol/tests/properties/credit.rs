@@ -241,7 +241,7 @@ proptest! {
 }
 
 #[test]
-fn a_collapsed_window_has_a_surplus_whose_drain_invites_nothing() {
+fn a_collapsed_window_has_a_surplus_whose_drain_grants_nothing() {
     let (mut now, round_trip) = (Instant::now(), Duration::from_millis(25));
     let mut window = ReceiveWindow::new(CIRCUIT_WINDOW, now);
     let mut drain_cell = |window: &mut ReceiveWindow, milliseconds| {

@@ -64,7 +64,7 @@ impl StreamState {
             && self
                 .connection
                 .as_ref()
-                .is_some_and(|connection| connection.is_read_finished);
+                .is_some_and(|connection| connection.is_read_finished());
         now - since >= get_resume_timeout()
             || ((is_transfer || is_over || self.has_failed()) && self.is_expendable(now))
     }
@@ -109,7 +109,7 @@ impl StreamState {
         let (failure, failed_at) = connection.failure?;
         let stalled_duration = now - self.last_progress_at;
         let Failure::Remote(reason) = failure else {
-            let is_sent = connection.is_read_finished
+            let is_sent = connection.is_read_finished()
                 && self.sender.get_unsent_bytes() == 0
                 && !self.sender.has_messages();
             let has_timed_out = match (failure, &self.side) {
