@@ -6,7 +6,7 @@ use finchway_protocol::frame::CircuitPurpose;
 
 use super::{
     event::{BuildOrder, Effect, IsolationKey},
-    group::{Build, GroupId, GroupKind, PathId},
+    group::{Build, Circuit, GroupId, GroupKind, PathId},
     tables::Tables,
 };
 use crate::{
@@ -133,7 +133,11 @@ fn take_spare(tables: &mut Tables, destination: &Destination) -> Option<PathId> 
         let (build_id, stall_timeout) = (tables.create_id(), tables.stall_timer.get_timeout());
         let group = tables.get_group_mut(id);
         let has_one_circuit = group.builds.is_empty() && group.standby.is_none();
-        let base = group.primary.take_if(|_| has_one_circuit)?;
+        // The exit of a circuit that has been probed may probe it too, and the receipt would reach the endpoint.
+        let is_unused = |circuit: &mut Circuit| circuit.is_sound() && circuit.round_trip.is_none();
+        let base = group
+            .primary
+            .take_if(|circuit| has_one_circuit && is_unused(circuit))?;
         let route = Route {
             endpoint: Some(endpoint.clone()),
             ..base.route

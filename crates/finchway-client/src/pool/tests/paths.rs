@@ -1,6 +1,6 @@
 //! Which relays and circuits streams use while nothing fails.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, time::Duration};
 
 use finchway_directory::{RelayRecord, Role, Roles};
 use finchway_transport::StreamEvent;
@@ -9,7 +9,11 @@ use super::{
     network::{START_TIME, create_records, get_identity, parse_policy},
     simulation::Simulation,
 };
-use crate::{settings::PathSettings, status::CircuitState};
+use crate::{
+    pool::event::{CircuitEvent, Event},
+    settings::PathSettings,
+    status::CircuitState,
+};
 
 fn open_paths(simulation: &mut Simulation, path_count: usize) {
     for user_index in 0..path_count {
@@ -261,5 +265,22 @@ fn spares_keep_up_with_twenty_new_paths_a_second() {
         let index = simulation.request_stream(user_index, 443);
         assert!(user_index < 20 || simulation.streams[index].circuit_id.is_some());
         simulation.advance_time(0.05);
+    }
+}
+
+#[test]
+fn only_a_spare_that_was_never_probed_is_extended_to_an_endpoint() {
+    for was_probed in [false, true] {
+        let mut simulation = Simulation::start([1, 1, 1]);
+        for id in Vec::from_iter(simulation.circuits.keys().copied().filter(|_| was_probed)) {
+            let event = CircuitEvent::RoundTrip(Duration::from_millis(80));
+            simulation.send_event(Event::Circuit(id, event));
+        }
+        simulation.request_endpoint_stream();
+        let mut circuits = simulation.circuits.values();
+        assert_eq!(
+            circuits.any(|circuit| circuit.order.base.is_some()),
+            !was_probed
+        );
     }
 }
