@@ -300,9 +300,6 @@ impl Prober {
     pub fn is_behind_bulk(&self) -> bool {
         self.queued_probes
             .contains(&(self.answered_probe_count + 1))
-            && self
-                .get_oldest_wait()
-                .is_some_and(|time| self.bulk_gaps.is_recent(time))
     }
 
     /// Returns when a circuit that owes a receipt counts as dead.

@@ -22,8 +22,8 @@ const CHANNEL_PERIOD: usize = 50;
 /// An idle worker with at most this many sockets runs a link period's ticks in one wake-up.
 const MAX_BATCHED_SOCKETS: usize = 100;
 
-/// A client that has sent no cell for this long has no timer left but those of its links.
-const DORMANCY_DELAY: Duration = Duration::from_secs(4);
+/// A client that has sent no cell for this long runs its other timers only with those of its links.
+const DORMANCY_DELAY: Duration = Duration::from_secs(1);
 
 /// Bounds a lag sample, so that one pause of the process is not taken for overload.
 const MAX_LAG_SAMPLE: Duration = Duration::from_millis(100);
@@ -83,7 +83,8 @@ impl Engine {
         let Some(lateness) = self.now.checked_duration_since(self.timer.due_at) else {
             return;
         };
-        self.timer.due_at = self.now + TICK;
+        // Ticks keep their phase. Rounding would stretch the link period, and make heartbeats overdue.
+        self.timer.due_at += TICK * (1 + lateness.div_duration_f64(TICK) as u32);
         let slack = mem::take(&mut self.timer.slack).min(lateness);
         for _ in 0..=slack.as_millis() / TICK.as_millis() {
             self.timer.tick_count += 1;

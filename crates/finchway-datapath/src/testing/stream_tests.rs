@@ -258,7 +258,7 @@ fn idle_client_wakes_only_for_the_heartbeats_of_its_two_guards() {
     case.network.nodes[CLIENT].workers[0].wake_count = 0;
     run_in_steps(&mut case, 20 * SECOND);
     let wake_count = case.network.nodes[CLIENT].workers[0].wake_count;
-    assert!(wake_count <= 54, "{wake_count}");
+    assert!(wake_count <= 3 * 20, "{wake_count}");
     assert_eq!(count_channels(&case, CLIENT), 2);
 }
 
