@@ -43,8 +43,10 @@ pub(crate) enum Finding {
 
 pub(crate) struct Monitor {
     pub prober: Prober,
-    /// A client's circuit has reached an exit or endpoint, and is not being extended.
+    /// A client's circuit has reached an exit or endpoint.
     pub is_complete: bool,
+    /// A cell that followed the client's `Extend` would reach the next hop without its layer.
+    pub is_extending: bool,
     is_client: bool,
     slowdown: SlowdownDetector,
     slow_until: Option<Instant>,
@@ -73,6 +75,7 @@ impl Monitor {
         Self {
             prober: Prober::new(now),
             is_complete: false,
+            is_extending: false,
             is_client,
             slowdown: SlowdownDetector::new(now),
             slow_until: None,
@@ -91,7 +94,7 @@ impl Monitor {
     }
 
     pub fn has_messages(&self) -> bool {
-        self.prober.has_messages() || self.unsent_message.is_some()
+        !self.is_extending && (self.prober.has_messages() || self.unsent_message.is_some())
     }
 
     pub fn start_cell(&mut self, writer: &mut PayloadWriter<'_>, now: Instant) {
@@ -160,7 +163,7 @@ impl Monitor {
 
     pub fn handle_stall_notice(&mut self, now: Instant) {
         // A circuit that is still being built could gain a hop before the receipt.
-        if self.is_complete || self.prober.is_in_use() {
+        if !self.is_extending && (self.is_complete || self.prober.is_in_use()) {
             self.is_suspect = true;
             self.prober.request_probe(now);
         }
@@ -282,5 +285,21 @@ impl Monitor {
         .into_iter()
         .flatten()
         .min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_probe_follows_an_extend() {
+        let now = Instant::now();
+        let mut monitor = Monitor::new(true, now);
+        monitor.is_complete = true;
+        monitor.handle_stall_notice(now);
+        assert!(monitor.has_messages());
+        monitor.is_extending = true;
+        assert!(!monitor.has_messages());
     }
 }

@@ -138,7 +138,7 @@ impl Multiplexer {
         self.last_used_at = now;
         if let ControlMessage::Extend { .. } = message {
             self.input_filter.record_extend();
-            self.monitor.is_complete = false;
+            self.monitor.is_extending = true;
         }
     }
 

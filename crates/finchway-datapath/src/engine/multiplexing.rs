@@ -6,7 +6,7 @@ use finchway_protocol::{
     ProtocolError,
     cell::CellSize,
     frame::Demand,
-    message::{CellContent, Message, StreamId, StreamMessage},
+    message::{CellContent, ControlMessage, Message, StreamId, StreamMessage},
     reason::ResetReason,
 };
 
@@ -88,6 +88,8 @@ impl Engine {
             Message::Control(message) => {
                 if is_client {
                     multiplexer.input_filter.check_control_message()?;
+                    multiplexer.monitor.is_extending &=
+                        matches!(message, ControlMessage::Extended(_));
                 }
                 self.report_circuit(key, CircuitUpdate::Message(message));
             }
