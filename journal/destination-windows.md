@@ -1,5 +1,7 @@
 # The queue that our own ACKs built
 
+[Ingress](ingress.md) has since replaced the rules for when and how far a window opens.
+
 ## Problem
 
 When 100 downloads started at once, typing sessions saw 300 ms more at p99, although the scheduler put them first. The

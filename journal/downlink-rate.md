@@ -1,5 +1,7 @@
 # The downlink's own rate
 
+This describes 0.1.0. [Announced rates](ingress.md) have replaced the downlink budget.
+
 ## Problem
 
 The [downlink budget](downlinks.md) took its rate from the uplink's estimate. Findings 23 to 26 of the

@@ -1,5 +1,7 @@
 # Downlink bottlenecks
 
+This describes 0.1.0. [Announced rates](ingress.md) have replaced the downlink budget.
+
 A sender's pacer protects its uplink. We expected a downlink to need a second pacer at the receiver, for credit grants.
 We measured first, and did not build it: ACKs cross the same FIFO, so the existing loops already see that queue. The
 senders' caps shrink, and a relay that cuts its own rate grants credit more slowly.

@@ -28,7 +28,9 @@ async fn connect_pair() -> (LinuxSocket, TcpStream) {
 }
 
 fn wait_until(mut is_done: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
     while !is_done() {
+        assert!(Instant::now() < deadline, "is_done was false for 60 s");
         thread::sleep(Duration::from_millis(1));
     }
 }

@@ -110,18 +110,20 @@ impl Downlink {
         self.state.lock().compute_budget()
     }
 
-    /// Unless the uplink `is_measured`, its `rate` is only a lower bound.
+    /// Unless the uplink `is_measured`, its `rate` is only a guess.
     pub(super) fn set_uplink_rate(&self, rate: f64, is_measured: bool) {
         let mut state = self.state.lock();
-        // Few downlinks are slower than their uplink, whose estimate may be twice its rate.
-        state.shared.assume_capacity(rate / 2.0);
+        // Few downlinks are slower than their uplink, whose estimate may be twice its rate, and more
+        // on a slow line.
+        let capacity = rate / 2.0 - INITIAL_RATE;
+        state.shared.assume_capacity(capacity);
         if let Some((_, estimator)) = &mut state.dominant {
-            estimator.assume_capacity(rate / 2.0);
+            estimator.assume_capacity(capacity);
         }
         state.uplink_rate = if is_measured {
             rate
         } else {
-            rate.max(INITIAL_RATE)
+            capacity.max(INITIAL_RATE)
         };
     }
 

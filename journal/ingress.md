@@ -1,0 +1,72 @@
+# Rates instead of paced credit
+
+## Problem
+
+In 0.1.0 a receiver protected its downlink by spacing credit grants and window openings ([downlinks](downlinks.md),
+[downlink rate](downlink-rate.md)). But a sender may spend credit at any time, so bursts still met: symmetric 10 Mbit/s relays
+added 48-218 ms. The rules had grown to four, and one of them made new requests wait for earlier answers, so that 100 requests to
+a dead server delayed every new stream by 4.3 s.
+
+## Decision
+
+Credit bounds only memory. `Ingress` estimates the downlink, tells each peer a rate, and opens servers' windows with the rest.
+[The scheduler](../docs/scheduler.md) describes the result. Figures below are added p99 in ms and goodput in Mbit/s, from single
+runs in virtual time on Linux 6.12 unless a table says otherwise.
+
+| Scenario | 0.1.0 (`f228ea7`) | Prototype | `617f98d` | Tor's goodput |
+|---|---|---|---|---|
+| `asymmetric-exit` | 46-200 | 20 at 11.2 | 13 at 11.6 | 12.2, and chat fails |
+| `symmetric-slow-exit` | 63-67 at 7.0 | 21 at 7.2 | 19-25 at 7.7 | 8.2 |
+| `client-duplex` | 50 | 35 at 8.3 | 17 at 12.2 | 12.1 |
+| `many-uploaders` | 66-100 at 6.4-6.9 | 28 at 6.2 | 31-41 at 5.6-5.9 | 6.1 |
+
+The prototype was a patch outside this history. It paced from the first byte, which raised the idle p99 to 90-130 ms.
+
+## The estimate
+
+While a queue stands, bytes arrive at the downlink's rate. Nearly all the work went into deciding what is a queue.
+
+| Delay that was taken for a queue | Effect | Rule |
+|---|---|---|
+| Short bursts at low load | Each lowered the estimate a little more | Only a standing queue or a probe measures, and a fall must be in proportion to the queue |
+| Jitter | `jitter` moved 4.9 Mbit/s | Delay outside probes is learned and subtracted: 41.7 |
+| A longer route | The input followed the limit down, and a third was lost for 15 s (unit model) | After 0.5 s only a growing delay measures |
+| Loss recovery, which holds heartbeats back | `single-download:200ms-lossy` moved 10.5 | Heartbeats that arrive together suspend the link's samples: 56.4 |
+| A server's think time | The idle p99 of `busy-exit` was 850 ms in real time | It only confirms a link's delay, and half the uplink's rate is the initial guess: 102 ms |
+| One peer's own uplink, or its lie | All links slowed down | The shared estimate needs two sources. A second estimate limits only a dominant source |
+
+## Servers' windows
+
+| Attempt | Result |
+|---|---|
+| Turns that enlarge the buffer without a read (`b120e2c`) | The kernel announces nothing until the next read, and then all at once. `distant-downloads` added 77 ms, against 35-39 |
+| Segments of 1,448 bytes | Windows are rounded up to 128 bytes, which left fragments and let them creep. 1,408 is a multiple |
+| 1,408 bytes everywhere | Slow start counts segments: `distant-fetch` of 100 kB took 1,000 ms, against 815, and 804 for plain TCP |
+| Controlled buffers on loopback | 20 drops and 4-6 s for each GiB. Local servers are now autotuned |
+| Idle growth without a budget | The first downloads of a surge opened windows for the whole line each |
+| One segment as every initial window | Linux halves its segments, and each first answer takes another round trip |
+| Refunding the unused part of a request's charge | The refund came when the bucket was full again. The charge now follows recent answers |
+| Requests paced apart from other input | `surge` added 270 ms in two of three runs, against 75-98 |
+
+## Ablation
+
+Medians of ten seeds, shortly after `617f98d`.
+
+| Variant | `exit-downlink` | `distant-downloads` | `surge` | `symmetric-10` |
+|---|---|---|---|---|
+| Unchanged | 24 at 12.8 | 42 | 66 | 25 |
+| No second bucket for the time of arrival | 42 at 15.3 | 31 | 69 | 25 |
+| No gap for an expected answer | 27 at 13.0 | 49 | 73 | 27 |
+| A turn for each segment | 21 at 13.5 | 96 | 48 | 25 |
+| A margin of 6%, not 3% | 22 at 12.6 | 39 | 78 | 22 |
+| A queue threshold of 1 ms, not 2 | 20 at 12.8 | 39 | 74 | 25 |
+
+The second bucket trades goodput for delay when servers' distances differ. At 1.15 times the rate, it just keeps Tor's 13.5 Mbit/s.
+The threshold became 1.5 ms.
+
+## Open
+
+- Initial windows cannot be withdrawn. They are sized for 8 Mbit/s until the line is measured, so when all streams of a 4 Mbit/s
+  exit wake at once, its FIFO overflows and gaps reach 1-2.6 s.
+- Two links that carry most of the input and report the same false delay lower the shared estimate.
+- A peer that ignores its rate lowers no estimate, but builds a queue as any foreign traffic does.
