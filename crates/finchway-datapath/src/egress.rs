@@ -116,7 +116,7 @@ impl Egress {
         (self.uplink.kind == SchedulerKind::Paced
             && now < self.ticks_until
             && self.continue_at != Some(now))
-        .then(|| compute_tick(self.get_rate()))
+        .then(|| compute_tick(self.get_rate()))?
     }
 
     /// Returns the size of the next write, or the time at which to ask again.

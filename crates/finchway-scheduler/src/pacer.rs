@@ -4,12 +4,9 @@ use std::time::{Duration, Instant};
 
 use crate::{TokenBucket, Urgency};
 
-/// The shortest result of [`compute_tick`].
+/// The tick at 50 Mbit/s, and the unit of the write path's timers.
 pub const TICK: Duration = Duration::from_micros(700);
-const TICK_SHORT: f64 = 0.0007;
-const TICK_LONG: f64 = 0.0015;
-const TICK_BYTES: f64 = 4096.0;
-const MIN_WRITE: usize = 2048;
+const TICK_RATE: f64 = 6_250_000.0;
 /// Unused time that a bucket retains: one tick, and one late wake-up.
 pub(crate) const BUCKET_DEPTH: Duration = Duration::from_micros(2500);
 /// One large cell. It exceeds a segment, so the peer acknowledges it without delay.
@@ -105,13 +102,12 @@ impl Pacer {
     }
 }
 
-/// Returns the interval at which a worker wakes while its writes wait for a rate limit.
-pub fn compute_tick(rate: u64) -> Duration {
-    Duration::from_secs_f64(if rate > 16_000_000 {
-        TICK_LONG
-    } else {
-        (TICK_BYTES / rate as f64).clamp(TICK_SHORT, TICK_LONG)
-    })
+/// Returns the interval at which a worker wakes while its writes wait for a rate limit. Each hop
+/// delays a cell by up to that long, so a slow line, which needs little CPU time, has none.
+/// See `journal/tick.md`.
+pub fn compute_tick(rate: u64) -> Option<Duration> {
+    let ratio = rate as f64 / TICK_RATE;
+    (ratio > 0.5).then(|| TICK.mul_f64(ratio.sqrt().clamp(1.0, 2.0)))
 }
 
 pub(crate) fn compute_depth(rate: f64) -> f64 {
@@ -128,7 +124,7 @@ pub(crate) fn check_bucket(
     if available_bytes < 0.0 {
         return Err(bucket.compute_ready_time(-overdraft, now));
     }
-    Ok((available_bytes.min(compute_depth(bucket.get_rate())) as usize).max(MIN_WRITE))
+    Ok((available_bytes.min(compute_depth(bucket.get_rate())) as usize).max(MIN_BATCH_BYTES))
 }
 
 #[cfg(test)]

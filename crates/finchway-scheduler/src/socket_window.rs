@@ -129,12 +129,15 @@ impl SocketWindow {
     /// The interval is short while ACKs are expected, since a late refill leaves as one burst. It
     /// then grows, so a dead socket costs ten reads a second.
     pub fn schedule_retry(&mut self, now: Instant) -> Blocked {
+        // A failed socket is always writable, so a second request for the event would be a busy loop.
+        let wait_for_writable =
+            self.blocked_since.is_none() && self.sample.unsent_bytes >= UNSENT_LOW_WATER_BYTES / 2;
         let blocked_duration = now - *self.blocked_since.get_or_insert(now);
         let overdue_duration = blocked_duration.saturating_sub(self.sample.smoothed_rtt);
         let interval = (TICK + blocked_duration.min(8 * TICK) + overdue_duration) / 4;
         Blocked {
             retry_at: now + interval.min(MAX_RETRY_INTERVAL),
-            wait_for_writable: self.sample.unsent_bytes >= UNSENT_LOW_WATER_BYTES / 2,
+            wait_for_writable,
         }
     }
 
@@ -202,6 +205,7 @@ mod tests {
         }
         assert_eq!(sample.unsent_bytes, MIN_BATCH_BYTES);
         assert!(window.schedule_retry(now).wait_for_writable);
+        assert!(!window.schedule_retry(now).wait_for_writable);
     }
 
     #[test]

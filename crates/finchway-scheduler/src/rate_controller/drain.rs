@@ -67,8 +67,8 @@ impl Drain {
             self.withhold_delay(delay, now);
         }
 
-        if search.rate < search.estimate && queue_delay < queue.threshold {
-            // A short queue below the estimate is a burst or noise.
+        if !search.expects_queue() && queue_delay < queue.threshold {
+            // A short queue far from the estimate is a burst or noise.
             search
         } else if last.limited_share == 0.0 && sent < search.rate / 2.0 {
             // Light traffic says little about the line.

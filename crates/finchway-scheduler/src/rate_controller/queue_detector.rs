@@ -68,7 +68,8 @@ impl QueueDetector {
         // The base delay follows the median of the noise, and any clearly lower delay at once.
         let slope =
             2.0 * (delay - self.base_delay).clamp(-noise, noise) * noise_weight.unwrap_or(0.0);
-        self.base_delay = (self.base_delay + slope * duration).min(delay + NOISE_GAIN * noise);
+        self.base_delay =
+            (self.base_delay + slope * duration).clamp(0.0, delay + NOISE_GAIN * noise);
         // After a stall of the host, several batches arrive at once. They count as one.
         let excess = (2.0 * (delay - self.base_delay) / self.threshold - 1.0).clamp(-1.0, 1.0);
         self.queue_duration = (self.queue_duration + duration.min(excess * BATCH_DURATION))

@@ -48,7 +48,11 @@ impl Search {
     /// Raises the rate after `duration` without a queue, `limited_share` of it at the full rate.
     pub fn increase_rate(&mut self, duration: f64, limited_share: f64, loop_delay: f64) {
         if limited_share == 0.0 && self.is_confirmed {
+            // A shaper's bucket fills while the line is idle.
             self.plateau.1 = self.plateau.1.max(MAX_PLATEAU_GAIN * self.estimate);
+        } else if limited_share == 0.0 {
+            // Light traffic would never correct a passing delay's low estimate.
+            self.plateau.0 = self.plateau.0.max(INITIAL_RATE);
         }
         let distance = (self.plateau.0 / self.rate)
             .max(self.rate / self.plateau.1)
@@ -67,6 +71,11 @@ impl Search {
         // The way back to the plateau needs no load.
         let restored_rate = self.plateau.0.min(self.rate * (1.0 + growth * duration));
         self.rate = restored_rate.max(self.rate * (1.0 + growth * duration * limited_share));
+    }
+
+    /// Returns whether the rate has just passed the estimate.
+    pub fn expects_queue(&self) -> bool {
+        (self.estimate..MAX_PLATEAU_GAIN * self.plateau.1).contains(&self.rate)
     }
 
     /// Continues from `rate`, with a fast return to the plateau.
