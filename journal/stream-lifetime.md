@@ -49,3 +49,12 @@ The other direction needs no echo: a client that misses a reset resumes, and the
 A resume repeats the last acknowledgement by starting from offset 0. If the socket then failed, nothing could
 be confirmed, and offset 0 was sent with the pending credit. The peer takes a falling offset for a protocol
 violation and closes the circuit under all its streams. The receiver now remembers its highest acknowledgement.
+
+## Later cases
+
+| Case | Rule |
+|---|---|
+| An application is killed before the proxy's reply, and its FIN reached the server as a clean, empty stream | An early end of file is held until the application's kernel has acknowledged the reply. A closed socket answers with a reset |
+| 300 kB to a server that never reads, then a close: still open after 1,000 s | Keepalive also starts on a stream that has not moved for 20 s. Closed after 64 s; with 1.5 MB after 375 s, when the kernel gives up the orphaned socket |
+| A fault loses the reply that precedes a server's reset | The far end too keeps the stream until its reset is echoed |
+| A lost last acknowledgement kept a finished stream for the whole `resume_timeout` | A stream that has ended both ways, or failed, is kept for 60 s |

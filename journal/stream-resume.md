@@ -46,3 +46,12 @@ acknowledged all of it. The client now delivers everything that it holds before 
 takes. The one exception is an application that is blocked in a write and does not read; it would hang for ever.
 
 [Latency after a fault](latency-after-faults.md) covers the backlog that a resumed stream brings with it.
+
+## Version 2
+
+A request ran twice after a suspend of 195 s, because the data's age came from a clock that had stopped, and also when a relay withheld an `Open`
+for longer than the exit remembered tokens. `Open` now states when the data was first sent relative to the circuit's handshake. The far end adds that to
+its own, earlier, time of the handshake, so the result errs toward old. It refuses an open of over 100 s; the other 20 s cover clock drift.
+
+Credit as an absolute offset made returning it a race with a grant in flight. `ReturnCredit` therefore names the limit that it lowers, and is ignored otherwise.
+A field for a pending reset in `Open` proved needless, since a `Reset` fits the same cell.

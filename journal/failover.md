@@ -1,0 +1,89 @@
+# Noticing a stall, and moving in one flight
+
+## Problem
+
+A paused or cut relay froze its streams for 3.9 s, because only a link's heartbeat timeout noticed it. The target was 300 ms
+added on an 80 ms path, and 500 ms for bulk. [Standbys](standbys.md) covers the client's policy. Figures are from virtual time
+on Linux 6.12, and from single runs unless a count is given.
+
+Version 1, in real time on a 65 ms path, for comparison:
+
+| Fault | Teardown, s | Next byte, s |
+|---|---|---|
+| Kill of guard / middle / exit | 0.04 / 0.02 / 0.04 | 0.39 / 0.37 / 0.44 |
+| Pause or cut | 3.76 to 3.82 | 4.16 to 4.30 |
+| One-way cut / one link / address change | 3.81 / 3.79 / 3.84 | 4.51 / 4.45 / 4.20 |
+| Kill of a middle with 1,000 circuits | 0.04 | 0.59 |
+| 2,439 random faults, 19,112 resumes | at most 4.05, but one of 5.98 | no wrong byte |
+
+## Who notices
+
+| Option | Verdict |
+|---|---|
+| Time the stream's `Acknowledge` | Not built. It means that the server's TCP has the data, so a distant or slow server would look like a fault |
+| A receipt per circuit for every burst | Not built for bulk: one cell per 100 ms is 4% of a 1.2 Mbit/s download |
+| Receipts for low-rate cells; for bulk, the receiver probes when cells stop | Chosen |
+| Fast notices from relays | Not built: they need heartbeats every 100 ms on every link |
+
+The timeout is the smoothed round trip, a margin of at least 50 ms, and the 25 ms that a receipt waits for an answer to share its cell:
+155 ms. A far end asks for the move over the standby, which adds a round trip. That predicts the two modes that
+`failover.toml` shows: a median of 158 ms added and a p99 of 247 to 273 ms (seven runs). One late sample is ignored, or a 2 s pause
+would slow the detection of the next fault. Two stalls in a row show a slower path.
+
+`Open` carries up to 4 KiB at once. Stream acknowledgements are lazy, so the client relates its offsets to the circuit's
+receipts and resends only what those do not cover. A low-rate stream still takes the old circuit's data, so a needless move delays nothing.
+
+## Moving or sending on both circuits
+
+Commit `c04bad9` also sends low-rate data over the standby, and `f43eb65` removes it. Medians of three seeds (two for moving under faults),
+on 20 Mbit/s relays with 56 low-rate streams and 20 transfers:
+
+| | Move | Both |
+|---|---|---|
+| Added by a fault, p50 / p99, ms | 160 / 254 | 3 / 86 |
+| Idle p99 when all middles lose 1%, ms | 156 | 102 |
+| Added p99 when one middle starts to lose 5%, ms | 46 | 15 |
+| Goodput without a fault, Mbit/s | 31.5 | 28.5 |
+
+Copies win on latency. They cost 9.5% of the goodput against a budget of 2%, make every standby a full circuit,
+and show each message's timing to a second guard. Moving meets the target, so it stays alone.
+
+## Bulk: five wrong versions
+
+| Version | What happened | Change |
+|---|---|---|
+| Tolerate the longest recent gap | One gap of 0.5 s slowed detection to 1.2 s. A new download is fast and then slow, so `many-links` moved 607 times and chat gained 3 s | A circuit starts at 1.2 s and earns a shorter tolerance: three times its time-weighted mean gap |
+| Time every probe | A probe behind its own slow upload tore down 20 of 20 uploads on `home-relay` | Such a probe is not timed; the receiver notices instead |
+| Stop probing after a receipt | A source that waited for its window just before the fault was noticed only by a stall notice, after 1.2 s | Keep probing for 400 ms |
+| Treat the first flight like other data | It is low-rate, so a moved upload lost its age. As a young flow it held 16 downloads at 7 kB/s for 3.5 s. We first blamed the scheduler's expedited bytes; without them nothing changed | The first flight does not count. Longest gap: 3.6 s before, 0.47 s after |
+| Move on any stall | A transfer that moved to a dead standby and back waited behind its own stale cells. With one shared middle (`fault-short-cuts`): 200 download moves, gaps of 4.7 s | It moves only once the standby has answered: 10 moves, 2.3 s |
+
+An upload still moves on the far end's request alone, because a further round trip would exceed 500 ms. So a request that a shared fault
+delayed moves it needlessly.
+
+## Chains of faults
+
+[Liveness](liveness.md) shows that heartbeats of 1.25 s cannot both tolerate a 2 s pause and end a chain within 5 s. A relay now warns the
+ends when a heartbeat is overdue, and an end whose probe then goes unanswered tears down. Two warnings can be swallowed, so three intervals and
+the pause must fit: 0.8 s, which is 56% more heartbeats. `fault-chain.toml` takes 3.5 s.
+
+The first limit, two notices per circuit and then one per 30 s, let two harmless pauses use up what the next chain needed (5.2 s). Only a notice
+that passes through the middle can signal between guard and exit, so only those are limited to two.
+
+A cut of one direction lets one more heartbeat out, and a chain of three with such a cut took 5.8 s. Closing that needs half as many heartbeats again; not built.
+
+## A line with four seconds of queue
+
+Median exchange, as a multiple of plain TCP's. Other parts of the daemon changed between these runs, and one seed varied from 3 to 16.
+
+| Cause | Change | After it |
+|---|---|---|
+| Link and probe timeouts | Longer by 16 times the round trip beyond 1.1 s | 7 |
+| `TCP_USER_TIMEOUT` of 90 s apparently closed links that stayed in loss recovery | Our own write timeout | No link closed |
+| Credit and the in-flight cap were sized for the minimum round trip | The smoothed one beyond 1.1 s | 4 to 6 |
+| The guard took one client's queue for its own, and paced at 16 kB/s | In the rate controller | Below 2 |
+
+## An idle client
+
+The data path woke ten times a second. It now sleeps until a link's next deadline, and sends its heartbeats early when a guard's heartbeat wakes it anyway:
+2.7 wake-ups a second. Rounding in the maintenance timer had also stretched a relay's heartbeat interval close to the warning threshold, and stray probes kept waking the client.
