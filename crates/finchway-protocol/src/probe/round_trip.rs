@@ -32,7 +32,8 @@ impl RoundTrip {
         self.mean
     }
 
+    /// A move costs up to a round trip, so a longer path waits longer for it.
     pub fn compute_timeout(&self) -> Duration {
-        self.mean + MIN_MARGIN.max(4 * self.deviation)
+        self.mean + MIN_MARGIN.max(self.mean / 2).max(4 * self.deviation)
     }
 }
