@@ -44,7 +44,8 @@ guards that expired last are kept, and return if that time goes back.
 
 Tor's threshold of 30% alone gave 62 false warnings in a run of 100 relays with machine outages: dead middles fail through
 every guard. The guard must now also fail six times as often as the others, and failures after the latest success do not
-count. Results are kept per middle, because one dead middle ends a thousand circuits.
+count. Results are kept per middle, because one dead middle ends a thousand circuits. With 6,000 clients and no machine outage, 7 false
+warnings remain, whose cause is unknown.
 
 ## Using unequal relays
 

@@ -21,6 +21,9 @@ With two guards and two middles, at the saturated exit, two real-time runs each 
 
 The CPU time of equal runs differed by up to 19%.
 
+In `failover-mass`, a middle with 9,600 circuits is killed and another is paused. The affected exchanges gained 346 ms at p99 and 420 ms at
+most, and the bystanders nothing (one seed in virtual time, where CPU time is free).
+
 ## Storms of moves
 
 The first version moved on every event, and built a third circuit when both had stalled. Without any fault, 12 downloads and 12 chat
