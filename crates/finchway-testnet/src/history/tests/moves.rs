@@ -75,7 +75,11 @@ fn late_teardown_of_a_circuit_that_its_stream_has_left_violates_p2() {
 #[test]
 fn only_an_exchange_that_meets_the_fault_counts_toward_its_cost() {
     let mut records = load_moves("", |_| {});
-    let port = records.histories["client0"].streams[0].application_port;
+    let mut streams = records.histories["client0"].streams.iter();
+    let is_move =
+        |change: &Change| matches!(change.kind, StreamChange::Attached { epoch: 1.., .. });
+    let moved_stream = streams.find(|stream| stream.changes.iter().any(is_move));
+    let port = moved_stream.unwrap().application_port;
     add_connection(&mut records, port.unwrap());
     add_exchange(&mut records, 4, 400);
     let latencies = HistoryReport::new(&records)
