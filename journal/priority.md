@@ -1,5 +1,7 @@
 # Who goes first
 
+[Bulk weights](bulk-weights.md) has since replaced the weight of short transfers, the timing of the floor and bulk detection.
+
 ## Problem
 
 "Quietest circuit first" is easy to say. The design prototype showed that Tor's decayed cell count fails by

@@ -18,7 +18,7 @@ use std::{
 
 use delay_meter::DelayMeter;
 pub use finchway_scheduler::Blocked;
-use finchway_scheduler::{SchedulerKind, Urgency, compute_tick, shards::Shard};
+use finchway_scheduler::{SchedulerKind, Urgency, compute_tick, priority::Shard};
 use kist::KistRounds;
 use socket::GatedSocket;
 pub use uplink::Uplink;

@@ -45,7 +45,7 @@ use std::{
 };
 
 use finchway_protocol::message::StreamToken;
-use finchway_scheduler::{priority::Scheduler, shards::Shard};
+use finchway_scheduler::priority::{Scheduler, Shard};
 use foldhash::HashMap;
 use rand::{SeedableRng, rngs::StdRng};
 

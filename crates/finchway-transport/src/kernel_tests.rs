@@ -12,7 +12,7 @@ use finchway_datapath::{
     SocketIo, Uplink,
     testing::{Egress, ReceiveBuffer},
 };
-use finchway_scheduler::{SchedulerKind, Urgency, shards::Shard};
+use finchway_scheduler::{SchedulerKind, Urgency, priority::Shard};
 
 use crate::{linux_socket::LinuxSocket, tcp_socket::connect_destination};
 

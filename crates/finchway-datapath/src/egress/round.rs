@@ -3,7 +3,10 @@
 use std::time::Instant;
 
 use finchway_protocol::frame::MAX_FRAME_SIZE;
-use finchway_scheduler::{Urgency, priority::Scheduler, shards::Shard};
+use finchway_scheduler::{
+    Urgency,
+    priority::{Scheduler, Shard},
+};
 
 use super::{Egress, FlowOwner};
 use crate::timer::TIMER_RESOLUTION;

@@ -11,8 +11,11 @@ use super::{LOW_RATE_CELL_BYTES_PER_SECOND, activity::BURST_SECONDS};
 use crate::{DecayingMaximum, TokenBucket, Urgency};
 
 /// Among `n` backlogged users, a client may have this many shares in `n` plus this many. Every other
-/// user then keeps half an equal share, even beside two such clients.
-const SHARE_COUNT: f64 = 2.5;
+/// user then keeps half an equal share.
+const SHARE_COUNT: f64 = 3.0;
+
+/// The part of that share which may precede bulk. Small cells have more overhead than is counted.
+const PRIORITY_FRACTION: f64 = 0.85;
 
 /// The bytes, in seconds of the uplink, by which a client runs ahead of its share at full weight.
 /// Its weight then falls to the minimum within the second amount.
@@ -81,7 +84,8 @@ impl ClientShare {
         // A client that is alone already leaves room for the next one.
         let share = SHARE_COUNT / (user_count.max(2.0) + SHARE_COUNT);
         if urgency != Urgency::Bulk {
-            let rate = (share * rate).max(SHARE_COUNT * LOW_RATE_CELL_BYTES_PER_SECOND as f64);
+            let rate = PRIORITY_FRACTION
+                * (share * rate).max(SHARE_COUNT * LOW_RATE_CELL_BYTES_PER_SECOND as f64);
             state
                 .priority_bytes
                 .set_rate(rate, rate * BURST_SECONDS, now);

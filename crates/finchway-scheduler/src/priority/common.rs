@@ -5,8 +5,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{Scheduler, floor::MAX_SERVICE_INTERVAL, weight::WeightLimit};
-use crate::{RateMeter, shards::Shard};
+use super::{Scheduler, Shard, floor::MAX_SERVICE_INTERVAL, weight::WeightLimit};
+use crate::RateMeter;
 
 /// Workers exchange their [`CommonState`] at most this often.
 const MERGE_INTERVAL: Duration = Duration::from_millis(5);

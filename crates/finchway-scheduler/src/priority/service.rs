@@ -8,7 +8,6 @@ use super::{
     Backlog, ESCALATED_RANK, FlowId, Micros, Scheduler,
     flow::QueueEntry,
     sockets::{Rank, compute_cost},
-    weight::MIN_RELATIVE_WEIGHT,
 };
 use crate::SchedulerKind;
 
@@ -48,8 +47,10 @@ impl<T: Copy> Scheduler<T> {
 
     /// Charges the flow's virtual time, its client's share and the weight limit.
     fn charge_shares(&mut self, id: FlowId, entry: QueueEntry, byte_count: usize, now: Instant) {
-        let mean_weight = self.total_weight as f32 / self.get_ready_flow_count() as f32;
-        let min_weight = (MIN_RELATIVE_WEIGHT * mean_weight).max(1.0);
+        let min_weight = self
+            .common
+            .weight_limit
+            .compute_min_weight(self.total_weight, self.get_ready_flow_count());
         let (weight, rate) = (
             self.get_weight(id).max(min_weight),
             self.total_rate.max(self.rate),

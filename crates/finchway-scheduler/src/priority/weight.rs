@@ -33,7 +33,7 @@ const EXPONENT_PER_SECOND: f32 = 7.5;
 const LEAD_SECONDS: f32 = 0.45;
 
 /// Even before the limit acts, no flow weighs less than this fraction of the mean.
-pub(super) const MIN_RELATIVE_WEIGHT: f32 = 0.17;
+const MIN_RELATIVE_WEIGHT: f32 = 0.33;
 
 /// The first bytes of a flow, or after a pause, have a higher limit, so that a small object passes
 /// large ones. The allowance grows at the low rate while the queue is empty.
@@ -149,6 +149,18 @@ impl WeightLimit {
             .min(limit)
             .clamp(0.0, MAX_EXPONENT)
             .exp2()
+    }
+
+    /// Takes the sum and the number of the queued weights. The mean leaves out one new flow, which may
+    /// therefore have the whole uplink, while many cannot.
+    pub(super) fn compute_min_weight(&self, total_weight: u32, flow_count: usize) -> f32 {
+        let new_flow = FlowUsage {
+            burst_bytes: 0.0,
+            ..FlowUsage::default()
+        };
+        let mean_weight =
+            (total_weight as f32 - self.compute_weight(&new_flow)) / flow_count as f32;
+        (MIN_RELATIVE_WEIGHT * mean_weight).max(1.0)
     }
 
     /// Records a bulk service at `weight` that takes `uplink_seconds`.

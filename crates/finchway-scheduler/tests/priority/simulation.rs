@@ -8,8 +8,7 @@ use std::{
 
 use finchway_scheduler::{
     SchedulerKind,
-    priority::{Backlog, FlowClass, FlowId, Scheduler, Source},
-    shards::Shard,
+    priority::{Backlog, FlowClass, FlowId, Scheduler, Shard, Source},
 };
 
 pub const CELL_SIZE: usize = 512;

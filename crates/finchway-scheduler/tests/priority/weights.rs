@@ -5,8 +5,7 @@ use std::{ops::Range, time::Duration};
 use finchway_protocol::frame::Demand;
 use finchway_scheduler::{
     SchedulerKind,
-    priority::{FlowClass, Source},
-    shards::Shard,
+    priority::{FlowClass, Shard, Source},
 };
 
 use crate::simulation::{CELL_SIZE, ENDLESS_CELL_COUNT, STEP, Uplink};
@@ -253,12 +252,12 @@ fn a_new_flow_has_weight_beside_the_downloads_of_another_worker() {
 }
 
 #[test]
-fn a_download_keeps_a_sixth_of_an_equal_share_when_many_start() {
+fn a_download_keeps_a_quarter_of_an_equal_share_when_many_start() {
     let mut uplink = start_downloads(1, 25 * SECOND);
     (1..20).for_each(|index| uplink.enqueue_cells(index, ENDLESS_CELL_COUNT));
     uplink.run_for(SECOND / 2, 0..0);
     let share = measure_share(&mut uplink, 0..1, |uplink| uplink.run_for(SECOND, 0..0));
-    assert!(20.0 * share > 0.15, "{share}");
+    assert!(20.0 * share > 0.25, "{share}");
 }
 
 #[test]
@@ -276,5 +275,5 @@ fn a_client_is_held_to_its_share_of_a_full_downlink() {
     };
     run_seconds(&mut uplink);
     let share = measure_share(&mut uplink, 4..54, run_seconds);
-    assert!((0.5..0.6).contains(&share), "{share}");
+    assert!((0.55..0.65).contains(&share), "{share}");
 }

@@ -12,7 +12,7 @@ use std::sync::{
 
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::priority::CommonState;
+use super::common::CommonState;
 
 const NOT_WAITING: u64 = u64::MAX;
 

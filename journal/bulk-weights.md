@@ -1,0 +1,92 @@
+# Pages, editors and video beside downloads
+
+## Problem
+
+[The first policy](priority.md) gave a transfer 256 times a download's weight for 2 s, and none after 3 s. It also counted pauses of
+under 300 ms as transfer time. With real Chromium and vim beside 60 downloads on 20 Mbit/s, any connection that exceeded 40 kB/s for 3 s
+fell to 34 kB/s for good: a feed was 19 times slower than idle, and paging took 5 to 10 s. No scenario showed it, because every
+fetch used a new circuit. The workload kinds `query`, `video`, `cancel`, `reset` and `duplex` now do.
+
+Unless stated, figures are for the topology of `feed.toml`, in virtual time on Linux 6.12, as the median and the worst of ten seeds.
+
+## What the prototype ruled out
+
+Three real-time runs each. The page is 1.5 MB beside eight browsers.
+
+| Order | Feed object, s | Page, s | Why it fails |
+|---|--:|--:|---|
+| Lowest byte count first, 30 s half-life, as in Tor | 2.7 | 59 or more | A download at 38 kB/s settles at 1.6 MB, which a browser soon exceeds |
+| Weight from that count | 2.3 | 39 to 42 | The same |
+| Weight from time backlogged, no limit | | 2.7 to 5.5 | 52 downloads get 1 Mbit/s together |
+| The same, limited to 15% of the link | | 25 to 27 | Reopening pays less, but so does being a page |
+| Maximum weight 8 | 0.88 | | |
+| **The same, limited to half** | 0.13 | 7.3 to 10.9 | |
+
+A relay cannot tell a 2 MB segment from a page, so fast pages reward reopening. Only [a guard can limit that](client-shares.md).
+
+## What we built
+
+A flow's age grows while it is backlogged and decays in pauses. We changed the prototype in three ways.
+
+- **Weights are relative to the oldest flow.** With absolute ones, 60 downloads that start together use up the limit for 13 s, and a
+  feed that starts 10 s later has no advantage.
+- **The limit counts excess.** A byte at weight *w* contains 1 - 1/*w* of it. An integrator lowers the highest weight until excess is 57%
+  of the service, so every flow keeps 43% of an equal share whatever the browsers fetch. This replaces the prototype's two age
+  thresholds and its byte term.
+- **Cells carry the age**, in place of a flag for long transfers. A moved download keeps its weight, and so does one behind the bottleneck.
+
+The share is a true trade-off. In the scheduler's simulation, 50, 55 and 58% gave the page 12.0, 11.1 and 10.5 s, and the downloads 51, 46 and 42%
+of an equal share. Nine equal browsers in 60% of the link cannot get below about 9.6 s.
+
+## What each part gains
+
+| Without | Scenario | Result | With it |
+|---|---|---|---|
+| A higher limit for the first 64 KiB | `browsers-40`, 50 KiB fetch | 1,043 / 1,374 ms | 210 / 212 |
+| That allowance growing to 256 KiB in a pause | `browsers-8`, slower of two pages | 8.7 / 11.2 s | 7.6 / 10.1 |
+| A negative age for flows with many short pauses | `paging`, running while the downloads start | Never finishes | 74 / 75 ms |
+| Sharing cells | Four streams of 50 B every 2 ms, p99 | 5,670 ms | 86 |
+| Draining a collapsed window's queue first | `download-then-upload`, longest gap | 264 / 11,714 ms | 232 / 2,067 |
+| A minimum weight of a sixth of the mean | The same | 218 / 2,151 ms | 232 / 2,067 |
+| Recovery bytes | `surge` with 14 kB bursts, their added p99 in the worst seed | 83 ms | -3 |
+
+The `browsers-8` pair is from an earlier form of that scenario, in which some browsers started with the downloads and aged with them.
+
+**Small messages.** 100 B every 8 ms is 100 kbit/s of payload but 64 kB/s of cells, and was demoted (added p99 of 4 to 7 s). Holding cells to
+40 kB/s would add 20 ms each way to 600 B every 20 ms. So the origin classifies by payload, relays allow 80 kB/s of cells, and only more frequent
+messages wait. The wait never exceeds the link's round trip, which exempts request-response traffic on a LAN.
+
+**Nagle's algorithm.** An application's second write waited 40 ms for our delayed ACK. Stream ends now acknowledge a short segment at once.
+
+## What failed
+
+**Measuring age by the queue alone.** A download whose server waits for our window has an empty queue for part of each round. It aged more
+slowly, gained weight, emptied more often and stayed young: Jain 0.87 to 0.93, and a feed lost its advantage over such downloads. Time spent
+waiting for a window or for stream credit now counts, which gave 1.00 (single runs).
+
+**Letting any idle circuit gain allowance.** Circuits built in advance arrived with 256 KiB each, which used up the whole share: a 50 KiB fetch
+beside 40 browsers took 650 to 790 ms (three runs).
+
+**Leaving first flights uncounted.** They are low-rate, and are a tenth of a browser's bytes. Downloads got 40% of an equal share in place of 43%.
+
+**A floor that waits 250 ms, and at least 450 ms after a service.** Each later hop added its 250 ms, and `typing-churn` had gaps of 950 ms. With
+half that wait they are 580 ms. The long interval also made downloads look stalled during a failover, so it applies only among many flows.
+
+**Weights per worker.** A page that is alone on its worker is the oldest flow there. Workers now merge their ages and limits every 5 ms.
+
+## Resets and credit behind a download
+
+A download at 20 Mbit/s holds a window of several hundred kB at each hop. When its share falls, that lands in a queue which takes seconds to drain, and
+cells cannot overtake within a circuit. We considered a priority frame outside the circuit, but it would be one more signal from exit to guard.
+Instead the window reports its surplus, which drains at no cost and does not count as rate. Young flows are excluded, since their windows collapse whenever the limit acts.
+
+The exit's own buffers still preceded a server's reset, which took 3.4 s. A server that resets a backlogged download has already discarded its
+send buffer, so the exit now flushes for only 200 ms: 0.46 s. Replies, closed streams and slow readers keep the full flush.
+
+## Streams that share a circuit
+
+Loops of 200 kB end before a move can finish, so moving the transfers cannot protect a chat. The chat moves instead: in `shared-credentials` its added
+p99 fell from 224 / 394 to 16 / 23 ms. Transfers then need to move only after 3 s, which spares the 25 connections of a page.
+
+Two detectors failed. Treating any stream with few recent bytes as low-rate sent slow downloads after the chat (`shared-slow-circuit`: 1,861 ms, then 8), so
+only data in unmarked cells counts. Waiting for the circuit to turn bulk was a move too late: half of such chats had an exchange of over 300 ms when downloads started.
