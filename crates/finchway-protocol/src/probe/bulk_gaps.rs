@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 /// With a probe timeout, this exceeds the 250 ms between two cells of a relay's progress floor.
-const MIN_TOLERATED_GAP: Duration = Duration::from_millis(120);
+const MIN_TOLERATED_GAP: Duration = Duration::from_millis(105);
 const MAX_TOLERATED_GAP: Duration = Duration::from_millis(1200);
 const TOLERANCE_FACTOR: u32 = 3;
 
@@ -19,6 +19,8 @@ const BULK_MEMORY: Duration = Duration::from_secs(2);
 pub(super) struct BulkGaps {
     /// Each gap is weighted by its length.
     mean_gap: Duration,
+    /// Not yet in the mean: after a one-way cut, a loss probe of TCP can still deliver one late cell.
+    last_gap: Duration,
     /// In either direction.
     last_bulk_at: Option<Instant>,
 }
@@ -27,6 +29,7 @@ impl Default for BulkGaps {
     fn default() -> Self {
         Self {
             mean_gap: INITIAL_MEAN_GAP,
+            last_gap: Duration::ZERO,
             last_bulk_at: None,
         }
     }
@@ -39,6 +42,7 @@ impl BulkGaps {
 
     pub fn record_gap(&mut self, gap: Duration) {
         if !gap.is_zero() {
+            let gap = std::mem::replace(&mut self.last_gap, gap);
             let weight = gap.div_duration_f32(TIME_CONSTANT).min(1.0);
             self.mean_gap = self.mean_gap.mul_f32(1.0 - weight) + gap.mul_f32(weight);
         }

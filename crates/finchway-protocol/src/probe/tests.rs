@@ -122,7 +122,7 @@ fn cell_that_cannot_be_written_is_a_stall() {
 
 #[test]
 fn bulk_needs_one_receipt_and_its_receiver_notices_a_loss_but_not_its_end() {
-    for (delay_ms, expected_stall) in [(None, Some((1, 295))), (Some(40), None)] {
+    for (delay_ms, expected_stall) in [(None, Some((1, 280))), (Some(40), None)] {
         let mut path = Path::new();
         for _ in 0..300 {
             path.send_cell(0, Some(true));
