@@ -234,3 +234,34 @@ One run each unless stated, on the same kind of machine.
 | `--relays 500 --clients 100` | 1 | `bee00e8` | Ready after 23 s, in 4.1 GiB. P1, P2, P4 and P5 hold. At 79% CPU the delay line is 31 ms late, so P3 (252 ms) is no result. With 1,000 clients the machine is overloaded and streams fail |
 | None: `scenarios/crowded-network.toml` | 12 | `e9ad6fe` | Three runs. 150 slow relays get twice the bulk flows of the generated network. The longest wait is 0.56 to 0.74 s and the slowest admission 0.61 s. The refusal p99 is 52 to 69 ms |
 | `--clients-per-process 1` | 180 | `ebb2dc1` | Each of 60,000 clients downloads its own directory, and the last is ready after 110 s. 510 links were torn down without a fault, most of them on two machines |
+
+## Symmetric lines and free path choice
+
+The runs above flattered the network in three ways: no downlink was shaped, bulk flows were confined to a subset, and the streams
+opened before the measurement. `testnet generate` now does none of that. Exits are then the scarce position: their median use is 82%,
+and that of guards and middles 28%, so almost every path crosses at most one saturated relay.
+
+640 relays and 6,000 clients on 26 machines of 8 cores, one run each. *Light* is `--rate-divisor 40 --bulk-clients 3
+--machine-failures 5`, where rounding makes each failure hit 8% of the machines.
+
+| | Bound | `b042885` | `d0f2fcb` | `b042885`, light | `d0f2fcb`, light |
+|---|---|---|---|---|---|
+| Tunnel lateness p99, ms | 10 | 23 | 4.6 | 12 | 2.4 |
+| Added p99 across saturated relays, ms | 50 | 110 | 70 | 97 | 66 |
+| The same in the first 15 s | 50 | 135 | 79 | 114 | 70 |
+| Added p99 of all probes, including those that changed paths | | 364 | 160 | 366 | 243 |
+| Resumes and moves | | 5,580 | 1,816 | 7,189 | 5,200 |
+| Longest bulk gap, s | 1 | 3.2 | 1.25 | 2.0 | 0.83 |
+| Refusal p99, ms | 25 | under 25, of 8 refusals | 90 | 66 | 44 |
+| Bulk goodput, Mbit/s | | 355 | 427 | 151 | 176 |
+
+P1 and P2 held in all four. The runs at `b042885` were invalid as measurements, because of the [tunnel](many-machines.md), but
+showed two faults that no three-relay scenario had: healthy streams moved to a longer standby and stayed there, and a 5 Mbit/s exit
+with many distant links overestimated its line up to threefold. `distant-links.toml` reproduced the moves and the added latency
+with one exit, in virtual time.
+
+A history does not name a stream's standby. At first a stream counted as having an intact one if its client process had an intact
+circuit to the same exit through another guard. That gave a stall p99 of 4.3 s in the last column. But twenty clients share a process,
+and that circuit was often another's. The stalled streams had lost one guard to the earlier kill, had built their standby through the
+other, and then lost that too. Now every other circuit from the process to that exit has to be intact, which removed 24 of 831
+samples and gives 1.24 s. Streams that lose both guards do stall for up to 6 s.

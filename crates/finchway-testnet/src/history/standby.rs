@@ -103,7 +103,7 @@ fn has_intact_standby(
     /// The faults of one machine's nodes start within this time of each other.
     const SIMULTANEITY: Duration = Duration::from_secs(1);
 
-    let ([client, guard, _, exit, ..], false) = (&disruption.path[..], disruption.is_at_stream_end)
+    let ([client, _, _, exit, ..], false) = (&disruption.path[..], disruption.is_at_stream_end)
     else {
         return false;
     };
@@ -112,7 +112,7 @@ fn has_intact_standby(
         .get(&[*client, *exit])
         .into_iter()
         .flatten()
-        .filter(|circuit| circuit.lifetime.contains(&time) && circuit.path[1] != *guard)
+        .filter(|circuit| circuit.lifetime.contains(&time) && circuit.path != disruption.path)
         .peekable();
     candidates.peek().is_some()
         && candidates

@@ -356,34 +356,11 @@ fn stall_counts_only_for_a_stream_whose_standby_is_intact() {
     }
     add_exchange(&mut records, 5, 2570);
     let measure_stalls = |records: &Records| HistoryReport::new(records).unwrap().standby_stall_ms;
-    assert_eq!(measure_stalls(&records).sample_count, 0);
-
-    // Copies each circuit through `middle0` to other links, another guard and another middle.
-    for (original, copy) in [
-        ("client0", "client0"),
-        ("guard0", "guard1"),
-        ("middle0", "middle2"),
-        ("exit0", "exit0"),
-    ] {
-        for mut channel in records.histories[original].channels.clone() {
-            channel.teardown = None;
-            channel.name.link ^= 1;
-            channel
-                .joined_channel
-                .iter_mut()
-                .for_each(|name| name.link ^= 1);
-            records
-                .histories
-                .entry(copy.to_owned())
-                .or_default()
-                .channels
-                .push(channel);
-        }
-    }
+    // The client also has a circuit through `middle1`.
     assert_eq!(measure_stalls(&records).max, 2500.0);
 
     records.faults.push(FaultRecord {
-        node: "middle2".to_owned(),
+        node: "middle1".to_owned(),
         ..records.faults[0].clone()
     });
     assert_eq!(measure_stalls(&records).sample_count, 0);
