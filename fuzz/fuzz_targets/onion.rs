@@ -25,9 +25,14 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             None
         );
         if let Ok(wrapped) = hop.wrap_report(ReportKind::Teardown, report.clone()) {
+            // `client` has used the first nonce for the invalid report.
+            let mut new_client = Onion::default();
+            new_client.add_hop(&keys);
             assert_eq!(
-                client.open_report(ReportKind::Teardown, wrapped).position,
-                Some(0)
+                new_client
+                    .open_report(ReportKind::Teardown, wrapped)
+                    .position,
+                (position == 0).then_some(0)
             );
         }
         if let Ok(cell) = Cell::copy_from(input) {
