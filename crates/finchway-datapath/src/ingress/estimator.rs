@@ -17,7 +17,7 @@ pub(super) const SHORT_WINDOW: f64 = 0.03;
 const MARGIN: f64 = 0.03;
 
 /// A queue begins at this delay, plus the transmission time of one packet.
-const QUEUE_THRESHOLD: f64 = 0.0015;
+const QUEUE_THRESHOLD: f64 = 0.001;
 const PACKET_BYTES: f64 = 1500.0;
 /// It ends at this fraction of that.
 const HYSTERESIS: f64 = 0.6;
@@ -68,6 +68,13 @@ impl ArrivalHistory {
         let index = (self.0).partition_point(|(time, _)| (now - *time).as_secs_f64() >= duration);
         let (start_time, start_bytes) = self.0[index.saturating_sub(1)];
         (total_bytes - start_bytes) / (now - start_time).as_secs_f64().max(duration)
+    }
+
+    /// Returns the lower rate of the two halves of [`LONG_WINDOW`]. A loss recovery delivers a round
+    /// trip of input at once, which inflates one of them.
+    fn compute_sustained_rate(&self) -> f64 {
+        let later_rate = self.compute_rate(LONG_WINDOW / 2.0);
+        later_rate.min(2.0 * self.compute_rate(LONG_WINDOW) - later_rate)
     }
 }
 
@@ -167,8 +174,9 @@ impl Estimator {
         (*last_delay, *age) = delay.map_or((*last_delay, *age + elapsed), |delay| (delay, 0.0));
         let delay = (*last_delay - *age / 4.0).max(0.0);
         let scale = if self.has_queue() { HYSTERESIS } else { 1.0 };
-        // Foreign delay varies by about its mean.
-        let threshold = scale * (QUEUE_THRESHOLD + PACKET_BYTES / self.limit) + self.foreign_delay;
+        // Foreign delay varies by somewhat more than its mean.
+        let threshold =
+            scale * (QUEUE_THRESHOLD + PACKET_BYTES / self.limit) + 1.5 * self.foreign_delay;
         let delay = delay - self.foreign_delay;
         let is_probing = self.probe.is_some() && self.limit > self.capacity;
         if delay < 0.0 || !(is_probing || self.queue.is_some_and(|queue| queue.is_standing)) {
@@ -245,13 +253,13 @@ impl Estimator {
     }
 
     fn raise_limit(&mut self, history: &ArrivalHistory, elapsed: f64) {
-        let arrival_rate = history.compute_rate(LONG_WINDOW);
-        self.capacity = self.capacity.max(arrival_rate);
+        self.capacity = self.capacity.max(history.compute_sustained_rate());
         let Some(probe) = &mut self.probe else {
             return self.search_limit(history, elapsed);
         };
         // Senders lag behind a fast probe.
-        let used_rate = (0.95 - 0.05 / probe.period) * self.limit.min(1.05 * self.capacity);
+        let used_rate =
+            ((0.95 - 0.05 / probe.period) * self.limit).min((1.0 - MARGIN) * self.capacity);
         probe.age = if history.compute_rate(0.2) > used_rate || probe.is_tentative {
             probe.age + elapsed
         } else {
@@ -272,7 +280,7 @@ impl Estimator {
         } else if history.compute_rate(LONG_WINDOW) > self.capacity / 2.0 {
             self.limit *= 1.0 - SEARCH_DECAY * elapsed;
         }
-        let min_limit = INITIAL_RATE.max(1.1 * self.capacity).max(0.8 * rate);
+        let min_limit = INITIAL_RATE.max(1.1 * self.capacity);
         self.limit = self.limit.max(min_limit);
     }
 }
@@ -306,5 +314,20 @@ mod tests {
             }
             assert_eq!(estimator.get_limit() < 2.1e6, is_refuted, "{estimator:?}");
         }
+    }
+
+    #[test]
+    fn the_burst_after_a_loss_recovery_raises_no_limit() {
+        let (mut estimator, mut history, started_at) = (
+            Estimator::default(),
+            ArrivalHistory::default(),
+            Instant::now(),
+        );
+        for index in 0..140 {
+            let total_bytes = f64::from(index) * 5e3 + if index < 100 { 0.0 } else { 2e6 };
+            history.record_total(total_bytes, started_at + index * Duration::from_millis(10));
+            estimator.update_limit(&history, None, 0.01);
+        }
+        assert!(estimator.get_limit() < 1.2 * INITIAL_RATE, "{estimator:?}");
     }
 }

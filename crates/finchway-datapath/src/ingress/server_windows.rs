@@ -30,6 +30,8 @@ use crate::table::StreamKey;
 /// The scheduler's only socket: all streams wait for the same downlink.
 const DOWNLINK: usize = 0;
 
+const BACKLOGGED: Source = Source::Declared(Demand::NEW_BACKLOG);
+
 /// After this long without traffic, a stream's next request may start a download.
 const IDLE_DURATION: Duration = Duration::from_secs(2);
 
@@ -166,7 +168,7 @@ impl ServerWindows {
             && !self.first_answers.try_charge_tokens(byte_count as f64, now);
         self.is_contended |= is_surge;
         let source = if input.buffer.is_full() || is_surge {
-            Source::Declared(Demand::NEW_BACKLOG)
+            BACKLOGGED
         } else {
             Source::Local
         };
@@ -206,6 +208,10 @@ impl ServerWindows {
                 let step_time = Duration::from_secs_f64(step_bytes as f64 / self.pacer.get_rate());
                 self.turns.defer_flow(stream.flow, now + step_time);
             } else {
+                if input.buffer.is_full() {
+                    // However long ago the window closed, its turn must wait for the pacer.
+                    (self.turns).record_arrival(stream.flow, 0, BACKLOGGED, now);
+                }
                 self.turns.mark_ready(stream.flow, now);
             }
         }
@@ -254,8 +260,7 @@ impl ServerWindows {
         };
         if turn.was_full {
             // The window has hidden the demand for as long as the stream has waited.
-            self.turns
-                .record_arrival(stream.flow, 0, Source::Declared(Demand::NEW_BACKLOG), now);
+            self.turns.record_arrival(stream.flow, 0, BACKLOGGED, now);
         }
         stream.opened_at = (turn.was_full
             || (turn.read_bytes >= 2 * SEGMENT_BYTES && self.turns.is_bulk(stream.flow, now)))

@@ -119,3 +119,25 @@ fn small_answers_let_more_requests_pass() {
     }
     assert!(!keys.iter().any(|&key| exit.is_request_held(key)));
 }
+
+#[test]
+fn a_window_that_closed_long_ago_waits_for_the_pacer() {
+    let mut exit = Exit::new();
+    let key = exit.add_stream();
+    let (ingress, stream) = (&mut exit.ingress, &mut exit.streams[key]);
+    let data = vec![0; stream.input.buffer.get_size()];
+    stream.server.write(&[IoSlice::new(&data)]).unwrap();
+    stream.wire.deliver_bytes(1, usize::MAX);
+    let byte_count = stream.input.count_arrivals(&*stream.socket, 0);
+    ingress.record_stream_input(&mut stream.input, byte_count, exit.now);
+
+    ingress.add_link(0, exit.now);
+    for _ in 0..500 {
+        exit.now += 10 * STEP;
+        ingress.update_rates(&exit.uplink, exit.now);
+        ingress.record_link_input(0, 9000, exit.now);
+    }
+    ingress.schedule_stream(&stream.input, 0, exit.now);
+    assert_eq!(ingress.select_turn(exit.now), None);
+    assert!(ingress.select_turn(exit.now + 10 * STEP).is_some());
+}
