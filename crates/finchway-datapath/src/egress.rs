@@ -18,7 +18,7 @@ use std::{
 
 use delay_meter::DelayMeter;
 pub use finchway_scheduler::Blocked;
-use finchway_scheduler::{SchedulerKind, Urgency, compute_tick, priority::Shard};
+use finchway_scheduler::{AckDelay, SchedulerKind, Urgency, compute_tick, priority::Shard};
 use kist::KistRounds;
 use socket::GatedSocket;
 pub use uplink::Uplink;
@@ -108,7 +108,7 @@ impl Egress {
 
     /// Reports the queueing delay of a frame from the peer. The link's ACKs share it.
     pub fn set_input_delay(&mut self, index: usize, delay: Duration, now: Instant) {
-        get_socket(&mut self.sockets, index).input_delay = (delay, now);
+        get_socket(&mut self.sockets, index).ack_delay = AckDelay::new(delay, now);
     }
 
     /// Returns for how long events should accumulate, if a write has recently waited for a rate limit.

@@ -8,7 +8,7 @@ use overflow::{Overflow, OverflowDetector};
 
 use crate::TcpSample;
 
-/// Losses within this time may be one overflow, which the pacer or the in-flight cap ends.
+/// Losses within this time may be one overflow, which a rate limit ends.
 const EPISODE_DURATION: Duration = Duration::from_millis(500);
 /// Reno adds one segment per RTT. It keeps a socket after one episode if its window doubles in this
 /// time, because BBR turns the kernel's pacing on for the rest of the connection.
@@ -17,7 +17,7 @@ const MAX_DOUBLING_DURATION: Duration = Duration::from_secs(2);
 const MIN_CWND_SEGMENTS: usize = 10;
 const LOSS_FREE_TIMEOUT: Duration = Duration::from_secs(20);
 /// BBR shrinks its window to four segments for 200 ms when it has run for 10 s (`PROBE_RTT`), to
-/// empty a queue that the in-flight cap keeps short anyway. Selecting it again restarts that timer.
+/// empty a queue that the rate limits keep short anyway. Selecting it again restarts that timer.
 const MAX_BBR_DURATION: Duration = Duration::from_secs(9);
 /// A restart during loss recovery forgets the window, so one outside recovery is taken earlier.
 const MIN_BBR_DURATION: Duration = Duration::from_secs(7);
@@ -25,7 +25,7 @@ const MIN_BBR_DURATION: Duration = Duration::from_secs(7);
 const OVERFLOW_TIMEOUT: Duration = Duration::from_secs(300);
 /// Overflows alone keep the window above half of the path. Below a third, the loss is random.
 const RANDOM_LOSS_DIVISOR: usize = 3;
-/// A queueing delay of the minimum RTT plus this time is more than the in-flight cap allows.
+/// A queueing delay of the minimum RTT plus this time is more than the rate limits allow.
 const FOREIGN_QUEUE_DELAY: Duration = Duration::from_millis(20);
 const QUEUE_FREE_TIMEOUT: Duration = Duration::from_secs(2);
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize, de::IntoDeserializer};
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Hash, PartialEq, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum SchedulerKind {
-    /// Per-socket write limit, in-flight cap and one pacer just under the uplink rate.
+    /// A window per socket, and one pacer just under the uplink rate.
     #[default]
     Paced,
     /// Baseline: KIST as Tor deploys it, with up to two congestion windows in the kernel.

@@ -9,9 +9,6 @@ use super::{Uplink, get_socket, socket::GatedSocket};
 /// Bounds the work for links that acknowledge nothing. It covers an RTT of one second.
 const MAX_TIMED_WRITE_COUNT: usize = 1024;
 
-/// Heartbeats and ACKs that arrive close together can differ in delay by this much.
-const MAX_ACK_DELAY_ERROR: Duration = Duration::from_millis(30);
-
 #[derive(Debug)]
 pub(super) struct DelayMeter {
     /// With their socket indexes.
@@ -91,11 +88,11 @@ impl DelayMeter {
                 rate,
             ) {
                 WriteStatus::Pending => return true,
-                // The peer's heartbeats claim more delay than the whole round trip has.
-                WriteStatus::Acknowledged(result)
-                    if socket.get_ack_delay(now) > result.delay + MAX_ACK_DELAY_ERROR => {}
                 WriteStatus::Acknowledged(result) => {
-                    let delay = result.delay.saturating_sub(socket.get_ack_delay(now));
+                    let Some(delay) = socket.ack_delay.compute_outbound_delay(result.delay, now)
+                    else {
+                        return false;
+                    };
                     let link_delay = socket.path_delay.record_sample(delay, now);
                     let shared_delay = self.shared_delay.record_sample(delay, now).min(link_delay);
                     self.results.push(DelaySample {

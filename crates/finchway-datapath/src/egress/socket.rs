@@ -7,24 +7,21 @@ use std::{
 };
 
 use finchway_scheduler::{
-    AckPredictor, CongestionControl, CongestionControlSelector, PathDelay, SchedulerKind,
-    SocketWindow, TICK, TimeoutRecovery, UNSENT_LOW_WATER_BYTES,
+    AckDelay, AckPredictor, CongestionControl, CongestionControlSelector, PathDelay, SchedulerKind,
+    SocketWindow, TimeoutRecovery, UNSENT_LOW_WATER_BYTES,
 };
 
 use super::Uplink;
 use crate::socket::{Socket, SocketOption};
 
 const MAX_RETRANSMISSION_AGE: Duration = Duration::from_secs(1);
-/// Covers several heartbeats of a busy link.
-const MAX_INPUT_DELAY_AGE: Duration = Duration::from_millis(20);
 
 #[derive(Debug)]
 pub(super) struct GatedSocket {
     stream: Socket,
     pub window: SocketWindow,
     pub acks: AckPredictor,
-    /// The queueing delay of the latest heartbeat, and when it arrived.
-    pub input_delay: (Duration, Instant),
+    pub ack_delay: AckDelay,
     pub path_delay: PathDelay,
     timeout_recovery: TimeoutRecovery,
     pub selector: CongestionControlSelector,
@@ -36,7 +33,7 @@ impl GatedSocket {
             window: SocketWindow::new(stream.read_tcp_info()?, now),
             stream,
             acks: AckPredictor::default(),
-            input_delay: (Duration::ZERO, now),
+            ack_delay: AckDelay::new(Duration::ZERO, now),
             path_delay: PathDelay::new(now),
             timeout_recovery: TimeoutRecovery::default(),
             selector: CongestionControlSelector::default(),
@@ -91,7 +88,7 @@ impl GatedSocket {
             uplink
                 .get_foreign_delay()
                 .max(self.path_delay.get_minimum())
-                + self.get_ack_delay(now),
+                + self.ack_delay.get_delay(now),
         );
     }
 
@@ -100,17 +97,6 @@ impl GatedSocket {
     pub fn is_queued_on_host(&self) -> bool {
         self.window.get_sample().is_held_by_host()
             && self.selector.get_selection() == CongestionControl::Reno
-    }
-
-    /// Returns how long ACKs queue on their way back. Unlike them, a heartbeat also waits for the
-    /// rest of its write and for this worker's tick.
-    pub fn get_ack_delay(&self, now: Instant) -> Duration {
-        let (delay, measured_at) = self.input_delay;
-        if now - measured_at < MAX_INPUT_DELAY_AGE {
-            delay.saturating_sub(TICK)
-        } else {
-            Duration::ZERO
-        }
     }
 
     fn set_congestion_control(&self, selection: CongestionControl) {

@@ -1,4 +1,4 @@
-//! Padding: a bulk flow without a circuit, which gives the estimator a load to measure.
+//! Padding: a bulk flow without a circuit, which gives the rate controller a load to measure.
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
-//! Detects that BBR keeps a bottleneck overflowing: a policer, or a FIFO too short for the in-flight
-//! cap to see its queue.
+//! Detects that BBR keeps a bottleneck overflowing: a policer, or a FIFO too short for a rate
+//! controller to see its queue.
 
 use std::time::{Duration, Instant};
 

@@ -11,7 +11,7 @@ const TOLERATED_BYTES: f64 = 6000.0;
 /// More loss than this is never taken for the path's own.
 const MAX_USUAL_RATIO: f64 = 0.05;
 const RECENT_TIME_CONSTANT: Duration = Duration::from_millis(200);
-const USUAL_TIME_CONSTANT: Duration = Duration::from_secs(5);
+const USUAL_TIME_CONSTANT: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(super) struct LossFilter {
@@ -40,11 +40,13 @@ impl LossFilter {
         (self.ignored_until, self.lost) = (time, RateMeter::new(RECENT_TIME_CONSTANT, time));
     }
 
-    /// Takes the pacer's totals, and returns the recent loss ratio if it is excessive.
+    /// Takes the pacer's totals, and returns the recent loss ratio if it is excessive. Only loss at a
+    /// rate that `is_below_estimate` counts as the path's own.
     pub fn detect_excess(
         &mut self,
         charged_bytes: u64,
         lost_bytes: u64,
+        is_below_estimate: bool,
         now: Instant,
     ) -> Option<f64> {
         let amounts = (
@@ -58,8 +60,12 @@ impl LossFilter {
         self.sent.record_amount((amounts.0 + amounts.1) as f64, now);
         self.lost.record_amount(amounts.1 as f64, now);
         let (sent_bytes, lost_bytes) = (self.sent.get_sum(now).max(1.0), self.lost.get_sum(now));
-        self.usual_ratio
-            .record_sample((lost_bytes / sent_bytes).min(MAX_USUAL_RATIO), now);
+        let usual_ratio = if is_below_estimate {
+            (lost_bytes / sent_bytes).min(MAX_USUAL_RATIO)
+        } else {
+            self.usual_ratio.get_average()
+        };
+        self.usual_ratio.record_sample(usual_ratio, now);
         let max_ratio = MAX_LOSS_RATIO + 2.0 * self.usual_ratio.get_average();
         (lost_bytes > TOLERATED_BYTES + max_ratio * sent_bytes).then(|| lost_bytes / sent_bytes)
     }

@@ -58,8 +58,10 @@ impl QueueDetector {
     ) {
         let noise = self.noise.get_average();
         let fall = (self.delay - delay).clamp(0.0, 2.0 * self.threshold);
-        self.noise
-            .record_sample(noise_weight.map_or(noise, |weight| weight * fall), now);
+        self.noise.record_sample(
+            noise_weight.map_or(noise, |weight| noise + weight * (fall - noise)),
+            now,
+        );
         self.delay = delay;
         self.threshold = MIN_THRESHOLD
             + THRESHOLD_BYTES / rate

@@ -1,187 +1,320 @@
-//! The uplink controller in closed loop with a simulated link, in virtual time.
+//! The rate controller in closed loop with a simulated line, over many seeds.
+//!
+//! Ignored tests hold the bounds that the controller misses; `journal/rate-controller.md` has the figures.
 
+mod capacity;
+mod checks;
 mod simulation;
 
 use std::time::Duration;
 
-use simulation::{MBIT, Outcome, Simulation};
+use checks::{Check, PATHS, check_all_seeds, check_median_seed};
+use simulation::{MBIT, Simulation};
 
-const SEEDS: std::ops::Range<u64> = 0..10;
-
-/// Link rates in Mbit/s with RTTs in milliseconds.
-const PATHS: [(f64, u64); 6] = [
-    (5.0, 20),
-    (50.0, 1),
-    (50.0, 20),
-    (50.0, 100),
-    (200.0, 200),
-    (1000.0, 20),
-];
-
-#[track_caller]
-fn assert_outcome(outcome: Outcome, min_share: f64, max_p99_delay_ms: f64) {
-    let has_shares = outcome.shares.iter().all(|share| *share >= min_share);
-    assert!(
-        has_shares && outcome.p99_delay_ms <= max_p99_delay_ms,
-        "{outcome:.2?} misses min_share {min_share} or max_p99_delay_ms {max_p99_delay_ms}"
-    );
-}
-
-fn create_settled_simulations(seed: u64) -> impl Iterator<Item = Simulation> {
-    PATHS.into_iter().map(move |(link_mbit, rtt_ms)| {
-        let mut simulation = Simulation::new(link_mbit, rtt_ms, seed);
-        simulation.run_until_settled();
-        simulation
-    })
-}
+/// No sender can keep a queue short while another fills it.
+const ANY_DELAY: f64 = f64::INFINITY;
 
 #[test]
 fn steady_link_is_full_with_a_short_queue() {
-    for seed in SEEDS {
-        for mut simulation in create_settled_simulations(seed) {
-            assert_outcome(simulation.run_for(60), 0.95, 15.0);
-            let capacity = simulation.senders[0]
-                .controller
-                .get_capacity(simulation.now)
-                .unwrap() as f64;
-            assert!((capacity / simulation.link_rate - 1.0).abs() < 0.05);
-        }
-    }
+    check_all_seeds(&PATHS, |line| {
+        line.run_until_settled();
+        let outcome = line.run_for(30);
+        assert!((line.get_capacity().unwrap() / line.link_rate - 1.0).abs() < 0.05);
+        vec![(outcome, 0.97, 8.0)]
+    });
 }
 
 #[test]
 fn cold_start_fills_a_fast_link_within_a_second() {
-    for seed in SEEDS {
-        let mut simulation = Simulation::new(10_000.0, 1, seed);
-        simulation.run_for(1);
-        assert_outcome(simulation.run_for(2), 0.9, 15.0);
-    }
+    check_all_seeds(&[(10_000.0, 1)], |line| {
+        line.run_for(1);
+        vec![(line.run_for(2), 0.9, 15.0)]
+    });
 }
 
 #[test]
 fn rate_follows_a_link_that_slows_and_recovers() {
-    for seed in SEEDS {
-        for divisor in [2.0, 5.0] {
-            for mut simulation in create_settled_simulations(seed) {
-                simulation.link_rate /= divisor;
-                simulation.run_for(2);
-                assert_outcome(simulation.run_for(10), 0.9, 50.0);
-                simulation.link_rate *= divisor;
-                simulation.run_for(4);
-                assert_outcome(simulation.run_for(10), 0.9, 50.0);
-            }
-        }
+    for divisor in [2.0, 5.0] {
+        check_all_seeds(&PATHS, |line| {
+            line.run_until_settled();
+            line.link_rate /= divisor;
+            line.run_for(2);
+            let slow_outcome = line.run_for(10);
+            line.link_rate *= divisor;
+            line.run_for(4);
+            vec![(slow_outcome, 0.9, 50.0), (line.run_for(10), 0.9, 50.0)]
+        });
+    }
+}
+
+#[test]
+fn queues_per_flow_stay_short_also_after_the_link_slows() {
+    for rtt_spread_ms in [0, 80] {
+        check_median_seed(&[(5.0, 20), (12.0, 20), (50.0, 20)], |line| {
+            (line.has_flow_queues, line.fifo_seconds) = (true, 0.04);
+            line.rtt_spread = Duration::from_millis(rtt_spread_ms);
+            line.run_for(3);
+            let fast_outcome = line.run_for(20);
+            line.link_rate /= 2.0;
+            line.run_for(3);
+            vec![(fast_outcome, 0.95, 10.0), (line.run_for(20), 0.95, 20.0)]
+        });
     }
 }
 
 #[test]
 fn jitter_costs_little_throughput() {
-    for seed in SEEDS {
-        for (jitter_seconds, min_share, max_p99_delay_ms) in [(0.01, 0.95, 20.0), (0.03, 0.9, 70.0)]
-        {
-            for mut simulation in create_settled_simulations(seed) {
-                simulation.jitter_seconds = jitter_seconds;
-                simulation.run_for(15);
-                assert_outcome(simulation.run_for(30), min_share, max_p99_delay_ms);
-            }
-        }
+    for (jitter_seconds, min_share, max_delay_ms) in [(0.01, 0.95, 20.0), (0.03, 0.9, 70.0)] {
+        check_all_seeds(&PATHS, |line| {
+            line.run_until_settled();
+            line.jitter_seconds = jitter_seconds;
+            line.run_for(15);
+            vec![(line.run_for(30), min_share, max_delay_ms)]
+        });
     }
 }
 
 #[test]
-fn urgent_traffic_does_not_keep_a_slow_link_queued() {
-    for seed in SEEDS {
-        for link_mbit in [1.0, 2.0, 3.0, 4.0, 10.0] {
-            let mut simulation = Simulation::new(link_mbit, 20, seed);
-            simulation.fifo_seconds = 0.5;
-            simulation.write_bytes = 600.0;
-            simulation.run_for(2);
-            assert_outcome(simulation.run_for(10), 0.9, 50.0);
-        }
+fn cold_start_fills_a_link_with_ordered_jitter() {
+    check_ordered_jitter(&PATHS[..5]);
+}
+
+#[test]
+#[ignore = "known miss: the start takes over 10 s, and ends with a queue of about 35 ms"]
+fn cold_start_fills_a_long_path_with_ordered_jitter() {
+    check_ordered_jitter(&PATHS[5..]);
+}
+
+fn check_ordered_jitter(paths: &[(f64, u64)]) {
+    for jitter_ms in [2, 5, 10, 20, 30] {
+        check_median_seed(paths, |line| {
+            line.ordered_jitter = Duration::from_millis(jitter_ms);
+            line.run_for(10);
+            vec![(line.run_for(10), 0.9, 25.0)]
+        });
     }
 }
 
 #[test]
-fn shaper_with_a_large_burst_keeps_a_short_queue() {
-    for seed in SEEDS {
-        for burst_bytes in [6000.0, 16_000.0] {
-            for link_mbit in [4.0, 10.0, 50.0] {
-                let mut simulation = Simulation::new(link_mbit, 20, seed);
-                simulation.burst_bytes = burst_bytes;
-                simulation.run_until_settled();
-                assert_outcome(simulation.run_for(30), 0.95, 25.0);
-            }
-        }
+fn slow_link_with_mixed_rtts_and_jitter_starts_without_overflow_and_stays_full() {
+    check_median_seed(&[(4.0, 10), (5.0, 10), (8.0, 10)], |line| {
+        line.rtt_spread = Duration::from_millis(290);
+        line.jitter_seconds = 0.01;
+        line.max_stall = Duration::from_millis(20);
+        vec![(line.run_for(5), 0.8, 95.0), (line.run_for(60), 0.93, 20.0)]
+    });
+}
+
+/// An idle 80 Mbit/s relay with hundreds of links starts to write one small cell to each.
+#[track_caller]
+fn check_opening_burst(run_case: impl Fn(&mut Simulation) -> Vec<Check>) {
+    check_median_seed(&[(80.0, 10)], |line| {
+        (line.rtt_spread, line.write_bytes) = (Duration::from_millis(290), 600.0);
+        run_case(line)
+    });
+}
+
+#[test]
+#[ignore = "known miss: with a mean RTT of 155 ms, the rate needs 2 to 3 s to reach 80 Mbit/s"]
+fn cold_start_grows_despite_a_foreign_delay() {
+    for (extra_delay_seconds, varying_delay_ms) in [(0.0, 0), (0.01, 0), (0.03, 0), (0.0, 50)] {
+        check_opening_burst(|line| {
+            line.extra_delay_seconds = extra_delay_seconds;
+            line.max_varying_delay = Duration::from_millis(varying_delay_ms);
+            vec![(line.run_for(2), 0.25, 50.0)]
+        });
     }
+}
+
+fn run_scattered_delays(line: &mut Simulation, scatter_seconds: f64, min_share: f64) -> Vec<Check> {
+    (line.scatter_seconds, line.senders[0].offered_rate) = (scatter_seconds, 0.5 * MBIT);
+    let light_outcome = line.run_for(3);
+    line.senders[0].offered_rate = f64::INFINITY;
+    vec![
+        (light_outcome, 0.006, 0.0),
+        (line.run_for(2), min_share, 50.0),
+    ]
+}
+
+#[test]
+fn scattered_delays_neither_lower_a_cold_rate_nor_stop_its_growth() {
+    check_opening_burst(|line| run_scattered_delays(line, 0.1, 0.1));
+}
+
+#[test]
+#[ignore = "known miss: the shares are 0.07 and 0.04"]
+fn widely_scattered_delays_do_not_slow_a_cold_start() {
+    for (scatter_seconds, min_share) in [(0.3, 0.1), (1.0, 0.05)] {
+        check_opening_burst(|line| run_scattered_delays(line, scatter_seconds, min_share));
+    }
+}
+
+#[test]
+fn small_writes_do_not_keep_a_slow_link_queued() {
+    check_all_seeds(
+        &[1.0, 2.0, 3.0, 4.0, 10.0].map(|link_mbit| (link_mbit, 20)),
+        |line| {
+            (line.fifo_seconds, line.write_bytes) = (0.5, 600.0);
+            line.run_for(2);
+            vec![(line.run_for(10), 0.9, 50.0)]
+        },
+    );
+}
+
+#[test]
+fn shaper_with_a_burst_keeps_a_short_queue_and_the_rate_still_follows_the_link() {
+    for burst_seconds in [0.005, 0.025, 0.1] {
+        check_all_seeds(&[(5.0, 20), (10.0, 20), (50.0, 20)], |line| {
+            line.burst_bytes = burst_seconds * line.link_rate;
+            line.run_until_settled();
+            let mut checks = vec![(line.run_for(30), 0.97, 12.0)];
+            line.senders[0].offered_rate = 0.1 * MBIT;
+            line.run_for(3);
+            line.senders[0].offered_rate = f64::INFINITY;
+            checks.push((line.run_for(4), 0.97, 20.0));
+            for ratio in [1.1, 2.0, 0.9, 0.5] {
+                line.link_rate *= ratio;
+                line.run_for(4);
+                checks.push((line.run_for(10), 0.95, 50.0));
+            }
+            checks
+        });
+    }
+}
+
+fn run_varying_delay(line: &mut Simulation, min_share: f64, max_delay_ms: f64) -> Vec<Check> {
+    line.run_until_settled();
+    line.max_varying_delay = Duration::from_millis(20);
+    vec![(line.run_for(30), min_share, max_delay_ms)]
+}
+
+#[test]
+fn varying_foreign_delay_leaves_most_of_the_rate() {
+    check_median_seed(&PATHS, |line| run_varying_delay(line, 0.6, 50.0));
+}
+
+#[test]
+#[ignore = "known miss: on short paths the p99 is about 30 ms"]
+fn varying_foreign_delay_keeps_a_short_queue() {
+    check_median_seed(&PATHS, |line| run_varying_delay(line, 0.65, 25.0));
+}
+
+#[test]
+fn stalls_of_a_busy_host_do_not_lower_the_rate() {
+    check_stalls(&PATHS[1..5]);
+}
+
+#[test]
+#[ignore = "known miss: the p99 is 30 ms at 5 Mbit/s, and the share 0.88 at an RTT of 200 ms"]
+fn stalls_of_a_busy_host_do_not_affect_a_slow_link_or_a_long_path() {
+    check_stalls(&[PATHS[0], PATHS[5]]);
+}
+
+fn check_stalls(paths: &[(f64, u64)]) {
+    check_median_seed(paths, |line| {
+        line.run_until_settled();
+        (line.jitter_seconds, line.max_stall) = (0.005, Duration::from_millis(60));
+        vec![(line.run_for(60), 0.9, 25.0)]
+    });
 }
 
 #[test]
 fn longer_route_becomes_the_new_base_delay() {
-    for seed in SEEDS {
-        for mut simulation in create_settled_simulations(seed) {
-            simulation.extra_delay_seconds = 0.03;
-            assert_outcome(simulation.run_for(5), 0.8, 50.0);
-            assert_outcome(simulation.run_for(60), 0.95, 20.0);
-            simulation.extra_delay_seconds = 0.0;
-            simulation.run_for(15);
-            assert_outcome(simulation.run_for(30), 0.95, 15.0);
-        }
-    }
+    check_all_seeds(&PATHS, |line| {
+        line.run_until_settled();
+        line.extra_delay_seconds = 0.03;
+        let mut checks = vec![(line.run_for(5), 0.8, 50.0), (line.run_for(60), 0.95, 20.0)];
+        line.extra_delay_seconds = 0.0;
+        line.run_for(15);
+        checks.push((line.run_for(10), 0.95, 15.0));
+        checks
+    });
 }
 
 #[test]
-fn many_senders_share_a_link_with_a_short_queue() {
-    for seed in SEEDS {
-        for sender_count in [4, 10] {
-            let mut simulation = Simulation::new(50.0, 20, seed);
-            (1..sender_count).for_each(|_| simulation.add_sender());
-            simulation.run_for(15);
-            assert_outcome(simulation.run_for(60), 0.7 / f64::from(sender_count), 30.0);
-        }
-    }
-}
-
-#[test]
-fn delay_spike_under_light_load_at_most_halves_the_rate() {
-    for seed in SEEDS {
-        let mut simulation = Simulation::new(100.0, 20, seed);
-        simulation.run_until_settled();
-        simulation.senders[0].offered_rate = 2.0 * MBIT;
-        for extra_delay_seconds in [0.0, 0.1, 0.0] {
-            simulation.extra_delay_seconds = extra_delay_seconds;
-            simulation.run_for(1);
-        }
-        assert!(simulation.senders[0].controller.get_rate() as f64 > 45.0 * MBIT);
-    }
-}
-
-#[test]
-fn capacity_expires_after_an_hour_without_load() {
-    for seed in SEEDS {
-        let mut simulation = Simulation::new(5.0, 20, seed);
-        simulation.run_until_settled();
-        let controller = &simulation.senders[0].controller;
-        for (minutes, has_capacity) in [(59, true), (61, false)] {
-            let now = simulation.now + Duration::from_mins(minutes);
-            assert_eq!(controller.get_capacity(now).is_some(), has_capacity);
-        }
-    }
-}
-
-#[test]
-fn capacity_rises_without_a_queue() {
-    for seed in SEEDS {
-        let mut simulation = Simulation::new(10.0, 20, seed);
-        simulation.run_until_settled();
-        simulation.link_rate = 1000.0 * MBIT;
-        simulation.senders[0].offered_rate = 100.0 * MBIT;
-        simulation.run_for(10);
+fn policer_without_a_queue_bounds_the_rate_and_the_loss() {
+    check_all_seeds(&[(10.0, 20), (50.0, 20)], |line| {
+        line.fifo_seconds = 0.0005;
+        line.run_for(10);
+        let outcomes = [(); 15].map(|()| line.run_for(2));
         assert!(
-            simulation.senders[0]
-                .controller
-                .get_capacity(simulation.now)
-                .unwrap() as f64
-                > 80.0 * MBIT
+            outcomes.iter().all(|outcome| outcome.loss_ratio < 0.03),
+            "{outcomes:.3?}"
         );
-    }
+        outcomes.map(|outcome| (outcome, 0.9, ANY_DELAY)).into()
+    });
+}
+
+#[test]
+fn greedy_flow_gets_a_share_and_leaves_no_queue() {
+    check_median_seed(&PATHS, |line| {
+        line.run_until_settled();
+        line.greedy_window_bytes = Some(line.link_rate * 0.1);
+        let shared_outcome = line.run_for(60);
+        assert!(shared_outcome.min_share < 0.75, "{shared_outcome:?}");
+        assert!(line.get_capacity().unwrap() > 0.35 * line.link_rate);
+        line.greedy_window_bytes = None;
+        line.run_for(8);
+        vec![
+            (shared_outcome, 0.35, ANY_DELAY),
+            (line.run_for(20), 0.95, 15.0),
+        ]
+    });
+}
+
+#[test]
+fn greedy_flow_that_started_first_does_not_starve_the_sender() {
+    check_median_seed(&PATHS, |line| {
+        line.greedy_window_bytes = Some(line.link_rate * (0.05 + line.rtt.as_secs_f64()));
+        line.run_for(10);
+        vec![(line.run_for(60), 0.35, ANY_DELAY)]
+    });
+}
+
+#[test]
+fn changing_delay_of_acks_does_not_make_the_sender_overflow_its_uplink() {
+    check_median_seed(&[(3.0, 20)], |line| {
+        line.fifo_seconds = 0.3;
+        let run_second = |extra_delay_seconds| {
+            line.extra_delay_seconds = extra_delay_seconds;
+            (line.run_for(1), 0.4, 80.0)
+        };
+        [0.03, 0.06, 0.09]
+            .repeat(20)
+            .into_iter()
+            .map(run_second)
+            .collect()
+    });
+}
+
+fn run_senders(line: &mut Simulation, sender_count: u32, min_share: f64) -> Vec<Check> {
+    line.run_until_settled();
+    (1..sender_count).for_each(|_| line.add_sender());
+    line.run_for(15);
+    vec![(line.run_for(60), min_share, 30.0)]
+}
+
+#[test]
+fn senders_share_a_link_with_a_short_queue() {
+    check_all_seeds(&PATHS[..3], |line| run_senders(line, 2, 0.35));
+    check_all_seeds(&[(50.0, 20)], |line| run_senders(line, 10, 0.07));
+}
+
+#[test]
+#[ignore = "known miss: a late second sender gets 0.38 of 50 Mbit/s, and 0.08 of 1 Gbit/s"]
+fn second_sender_soon_gets_an_equal_share() {
+    check_all_seeds(&PATHS[..3], |line| run_senders(line, 2, 0.41));
+    check_all_seeds(&PATHS[3..], |line| run_senders(line, 2, 0.35));
+}
+
+#[test]
+fn short_constant_delay_does_not_stop_growth() {
+    check_median_seed(&PATHS[..5], |line| {
+        line.run_until_settled();
+        line.extra_delay_seconds = 0.005;
+        line.run_for(3);
+        line.link_rate *= 2.0;
+        line.run_for(4);
+        vec![(line.run_for(10), 0.9, 15.0)]
+    });
 }

@@ -43,14 +43,16 @@ pub struct Simulation {
     pub scatter_seconds: f64,
     /// Whether the backlog is in a few flows at a time, as behind fq_codel. The mean delay is the same.
     pub has_flow_queues: bool,
+    /// Whether the queue is a slow peer's, and the few writes to other peers meet none.
+    pub has_single_queued_link: bool,
     /// The bytes that the link's token bucket passes at once.
     pub burst_bytes: f64,
     /// The size of a write. Each carries at most one probe.
     pub write_bytes: f64,
-    /// Congestion window of a Reno flow that shares the FIFO.
+    /// Congestion window of another program's flow. Like CUBIC's, it regains a loss in about 7 s.
     pub greedy_window_bytes: Option<f64>,
     pub senders: Vec<Sender>,
-    rtt: Duration,
+    pub rtt: Duration,
     /// The delay of the flow that is being written, as a multiple of the mean.
     flow_delay_ratio: f64,
     varying_delay: Duration,
@@ -62,11 +64,12 @@ pub struct Simulation {
     rng: StdRng,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct Outcome {
     pub p99_delay_ms: f64,
-    /// Each sender's accepted bytes as a share of the link rate.
-    pub shares: Vec<f64>,
+    /// The slowest sender's accepted bytes as a share of the link rate.
+    pub min_share: f64,
+    pub loss_ratio: f64,
 }
 
 impl Simulation {
@@ -84,6 +87,7 @@ impl Simulation {
             scatter_seconds: 0.0,
             burst_bytes: 0.0,
             has_flow_queues: false,
+            has_single_queued_link: false,
             flow_delay_ratio: 1.0,
             write_bytes: MIN_BULK_WRITE_BYTES,
             varying_delay: Duration::ZERO,
@@ -112,6 +116,10 @@ impl Simulation {
         });
     }
 
+    pub fn get_capacity(&self) -> Option<f64> {
+        Some(self.senders[0].controller.get_capacity(self.now)? as f64)
+    }
+
     pub fn run_for(&mut self, seconds: u32) -> Outcome {
         self.run_steps(seconds * 1000)
     }
@@ -125,6 +133,7 @@ impl Simulation {
     fn run_steps(&mut self, step_count: u32) -> Outcome {
         let link_bytes = self.link_rate * (step_count * STEP).as_secs_f64();
         let mut shares = vec![0.0; self.senders.len()];
+        let initial_lost_bytes = self.senders[0].lost_bytes;
         let mut delays = Vec::new();
         for _ in 0..step_count {
             self.now += STEP;
@@ -143,7 +152,8 @@ impl Simulation {
         delays.sort_by(f64::total_cmp);
         Outcome {
             p99_delay_ms: 1000.0 * delays[delays.len() * 99 / 100],
-            shares,
+            min_share: shares.into_iter().fold(f64::INFINITY, f64::min),
+            loss_ratio: (self.senders[0].lost_bytes - initial_lost_bytes) / link_bytes,
         }
     }
 
@@ -187,12 +197,18 @@ impl Simulation {
                         + self.jitter_seconds * self.rng.random::<f64>(),
                 );
             let poll_error = STEP.mul_f64(self.rng.random());
+            let link = sender.charged_bytes as usize % 7;
+            let is_queued = !self.has_single_queued_link || link > 0;
             let sample = DelaySample {
-                link: sender.charged_bytes as usize % 7,
+                link: if self.has_single_queued_link {
+                    link.min(1)
+                } else {
+                    link
+                },
                 sent_at: self.now,
                 charged_bytes: sender.charged_bytes as u64,
                 is_pacer_limited: sender.offered_rate >= sender.pacing_rate,
-                delay: delay.saturating_sub(poll_error),
+                delay: delay.saturating_sub(poll_error) * u32::from(is_queued),
             };
             let arrives_at = self.now + min_rtt + delay;
             let index = sender

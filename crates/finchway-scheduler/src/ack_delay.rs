@@ -1,0 +1,74 @@
+//! Removes the queueing delay of a link's ACKs from its samples, so that neither the peer's uplink
+//! nor this node's downlink looks like a queue in this node's uplink.
+
+use std::time::{Duration, Instant};
+
+use crate::TICK;
+
+/// A heartbeat describes the ACKs that arrive within this time, to within this much.
+const TOLERANCE: Duration = Duration::from_millis(20);
+/// A queue is expected to last this many times its delay.
+const QUEUE_LIFETIME_RATIO: u32 = 10;
+
+/// The one-way queueing delay of the link's latest heartbeat.
+#[derive(Clone, Copy, Debug)]
+pub struct AckDelay {
+    delay: Duration,
+    measured_at: Instant,
+}
+
+impl AckDelay {
+    /// Unlike an ACK, a heartbeat also waits for the rest of its write and for this worker's tick.
+    pub fn new(heartbeat_delay: Duration, now: Instant) -> Self {
+        Self {
+            delay: heartbeat_delay.saturating_sub(TICK),
+            measured_at: now,
+        }
+    }
+
+    /// Returns zero without a recent heartbeat.
+    pub fn get_delay(&self, now: Instant) -> Duration {
+        self.delay * u32::from(now - self.measured_at < TOLERANCE)
+    }
+
+    /// Returns the outbound part of `round_trip_delay`, or `None` if that is unknown.
+    pub fn compute_outbound_delay(
+        &self,
+        round_trip_delay: Duration,
+        now: Instant,
+    ) -> Option<Duration> {
+        // A queue that drops packets holds up the heartbeats behind them, but not the ACKs.
+        let is_outdated = self.delay > TOLERANCE / 2
+            && (TOLERANCE..QUEUE_LIFETIME_RATIO * self.delay).contains(&(now - self.measured_at));
+        // A peer that claims too much would hide the queue that other links see.
+        let is_false = self.get_delay(now) > round_trip_delay + TOLERANCE;
+        (!is_outdated && !is_false).then(|| round_trip_delay.saturating_sub(self.get_delay(now)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn heartbeat_lowers_or_discards_a_sample_and_never_raises_it() {
+        let (now, from_millis) = (Instant::now(), Duration::from_millis);
+        let cases = [
+            (30, 0, Some(20)),
+            (60, 0, Some(0)),
+            (5000, 0, None),
+            (30, 100, None),
+            (5, 30, Some(50)),
+            (30, 400, Some(50)),
+        ];
+        for (heartbeat_ms, age_ms, expected_ms) in cases {
+            let delay = AckDelay::new(from_millis(heartbeat_ms) + TICK, now)
+                .compute_outbound_delay(from_millis(50), now + from_millis(age_ms));
+            assert_eq!(
+                delay,
+                expected_ms.map(from_millis),
+                "{heartbeat_ms} {age_ms}"
+            );
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! What the controller reports to admission, and its rate under light load.
+
+use std::time::{Duration, Instant};
+
+use finchway_scheduler::{DelaySample, RateController};
+
+use crate::simulation::{MBIT, Simulation};
+
+fn create_lines(link_mbit: f64) -> impl Iterator<Item = Simulation> {
+    (0..9).map(move |seed| Simulation::new(link_mbit, 20, seed))
+}
+
+fn get_rate_mbit(line: &Simulation) -> f64 {
+    line.senders[0].controller.get_rate() as f64 / MBIT
+}
+
+#[test]
+fn light_load_measures_no_capacity_and_keeps_the_rate_through_a_passing_delay() {
+    for mut line in create_lines(100.0) {
+        line.senders[0].offered_rate = 0.8 * MBIT;
+        for (extra_delay_seconds, seconds) in [(0.0, 30), (0.3, 1), (0.0, 6)] {
+            line.extra_delay_seconds = extra_delay_seconds;
+            line.run_for(seconds);
+        }
+        assert_eq!((line.get_capacity(), get_rate_mbit(&line)), (None, 4.0));
+    }
+}
+
+#[test]
+fn delay_spike_under_light_load_does_not_lower_a_measured_rate() {
+    for mut line in create_lines(100.0) {
+        line.run_until_settled();
+        line.senders[0].offered_rate = 2.0 * MBIT;
+        for extra_delay_seconds in [0.0, 0.1, 0.0, 0.0] {
+            line.extra_delay_seconds = extra_delay_seconds;
+            line.run_for(1);
+        }
+        assert!(get_rate_mbit(&line) > 90.0);
+    }
+}
+
+#[test]
+fn queue_of_one_link_among_several_is_no_capacity() {
+    for mut line in create_lines(10.0) {
+        line.has_single_queued_link = true;
+        line.run_for(30);
+        assert_eq!(line.get_capacity(), None);
+        assert!(!line.senders[0].controller.has_filled_link());
+    }
+}
+
+#[test]
+fn capacity_rises_without_a_queue_and_expires_after_an_hour() {
+    for mut line in create_lines(10.0) {
+        line.run_until_settled();
+        assert!(line.senders[0].controller.has_filled_link());
+        (line.link_rate, line.senders[0].offered_rate) = (1000.0 * MBIT, 100.0 * MBIT);
+        line.run_for(10);
+        line.now += Duration::from_mins(59);
+        assert!(line.get_capacity().unwrap() > 80.0 * MBIT);
+        line.now += Duration::from_mins(2);
+        assert_eq!(line.get_capacity(), None);
+    }
+}
+
+#[test]
+fn preempted_worker_may_report_an_earlier_time() {
+    let start = Instant::now();
+    let (mut controller, sent_at) = (RateController::new(start), start + Duration::from_secs(1));
+    let sample = DelaySample {
+        link: 0,
+        sent_at,
+        charged_bytes: 0,
+        is_pacer_limited: true,
+        delay: Duration::ZERO,
+    };
+    for now in [sent_at; 7].into_iter().chain([start]) {
+        controller.handle_sample(sample, now);
+    }
+    assert!(controller.update_pacing_rate(100_000, 100_000, sent_at) < 500_000);
+}
