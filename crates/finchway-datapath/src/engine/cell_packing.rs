@@ -14,6 +14,7 @@ use crate::{
     effect::Effect,
     stream::state::Side,
     table::{ChannelKey, StreamKey},
+    timer::TIMER_RESOLUTION,
 };
 
 /// With a smaller quantum, or a longer wait for credit, a circuit would send fewer than about
@@ -126,14 +127,16 @@ impl Engine {
     /// Returns until when a partly filled cell waits for more messages, if it must.
     ///
     /// A peer's answer takes longer than the link's round trip, so no request waits for its own.
+    /// A timer would round a LAN's round trip up, so there the cell leaves at once.
     pub(super) fn compute_coalescing_deadline(&self, channel: &Channel) -> Option<Instant> {
         let Role::End(multiplexer) = &channel.role else {
             return None;
         };
         let queue = &multiplexer.send_queue;
-        let deadline = queue
-            .find_partial_cell_time(self.now)?
-            .min(multiplexer.last_used_at + self.egress.get_min_rtt(channel.socket_index));
+        let permitted_at = queue.find_partial_cell_time(self.now)?;
+        let round_trip = Some(self.egress.get_min_rtt(channel.socket_index))
+            .filter(|&time| time >= TIMER_RESOLUTION)?;
+        let deadline = permitted_at.min(multiplexer.last_used_at + round_trip);
         let is_partial = channel.queue.peek_cell().is_none()
             && self.count_sendable_bytes(queue) < channel.onion.get_payload_size(CellSize::Small);
         (is_partial && deadline > self.now).then_some(deadline)

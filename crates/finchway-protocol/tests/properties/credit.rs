@@ -263,3 +263,22 @@ fn a_collapsed_window_has_a_surplus_whose_drain_grants_nothing() {
         assert_eq!(drain_cell(&mut window, 1), None);
     }
 }
+
+#[test]
+fn a_sender_with_less_than_a_cell_of_credit_gets_a_grant_after_a_surplus() {
+    let (mut now, round_trip) = (Instant::now(), Duration::from_millis(1));
+    let mut window = ReceiveWindow::new(CIRCUIT_WINDOW, now);
+    window
+        .record_received(CIRCUIT_WINDOW as usize - 1536)
+        .unwrap();
+    let mut surplus = None;
+    for _ in 0..(CIRCUIT_WINDOW - 1536) / 512 {
+        // At this rate, the time that a queue should last accounts for less than 1,536 bytes.
+        now += Duration::from_millis(if surplus.is_some() { 1 } else { 300 });
+        window.record_drained(512, round_trip, now);
+        window.take_hop_grant(usize::MAX, 512, round_trip);
+        surplus = surplus.or(window.take_surplus(round_trip));
+    }
+    assert!(surplus.is_some());
+    assert!(window.get_outstanding_credit() as usize >= LARGE_CELL_SIZE);
+}

@@ -14,9 +14,6 @@ pub const LOW_RATE_CELL_BYTES_PER_SECOND: u64 = 2 * LOW_RATE_BYTES_PER_SECOND;
 const BURST_DURATION: Micros = 512_000;
 pub(super) const BURST_SECONDS: f64 = BURST_DURATION as f64 / 1e6;
 
-/// From about 6 kB, a burst is low-rate only while few others are.
-const LARGE_BURST_DURATION: Micros = 150_000;
-
 /// A flow stays bulk this long after the last sign of it, so that its class does not oscillate.
 const BULK_HOLD_DURATION: Micros = 300_000;
 
@@ -44,26 +41,14 @@ pub(super) struct Activity {
 }
 
 impl Activity {
-    /// `admit_large_burst` returns whether the uplink has room for these bytes as part of one.
-    pub fn record_arrival(
-        &mut self,
-        byte_count: usize,
-        source: Source,
-        admit_large_burst: impl FnOnce() -> bool,
-        now: Micros,
-    ) {
+    pub fn record_arrival(&mut self, byte_count: usize, source: Source, now: Micros) {
         let duration = self.arrival_drain_time.saturating_sub(now)
             + compute_duration(byte_count, LOW_RATE_BYTES_PER_SECOND);
         self.arrival_drain_time = now + duration.min(BURST_DURATION);
         let queued_duration = now.saturating_sub(*self.queued_since.get_or_insert(now));
         let is_backlogged = match source {
             // Behind a standing queue, TCP holds arrivals to the service rate and hides the demand.
-            Source::Local => {
-                duration.max(queued_duration) > BURST_DURATION
-                    || (duration > LARGE_BURST_DURATION
-                        && !self.is_backlogged(now)
-                        && !admit_large_burst())
-            }
+            Source::Local => duration.max(queued_duration) > BURST_DURATION,
             Source::Declared(demand) => demand != Demand::Low,
         };
         if is_backlogged {

@@ -36,6 +36,7 @@ struct State {
     total_weight: u32,
     peak_weight: DecayingMaximum,
     bulk_served_at: Instant,
+    expedited_drains: TokenBucket,
 }
 
 impl ClientShare {
@@ -45,6 +46,7 @@ impl ClientShare {
             priority_bytes: TokenBucket::new(0.0, f64::MAX, now),
             total_weight: 0,
             bulk_served_at: now,
+            expedited_drains: TokenBucket::new(1.0, SHARE_COUNT, now),
             peak_weight: DecayingMaximum::new(Duration::from_secs_f64(MAX_DEBT_SECONDS), now),
         })))
     }
@@ -63,6 +65,13 @@ impl ClientShare {
     /// Returns how far the client is beyond its lead, from 0 to 1.
     pub(super) fn compute_debt_fraction(&self, now: Instant) -> f64 {
         (-self.0.lock().all_service.get_tokens(now) / MAX_DEBT_SECONDS).max(0.0)
+    }
+
+    /// Expedited drains bypass the share, so a client in debt has only one per second.
+    pub(super) fn admit_expedited_drain(&self, now: Instant) -> bool {
+        let state = &mut *self.0.lock();
+        state.all_service.get_tokens(now) > 0.0
+            || state.expedited_drains.try_charge_tokens(1.0, now)
     }
 
     /// Returns the time since the previous call.

@@ -38,7 +38,7 @@ const MIN_RELATIVE_WEIGHT: f32 = 0.33;
 /// The first bytes of a flow, or after a pause, have a higher limit, so that a small object passes
 /// large ones. The allowance grows at the low rate while the queue is empty.
 const INITIAL_BURST_BYTES: f32 = 64.0 * 1024.0;
-const MAX_BURST_BYTES: f32 = 256.0 * 1024.0;
+const MAX_BURST_BYTES: f32 = 384.0 * 1024.0;
 const BURST_EXPONENT: f32 = 8.0;
 
 /// Each byte that is served as low-rate permits one bulk byte at the highest weight, so a backlog
