@@ -244,6 +244,7 @@ impl ServerWindows {
             is_bulk: self.turns.is_bulk(stream.flow, now),
             wait: self.turns.get_wait(stream.flow, now),
             quantum,
+            weight: self.turns.get_weight(stream.flow),
             answer_bytes: stream.answer_bytes,
         };
         conditions.compute_limits(input.buffer.get_size(), input.min_rtt)

@@ -36,6 +36,8 @@ const BACKLOG_WINDOW_GAIN: f64 = 1.25;
 pub(crate) struct StreamInput {
     pub(super) buffer: ReceiveBuffer,
     pub(super) min_rtt: Duration,
+    /// The number of consecutive samples below `min_rtt`, and the longest of them.
+    short_round_trips: (u8, Duration),
     /// Bytes read, with one round trip as time constant.
     reads: RateMeter,
     /// When the window last shrank, or was too small.
@@ -67,6 +69,7 @@ impl StreamInput {
         Self {
             buffer: ReceiveBuffer::new(socket),
             min_rtt,
+            short_round_trips: (0, Duration::ZERO),
             reads: RateMeter::new(min_rtt + READ_DELAY, now),
             resized_at: now,
             was_starved: false,
@@ -117,8 +120,20 @@ impl StreamInput {
         let (opened_at, _) = self
             .opening
             .take_if(|(_, byte_count)| unread_bytes >= *byte_count)?;
-        self.min_rtt = self.min_rtt.min(now - opened_at);
-        Some((now - opened_at - self.min_rtt, unread_bytes))
+        let round_trip = now - opened_at;
+        self.record_round_trip(round_trip);
+        Some((round_trip.saturating_sub(self.min_rtt), unread_bytes))
+    }
+
+    /// The handshake may have met a queue. But one short sample may be of bytes that were in flight.
+    fn record_round_trip(&mut self, round_trip: Duration) {
+        let (count, longest) = std::mem::take(&mut self.short_round_trips);
+        if round_trip < self.min_rtt {
+            self.short_round_trips = (count + 1, longest.max(round_trip));
+        }
+        if self.short_round_trips.0 == 4 {
+            self.min_rtt = std::mem::take(&mut self.short_round_trips).1;
+        }
     }
 
     pub fn needs_turn(&self, unsent_bytes: usize) -> bool {
@@ -160,8 +175,10 @@ impl StreamInput {
             let grown_bytes =
                 kept_bytes + (limits.gain * read_bytes as f64) as usize + SEGMENT_BYTES / 2;
             grown_bytes.min(limits.max_window_bytes)
-        } else {
+        } else if limits.may_shrink {
             self.compute_backlogged_size(limits.step_bytes.min(BURST_WINDOW_BYTES), now)
+        } else {
+            size
         };
         let new_size = needed_bytes
             .clamp(limits.step_bytes.min(BURST_WINDOW_BYTES), MAX_WINDOW_BYTES)
@@ -218,4 +235,21 @@ impl StreamInput {
 /// Returns whether `byte_count` bytes end in a short segment, as a message does.
 pub(super) fn has_partial_segment(byte_count: usize) -> bool {
     !byte_count.is_multiple_of(SEGMENT_BYTES) && !byte_count.is_multiple_of(SEGMENT_PAYLOAD_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::memory_socket::{Wire, WireSettings};
+
+    #[test]
+    fn only_consecutive_samples_lower_the_minimum_rtt() {
+        let (_, [socket, _]) = Wire::create_pair(0, WireSettings::default());
+        let mut input = StreamInput::new(&*socket, Instant::now());
+        let min_rtts = [1, 1, 12, 6, 1, 7, 6].map(|milliseconds| {
+            input.record_round_trip(Duration::from_millis(milliseconds));
+            input.min_rtt.as_millis()
+        });
+        assert_eq!(min_rtts, [10, 10, 10, 10, 10, 10, 7]);
+    }
 }

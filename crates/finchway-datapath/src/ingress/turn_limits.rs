@@ -15,10 +15,15 @@ const MIN_STEP_SEGMENTS: f64 = 3.0;
 /// A server sends an opened window at once. Under contention that may take this many seconds.
 const MAX_GRANT_DURATION: f64 = 0.006;
 
-/// The factor by which a window that limits its stream grows in each round trip. An idle downlink
-/// keeps it ahead of the server's slow start.
-const CONTENDED_GAIN: f64 = 2.0;
+/// The factor by which a window that limits its stream grows in each round trip. Under contention,
+/// bursts are worth their queue only for a short transfer. An idle downlink keeps the window ahead of
+/// the server's slow start.
+const LONG_TRANSFER_GAIN: f64 = 1.5;
+const SHORT_TRANSFER_GAIN: f64 = 3.0;
 const IDLE_GAIN: f64 = 4.0;
+
+/// The scheduler's weight from which a transfer counts as short.
+const MIN_SHORT_WEIGHT: f64 = 8.0;
 
 /// Added to a server's RTT, in seconds: two ticks, and the queue that the estimate tolerates.
 const ROUND_TRIP_SLACK: f64 = 0.004;
@@ -35,6 +40,8 @@ pub(crate) struct TurnLimits {
     pub(super) gain: f64,
     pub(super) max_grant_bytes: usize,
     pub(super) max_window_bytes: usize,
+    /// Whether a backlog shrinks the window. That of a short transfer drains before long.
+    pub(super) may_shrink: bool,
 }
 
 /// The state of the downlink and of a stream at the start of its turn.
@@ -46,6 +53,8 @@ pub(super) struct Conditions {
     /// The time for which the stream has waited for this turn.
     pub wait: Duration,
     pub quantum: usize,
+    /// The scheduler's weight, which is 1 for a long transfer.
+    pub weight: f32,
     /// The bytes since the latest request.
     pub answer_bytes: usize,
 }
@@ -55,13 +64,19 @@ impl Conditions {
         // With many streams, smaller steps let each move within the scheduler's progress floor.
         let round_bytes = (2 * self.quantum).next_multiple_of(SEGMENT_BYTES);
         let step_bytes = compute_step_bytes(self.rate).min(round_bytes);
+        let is_long = f64::from(self.weight) < MIN_SHORT_WEIGHT;
         let round_trip = min_rtt.as_secs_f64() + ROUND_TRIP_SLACK;
         let (gain, max_grant_bytes) = if self.is_bulk && self.is_contended {
-            // A window whose turns wait for a third of a round trip is large enough.
+            let gain = if is_long {
+                LONG_TRANSFER_GAIN
+            } else {
+                SHORT_TRANSFER_GAIN
+            };
+            // A window whose turns wait for much of a round trip is large enough.
             let waited_thirds = 3.0 * self.wait.as_secs_f64() / (round_trip + ROUND_TRIP_SLACK);
             let max_grant_bytes = (self.rate * MAX_GRANT_DURATION) as usize;
             (
-                CONTENDED_GAIN / (1.0 + waited_thirds),
+                gain / (1.0 + waited_thirds),
                 max_grant_bytes.max(2 * step_bytes),
             )
         } else if self.is_contended || (!self.is_bulk && window_bytes < BURST_WINDOW_BYTES) {
@@ -86,6 +101,7 @@ impl Conditions {
             step_bytes,
             gain,
             max_grant_bytes,
+            may_shrink: is_long,
             max_window_bytes: allowed_bytes.max((max_rate * round_trip) as usize),
         }
     }
