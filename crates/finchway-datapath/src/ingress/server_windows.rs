@@ -263,8 +263,11 @@ impl ServerWindows {
             // The window has hidden the demand for as long as the stream has waited.
             self.turns.record_arrival(stream.flow, 0, BACKLOGGED, now);
         }
+        // A short segment ends a message, so the server of a steady stream was not waiting.
         stream.opened_at = (turn.was_full
-            || (turn.read_bytes >= 2 * SEGMENT_BYTES && self.turns.is_bulk(stream.flow, now)))
+            || (turn.read_bytes >= 2 * SEGMENT_BYTES
+                && !has_partial_segment(turn.read_bytes)
+                && self.turns.is_bulk(stream.flow, now)))
         .then_some(now);
         // A low-rate stream may never use its window.
         if self.is_contended && self.turns.is_bulk(stream.flow, now) {
