@@ -4,6 +4,7 @@
 //! move between them together.
 
 mod circuits;
+mod diagnostics;
 mod engine;
 mod event;
 mod group;

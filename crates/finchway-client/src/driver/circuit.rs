@@ -33,7 +33,7 @@ pub struct CircuitTask {
 
 impl CircuitTask {
     /// `base` is a circuit through the route's relays. Without one, the build starts at `link`.
-    pub async fn run_circuit(self, link: LinkReceiver, base: Option<Circuit>) {
+    pub async fn run_circuit(self, link: Option<LinkReceiver>, base: Option<Circuit>) {
         // The handshakes' state is several kilobytes, and the task lives as long as the circuit.
         let last_event = match Box::pin(self.build_circuit(link, base)).await {
             Ok((circuit, is_resume_only)) => {
@@ -48,23 +48,32 @@ impl CircuitTask {
         self.send_event(last_event);
     }
 
-    /// Also returns whether the far end has admitted the circuit only as a resume.
+    /// Also returns whether a hop has admitted the circuit only as a resume.
     async fn build_circuit(
         &self,
-        link: LinkReceiver,
+        link: Option<LinkReceiver>,
         base: Option<Circuit>,
     ) -> Result<(Circuit, bool), CircuitEvent> {
+        let mut is_resume_only = false;
         let (circuit, first_position) = match base {
             Some(circuit) => (circuit, ENDPOINT_POSITION),
-            None => (self.create_circuit(link).await?, MIDDLE_POSITION),
+            None => (
+                self.create_circuit(link, &mut is_resume_only).await?,
+                MIDDLE_POSITION,
+            ),
         };
         // An unfinished circuit is closed at once, also if the build is cancelled, because it
         // occupies capacity that the next attempt may need.
         let mut circuit = scopeguard::guard(circuit, |circuit| circuit.close());
-        let mut is_resume_only = false;
         for position in first_position..self.order.route.get_hop_count() {
             let handshake = self.extend_circuit(&mut circuit, position, &mut is_resume_only);
             let transcript_hash = self.run_handshake(position, handshake).await?;
+            if self.order.query_position == Some(position) {
+                return Err(CircuitEvent::Closed(Report {
+                    position: None,
+                    reason: TeardownReason::Finished,
+                }));
+            }
             if position == ENDPOINT_POSITION {
                 let key = &self.identity_key;
                 circuit.send_message(ControlMessage::Authenticate {
@@ -76,20 +85,26 @@ impl CircuitTask {
         Ok((scopeguard::ScopeGuard::into_inner(circuit), is_resume_only))
     }
 
-    async fn create_circuit(&self, link: LinkReceiver) -> Result<Circuit, CircuitEvent> {
+    async fn create_circuit(
+        &self,
+        link: Option<LinkReceiver>,
+        is_resume_only: &mut bool,
+    ) -> Result<Circuit, CircuitEvent> {
         let report = Report {
             position: None,
             reason: TeardownReason::LinkClosed,
         };
         let link = link
+            .ok_or(CircuitEvent::Closed(report))?
             .wait_for_link()
             .await
             .ok_or(CircuitEvent::Closed(report))?;
         let guard = &self.order.route.relays[GUARD_POSITION];
         let build = |purpose| link.build_circuit(guard.identity, &guard.onion_key, purpose);
         let handshake = async {
-            let result = build(self.get_initial_purpose()).await;
-            if self.should_declare_resume(&result) {
+            let result = build(self.get_initial_purpose(GUARD_POSITION)).await;
+            if self.should_declare_resume(GUARD_POSITION, &result) {
+                *is_resume_only = true;
                 return build(CircuitPurpose::Resume).await;
             }
             result
@@ -114,11 +129,11 @@ impl CircuitTask {
                 address.clone(),
                 identity,
                 &onion_key,
-                self.get_initial_purpose(),
+                self.get_initial_purpose(position),
             )
             .await;
-        if self.should_declare_resume(&result) {
-            *is_resume_only = position + 1 == route.get_hop_count();
+        if self.should_declare_resume(position, &result) {
+            *is_resume_only = true;
             return circuit
                 .extend_to(address, identity, &onion_key, CircuitPurpose::Resume)
                 .await;
@@ -127,13 +142,18 @@ impl CircuitTask {
     }
 
     /// Only a refusal makes the client declare a resume, because the previous hop sees that too.
-    fn should_declare_resume<T>(&self, result: &Result<T, BuildError>) -> bool {
+    /// The move reserve of a hop before the far end does not apply to a momentary refusal.
+    fn should_declare_resume<T>(&self, position: usize, result: &Result<T, BuildError>) -> bool {
+        let Err(BuildError::Failed(ExtendFailure::Refused(reason))) = result else {
+            return false;
+        };
         self.order.purpose == CircuitPurpose::Resume
-            && matches!(result, Err(BuildError::Failed(ExtendFailure::Refused(_))))
+            && (!reason.is_momentary() || position + 1 == self.order.route.get_hop_count())
     }
 
-    fn get_initial_purpose(&self) -> CircuitPurpose {
+    fn get_initial_purpose(&self, position: usize) -> CircuitPurpose {
         match self.order.purpose {
+            _ if self.order.query_position > Some(position) => CircuitPurpose::Standby,
             CircuitPurpose::Resume => CircuitPurpose::Normal,
             purpose => purpose,
         }

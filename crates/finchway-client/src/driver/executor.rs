@@ -271,7 +271,7 @@ impl Executor {
 
     fn start_build(&mut self, order: BuildOrder) {
         let (id, guard) = (order.id, order.route.relays[GUARD_POSITION].identity);
-        let link = self.links[&guard].0.clone();
+        let link = self.links.get(&guard).map(|(link, _)| link.clone());
         let base = order
             .base
             .and_then(|base_id| self.circuits.remove(&base_id));

@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use finchway_protocol::reason::RefusalReason;
+
 use super::{health::Health, path::Context};
 use crate::{
     error::StreamError,
@@ -64,9 +66,16 @@ impl RouteRequest<'_> {
                     .map(|failed| route.count_shared_relays(failed)),
             )
         });
-        let obstacle = routes
+        let mut obstacle = routes
             .first()
             .and_then(|route| find_obstacle(health, route, now));
+        if obstacle.is_some_and(StreamError::is_lack_of_capacity)
+            && let Some(route) = routes
+                .iter()
+                .find(|route| has_only_momentary_failures(health, route, now))
+        {
+            obstacle = find_obstacle(health, route, now);
+        }
         routes.retain(|route| {
             route
                 .iter_steps()
@@ -142,5 +151,16 @@ fn find_obstacle(health: &Health, route: &Route, now: Instant) -> Option<StreamE
     Some(match health.get_refusal(position, to) {
         Some(reason) => StreamError::Refused { position, reason },
         None => StreamError::Unreachable { position },
+    })
+}
+
+fn has_only_momentary_failures(health: &Health, route: &Route, now: Instant) -> bool {
+    route.iter_steps().all(|step| {
+        let refusal = health.get_refusal(step.position, step.to);
+        refusal.is_some_and(RefusalReason::is_momentary)
+            || health
+                .compute_penalty([step].into_iter(), now)
+                .failure_count
+                == 0
     })
 }

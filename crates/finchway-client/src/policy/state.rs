@@ -1,6 +1,6 @@
 //! What one client knows about the network, and the choices that follow from it.
 
-use std::{sync::Arc, time::Instant};
+use std::{collections::HashSet, sync::Arc, time::Instant};
 
 use finchway_directory::{NetworkView, RelayRecord, Role};
 use finchway_protocol::{
@@ -177,6 +177,38 @@ impl Policy {
         selection
     }
 
+    /// Returns `route` with each relay at `position` that has no recent failure and is not in
+    /// `omitted_relays`, or no route if there are more than `max_count` such relays.
+    pub fn list_query_routes(
+        &self,
+        route: &Route,
+        position: usize,
+        mut omitted_relays: HashSet<Identity>,
+        max_count: usize,
+        now: Instant,
+    ) -> Vec<Route> {
+        let mut routes = Vec::new();
+        while let Some(relay) = self.relays.draw_relay(Role::ALL[position], |relay| {
+            let mut records = route.relays.each_ref().map(|relay| &**relay);
+            records[position] = relay;
+            !omitted_relays.contains(&relay.identity)
+                && !self.health.is_suspect(position, relay.identity, now)
+                && self.relays.can_join(records)
+        }) {
+            if routes.len() == max_count {
+                return Vec::new();
+            }
+            omitted_relays.insert(relay.identity);
+            let mut relays = route.relays.clone();
+            relays[position] = relay.clone();
+            routes.push(Route {
+                relays,
+                endpoint: None,
+            });
+        }
+        routes
+    }
+
     /// Returns whether a relay or link of `step` had been failing.
     pub fn record_handshake(&mut self, step: Step) -> bool {
         self.health.record_success(step)
@@ -194,6 +226,11 @@ impl Policy {
         now: Instant,
     ) {
         self.record_route_failure(route, route.get_step(position), Cause::Build(failure), now);
+    }
+
+    /// As [`Self::record_build_failure`], for a `failure` that is no evidence of a selective guard.
+    pub fn record_step_failure(&mut self, step: Step, failure: ExtendFailure, now: Instant) {
+        self.record_failure(step, Cause::Build(failure), now);
     }
 
     pub fn record_teardown(&mut self, route: &Route, report: Report, now: Instant) {
@@ -281,6 +318,7 @@ impl Policy {
         self.health.get_absence(position, identity, time)
     }
 
+    /// Momentary refusals do not count.
     pub fn has_refusal_since(&self, time: Instant) -> bool {
         self.latest_refusal_time >= Some(time)
     }
@@ -307,7 +345,9 @@ impl Policy {
 
         self.health.record_failure(step, cause, now);
         if let Some(reason) = cause.get_refusal() {
-            self.latest_refusal_time = Some(now);
+            if !reason.is_momentary() {
+                self.latest_refusal_time = Some(now);
+            }
             if step.position == GUARD_POSITION
                 && matches!(reason, Quota | Role | ShuttingDown)
                 && self.get_link_state(&step.to) == Some(LinkState::Connected)

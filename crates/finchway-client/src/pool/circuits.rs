@@ -16,8 +16,8 @@ use super::{
 };
 use crate::{
     backoff::{add_jitter, compute_backoff},
-    policy::RouteSelection,
-    route::Route,
+    policy::{LinkState, RouteSelection},
+    route::{GUARD_POSITION, MIDDLE_POSITION, Route},
 };
 
 /// Spreads a mass resume over several round trips, so that it cannot flood the next relay.
@@ -36,7 +36,7 @@ const STANDBY_RETRY_INTERVAL: Duration = Duration::from_secs(20);
 
 pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
     let Some(&group_id) = tables.circuit_groups.get(&id) else {
-        return;
+        return handle_diagnostic_event(tables, id, event);
     };
     let now = tables.now;
     let route = tables.groups[&group_id].get_route(id);
@@ -46,6 +46,7 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
     match event {
         CircuitEvent::HopAdded { position, duration } => {
             tables.stall_timer.record_sample(duration);
+            tables.diagnostics.record_admission(position);
             if tables.policy.record_handshake(route.get_step(position)) {
                 tables.wake_blocked_groups();
             }
@@ -56,9 +57,11 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
             if let Some(build) = builds.find(|build| build.id == id) {
                 build.stalled_step = Some(route.get_step(position));
             }
-            tables
-                .policy
-                .record_build_failure(&route, position, ExtendFailure::Unreachable, now);
+            tables.policy.record_step_failure(
+                route.get_step(position),
+                ExtendFailure::Unreachable,
+                now,
+            );
             update_group(tables, group_id, None);
         }
         CircuitEvent::HopFailed { position, failure } => {
@@ -75,6 +78,7 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
                 }
                 ExtendFailure::Refused(reason) if !reason.is_momentary() && has_waiting_streams => {
                     shedding::shed_circuits(tables, route.get_step(position).to);
+                    tables.diagnostics.record_refusal(&route, position, now);
                 }
                 _ => {}
             }
@@ -82,15 +86,30 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
         CircuitEvent::Built { is_resume_only } => {
             tables.policy.record_circuit(&route);
             tables.running_builds.remove(&id);
+            if is_resume_only {
+                tables.retire_group(group_id);
+                streams::remove_unpinned_streams(tables, group_id);
+                if !tables.groups.contains_key(&group_id) {
+                    return;
+                }
+            }
             let group = tables.get_group_mut(group_id);
             let circuit = group.finish_build(id, route, now);
             for build in std::mem::take(&mut group.builds) {
-                tables.release_circuit(build.id);
+                // Only the handshake's result distinguishes a slow guard from a selective one.
+                let is_diagnostic = build
+                    .stalled_step
+                    .is_some_and(|step| step.position == MIDDLE_POSITION)
+                    && tables
+                        .diagnostics
+                        .insert_build(build.id, &build.route, MIDDLE_POSITION);
+                if is_diagnostic {
+                    tables.circuit_groups.remove(&build.id);
+                } else {
+                    tables.release_circuit(build.id);
+                }
             }
             update_group(tables, group_id, Some(circuit));
-            if is_resume_only && tables.groups.contains_key(&group_id) {
-                tables.retire_group(group_id);
-            }
         }
         CircuitEvent::Health(health) => handle_health(tables, group_id, id, health),
         CircuitEvent::RoundTrip(round_trip) => {
@@ -164,6 +183,75 @@ pub fn plan_next_build(tables: &mut Tables) -> bool {
         plan_build(tables, id, priority);
     }
     true
+}
+
+/// Starts the pending capacity query, if any. It omits the relays of running builds, whose last
+/// free slot it could take.
+pub fn start_capacity_query(tables: &mut Tables) {
+    let Some((route, position)) = tables.diagnostics.take_query() else {
+        return;
+    };
+    let guard = &route.relays[GUARD_POSITION].identity;
+    if tables.policy.get_link_state(guard) != Some(LinkState::Connected) {
+        return;
+    }
+    let running_relays = tables.running_builds.iter().filter_map(|id| {
+        let group = tables.groups.get(tables.circuit_groups.get(id)?)?;
+        Some(group.get_route(*id)?.relays[position].identity)
+    });
+    let max_count = tables.diagnostics.count_free_slots();
+    let routes = tables.policy.list_query_routes(
+        &route,
+        position,
+        running_relays.collect(),
+        max_count,
+        tables.now,
+    );
+    for route in routes {
+        let id = tables.create_id();
+        if tables.diagnostics.insert_build(id, &route, position) {
+            tables.effects.push_back(Effect::Build(BuildOrder {
+                id,
+                route,
+                purpose: CircuitPurpose::Normal,
+                base: None,
+                query_position: Some(position),
+                stall_timeout: tables.stall_timer.get_timeout(),
+            }));
+        }
+    }
+}
+
+/// Ignores failures of earlier hops, because the query's own builds may have caused them.
+fn handle_diagnostic_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
+    let Some((route, end_position)) = tables.diagnostics.get_build(id) else {
+        return;
+    };
+    match event {
+        CircuitEvent::HopOverdue { .. } => return,
+        CircuitEvent::HopAdded { position, .. } if position < end_position => return,
+        CircuitEvent::HopAdded { position, .. } => {
+            tables.policy.record_circuit(&route);
+            if tables.policy.record_handshake(route.get_step(position)) {
+                tables.wake_blocked_groups();
+            }
+        }
+        CircuitEvent::HopFailed {
+            position,
+            failure: failure @ ExtendFailure::Refused(_),
+        } if position == end_position => {
+            tables
+                .policy
+                .record_step_failure(route.get_step(position), failure, tables.now);
+        }
+        CircuitEvent::HopFailed { position, failure } if position == end_position => {
+            tables
+                .policy
+                .record_build_failure(&route, position, failure, tables.now);
+        }
+        _ => {}
+    }
+    tables.release_circuit(id);
 }
 
 fn plan_build(tables: &mut Tables, id: GroupId, priority: Priority) {
@@ -241,6 +329,7 @@ fn start_build(tables: &mut Tables, group_id: GroupId, route: Route, priority: P
             Priority::Standby => CircuitPurpose::Standby,
         },
         base: None,
+        query_position: None,
         stall_timeout: tables.stall_timer.get_timeout(),
     }));
 }

@@ -123,7 +123,13 @@ impl Pool {
     pub fn poll_effect(&mut self) -> Option<Effect> {
         let tables = &mut self.tables;
         while tables.effects.is_empty() && circuits::plan_next_build(tables) {}
-        if let Some(Effect::Build(order)) = tables.effects.front() {
+        if tables.effects.is_empty() {
+            circuits::start_capacity_query(tables);
+        }
+        // A build with a `base` needs no link, and a `CancelConnect` may be queued behind it.
+        if let Some(Effect::Build(order)) = tables.effects.front()
+            && order.base.is_none()
+        {
             let guard = order.route.relays[GUARD_POSITION].clone();
             if let Some(effect) = self.links.request_link(tables, &guard) {
                 return Some(effect);

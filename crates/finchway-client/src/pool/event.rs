@@ -80,7 +80,7 @@ pub enum CircuitEvent {
         position: usize,
         failure: ExtendFailure,
     },
-    /// With `is_resume_only`, the far end opens no new stream on the circuit.
+    /// With `is_resume_only`, a hop has admitted the circuit only for streams that are resuming.
     Built {
         is_resume_only: bool,
     },
@@ -130,5 +130,7 @@ pub struct BuildOrder {
     pub purpose: CircuitPurpose,
     /// An unused circuit through the route's relays, which the build consumes.
     pub base: Option<CircuitId>,
+    /// A capacity query ends at this position. The hops before it count it as a standby.
+    pub query_position: Option<usize>,
     pub stall_timeout: Duration,
 }

@@ -155,6 +155,7 @@ fn take_spare(tables: &mut Tables, destination: &Destination) -> Option<PathId> 
             route,
             purpose: CircuitPurpose::Normal,
             base: Some(base.id),
+            query_position: None,
             stall_timeout,
         }));
     }

@@ -79,6 +79,21 @@ pub fn update_group_streams(tables: &mut Tables, group_id: GroupId) {
     }
 }
 
+/// Reassigns the streams of a retired group that its far end does not have.
+pub fn remove_unpinned_streams(tables: &mut Tables, group_id: GroupId) {
+    let ids = tables
+        .groups
+        .get(&group_id)
+        .into_iter()
+        .flat_map(|group| &group.streams);
+    for id in Vec::from_iter(ids.copied().filter(|id| !tables.streams[id].is_pinned)) {
+        set_group(tables, id, None);
+        tables
+            .timers
+            .set_deadline(Timer::Stream(id), Some(tables.now));
+    }
+}
+
 /// Gives the stream a group and a circuit if it lacks one, and then fails it or sets its timer.
 pub fn update_stream(tables: &mut Tables, id: StreamId) {
     let result = select_group(tables, id).and_then(|()| {

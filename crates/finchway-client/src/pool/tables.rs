@@ -9,6 +9,7 @@ use finchway_protocol::{identity::Identity, reason::ResetReason};
 use finchway_scheduler::RateMeter;
 
 use super::{
+    diagnostics::Diagnostics,
     event::{CircuitId, Effect, IsolationKey, StreamId},
     group::{Group, GroupId, GroupKind, PathId, Priority},
     timers::Timers,
@@ -57,6 +58,7 @@ pub struct Tables {
     pub blocked_groups: BTreeSet<GroupId>,
     pub resume_blocked_at: Option<Instant>,
     pub stall_timer: StallTimer,
+    pub diagnostics: Diagnostics,
 
     id_count: u64,
     group_count: usize,
@@ -118,6 +120,7 @@ impl Tables {
             blocked_groups: BTreeSet::new(),
             resume_blocked_at: None,
             stall_timer: StallTimer::default(),
+            diagnostics: Diagnostics::default(),
             id_count: 0,
             group_count: 0,
         }
@@ -205,6 +208,7 @@ impl Tables {
     pub fn release_circuit(&mut self, id: CircuitId) {
         self.circuit_groups.remove(&id);
         self.running_builds.remove(&id);
+        self.diagnostics.remove_build(id);
         self.effects.push_back(Effect::ReleaseCircuit(id));
     }
 

@@ -20,7 +20,7 @@ fn assert_fails(simulation: &mut Simulation, index: usize, seconds: f64, expecte
 fn request_fails_within_a_second_when_a_position_is_full() {
     for (role, relay_count) in Role::ALL
         .into_iter()
-        .flat_map(|role| [(role, 1), (role, 3), (role, 10)])
+        .flat_map(|role| [(role, 1), (role, 3), (role, 10), (role, 30)])
     {
         let mut simulation = Simulation::start([relay_count; 3]);
         (0..relay_count).for_each(|index| simulation.fail_node(get_identity(role, index), FULL));
@@ -28,11 +28,9 @@ fn request_fails_within_a_second_when_a_position_is_full() {
             position: role as usize,
             reason: RefusalReason::MaxCircuits,
         };
-        // The relays are asked in turn, and a build takes 150 ms.
-        let seconds = (0.15 * f64::from(relay_count + 1)).max(0.95);
         for user_index in [0, 0, 1, 2, 2] {
             let index = simulation.request_stream(user_index, 443);
-            assert_fails(&mut simulation, index, seconds, expected);
+            assert_fails(&mut simulation, index, 0.95, expected);
             simulation.advance_time(20.0 * user_index as f64);
         }
         simulation.faults.clear();
@@ -213,4 +211,50 @@ fn refusal_closes_the_unused_circuits_at_that_relay() {
     }
     let circuits = simulation.pool.list_circuits(simulation.now);
     assert_eq!(circuits.len(), 2 * 14);
+}
+
+#[test]
+fn request_finds_the_only_relay_with_capacity_within_a_second() {
+    for role in [Role::Middle, Role::Exit] {
+        for free_index in 0..10 {
+            let mut simulation = Simulation::start([2, 30, 30]);
+            for index in (0..30).filter(|index| *index != free_index) {
+                simulation.fail_node(get_identity(role, index), FULL);
+            }
+            simulation.open_stream(0);
+        }
+    }
+}
+
+#[test]
+fn position_is_not_full_while_one_relay_refuses_only_momentarily() {
+    let lag = ExtendFailure::Refused(RefusalReason::EventLoopLag);
+    for role in Role::ALL {
+        let mut simulation = Simulation::start([2, 2, 2]);
+        simulation.fail_node(get_identity(role, 0), FULL);
+        simulation.fail_node(get_identity(role, 1), lag);
+        (0..50).for_each(|user_index| _ = simulation.request_stream(user_index, 443));
+        simulation.advance_time(3.0);
+        simulation.faults.remove(&get_identity(role, 1));
+        simulation.advance_time(3.0);
+        assert!(
+            simulation.streams.iter().all(|stream| stream.is_open),
+            "{role:?}"
+        );
+    }
+}
+
+#[test]
+fn momentary_refusal_does_not_confirm_that_a_later_hop_is_still_full() {
+    let mut simulation = Simulation::start([1, 1, 1]);
+    simulation.fail_node(get_identity(Role::Exit, 0), FULL);
+    simulation.advance_time(3.0);
+    let lag = ExtendFailure::Refused(RefusalReason::EventLoopLag);
+    simulation.faults = [(get_identity(Role::Guard, 0), lag)].into();
+    simulation.advance_time(0.05);
+    (0..50).for_each(|user_index| _ = simulation.request_stream(user_index, 443));
+    simulation.advance_time(1.0);
+    simulation.faults.clear();
+    simulation.advance_time(4.0);
+    assert!(simulation.streams.iter().all(|stream| stream.is_open));
 }

@@ -354,3 +354,48 @@ fn apply_random_event(simulation: &mut Simulation, random: &mut StdRng) {
         _ => simulation.advance_time([0.05, 0.3, 3.0][variant]),
     }
 }
+
+#[test]
+fn standby_through_the_primary_guard_is_replaced_when_the_other_guard_returns() {
+    for (fault, downtime_seconds) in [
+        (STOPPED, 5.0),
+        (SILENT, 15.0),
+        (STOPPED, 35.0),
+        (SILENT, 300.0),
+    ] {
+        let mut simulation = Simulation::start([20, 50, 20]);
+        let indexes = [0, 1, 2, 3].map(|user_index| simulation.open_stream(user_index));
+        let [guard, ..] = simulation.get_relays(indexes[0]);
+        simulation.fail_node(guard, fault);
+        simulation.advance_time(downtime_seconds);
+        simulation.faults.clear();
+        simulation.advance_time(0.5);
+        for index in indexes {
+            simulation.send_circuit_event(index, CircuitEvent::Health(CircuitHealth::Stalled));
+            assert_eq!(simulation.get_relays(index)[0], guard);
+        }
+    }
+}
+
+#[test]
+fn circuit_in_the_move_reserve_carries_only_displaced_streams() {
+    let mut simulation = Simulation::start([1, 1, 1]);
+    simulation.has_move_reserve = true;
+    let [chat, download] = [(); 2].map(|()| simulation.open_stream(0));
+    simulation.fail_node(get_identity(Role::Middle, 0), FULL);
+    let during_build = simulation.request_stream(0, 443);
+    simulation.advance_time(2.0);
+    let after_build = simulation.request_stream(0, 443);
+    simulation.send_stream_event(download, StreamEvent::SustainedBulk);
+    simulation.advance_time(2.0);
+    for index in [during_build, after_build] {
+        let result = simulation.streams[index].result;
+        assert!(
+            matches!(result, Some(Err(StreamError::Refused { .. }))),
+            "{result:?}"
+        );
+    }
+    let [chat, download] = [chat, download].map(|index| &simulation.streams[index]);
+    assert!(chat.is_open && download.is_open);
+    assert_eq!(chat.circuit_id, download.circuit_id);
+}

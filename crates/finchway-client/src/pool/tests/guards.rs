@@ -1,14 +1,18 @@
 //! Which guards the client contacts.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, time::Duration};
 
 use finchway_directory::Role;
+use finchway_transport::StreamEvent;
 
 use super::{
     network::{START_TIME, create_records, get_identity},
     simulation::{FULL, SILENT, STOPPED, Simulation},
 };
-use crate::{pool::CircuitEvent, settings::PathSettings};
+use crate::{
+    pool::{CircuitEvent, Event, GuardEvent},
+    settings::PathSettings,
+};
 
 #[test]
 fn no_third_guard_is_contacted_while_one_works() {
@@ -167,4 +171,50 @@ fn clients_with_the_same_configured_guards_prefer_different_caches() {
         HashSet::<_>::from_iter((0..200).map(get_first_cache)).len(),
         4
     );
+}
+
+#[test]
+fn overdue_handshakes_cause_a_warning_only_if_they_fail() {
+    for (delay_seconds, expects_warning) in [(1, false), (60, true)] {
+        let mut simulation = Simulation::start([2, 20, 5]);
+        let slow_guard = get_identity(Role::Guard, 0);
+        for index in 0..14 {
+            let link = (slow_guard, get_identity(Role::Middle, index));
+            simulation
+                .link_delays
+                .insert(link, Duration::from_secs(delay_seconds));
+        }
+        for user_index in 0..100 {
+            let index = simulation.request_stream(user_index, 443);
+            simulation.advance_time(0.7);
+            simulation.send_stream_event(index, StreamEvent::Closed(Ok(())));
+        }
+        for guard in simulation.pool.list_guards() {
+            assert_eq!(
+                guard.warning.is_some(),
+                expects_warning && guard.identity == slow_guard,
+                "{delay_seconds} s"
+            );
+        }
+    }
+}
+
+#[test]
+fn guard_is_usable_after_its_connection_is_cancelled_behind_an_endpoint_build() {
+    let create_settings = |index| PathSettings {
+        guards: vec![get_identity(Role::Guard, index)],
+        ..PathSettings::default()
+    };
+    let guard = get_identity(Role::Guard, 0);
+    let mut simulation = Simulation::start_with(&create_records([2, 3, 3]), create_settings(0));
+    simulation.send_batch(|simulation| {
+        simulation.request_endpoint_stream();
+        simulation.send_event(Event::Guard(guard, GuardEvent::Closed { is_failure: true }));
+        simulation.send_event(Event::Guard(guard, GuardEvent::Down));
+        simulation.send_event(Event::Reload(create_settings(1)));
+    });
+    simulation.advance_time(1.0);
+    simulation.send_event(Event::Reload(create_settings(0)));
+    let index = simulation.open_stream(1);
+    assert_eq!(simulation.get_relays(index)[0], guard);
 }

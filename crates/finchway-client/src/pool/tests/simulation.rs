@@ -8,6 +8,7 @@ use std::{
 
 use finchway_directory::RelayRecord;
 use finchway_protocol::{
+    frame::CircuitPurpose,
     handshake::OnionPublicKey,
     identity::Identity,
     message::HopAddress,
@@ -47,6 +48,10 @@ pub struct Simulation {
     pub faults: HashMap<Identity, ExtendFailure>,
     /// Links whose first node reports that the second is unreachable.
     pub broken_links: HashSet<(Identity, Identity)>,
+    /// Links over which a handshake takes this long. It fails after 10 s.
+    pub link_delays: HashMap<(Identity, Identity), Duration>,
+    /// Whether a node with the fault [`FULL`] admits resumes.
+    pub has_move_reserve: bool,
     pub open_failures: HashMap<Identity, ResetReason>,
     pub streams: Vec<ModelStream>,
     pub circuits: BTreeMap<CircuitId, ModelCircuit>,
@@ -55,6 +60,7 @@ pub struct Simulation {
     pub dialed_guards: HashSet<Identity>,
     pub saved_sample: GuardSample,
     is_offline: bool,
+    is_batching: bool,
     /// Whether each dialed guard is up, or `None` before the first result.
     links: HashMap<Identity, Option<bool>>,
     outage_deadline: Option<Instant>,
@@ -77,6 +83,7 @@ pub struct ModelCircuit {
     hop_count: usize,
     hop_start_time: Instant,
     is_overdue: bool,
+    is_resume_only: bool,
 }
 
 impl Simulation {
@@ -99,6 +106,8 @@ impl Simulation {
             now,
             faults: HashMap::new(),
             broken_links: HashSet::new(),
+            link_delays: HashMap::new(),
+            has_move_reserve: false,
             open_failures: HashMap::new(),
             streams: Vec::new(),
             circuits: BTreeMap::new(),
@@ -106,6 +115,7 @@ impl Simulation {
             dialed_guards: HashSet::new(),
             saved_sample: sample,
             is_offline: false,
+            is_batching: false,
             links: HashMap::new(),
             outage_deadline: None,
         }
@@ -229,6 +239,16 @@ impl Simulation {
 
     pub fn send_event(&mut self, event: Event) {
         self.pool.handle_event(event, self.now);
+        if !self.is_batching {
+            self.execute_effects();
+        }
+    }
+
+    /// Executes no effect until `send_events` returns, as the executor does for one batch.
+    pub fn send_batch(&mut self, send_events: impl FnOnce(&mut Self)) {
+        self.is_batching = true;
+        send_events(self);
+        self.is_batching = false;
         self.execute_effects();
     }
 
@@ -273,6 +293,7 @@ impl Simulation {
                         hop_count,
                         hop_start_time: self.now,
                         is_overdue: false,
+                        is_resume_only: false,
                     };
                     self.circuits.insert(circuit.order.id, circuit);
                 }
@@ -343,7 +364,19 @@ impl Simulation {
             .from
             .is_some_and(|from| self.broken_links.contains(&(from, step.to)));
         let link = self.links.get(&circuit.order.route.relays[0].identity);
-        let event = match (link, self.faults.get(&step.to)) {
+        let delay = step
+            .from
+            .and_then(|from| self.link_delays.get(&(from, step.to)));
+        let mut fault = self.faults.get(&step.to);
+        if delay > Some(&duration) {
+            fault = Some(&SILENT);
+        } else if fault == Some(&FULL)
+            && self.has_move_reserve
+            && circuit.order.purpose == CircuitPurpose::Resume
+        {
+            (fault, circuit.is_resume_only) = (None, true);
+        }
+        let event = match (link, fault) {
             (Some(None), _) => return,
             (None | Some(Some(false)), _) => CircuitEvent::Closed(Report {
                 position: None,
@@ -366,15 +399,10 @@ impl Simulation {
                 CircuitEvent::HopAdded { position, duration }
             }
         };
-        let is_built = circuit.is_built();
+        let (is_built, is_resume_only) = (circuit.is_built(), circuit.is_resume_only);
         self.send_event(Event::Circuit(id, event));
         if is_built {
-            self.send_event(Event::Circuit(
-                id,
-                CircuitEvent::Built {
-                    is_resume_only: false,
-                },
-            ));
+            self.send_event(Event::Circuit(id, CircuitEvent::Built { is_resume_only }));
         }
     }
 

@@ -1,0 +1,72 @@
+//! Builds that belong to no group, and run only to obtain the result of one hop's handshake.
+
+use std::{
+    collections::HashMap,
+    time::{Duration, Instant},
+};
+
+use finchway_protocol::identity::Identity;
+
+use super::event::CircuitId;
+use crate::route::{EXIT_POSITION, MIDDLE_POSITION, Route, Step};
+
+/// Limits the running diagnostic builds, and thus the relays in one capacity query.
+const MAX_BUILD_COUNT: usize = 32;
+const MIN_QUERY_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Diagnostics {
+    /// The route of each build, and the position at which it ends.
+    builds: HashMap<CircuitId, (Route, usize)>,
+    /// The relay that refused last at each position, if none has admitted a circuit there since.
+    full_relays: HashMap<usize, Identity>,
+    pending_query: Option<(Route, usize)>,
+    next_query_time: Option<Instant>,
+}
+
+impl Diagnostics {
+    /// Returns `false` if the limit is reached, or another build already tests the same step.
+    pub fn insert_build(&mut self, id: CircuitId, route: &Route, position: usize) -> bool {
+        let mut builds = self.builds.values();
+        let is_accepted = self.count_free_slots() > 0
+            && builds.all(|(other, end)| other.get_step(*end) != route.get_step(position));
+        if is_accepted {
+            self.builds.insert(id, (route.clone(), position));
+        }
+        is_accepted
+    }
+
+    pub fn get_build(&self, id: CircuitId) -> Option<(Route, usize)> {
+        self.builds.get(&id).cloned()
+    }
+
+    pub fn remove_build(&mut self, id: CircuitId) {
+        self.builds.remove(&id);
+    }
+
+    pub fn count_free_slots(&self) -> usize {
+        MAX_BUILD_COUNT - self.builds.len()
+    }
+
+    pub fn record_admission(&mut self, position: usize) {
+        self.full_relays.remove(&position);
+    }
+
+    /// Consecutive refusals by two middles or two exits request a capacity query of the others.
+    pub fn record_refusal(&mut self, route: &Route, position: usize, now: Instant) {
+        let Step { to, .. } = route.get_step(position);
+        let previous_relay = self.full_relays.insert(position, to);
+        if matches!(position, MIDDLE_POSITION | EXIT_POSITION)
+            && previous_relay.is_some_and(|relay| relay != to)
+            && self.next_query_time <= Some(now)
+        {
+            self.pending_query = Some((route.clone(), position));
+            self.next_query_time = Some(now + MIN_QUERY_INTERVAL);
+        }
+    }
+
+    /// Returns the refused route, and the position whose other relays are to be queried.
+    pub fn take_query(&mut self) -> Option<(Route, usize)> {
+        self.pending_query.take()
+    }
+}
