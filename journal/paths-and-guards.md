@@ -45,7 +45,11 @@ guards that expired last are kept, and return if that time goes back.
 Tor's threshold of 30% alone gave 62 false warnings in a run of 100 relays with machine outages: dead middles fail through
 every guard. The guard must now also fail six times as often as the others, and failures after the latest success do not
 count. Results are kept per middle, because one dead middle ends a thousand circuits. With 6,000 clients and no machine outage, 7 false
-warnings remain, whose cause is unknown.
+warnings remained. An overdue handshake counted as a failure, and its build was cancelled once a racing build won, so no success
+corrected that. In the model, a guard that needs 1 s for 14 of 20 middles got the warning. The large run's logs do not prove this cause.
+
+Ignoring overdue handshakes would hide a guard that drops them silently. The losing build therefore runs until the middle's handshake
+ends, and only that result counts. A guard that steers by delay alone now gets no warning.
 
 ## Using unequal relays
 

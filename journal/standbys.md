@@ -71,5 +71,26 @@ Streams that one client opened through two middles with `max_circuits = 100`, on
 A dropped circuit handle closes only after seconds, so new streams failed for up to 3 s after others had ended. A refusal now closes
 idle circuits at once.
 
-The error takes 0.70 s. Relays are asked in turn, so more than about six full ones take over a second on an 80 ms path. Asking them in
-parallel was not built: it would multiply the load on a network that is already full.
+The error takes 0.70 s. Asked in turn, more than about six full relays took over a second on an 80 ms path.
+
+| Option | Verdict |
+|---|---|
+| Fail after 0.7 s of refusals | Not built: it fails requests for which a relay has capacity |
+| Race the stream's own builds | Not built: a group has one exit, and each further middle would learn it |
+| **After two refusals in a row, query the other relays in parallel** | In the model, 30 full relays give the error in under 0.95 s, and the only free one of 30 serves within 1 s |
+
+A query ends at the queried hop, and earlier hops count it as a standby. It adds load to a full network, so there are at most 32 per 2 s,
+and none where more relays remain.
+
+Two defects made a momentary refusal fail requests after 0.7 s: the best route alone decided whether a position was full, and any refusal
+confirmed an old one elsewhere. We suspected them of the general failures in `fault-random` on an overloaded host. But with three such networks
+and four busy loops on one core, the refusals that failed streams had the reason `bandwidth`: the relays' uplink estimates had fallen.
+
+A circuit that a guard or middle admitted from its move reserve used to take new streams, and later downloads. Its group is now retired.
+A relay activates a standby silently, so the client cannot apply this to one.
+
+## A standby through the same guard
+
+With 640 relays, most stalls over 1 s had a standby through the primary's guard. We guessed that it was not replaced when the other guard
+returned. In the model it is, within 0.5 s, after downtimes of 5 to 300 s. The other guard had been [killed for good](whole-network.md), and
+no third is contacted while one works.
