@@ -166,3 +166,39 @@ fn restarted_client_keeps_its_guards_and_downloads_only_from_them() {
     });
     assert_eq!(testnet.list_guards(), guards);
 }
+
+#[test]
+fn streams_find_the_only_middle_and_exit_that_have_capacity() {
+    let (testnet, server) = (Testnet::start(&["--relays=18"]), start_echo_server());
+    for role in ["middle", "exit"] {
+        for index in 1..6 {
+            let relay = testnet.get_node(&format!("{role}{index}"));
+            reload_config(relay, "max_circuits = 1", 0);
+        }
+    }
+    let streams =
+        Vec::from_iter((0..40).map(|username| open_stream_as(&testnet, username, server)));
+    for stream in &streams {
+        assert_echoes(stream, b"admitted");
+    }
+}
+
+#[test]
+fn circuit_in_the_move_reserve_of_a_middle_is_retired() {
+    let (testnet, server) = (Testnet::start_minimal(), start_echo_server());
+    let streams = [0, 1, 2].map(|username| open_stream_as(&testnet, username, server));
+    let middle = testnet.get_node("middle0");
+    edit_config(middle, "max_circuits = 2");
+    send_signal(middle.pid, Signal::KILL);
+    wait_until("the middle exits", || !is_running(middle.pid));
+    let _process = BackgroundProcess::start_daemon("relay", &middle.config);
+    for stream in &streams {
+        assert_echoes(stream, b"resumed");
+    }
+    let circuits = testnet.fetch_client_status().circuits;
+    assert!(
+        circuits
+            .iter()
+            .any(|circuit| circuit.state == CircuitState::Retired)
+    );
+}
