@@ -47,13 +47,19 @@ pub(super) struct DelayFilter {
 
 impl DelayFilter {
     /// Returns the mean of the batch that `sample` completes, and the time that it took to collect.
-    pub fn push_sample(&mut self, sample: Point, threshold: f64, now: f64) -> Option<(Point, f64)> {
+    pub fn push_sample(
+        &mut self,
+        sample: Point,
+        max_duration: f64,
+        threshold: f64,
+        now: f64,
+    ) -> Option<(Point, f64)> {
         if self.pending.is_empty() {
             self.pending_since = now;
         }
         self.pending.push(sample);
         let (count, elapsed) = (self.pending.len(), now - self.pending_since);
-        if count < BATCH_SAMPLE_COUNT && elapsed < BATCH_DURATION {
+        if count < BATCH_SAMPLE_COUNT && elapsed <= max_duration {
             return None;
         }
         self.pending
