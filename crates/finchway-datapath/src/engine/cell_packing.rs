@@ -12,7 +12,7 @@ use crate::{
         send_queue::SendQueue,
     },
     effect::Effect,
-    stream::state::Side,
+    stream::{state::Side, traffic::BURST_BYTES},
     table::{ChannelKey, StreamKey},
     timer::TIMER_RESOLUTION,
 };
@@ -168,6 +168,14 @@ impl Engine {
             stream
                 .traffic
                 .record_sent(byte_count, unsent_bytes, demand, self.now);
+            // A backlog in the kernel was counted when it arrived, and the circuit's queue may have
+            // emptied many times since.
+            if let (Some(connection), Some(attachment)) = (&stream.connection, &stream.attachment)
+                && connection.input.get_pending_bytes() > BURST_BYTES
+            {
+                self.scheduler
+                    .record_hidden_backlog(self.channels[attachment.channel].flow, self.now);
+            }
         }
         if let Side::Client(client) = &mut stream.side
             && stream.sender.get_next_offset() > previous_offset

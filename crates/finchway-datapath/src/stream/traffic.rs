@@ -8,7 +8,7 @@ use finchway_scheduler::priority::LOW_RATE_BYTES_PER_SECOND;
 use super::client_end::StreamEvent;
 
 /// The largest burst of a low-rate stream.
-const BURST_BYTES: usize = 16 * 1024;
+pub(crate) const BURST_BYTES: usize = 16 * 1024;
 
 /// A run of this size and duration is sustained bulk. Most pages finish earlier.
 const SUSTAINED_BYTES: usize = 2 * BURST_BYTES;
