@@ -209,8 +209,9 @@ impl Group {
             circuits.sort_by_key(Circuit::get_defects);
             if previous_id.is_some_and(|id| id != circuits[0].id) {
                 self.move_limit.charge_tokens(1.0, now);
-                self.move_deadline =
-                    Some(now + MOVE_MARGIN + 2 * circuits[0].round_trip.unwrap_or_default());
+                // A new circuit has no round-trip sample yet.
+                let round_trip = circuits.iter().find_map(|circuit| circuit.round_trip);
+                self.move_deadline = Some(now + MOVE_MARGIN + 2 * round_trip.unwrap_or_default());
             } else if let [primary, standby, ..] = &mut circuits[..]
                 && self
                     .get_return_time(primary, standby, now)

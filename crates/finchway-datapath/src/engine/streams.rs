@@ -142,10 +142,15 @@ impl Engine {
         first_message: StreamMessage<'static>,
         input_offset: u64,
     ) {
+        let (is_transfer, now) = (self.streams[key].traffic.is_transfer(), self.now);
         let multiplexer = self
             .get_multiplexer(channel)
             .expect("the circuit ends here");
         multiplexer.streams.insert(id, key);
+        // The receipt for a transfer's `Open` or `Opened` can return in a bulk cell.
+        if is_transfer {
+            multiplexer.monitor.prober.expect_bulk(now);
+        }
         let stream = &mut self.streams[key];
         let is_resume_request = matches!(stream.side, Side::Client(_)) && stream.epoch > 0;
         stream.traffic.record_attachment();

@@ -87,6 +87,27 @@ fn message_of_either_end_passes_a_paused_middle_long_before_the_teardown() {
 }
 
 #[test]
+fn moved_download_stays_on_a_circuit_whose_first_receipt_is_delayed() {
+    let mut case = open_idle_stream(EXIT, 3, (200, 5_000_000));
+    get_server(&mut case).write_limit = usize::MAX;
+    case.run_until(|case| get_application(case).read_bytes > 500_000);
+    let primary = case.client.streams[0].circuit;
+    case.network.nodes[MIDDLE].is_paused = true;
+    while case.client.streams[0].circuit == primary {
+        run_in_steps(&mut case, Duration::from_millis(1));
+    }
+    let standby = case.client.streams[0].circuit;
+    case.network.nodes[EXIT].is_paused = true;
+    for _ in 0..70 {
+        run_in_steps(&mut case, Duration::from_millis(10));
+        assert_eq!(case.client.streams[0].circuit, standby);
+    }
+    case.network.nodes[EXIT].is_paused = false;
+    finish_stream(&mut case);
+    case.check_outcomes();
+}
+
+#[test]
 fn both_ends_tear_down_within_five_seconds_of_a_chain_of_pauses() {
     for (observer, chain) in [
         (CLIENT, [EXIT, MIDDLE, GUARD]),
