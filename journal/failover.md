@@ -48,7 +48,7 @@ on 20 Mbit/s relays with 56 low-rate streams and 20 transfers:
 Copies win on latency. They cost 9.5% of the goodput against a budget of 2%, make every standby a full circuit,
 and show each message's timing to a second guard. Moving meets the target, so it stays alone.
 
-## Bulk: five wrong versions
+## Bulk: six wrong versions
 
 | Version | What happened | Change |
 |---|---|---|
@@ -57,6 +57,7 @@ and show each message's timing to a second guard. Moving meets the target, so it
 | Stop probing after a receipt | A source that waited for its window just before the fault was noticed only by a stall notice, after 1.2 s | Keep probing for 400 ms |
 | Treat the first flight like other data | It is low-rate, so a moved upload lost its age. As a young flow it held 16 downloads at 7 kB/s for 3.5 s. We first blamed the scheduler's expedited bytes; without them nothing changed | The first flight does not count. Longest gap: 3.6 s before, 0.47 s after |
 | Move on any stall | A transfer that moved to a dead standby and back waited behind its own stale cells. With one shared middle (`fault-short-cuts`): 200 download moves, gaps of 4.7 s | It moves only once the standby has answered: 10 moves, 2.3 s |
+| Time a moved download's `Open` as low-rate | Its receipt shares a bulk cell with `Opened`. After a kill had doubled the other guard's load, the download left its new circuit and returned behind its own stale cells: gaps over 0.8 s in 15 of 32 runs, up to 1.5 s | A transfer brings the bulk tolerance to its new circuit |
 
 An upload still moves on the far end's request alone, because a further round trip would exceed 500 ms. So a request that a shared fault
 delayed moves it needlessly.

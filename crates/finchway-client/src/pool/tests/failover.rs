@@ -87,6 +87,25 @@ fn stream_returns_after_a_stall_only_to_the_shorter_route() {
 }
 
 #[test]
+fn move_to_an_unmeasured_circuit_times_out_by_the_previous_round_trip() {
+    let mut simulation = Simulation::start([2, 3, 1]);
+    let index = simulation.open_stream(0);
+    let primary_id = simulation.streams[index].circuit_id.unwrap();
+    simulation.answers_opens = false;
+    for event in [
+        CircuitEvent::RoundTrip(Duration::from_millis(80)),
+        CircuitEvent::Health(CircuitHealth::Stalled),
+        CircuitEvent::Health(CircuitHealth::Responsive),
+    ] {
+        simulation.send_event(Event::Circuit(primary_id, event));
+    }
+    simulation.advance_time(0.2);
+    assert_ne!(simulation.streams[index].circuit_id, Some(primary_id));
+    simulation.advance_time(0.2);
+    assert_eq!(simulation.streams[index].circuit_id, Some(primary_id));
+}
+
+#[test]
 fn forced_rebuilds_are_rate_limited() {
     let mut simulation = Simulation::start([2, 3, 1]);
     let index = simulation.open_stream(0);

@@ -52,6 +52,8 @@ pub struct Simulation {
     pub link_delays: HashMap<(Identity, Identity), Duration>,
     /// Whether a node with the fault [`FULL`] admits resumes.
     pub has_move_reserve: bool,
+    /// Whether far ends answer opens and moves.
+    pub answers_opens: bool,
     pub open_failures: HashMap<Identity, ResetReason>,
     pub streams: Vec<ModelStream>,
     pub circuits: BTreeMap<CircuitId, ModelCircuit>,
@@ -108,6 +110,7 @@ impl Simulation {
             broken_links: HashSet::new(),
             link_delays: HashMap::new(),
             has_move_reserve: false,
+            answers_opens: true,
             open_failures: HashMap::new(),
             streams: Vec::new(),
             circuits: BTreeMap::new(),
@@ -408,7 +411,7 @@ impl Simulation {
 
     fn advance_stream(&mut self, index: usize) {
         let stream = &mut self.streams[index];
-        if stream.is_open || stream.circuit_id.is_none() {
+        if stream.is_open || stream.circuit_id.is_none() || !self.answers_opens {
             return;
         }
         let event = match self
