@@ -35,6 +35,10 @@ While a queue stands, bytes arrive at the downlink's rate. Nearly all the work w
 | A server's think time | The idle p99 of `busy-exit` was 850 ms in real time | It only confirms a link's delay, and half the uplink's rate is the initial guess: 102 ms |
 | One peer's own uplink, or its lie | All links slowed down | The shared estimate needs two sources. A second estimate limits only a dominant source |
 
+The burst after a loss recovery misled the estimate in the other direction: an exit on a 43 Mbit/s line believed in 200, and paced
+nothing. Only a rate that lasts for two quarters of a second now counts. On that random network (1045), the median of ten runs fell
+from 185 to 20 ms.
+
 ## Servers' windows
 
 | Attempt | Result |
@@ -47,6 +51,9 @@ While a queue stands, bytes arrive at the downlink's rate. Nearly all the work w
 | One segment as every initial window | Linux halves its segments, and each first answer takes another round trip |
 | Refunding the unused part of a request's charge | The refund came when the bucket was full again. The charge now follows recent answers |
 | Requests paced apart from other input | `surge` added 270 ms in two of three runs, against 75-98 |
+| Unpaced turns for every stream that had been quiet | Downloads that wait a second for the uplink are quiet too. `wake-all:symmetric-4` dropped 200-500 packets; with the fix, 7-28 in three runs and 436 in one |
+| The least refill time as a server's RTT | Bytes in flight made 15 ms look like 1.4, which capped the window: `large-object:slow-exit` took 11-15 s, against 3.2-3.5 |
+| Doubling every starved window | `feed:slow-exit` took 1.3-3.6 times its idle time, and `distant-downloads` added 40 ms. With factors of 3 for short transfers and 1.5 for long ones: 1.4 and 10-16 |
 
 ## Ablation
 
@@ -66,7 +73,9 @@ The threshold became 1.5 ms.
 
 ## Open
 
-- Initial windows cannot be withdrawn. They are sized for 8 Mbit/s until the line is measured, so when all streams of a 4 Mbit/s
-  exit wake at once, its FIFO overflows and gaps reach 1-2.6 s.
+- Initial windows cannot be withdrawn. They are sized for 8 Mbit/s until the line is measured, and when all streams of a 4 or
+  10 Mbit/s exit wake at once, its FIFO overflows and gaps reach 1-2.6 s.
+- A client's 1 Mbit/s downlink queued 250-325 ms in three of eight runs. In the one traced, the estimate was right. The cause is unknown.
+- A server that resets its connection right after a reply loses what exceeds its window: 5 of 600 replies of 60 kB.
 - Two links that carry most of the input and report the same false delay lower the shared estimate.
 - A peer that ignores its rate lowers no estimate, but builds a queue as any foreign traffic does.
