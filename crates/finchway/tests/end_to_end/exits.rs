@@ -86,7 +86,7 @@ fn requests_avoid_exits_with_a_broken_resolver_or_a_blocked_port_whose_operators
     run_in_namespaces(|| {
         run_script("ip address add 192.0.2.1/32 dev lo");
         let port = start_echo_server_on("192.0.2.1").port();
-        let testnet = Testnet::start(&["--relays=12"]);
+        let testnet = Testnet::start(&["--relays=9"]);
         // Packets from exit1's address to `port` leave on the dead link instead of being delivered.
         run_script(&format!(
             "{CREATE_LINK}; ip address add 192.0.2.2/32 dev lo; ip route add default dev veth0 table 7
@@ -98,8 +98,6 @@ fn requests_avoid_exits_with_a_broken_resolver_or_a_blocked_port_whose_operators
             ("exit0", "", "192.0.2.1"),
             ("exit1", "192.0.2.1 echo.test", "192.0.2.2"),
             ("exit2", "192.0.2.1 echo.test", "192.0.2.1"),
-            // The port is closed at this address, which looks like a firewall that rejects.
-            ("exit3", "192.0.2.2 echo.test", "192.0.2.1"),
         ].map(|(name, hosts, source)| {
             let exit = testnet.get_node(name);
             let hosts_path = exit.config.with_file_name("hosts");
@@ -114,19 +112,13 @@ fn requests_avoid_exits_with_a_broken_resolver_or_a_blocked_port_whose_operators
         });
         wait_for_policy(&testnet.get_proxy_address().to_string());
         let get_exit_status = |index: usize| fetch_status(exits[index].0)["relay"]["exit"].take();
-        let count_failures = |index: usize| {
-            let metrics = finchway_metrics::fetch_metrics(exits[index].0.metrics_address);
-            metrics
-                .unwrap()
-                .sum_samples("finchway_exit_stream_failures_total")
-        };
+
         wait_until("all faulty exits have been tried", || {
             testnet
                 .create_connect_command("echo.test", port)
                 .read_output();
             get_exit_status(0)["resolver_error"].is_string()
                 && get_exit_status(1)["blocked_ports"][0] == port
-                && count_failures(3) > 0.0
         });
         for ((exit, process), expected) in
             exits.iter().zip(["DNS".to_owned(), format!("port {port}")])
@@ -142,6 +134,36 @@ fn requests_avoid_exits_with_a_broken_resolver_or_a_blocked_port_whose_operators
             get_exit_status(2),
             serde_json::json!({"resolver_error": null, "blocked_ports": []})
         );
+    });
+}
+
+#[test]
+fn requests_avoid_an_exit_whose_firewall_rejects_them() {
+    run_in_namespaces(|| {
+        run_script("ip address add 192.0.2.1/32 dev lo; ip address add 192.0.2.2/32 dev lo");
+        let port = start_echo_server_on("192.0.2.1").port();
+        let testnet = Testnet::start(&["--relays=9"]);
+        // The port is closed at 192.0.2.2, which looks like a firewall that rejects.
+        let exits = [("exit0", 2), ("exit1", 2), ("exit2", 1)].map(|(name, host_index)| {
+            let exit = testnet.get_node(name);
+            let hosts_path = exit.config.with_file_name("hosts");
+            fs::write(&hosts_path, format!("192.0.2.{host_index} echo.test")).unwrap();
+            edit_config(
+                exit,
+                "exit_policy = ['accept 192.0.2.1:*', 'accept 192.0.2.2:*']",
+            );
+            (exit, restart_with_hosts(exit, &hosts_path))
+        });
+        wait_for_policy(&testnet.get_proxy_address().to_string());
+        wait_until("both faulty exits have been tried", || {
+            testnet
+                .create_connect_command("echo.test", port)
+                .read_output();
+            exits[..2].iter().all(|(exit, _)| {
+                let metrics = finchway_metrics::fetch_metrics(exit.metrics_address).unwrap();
+                metrics.sum_samples("finchway_exit_stream_failures_total") > 0.0
+            })
+        });
     });
 }
 
