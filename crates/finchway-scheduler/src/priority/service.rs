@@ -96,7 +96,7 @@ impl<T: Copy> Scheduler<T> {
         let uplink_seconds = (byte_count as f64 / rate) as f32;
         self.common.weight_limit.record_service(
             &flow.usage,
-            effective_weight / min_weight,
+            (effective_weight, min_weight),
             uplink_seconds,
             now,
         );

@@ -35,6 +35,9 @@ const LEAD_SECONDS: f32 = 0.45;
 /// Even before the limit acts, no flow weighs less than this fraction of the mean.
 const MIN_RELATIVE_WEIGHT: f32 = 0.33;
 
+/// The limit falls quickly until the highest weight is 32, at which three new flows have the share.
+const FAST_REDUCTION: f32 = MAX_EXPONENT - 5.0;
+
 /// The first bytes of a flow, or after a pause, have a higher limit, so that a small object passes
 /// large ones. The allowance grows at the low rate while the queue is empty.
 const INITIAL_BURST_BYTES: f32 = 64.0 * 1024.0;
@@ -167,12 +170,18 @@ impl WeightLimit {
     pub(super) fn record_service(
         &mut self,
         usage: &FlowUsage,
-        weight: f32,
+        (weight, min_weight): (f32, f32),
         uplink_seconds: f32,
         now: Instant,
     ) {
         self.record_age(usage.age_seconds, now);
-        let excess_share = 1.0 - 1.0 / weight.max(1.0);
+        // A raised minimum hides most of the excess, so it is ignored until the limit has fallen.
+        let base_weight = if self.reduction > FAST_REDUCTION {
+            min_weight
+        } else {
+            1.0
+        };
+        let excess_share = 1.0 - base_weight / weight.max(base_weight);
         self.add_reduction(
             (excess_share - MAX_EXCESS_SHARE) * uplink_seconds * EXPONENT_PER_SECOND,
         );
