@@ -43,14 +43,14 @@ of an equal share. Nine equal browsers in 60% of the link cannot get below about
 | Without | Scenario | Result | With it |
 |---|---|---|---|
 | A higher limit for the first 64 KiB | `browsers-40`, 50 KiB fetch | 1,043 / 1,374 ms | 210 / 212 |
-| That allowance growing to 256 KiB in a pause | `browsers-8`, slower of two pages | 8.7 / 11.2 s | 7.6 / 10.1 |
+| That allowance growing in a pause, then to 256 KiB | `browsers-8`, slower of two pages | 11.4 / 11.6 s | 10.5 / 10.7 |
 | A negative age for flows with many short pauses | `paging`, running while the downloads start | Never finishes | 74 / 75 ms |
 | Sharing cells | Four streams of 50 B every 2 ms, p99 | 5,670 ms | 86 |
-| Draining a collapsed window's queue first | `download-then-upload`, longest gap | 264 / 11,714 ms | 232 / 2,067 |
-| A minimum weight of a sixth of the mean | The same | 218 / 2,151 ms | 232 / 2,067 |
+| Draining a collapsed window's queue first | `download-then-reset` | 4,742 / 7,335 ms | 687 / 940 |
+| A minimum weight of a third of the mean | The same | 2,462 / 2,769 ms | 687 / 940 |
 | Recovery bytes | `surge` with 14 kB bursts, their added p99 in the worst seed | 83 ms | -3 |
 
-The `browsers-8` pair is from an earlier form of that scenario, in which some browsers started with the downloads and aged with them.
+We removed the limit on simultaneous low-rate bursts. Added p99 with and without it was 49 and 36 ms in `surge`, 13 and 12 in `typing-burst`, and 67 and 62 in `cold-wake`.
 
 **Small messages.** 100 B every 8 ms is 100 kbit/s of payload but 64 kB/s of cells, and was demoted (added p99 of 4 to 7 s). Holding cells to
 40 kB/s would add 20 ms each way to 600 B every 20 ms. So the origin classifies by payload, relays allow 80 kB/s of cells, and only more frequent
@@ -63,6 +63,14 @@ messages wait. The wait never exceeds the link's round trip, which exempts reque
 **Measuring age by the queue alone.** A download whose server waits for our window has an empty queue for part of each round. It aged more
 slowly, gained weight, emptied more often and stayed young: Jain 0.87 to 0.93, and a feed lost its advantage over such downloads. Time spent
 waiting for a window or for stream credit now counts, which gave 1.00 (single runs).
+
+**Counting every prompt refill as such a wait.** An editor that sends two segments every 33 ms then aged, and became a download after 20 s (p99 6.7 s).
+A short last segment now shows that the server had no more.
+
+**Marking by arrivals alone.** A backlog in the kernel arrives once, while the circuit's queue empties many times. One download in 60 lost its mark, and took three shares.
+
+**A minimum weight inside the limit.** It hid most of the excess, so the limit took 25 s to fall when eight browsers started, and a page aged into a download
+meanwhile. Ignoring the minimum throughout gave downloads half an equal share and the page 13 s. It is now ignored only while weights exceed 32, on the evidence of single runs.
 
 **Letting any idle circuit gain allowance.** Circuits built in advance arrived with 256 KiB each, which used up the whole share: a 50 KiB fetch
 beside 40 browsers took 650 to 790 ms (three runs).
@@ -79,6 +87,9 @@ half that wait they are 580 ms. The long interval also made downloads look stall
 A download at 20 Mbit/s holds a window of several hundred kB at each hop. When its share falls, that lands in a queue which takes seconds to drain, and
 cells cannot overtake within a circuit. We considered a priority frame outside the circuit, but it would be one more signal from exit to guard.
 Instead the window reports its surplus, which drains at no cost and does not count as rate. Young flows are excluded, since their windows collapse whenever the limit acts.
+
+Two mistakes followed. The quick drain looked like a fast circuit, so the window reopened and refilled the queue. Ignoring that drain entirely left a window of
+exactly one grant, which a sender's leftover credit of under one cell blocked for good. We found that by reading the code after a 3.9 s stall in `segmented-download`.
 
 The exit's own buffers still preceded a server's reset, which took 3.4 s. A server that resets a backlogged download has already discarded its
 send buffer, so the exit now flushes for only 200 ms: 0.46 s. Replies, closed streams and slow readers keep the full flush.

@@ -28,4 +28,6 @@ Single real-time runs; the figure is the other clients' goodput, of which 6.6 Mb
 The first pair also includes a fix to the low-rate accounting. On a symmetric line the queue stands at the middle, which obeys the guard's announced rate, so
 weights at the guard decide nothing. Pausing a flow withholds its credit. It is the only place where the scheduler leaves the uplink idle, and it ends when the downlink has room.
 
+Expedited drains bypass the factor, and 100 circuits that each had their own allowance cut the others to 6.0 Mbit/s. With one allowance per client they have 7.5.
+
 The limit is slow against a sudden start. Each of 100 new circuits has 32 KiB of credit, and on a symmetric line the other downloads stayed at the floor for 9 s.
