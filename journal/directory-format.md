@@ -3,8 +3,8 @@
 ## Problem
 
 With 6,500 relays, a first download may have 2 MB and an hour of updates 100 kB, although each of up
-to nine authorities signs its own list. The whole network must start within two minutes. Commands
-and current figures are in `docs/directory.md`. The churn of the generated network is an assumption.
+to nine authorities signs its own list. The whole network must start within two minutes. The commands are
+[below](#details-of-version-2). The churn of the generated network is an assumption.
 
 ## First download
 
@@ -145,3 +145,20 @@ crates/finchway-directory/examples/measure-cold-start.sh
 | Authority afterwards | 14 to 17% of a core |
 
 At `a1b9a4b`, in one run on 8 cores with the arguments `3 6500 20`, the idle relay had 19 to 21 MiB.
+
+## Details of version 2
+
+- From 100 relays on, an authority refers a new client to guards.
+- After a record changes, an authority also votes for the previous one until a majority has the new one, for at most an hour.
+- A listed weight changes when it is off by over an eighth.
+- Failed tests of a relay count if they are 3 epochs apart and other relays pass. A refusal for lack of capacity is no failure.
+- Handshake keys derive from the identity key, and overlap by a week.
+- A lying minority changes no record and keeps weights within the honest range, but can enlarge updates to the size of a first download.
+- Saved lists can be 10 minutes old.
+
+These commands measure sizes and times, and a cold start with 6,500 relays:
+
+```sh
+cargo test --release --lib -p finchway-directory benchmark -- --ignored --nocapture
+crates/finchway-directory/examples/measure-cold-start.sh
+```

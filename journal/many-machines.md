@@ -116,3 +116,23 @@ emulation, from an initramfs with BusyBox, iproute2 and the binary. The scenario
 loss, tbf below netem and a rate change, under `paced` and `fifo`. Six netem disciplines were in use,
 the delay line was not, and every byte was correct. The bare path's median was 191 and 312 ms for 132
 configured: the emulated CPUs were too slow for any timing, and the reports said so.
+
+## The generated network
+
+| | Default | Option |
+|---|---|---|
+| Relays | 6,500, of which 15% are exits and 53% can be guards | `--relays` |
+| Lines | Symmetric, with 100 ms FIFOs. Median 30 Mbit/s, p90 160, p99 400, divided by 10 but at least 5 Mbit/s | `--rate-divisor` |
+| Clients | 60,000, each with its own guards and freely chosen paths. 20 share a process, address, pacer and directory | `--clients`, `--clients-per-process` |
+| Regions | Europe 60%, America 30%, Asia 10%; 40 to 90 ms between them, plus 5 ms for each host | |
+| Churn | Each relay restarts every 2 hours, for about 10 s | `--relay-uptime` |
+| Failures | None. With the option, that share of the machines has its daemons killed, as many are paused for 10 s, and as many cut off | `--machine-failures` |
+
+| Workload | Clients | Traffic |
+|---|---|---|
+| `probe` | 5% | An exchange of 1 to 4 kB every 2 s, on the idle network too |
+| `download`, `upload` | 8% (`--bulk-clients`) | Endless |
+| `chat` | The rest | Such exchanges, for an eighth of the exits' capacity |
+| `fetch` | 1% | An exchange on a new circuit every 5 s. Absent with failures |
+
+Bulk and chat streams start in the first 10 s of the loaded phase, so their surge is measured.

@@ -178,7 +178,7 @@ fn downloads_of_6500_relays_stay_within_their_limits() {
 }
 
 #[test]
-#[ignore = "a benchmark; docs/directory.md has its command"]
+#[ignore = "a benchmark; journal/directory-format.md has its command"]
 fn benchmark_directory_operations() {
     for relay_count in [6500, 65_000] {
         let mut network = GeneratedNetwork::new(relay_count, 9);
