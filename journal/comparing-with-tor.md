@@ -1,7 +1,7 @@
 # Comparing with Tor
 
 We ran two full series with Tor 0.4.9.11 on the same scenario files: the first at 32cbae1 on 4-vCPU
-guests, the second at 588cb62 on 8-vCPU guests. `docs/performance.md` has the second. This entry records
+guests, the second at 588cb62 on 8-vCPU guests. [Performance of 0.1.0](performance-0.1.md) has the second. This entry records
 how we kept the comparison fair, and what it does not show.
 
 ## Added latency is the wrong number for Tor

@@ -97,7 +97,7 @@ at 3 s, when the downloads lose their high weight at different moments.
 |---|--:|--:|
 | 0.5 s of the uplink | 101-145 | 2.9 |
 | 24 MiB and 12 KiB per waiting flow | 76 | 1.9 |
-| 0.4 s, at most 128 KiB per waiting flow, at least 24 MiB (`9d8dcb1`) | see [capacity](../docs/capacity.md) | 2.3 |
+| 0.4 s, at most 128 KiB per waiting flow, at least 24 MiB (`9d8dcb1`) | see [capacity](capacity-0.1.md) | 2.3 |
 | 8 MiB | 83, with a tenth less throughput per CPU-second | not run |
 
 Identical runs of `busy-workers-1` differ by as much as these do. We still chose the third row, because the second

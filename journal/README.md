@@ -1,0 +1,105 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their figures, and what failed. Figures belong
+to the commits that an entry names; the [manual](../README.md#documentation) describes the present.
+**Replaced** marks a mechanism that is no longer in the code.
+
+## Uplink and sockets
+
+- [rate-controller](rate-controller.md): Estimating the uplink from the delay and loss of timed writes.
+- [tick](tick.md): When writes are batched.
+- [write-path-layers](write-path-layers.md): What each layer of the first write path gains.
+- [uplink-estimator](uplink-estimator.md): Finding the uplink's rate with pulses. **Replaced** by [rate-controller](rate-controller.md).
+- [uplink-sawtooth](uplink-sawtooth.md): The first estimator, which raised the rate until a queue appeared. **Replaced** by [uplink-estimator](uplink-estimator.md).
+- [probes](probes.md): When a delay probe measures the wrong thing. **Partly replaced** by [rate-controller](rate-controller.md).
+- [token-buckets](token-buckets.md): Recognizing a shaper. **Replaced** by [rate-controller](rate-controller.md).
+- [cold-start](cold-start.md): The estimate of a relay that has never been loaded. **Replaced** by [rate-controller](rate-controller.md).
+- [congestion-control](congestion-control.md): When a socket uses Reno, BBR or CUBIC.
+- [lossy-paths](lossy-paths.md): Goodput and stalls under random loss.
+- [second-connection](second-connection.md): Why a link has no second connection for interactive cells.
+
+## Downlink and flow control
+
+- [ingress](ingress.md): Announced rates and servers' windows.
+- [credit](credit.md): The size of credit windows.
+- [downlinks](downlinks.md): Spacing credit grants. **Replaced** by [ingress](ingress.md).
+- [downlink-rate](downlink-rate.md): The rate of the downlink budget. **Replaced** by [ingress](ingress.md).
+- [destination-windows](destination-windows.md): The queue that an exit's own ACKs built. **Partly replaced** by [ingress](ingress.md).
+
+## Priority
+
+- [priority](priority.md): The low-rate class and the progress floor. **Partly replaced** by [bulk-weights](bulk-weights.md).
+- [bulk-weights](bulk-weights.md): Pages, editors and video beside downloads.
+- [client-shares](client-shares.md): A fair share for each client of a guard.
+- [cell-sizes](cell-sizes.md): Why there are two cell sizes.
+
+## Streams and failover
+
+- [failover](failover.md): Detecting a stall, and moving in one flight.
+- [standbys](standbys.md): Ready standby circuits against building on demand.
+- [stream-resume](stream-resume.md): Exactly-once delivery across circuits.
+- [stream-lifetime](stream-lifetime.md): When and how a stream ends.
+- [liveness](liveness.md): Dating heartbeats. Its timers are **replaced** by [failover](failover.md).
+- [latency-after-faults](latency-after-faults.md): Why resumed downloads delayed other streams.
+
+## Client
+
+- [paths-and-guards](paths-and-guards.md): Two guards, lasting paths and the client's state machine.
+- [client-rules](client-rules.md): Reference for the retry rules and rate limits.
+- [circuit-building](circuit-building.md): Racing, probing and spares. **Partly replaced** by [paths-and-guards](paths-and-guards.md) and [standbys](standbys.md).
+- [proxy-protocols](proxy-protocols.md): SOCKS4, lookups and plain HTTP.
+
+## Admission and memory
+
+- [admission](admission.md): When a node refuses, and the bounds on peers.
+- [refusal-latency](refusal-latency.md): Where a refusal waits.
+- [uplink-test](uplink-test.md): Measuring an idle uplink with padding.
+- [connection-floods](connection-floods.md): TLS floods at a relay of unknown capacity.
+- [mass-start](mass-start.md): Thousands of downloads that start at once.
+- [mass-close](mass-close.md): Closing 20,000 circuits at once.
+- [memory-after-bursts](memory-after-bursts.md): Resend buffers, and returning memory.
+- [stalled-holders](stalled-holders.md): Memory that stalled streams hold.
+
+## Engine and CPU
+
+- [engine-without-io](engine-without-io.md): The data path as a state machine.
+- [data-path-ownership](data-path-ownership.md): One data path for all daemons, on several workers.
+- [link-io](link-io.md): Sharded schedulers against I/O threads, and epoll against io_uring.
+- [busy-relay](busy-relay.md): The cost of 3,000 links and 25,000 circuits.
+- [busy-relay-cpu](busy-relay-cpu.md): Reducing that cost from one core to two thirds.
+- [flat-out-cpu](flat-out-cpu.md): Throughput per core, against Tor's.
+- [cell-buffers](cell-buffers.md): Where a queued cell is stored.
+- [circuit-handshake](circuit-handshake.md): 8,000 handshakes a second on one core.
+- [interfaces](interfaces.md): The speed of SOCKS, `connect` and endpoints.
+
+## Directory and operation
+
+- [directory-agreement](directory-agreement.md): Agreement without a voting protocol.
+- [directory-format](directory-format.md): Lists, diffs and a cold start with 6,500 relays.
+- [directory-recovery](directory-recovery.md): Restarts, lying authorities and wrong clocks.
+- [network-successors](network-successors.md): Replacing authorities in a running network.
+- [configuration](configuration.md): Flat files, units, errors and reloads.
+- [operations](operations.md): `testnet up`, `status` and the Debian package.
+- [exit-resolver](exit-resolver.md): An exit's DNS, and reporting its own failures.
+- [quota](quota.md): The monthly quota under a wrong clock.
+
+## Test methods
+
+- [network-emulation](network-emulation.md): Namespaces, shapers and the delay line.
+- [virtual-time](virtual-time.md): Sweeps under User-Mode Linux.
+- [many-machines](many-machines.md): One scenario on many machines.
+- [engine-simulation](engine-simulation.md): Seeded tests of the engine.
+- [history-checker](history-checker.md): Checking the promises from nodes' histories.
+- [comparing-with-tor](comparing-with-tor.md): Keeping the comparison fair.
+
+## Past results
+
+[Performance](../docs/performance.md) has the current figures.
+
+- [baseline](baseline.md): The first complete version.
+- [performance-0.1](performance-0.1.md): Latency and goodput of 0.1.0.
+- [capacity-0.1](capacity-0.1.md): CPU and memory of a busy relay in 0.1.0.
+- [ablation](ablation.md): Which of 22 control mechanisms in 0.1.0 had an effect.
+- [whole-network](whole-network.md): The promises on up to 6,500 relays.
+- [promise-check](promise-check.md): Independent checks of the promises in 0.1.0.
+- [promise-check-failover](promise-check-failover.md): The same for 0.2.0, with failover.
