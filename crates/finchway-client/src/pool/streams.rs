@@ -20,7 +20,7 @@ use crate::{
 const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a request waits while every relay for a position is full. It covers one probe of each,
 /// and leaves time for the error to reach the application within a second.
-const REFUSAL_TIMEOUT: Duration = Duration::from_millis(700);
+const REFUSAL_TIMEOUT: Duration = Duration::from_millis(600);
 /// How long a detached stream waits for its exit while the client is online. With the 5 s of the
 /// teardown, the application has its reset within a minute.
 const EXIT_RESUME_TIMEOUT: Duration = Duration::from_secs(55);
