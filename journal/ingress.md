@@ -33,6 +33,7 @@ While a queue stands, bytes arrive at the downlink's rate. Nearly all the work w
 | A longer route | The input followed the limit down, and a third was lost for 15 s (unit model) | After 0.5 s only a growing delay measures |
 | Loss recovery, which holds heartbeats back | `single-download:200ms-lossy` moved 10.5 | Heartbeats that arrive together suspend the link's samples: 56.4 |
 | A server's think time | The idle p99 of `busy-exit` was 850 ms in real time | It only confirms a link's delay, and half the uplink's rate is the initial guess: 102 ms |
+| Stalls of a busy host | `symmetric-50:uplinks` moved 25-28 in real time, on two cores with two busy loops (0.1.0: 28-38) | Timers' lateness is subtracted, and late turns catch up: 27-36 |
 | One peer's own uplink, or its lie | All links slowed down | The shared estimate needs two sources. A second estimate limits only a dominant source |
 
 The burst after a loss recovery misled the estimate in the other direction: an exit on a 43 Mbit/s line believed in 200, and paced

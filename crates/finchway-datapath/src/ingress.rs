@@ -34,7 +34,7 @@ use std::{
 };
 
 use finchway_protocol::frame::Demand;
-use finchway_scheduler::{MovingAverage, RateMeter, SchedulerKind};
+use finchway_scheduler::{DecayingMaximum, MovingAverage, RateMeter, SchedulerKind};
 
 pub use self::{downlink::Downlink, initial_window::InitialWindow};
 use self::{
@@ -62,6 +62,10 @@ const URGENT_CHANGE: f64 = 0.03;
 /// From this fraction of its limit, the downlink counts as full.
 const SATURATED_FRACTION: f64 = 0.85;
 
+/// Timers are this late because of the tick. Up to this much more excuses delay.
+const NORMAL_LATENESS: Duration = Duration::from_micros(2500);
+const MAX_STALL: Duration = Duration::from_millis(15);
+
 /// One worker's part of the downlink.
 ///
 /// Record all input and all writes. In each iteration of the event loop, call
@@ -78,6 +82,8 @@ pub(crate) struct Ingress {
     unreported_bytes: f64,
     input: RateMeter,
     low_rate: MovingAverage,
+    /// The longest recent time in seconds for which this worker has not run.
+    stall: DecayingMaximum,
     reported_at: Instant,
     division_due_at: Instant,
     divided_rate: f64,
@@ -97,6 +103,7 @@ impl Ingress {
             unreported_bytes: 0.0,
             input: RateMeter::new(meter::RATE_TIME_CONSTANT, now),
             low_rate: MovingAverage::new(0.0, Duration::from_millis(800), now),
+            stall: DecayingMaximum::new(Duration::from_secs(2), now),
             reported_at: now,
             division_due_at: now,
             divided_rate: 0.0,
@@ -247,6 +254,12 @@ impl Ingress {
         Some(budget.arrival_rate).filter(|&rate| rate > SATURATED_FRACTION * limit)
     }
 
+    /// Takes the `lateness` of a timer. Input waits as long for a busy host, which is no queue.
+    pub fn record_lateness(&mut self, lateness: Duration, now: Instant) {
+        let stall = (2 * lateness.saturating_sub(NORMAL_LATENESS)).min(MAX_STALL);
+        self.stall.record_sample(stall.as_secs_f64(), now);
+    }
+
     /// Exchanges measurements for the current budget, if that is due.
     pub fn update_rates(&mut self, uplink: &Uplink, now: Instant) {
         if now - self.reported_at >= REPORT_INTERVAL && self.is_enabled {
@@ -264,6 +277,10 @@ impl Ingress {
         };
         let mut samples = self.links.collect_samples(self.worker, now);
         samples.extend(self.servers.compute_sample(source, now));
+        let stall = self.stall.get_maximum(now);
+        for sample in &mut samples {
+            sample.delay = (sample.delay - stall).max(0.0);
+        }
         let wire_bytes = mem::take(&mut self.unreported_bytes);
         self.budget = (self.downlink).report_input(self.worker, wire_bytes, samples, now);
         let change = self.budget.rate / self.divided_rate - 1.0;

@@ -105,6 +105,7 @@ impl Engine {
         }
         self.flush_deferred_links();
         self.enforce_memory_limit();
+        self.ingress.record_lateness(lateness - slack, self.now);
         self.publish_statistics(lateness - slack);
         self.effects.push_back(Effect::FlushHistory);
     }

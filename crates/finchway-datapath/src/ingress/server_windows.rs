@@ -225,11 +225,10 @@ impl ServerWindows {
     /// Returns the next stream and its quantum if its turn is due. [`Self::finish_turn`] must follow.
     pub fn select_turn(&mut self, now: Instant) -> Option<(StreamKey, usize)> {
         let rate = self.pacer.get_rate() as u64;
-        self.pacer.charge_due_bytes(now);
         self.turns.promote_overdue_flows(rate, now);
-        let (_, urgency) = self.turns.select_socket()?;
-        (urgency == Urgency::Interactive || self.pacer.compute_ready_time(now) <= now)
-            .then(|| self.turns.select_flow(DOWNLINK, urgency, rate))?
+        let urgency = self.turns.select_socket().map(|(_, urgency)| urgency);
+        (urgency == Some(Urgency::Interactive) || self.pacer.admit_turn(urgency.is_some(), now))
+            .then(|| self.turns.select_flow(DOWNLINK, urgency?, rate))?
     }
 
     pub fn compute_limits(&self, input: &StreamInput, quantum: usize, now: Instant) -> TurnLimits {

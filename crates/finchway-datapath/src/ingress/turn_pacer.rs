@@ -13,6 +13,10 @@ use super::to_wire_bytes;
 /// Unused time that the buckets retain: one tick of the event loop, and its lateness.
 pub(super) const BUCKET_DEPTH: Duration = Duration::from_millis(2);
 
+/// Waiting turns make up for this much lateness, as on a busy host. Otherwise the lost rate would count
+/// as unused, and the estimate would follow it down.
+const MAX_LOST_TIME: Duration = Duration::from_millis(12);
+
 /// Input that nobody paces stops the turns for no longer than this, in seconds.
 const MAX_DEBT: f64 = 0.05;
 
@@ -29,6 +33,10 @@ pub(super) struct TurnPacer {
     /// earlier turn has requested from a distant one.
     arrival_bucket: TokenBucket,
     due_bytes: BinaryHeap<(Reverse<Instant>, usize)>,
+    /// When the turn that is waiting becomes due.
+    turn_due_at: Option<Instant>,
+    /// Added to the depth until the turns that were late have been served.
+    lost_time: Duration,
 }
 
 impl TurnPacer {
@@ -38,6 +46,8 @@ impl TurnPacer {
             opening_bucket: bucket,
             arrival_bucket: bucket,
             due_bytes: BinaryHeap::new(),
+            turn_due_at: None,
+            lost_time: Duration::ZERO,
         }
     }
 
@@ -46,7 +56,7 @@ impl TurnPacer {
     }
 
     pub fn set_rate(&mut self, rate: f64, now: Instant) {
-        let depth = rate * BUCKET_DEPTH.as_secs_f64();
+        let depth = rate * (BUCKET_DEPTH + self.lost_time).as_secs_f64();
         self.opening_bucket.set_rate(rate, depth, now);
         self.arrival_bucket
             .set_rate(rate * ARRIVAL_GAIN, depth + ARRIVAL_DEPTH_BYTES, now);
@@ -64,7 +74,28 @@ impl TurnPacer {
         self.due_bytes.push((Reverse(due_at), byte_count));
     }
 
-    pub fn charge_due_bytes(&mut self, now: Instant) {
+    /// Returns whether a turn may start. Call it until it is false, also when no turn `is_waiting`.
+    pub fn admit_turn(&mut self, is_waiting: bool, now: Instant) -> bool {
+        if let Some(due_at) = self.turn_due_at.take()
+            && now > due_at + BUCKET_DEPTH
+        {
+            self.lost_time = (now - due_at - BUCKET_DEPTH).min(MAX_LOST_TIME);
+            self.set_rate(self.get_rate(), now);
+            self.charge_arrival(-self.lost_time.as_secs_f64() * self.get_rate(), now);
+        }
+        self.charge_due_bytes(now);
+        let ready_at = is_waiting.then(|| self.compute_ready_time(now));
+        if ready_at == Some(now) {
+            return true;
+        }
+        self.turn_due_at = ready_at;
+        if !std::mem::take(&mut self.lost_time).is_zero() {
+            self.set_rate(self.get_rate(), now);
+        }
+        false
+    }
+
+    fn charge_due_bytes(&mut self, now: Instant) {
         while let Some(&(Reverse(due_at), byte_count)) = self.due_bytes.peek()
             && due_at <= now
         {
@@ -82,4 +113,26 @@ impl TurnPacer {
 fn charge_bucket(bucket: &mut TokenBucket, wire_bytes: f64, now: Instant) {
     let max_bytes = bucket.get_tokens(now) + bucket.get_rate() * MAX_DEBT;
     bucket.charge_tokens(wire_bytes.min(max_bytes), now);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_waiting_turns_make_up_for_a_late_wake_up() {
+        for (was_waiting, expected_count) in [(false, 2), (true, 9)] {
+            let started_at = Instant::now();
+            let mut pacer = TurnPacer::new(1e6, started_at);
+            pacer.set_rate(1e6, started_at);
+            pacer.charge_arrival(1010.0, started_at);
+            assert!(!pacer.admit_turn(was_waiting, started_at));
+            let (now, mut turn_count) = (started_at + Duration::from_millis(10), 0);
+            while pacer.admit_turn(true, now) {
+                pacer.charge_arrival(1010.0, now);
+                turn_count += 1;
+            }
+            assert_eq!(turn_count, expected_count);
+        }
+    }
 }

@@ -37,6 +37,7 @@ pub struct Peer {
 pub struct DownlinkModel {
     pub rate: f64,
     pub peers: Vec<Peer>,
+    pub timer_lateness: Duration,
     workers: [Ingress; 2],
     uplink: Uplink,
     queue_seconds: f64,
@@ -80,6 +81,7 @@ impl DownlinkModel {
         Self {
             rate,
             peers: peers.collect(),
+            timer_lateness: Duration::ZERO,
             workers,
             uplink: Uplink::new(SchedulerKind::Paced, None, now),
             queue_seconds: 0.0,
@@ -147,6 +149,7 @@ impl DownlinkModel {
 
     fn announce_rates(&mut self) {
         for ingress in &mut self.workers {
+            ingress.record_lateness(self.timer_lateness, self.now);
             ingress.update_rates(&self.uplink, self.now);
             while let Some(announcement) = ingress.pop_announcement() {
                 let Frame::Rate {

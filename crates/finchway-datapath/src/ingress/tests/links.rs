@@ -123,3 +123,16 @@ fn loss_recoveries_on_a_long_path_are_no_queue() {
     let result = model.run_seconds(10);
     assert!(result.utilization > 0.75, "{result:?}");
 }
+
+#[test]
+fn stalls_of_a_busy_host_limit_no_peer() {
+    for (lateness_milliseconds, is_limited) in [(0, true), (10, false)] {
+        let mut model = DownlinkModel::new(RATE, &[0.25; 3]);
+        model.timer_lateness = std::time::Duration::from_millis(lateness_milliseconds);
+        for peer in &mut model.peers {
+            peer.compute_delay = |step_index| if step_index % 2000 > 1800 { 10 } else { 0 };
+        }
+        model.run_seconds(10);
+        assert_eq!(model.peers[0].announcement_count > 0, is_limited);
+    }
+}
