@@ -8,13 +8,19 @@ use finchway_protocol::{
 };
 
 use super::{Side, StreamState};
-use crate::{socket::Pacing, stream::connection::Failure};
+use crate::{
+    socket::Pacing,
+    stream::connection::{Connection, Failure},
+};
 
 /// How long data that preceded a failure may wait to be passed on before the reset follows.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The same for a download that its server resets while the circuit limits its rate.
 const TRANSFER_FLUSH_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// Up to this much unsent data precedes a client's reset even if its circuit is slow or stalled.
+const MAX_SHORT_MESSAGE_BYTES: usize = 16 * 1024;
 
 /// A client looks for its application's socket once the stream has not moved for this long.
 const BLOCKED_STREAM_DELAY: Duration = Duration::from_secs(20);
@@ -102,6 +108,13 @@ impl StreamState {
         sent.compute_age(now).max(received.compute_age(now))
     }
 
+    /// Returns whether the unsent data is short, and waits for a circuit rather than for stream credit.
+    fn is_short_message_queued(&self, connection: &Connection) -> bool {
+        (self.sender.has_messages() || !self.is_confirmed())
+            && self.sender.get_unsent_bytes() + connection.socket.count_unread_bytes()
+                <= MAX_SHORT_MESSAGE_BYTES
+    }
+
     /// Returns the reason if the stream has failed, and has passed on the data that preceded the
     /// failure or run out of time for it. A reply or a complete request gets time for as long as it moves.
     pub fn find_flushed_failure(&self, now: Instant) -> Option<ResetReason> {
@@ -120,7 +133,9 @@ impl StreamState {
                 {
                     now - failed_at >= TRANSFER_FLUSH_TIMEOUT
                 }
-                (Failure::Local, Side::Client(_)) => now - failed_at >= FLUSH_TIMEOUT,
+                (Failure::Local, Side::Client(_)) if !self.is_short_message_queued(connection) => {
+                    now - failed_at >= FLUSH_TIMEOUT
+                }
                 _ => stalled_duration >= RESUME_WINDOW,
             };
             // An application that leaves before its reply expects nothing to be delivered.
@@ -139,5 +154,38 @@ impl StreamState {
             Side::Far(_) => true,
         };
         (is_delivered || (has_timed_out && may_discard())).then_some(reason)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use finchway_protocol::message::{StreamToken, Target};
+
+    use super::*;
+    use crate::{
+        stream::client_end::ClientEnd,
+        testing::memory_socket::{Wire, WireSettings},
+    };
+
+    #[test]
+    fn client_reset_waits_for_a_short_unsent_message_but_not_for_an_upload() {
+        for (unsent_bytes, expected_timeout) in [(500, RESUME_WINDOW), (50_000, FLUSH_TIMEOUT)] {
+            let (now, token) = (Instant::now(), StreamToken([0; 16]));
+            let mut client = ClientEnd::new(token, token, Target::new("a", 1), Vec::new(), now);
+            client.handle_confirmation(0);
+            let (_wire, [socket, _peer]) = Wire::create_pair(0, WireSettings::default());
+            let mut connection = Connection::new(socket, Pacing::Paced, now);
+            connection.failure = Some((Failure::Local, now));
+            let mut stream = StreamState::new(token, Side::Client(Box::new(client)), now);
+            stream.connection = Some(connection);
+            stream.sender.push_data(&vec![0; unsent_bytes]);
+
+            let deadline = now + expected_timeout;
+            assert_eq!(
+                [deadline - Duration::from_millis(1), deadline]
+                    .map(|time| stream.find_flushed_failure(time)),
+                [None, Some(ResetReason::ConnectionReset)]
+            );
+        }
     }
 }
