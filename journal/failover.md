@@ -57,7 +57,7 @@ and show each message's timing to a second guard. Moving meets the target, so it
 | Stop probing after a receipt | A source that waited for its window just before the fault was noticed only by a stall notice, after 1.2 s | Keep probing for 400 ms |
 | Treat the first flight like other data | It is low-rate, so a moved upload lost its age. As a young flow it held 16 downloads at 7 kB/s for 3.5 s. We first blamed the scheduler's expedited bytes; without them nothing changed | The first flight does not count. Longest gap: 3.6 s before, 0.47 s after |
 | Move on any stall | A transfer that moved to a dead standby and back waited behind its own stale cells. With one shared middle (`fault-short-cuts`): 200 download moves, gaps of 4.7 s | It moves only once the standby has answered: 10 moves, 2.3 s |
-| Time a moved download's `Open` as low-rate | Its receipt shares a bulk cell with `Opened`. After a kill had doubled the other guard's load, the download left its new circuit and returned behind its own stale cells: gaps over 0.8 s in 15 of 32 runs, up to 1.5 s | A transfer brings the bulk tolerance to its new circuit |
+| Time a moved download's `Open` as low-rate | Its receipt shares a bulk cell with `Opened`. After a kill had doubled the other guard's load, the download left its new circuit and returned behind its own stale cells: gaps over 0.8 s in 15 of 32 runs, up to 1.5 s | A transfer brings the bulk tolerance to its new circuit. Recovery from a kill: at most 0.40 s in 77 runs |
 
 An upload still moves on the far end's request alone, because a further round trip would exceed 500 ms. So a request that a shared fault
 delayed moves it needlessly.
@@ -88,3 +88,10 @@ Median exchange, as a multiple of plain TCP's. Other parts of the daemon changed
 
 The data path woke ten times a second. It now sleeps until a link's next deadline, and sends its heartbeats early when a guard's heartbeat wakes it anyway:
 2.7 wake-ups a second. Rounding in the maintenance timer had also stretched a relay's heartbeat interval close to the warning threshold, and stray probes kept waking the client.
+
+## What still misses
+
+[Performance](../docs/performance.md) has the sweep on fresh seeds. Single tuning runs had hidden three misses: bulk gaps over 500 ms
+in 47 of 77 runs, a p99 of 2.2 times plain TCP's behind the 4 s queue, and failed opens under several faults a second.
+In traces of bulk gaps, detection takes 0.3 to 0.4 s, and `Opened` then waits up to 0.2 s in the new circuit's bulk queue.
+The teardowns of up to 5.9 s under random faults have not been traced.
