@@ -1,5 +1,7 @@
 # The cold start
 
+[The rate controller](rate-controller.md) has replaced this design.
+
 ## Problem
 
 A relay that has never been loaded estimates 4 Mbit/s. That failed at both extremes.

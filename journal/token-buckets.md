@@ -1,5 +1,7 @@
 # Links behind a token bucket
 
+[The rate controller](rate-controller.md) has replaced this design.
+
 ## Problem
 
 Most real bottlenecks are shapers, and a shaper passes a burst without a queue. Our scenarios used a bucket of 1 ms, the

@@ -1,5 +1,7 @@
 # The uplink estimator
 
+[The rate controller](rate-controller.md) has replaced this design.
+
 ## Problem
 
 [The first estimator](uplink-sawtooth.md) found the link rate by exceeding it until a queue appeared. Three measurements

@@ -18,7 +18,7 @@ use std::{
 
 use delay_meter::DelayMeter;
 pub use finchway_scheduler::Blocked;
-use finchway_scheduler::{AckDelay, SchedulerKind, Urgency, compute_tick, priority::Shard};
+use finchway_scheduler::{AckDelay, SchedulerKind, TICK, Urgency, compute_tick, priority::Shard};
 use kist::KistRounds;
 use socket::GatedSocket;
 pub use uplink::Uplink;
@@ -154,7 +154,9 @@ impl Egress {
     /// Accounts for `byte_count` bytes that a link's socket has just accepted.
     pub fn record_write(&mut self, index: usize, byte_count: usize, now: Instant) {
         let wire_bytes = self.record_socket_write(index, byte_count, now);
-        let start = self.uplink.charge_write(wire_bytes, now);
+        let mut start = self.uplink.charge_write(wire_bytes, now);
+        // On a path this short, feedback ends any excess at once, so short bursts count too.
+        start.is_pacer_limited |= now < self.ticks_until && self.get_min_rtt(index) < TICK;
         if std::mem::take(&mut self.is_write_timed) && byte_count > 1 {
             let socket = get_socket(&mut self.sockets, index);
             self.meter

@@ -2,12 +2,15 @@
 
 use std::time::{Duration, Instant};
 
-use finchway_scheduler::{DelaySample, PathDelay, TimedWrite, WriteStatus};
+use finchway_scheduler::{DelaySample, MovingAverage, PathDelay, TICK, TimedWrite, WriteStatus};
 
 use super::{Uplink, get_socket, socket::GatedSocket};
 
 /// Bounds the work for links that acknowledge nothing. It covers an RTT of one second.
 const MAX_TIMED_WRITE_COUNT: usize = 1024;
+
+/// A host that runs this worker late also delays its packets, by up to this multiple of the mean.
+const LATENESS_GAIN: f64 = 4.0;
 
 #[derive(Debug)]
 pub(super) struct DelayMeter {
@@ -16,6 +19,8 @@ pub(super) struct DelayMeter {
     next_poll_at: Option<Instant>,
     results: Vec<DelaySample>,
     shared_delay: PathDelay,
+    /// By how many seconds polls are later than the longest tick explains.
+    lateness: MovingAverage,
     /// The mean queueing delay of all workers' links, as of the latest poll.
     pub delay: Duration,
 }
@@ -27,6 +32,7 @@ impl DelayMeter {
             next_poll_at: None,
             results: Vec::new(),
             shared_delay: PathDelay::new(now),
+            lateness: MovingAverage::new(0.0, Duration::from_secs(1), now),
             delay: Duration::ZERO,
         }
     }
@@ -69,9 +75,10 @@ impl DelayMeter {
         uplink: &Uplink,
         now: Instant,
     ) {
-        if self.next_poll_at.is_none_or(|poll_at| now < poll_at) {
+        let Some(poll_at) = self.next_poll_at.filter(|poll_at| now >= *poll_at) else {
             return;
-        }
+        };
+        let host_delay = self.measure_host_delay(poll_at, now);
         let (current, rate) = (uplink.describe_pacer(now), uplink.get_rate());
         self.writes.retain_mut(|(index, write)| {
             if write.get_poll_time() > now {
@@ -97,7 +104,7 @@ impl DelayMeter {
                     let shared_delay = self.shared_delay.record_sample(delay, now).min(link_delay);
                     self.results.push(DelaySample {
                         link: *index,
-                        delay: delay - link_delay + shared_delay,
+                        delay: (delay - link_delay + shared_delay).saturating_sub(host_delay),
                         ..result
                     });
                 }
@@ -112,6 +119,32 @@ impl DelayMeter {
             .min();
         if !self.results.is_empty() {
             self.delay = uplink.handle_samples(self.results.drain(..), now);
+        }
+    }
+
+    fn measure_host_delay(&mut self, poll_at: Instant, now: Instant) -> Duration {
+        let lateness = now - (poll_at + 2 * TICK);
+        self.lateness
+            .record_sample(lateness.min(20 * TICK).as_secs_f64(), now);
+        Duration::from_secs_f64(LATENESS_GAIN * self.lateness.get_average().max(0.0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_polls_that_are_later_than_a_tick_discount_the_samples() {
+        for (lateness_ms, expected_ms) in [(1, 0), (4, 10), (1000, 55)] {
+            let (mut now, mut delay) = (Instant::now(), Duration::ZERO);
+            let (mut meter, end) = (DelayMeter::new(now), now + Duration::from_secs(8));
+            while now < end {
+                let poll_at = now;
+                now += Duration::from_millis(lateness_ms);
+                delay = meter.measure_host_delay(poll_at, now);
+            }
+            assert_eq!(delay.as_millis(), expected_ms);
         }
     }
 }

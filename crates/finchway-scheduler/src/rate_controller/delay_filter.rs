@@ -7,7 +7,7 @@ const BATCH_SAMPLE_COUNT: usize = 8;
 /// A batch also ends after this many seconds.
 pub(super) const BATCH_DURATION: f64 = 0.012;
 /// A sample counts up to this many thresholds above its batch's median.
-const MAX_OUTLIER_THRESHOLDS: f64 = 8.0;
+const MAX_OUTLIER_THRESHOLDS: f64 = 30.0;
 /// Rates are measured between the first and the last of this many intervals.
 const INTERVAL_COUNT: usize = 5;
 const MAX_SAMPLE_AGE: f64 = 0.4;

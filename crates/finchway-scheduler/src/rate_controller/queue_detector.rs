@@ -25,6 +25,8 @@ pub(super) struct QueueDetector {
     /// Delay that no drain removes: jitter, a longer route, or another sender's queue.
     pub base_delay: f64,
     pub threshold: f64,
+    /// Whether the line has ever been full, so that a variation can be this sender's backlog.
+    pub was_saturated: bool,
     /// The mean fall of the delay between two batches. A queue cannot shrink that fast at the full rate.
     noise: MovingAverage,
     /// The recent increases of the base delay.
@@ -40,6 +42,7 @@ impl QueueDetector {
             // The first batch lowers it to the delay from before any load.
             base_delay: 1.0,
             threshold: MIN_THRESHOLD,
+            was_saturated: false,
             noise: MovingAverage::new(0.0, NOISE_TIME_CONSTANT, now),
             base_increase: DecayingMaximum::new(BASE_INCREASE_TIME_CONSTANT, now),
             queue_duration: 0.0,
@@ -63,9 +66,15 @@ impl QueueDetector {
             now,
         );
         self.delay = delay;
+        // Jitter raises the base delay too. A variation without one is the backlog of single flows.
+        let max_noise_delay = if self.was_saturated {
+            self.base_delay + noise
+        } else {
+            f64::INFINITY
+        };
         self.threshold = MIN_THRESHOLD
             + THRESHOLD_BYTES / rate
-            + NOISE_GAIN * noise
+            + (NOISE_GAIN * noise).min(max_noise_delay)
             + 2.0 * self.base_increase.get_maximum(now);
         // The base delay follows the median of the noise, and any clearly lower delay at once.
         let slope =
