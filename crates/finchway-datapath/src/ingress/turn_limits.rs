@@ -40,7 +40,8 @@ pub(crate) struct TurnLimits {
     pub(super) gain: f64,
     pub(super) max_grant_bytes: usize,
     pub(super) max_window_bytes: usize,
-    /// Whether a backlog shrinks the window. That of a short transfer drains before long.
+    /// Whether a backlog shrinks the window. That of a short transfer drains before long, if a
+    /// measured rate has bounded its window.
     pub(super) may_shrink: bool,
 }
 
@@ -101,7 +102,7 @@ impl Conditions {
             step_bytes,
             gain,
             max_grant_bytes,
-            may_shrink: is_long,
+            may_shrink: is_long || !self.is_measured,
             max_window_bytes: allowed_bytes.max((max_rate * round_trip) as usize),
         }
     }
@@ -109,4 +110,27 @@ impl Conditions {
 
 pub(super) fn compute_step_bytes(rate: f64) -> usize {
     (rate * STEP_DURATION / SEGMENT_BYTES as f64).max(MIN_STEP_SEGMENTS) as usize * SEGMENT_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_transfer_keeps_its_window_only_on_a_measured_downlink() {
+        for is_measured in [false, true] {
+            let conditions = Conditions {
+                rate: 2.5e6,
+                is_measured,
+                is_contended: true,
+                is_bulk: true,
+                wait: Duration::ZERO,
+                quantum: 8192,
+                weight: 100.0,
+                answer_bytes: 1 << 20,
+            };
+            let limits = conditions.compute_limits(1 << 20, Duration::from_millis(10));
+            assert_eq!(limits.may_shrink, !is_measured);
+        }
+    }
 }
