@@ -265,3 +265,36 @@ circuit to the same exit through another guard. That gave a stall p99 of 4.3 s i
 and that circuit was often another's. The stalled streams had lost one guard to the earlier kill, had built their standby through the
 other, and then lost that too. Now every other circuit from the process to that exit has to be intact, which removed 24 of 831
 samples and gives 1.24 s. Streams that lose both guards do stall for up to 6 s.
+
+### Full size
+
+6,500 relays and 60,000 clients on 256 machines of 8 cores, at `acbc30b`, with the light options and seed 5001. One run.
+**Its timing is invalid**: the tunnel lateness p99 was 35 ms, and 203 ms on the worst machine, which had 32% steal time.
+
+| | Bound | Result |
+|---|---|---|
+| Last client ready | 120 s | 50 s |
+| Wrong cells (P1) | 0 | 0 of 56 million |
+| Resumes that lost or repeated a byte; streams that did not resume (P2) | 0 | 0 of 99,160; 0 |
+| Slowest teardown (P2) | 5 s | 3.4 s |
+| Added p99 across saturated relays; in the first 15 s (P3) | 50 ms | 153; 181 ms |
+| Longest bulk gap; longest wait for a write (P4) | 1 s | 9.7; 4.1 s |
+| Refusal median; p99 (P5) | 25 ms | 2.3; 966 ms |
+| Stall beyond a round trip with an intact standby, median; p99 | 1 s | 0.32; 1.32 s |
+| Teardowns without a fault | 0 | 2,038 |
+
+We had assumed that 25 relays a machine, which were valid at 640 relays, would stay so. The median machine's load rose from 48 to 57%,
+probably because fewer circuits share a link in a larger network. The next run needs `--bulk-clients 1`, less chat, or more machines.
+
+Open faults, which late packets may only have amplified:
+
+- The worst gaps and exchanges all crossed two exits, on two of the four latest machines, mostly while the streams opened. Packets that
+  are 60 to 200 ms late should not cost 10 s, so a rate estimate probably collapses under such jitter.
+- 5 Mbit/s exits ended with uplink estimates of up to 12.7 Mbit/s.
+- Nine of the ten listed false teardowns were probe timeouts, and there were 80,417 moves. Clients logged 7,341 warnings that a guard
+  fails circuits selectively, although every guard was honest.
+- 123 streams failed because their far end no longer knew them. The checker accepts as many resets as there are streams whose far end was
+  killed, and we did not verify that these were among them. At least one stream with an intact standby never completed its exchange.
+
+The floor for one saturated 5 Mbit/s relay is about 14 ms: an exchange passes four of its queues, each behind at most one large cell of
+3.4 ms. The valid runs at 640 relays are five times that. `distant-links.toml` is the small reproduction.
