@@ -101,3 +101,40 @@ p99 fell from 224 / 394 to 16 / 23 ms. Transfers then need to move only after 3 
 
 Two detectors failed. Treating any stream with few recent bytes as low-rate sent slow downloads after the chat (`shared-slow-circuit`: 1,861 ms, then 8), so
 only data in unmarked cells counts. Waiting for the circuit to turn bulk was a move too late: half of such chats had an exchange of over 300 ms when downloads started.
+
+## Real applications
+
+Real time on a busy shared host, one run each, beside 60 downloads. Servers set `tcp_notsent_lowat` to 16 KiB. Tor ran on the same topology.
+
+| Median, ms | Idle | Loaded | Tor, idle | Tor, loaded |
+|---|--:|--:|--:|--:|
+| ssh and vim: a keystroke | 74 | 74 | 75 | 406 |
+| ssh and vim: 30 pages a second | 76 | 78 | 134 | 435 |
+| psql: 40 queries of 500 rows, in total | 4,158 | 4,341 | 6,592 | 42,338 |
+| Chromium, HTTP/2: 100 kB every 250 ms | 122 | 131 | 157 | 2,993 |
+| 1 kB after cancelling a response of 4 s; of 14 s | 416; 295 | 312; 773 | 546; 487 | 19,045; 19,600 |
+| 2.5 MB from 25 HTTPS origins, 10 Mbit/s relays (plain forwarders: 3,060) | 3,380 | 4,010 | 3,480 | Over 60,000 |
+| The same at 50 Mbit/s (1,350) | 1,550 | 2,860 | 2,140 | 19,960 |
+
+The origins are ports of one address. In the last row Chromium shared three cores with the whole network. We suspect CPU, because `many-hosts`
+at 50 Mbit/s takes 800 ms both idle and loaded, but did not confirm it.
+
+The first of these runs took 28 s for the late cancellation. To speed up feeds at a slow exit, short transfers had been allowed to keep their server's
+window, which on an unmeasured downlink is large. `cancellation` showed it too: 4 to 8 s, and 0.55 s (three seeds) once such windows shrank again.
+
+## Open misses
+
+Seeds 5001 to 5020, or to 5003 for the symmetric cases, on Linux 6.1 and 6.12.
+
+| Scenario | Result | Suspected cause |
+|---|---|---|
+| `browsers-8` | Pages take 9.5 and 11.4 s, against 10 | The share. Downloads get 45% of an equal one, so there is room for about 8% |
+| `many-hosts` | 1.3 to 1.37 times idle, against 1.25 | One large cell per download every 450 ms is a quarter of 10 Mbit/s |
+| `no-credentials` | Added p99 1.8 to 2.4 ms above `saturated-path`; absolute p99 4.5 ms | Ten chats on one circuit exceed the low rate together |
+| `large-object:slow-guard` | 4.4 s | The object's windows, not its weight |
+| `small-messages`, symmetric, and `download-then-reset:slow-exit`, on 6.1 | Gaps of 1 to 2 s in six runs; up to 220 ms added | Not diagnosed. 6.12 has no such gap |
+| `shared-credentials`, 6.12, seed 5016 | One gap of 1.5 s | Not reproduced |
+| `steady-streams` | Downloads' Jain index below 0.95 in 3 of 40 runs | A download whose waits are not seen stays young |
+| 8 kB every 50 ms on an idle loopback network | 14 ms; 2.7 ms every 300 ms | The pacer's initial rate |
+
+Directory responses and TLS handshakes are still throttled outside the scheduler, and only charged to its pacer.

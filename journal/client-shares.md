@@ -31,3 +31,8 @@ weights at the guard decide nothing. Pausing a flow withholds its credit. It is 
 Expedited drains bypass the factor, and 100 circuits that each had their own allowance cut the others to 6.0 Mbit/s. With one allowance per client they have 7.5.
 
 The limit is slow against a sudden start. Each of 100 new circuits has 32 KiB of credit, and on a symmetric line the other downloads stayed at the floor for 9 s.
+
+## At a middle
+
+A middle cannot tell clients apart. With the 20 Mbit/s line there (`slow-middle`, six runs), four other downloads get 0.27 Mbit/s together beside 100 low-rate
+circuits, and 1.26 beside 50 segment loops. At a guard they get 9.2 and 9.7. A 50 KiB fetch still takes 281 and 190 ms, against 218 idle.
