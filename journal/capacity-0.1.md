@@ -1,12 +1,14 @@
-# Capacity
+# Capacity of release 0.1.0
+
+Past runs, with the commands of that release. [Performance](../docs/performance.md) has the current figures.
 
 What one relay carries, and what that costs. For latency across a whole path, see
-[performance](performance.md).
+[performance](performance-0.1.md).
 
 ## Sizing
 
 The defaults fit a relay with 1 Gbit/s, 3,000 links and 25,000 circuits, and at an exit 10,000 connections.
-Such an exit is at about 65% of `max_queue_memory`, so raise that [limit](limits.md#memory) for a larger one. Beyond 1 Gbit/s,
+Such an exit is at about 65% of `max_queue_memory`, so raise that [limit](../docs/limits.md) for a larger one. Beyond 1 Gbit/s,
 set `worker_threads` to one per Gbit/s, but only when the thread `data-path-0` uses a whole core.
 An idle relay has 16 MiB of RSS and three threads, plus up to three short-lived ones for directory work.
 
@@ -82,11 +84,11 @@ index among the downloads on four workers is at least 0.95.
 | | Client | Guard | Middle | Exit | The middle's RSS, MiB |
 |---|---|---|---|---|---|
 | Finchway | 2.1-2.3 | 2.3-2.8 | 2.8-3.0 | 2.6-2.9 | 55-68 |
-| The [baseline](../journal/baseline.md), alternating with it | 1.8-2.0 | 2.1-2.3 | 2.5-2.7 | 2.4-2.6 | 34-38 |
+| The [baseline](baseline.md), alternating with it | 1.8-2.0 | 2.1-2.3 | 2.5-2.7 | 2.4-2.6 | 34-38 |
 | Finchway, one run on another machine | 3.04 | 3.34 | 4.03 | 3.04 | 130 |
 | Tor (`--system tor`), one run on the same vCPUs | 0.28 | 0.30 | 0.47 | 0.49 | 135 |
 
-[Limits](limits.md#measurements) has the rate of circuit handshakes.
+[Limits](../docs/limits.md) has the rate of circuit handshakes.
 
 ### Quiet links, failures and churn
 
