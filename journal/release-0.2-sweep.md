@@ -1,0 +1,35 @@
+# The sweep behind the figures of 0.2.0
+
+## What was measured
+
+[The tables](../docs/performance.md) come from one batch on `acbc30b`, with seeds that no tuning had seen. The exceptions are the 640-relay network
+(`d0f2fcb`), the late cancellation (`0ee1eb4`), Chromium, and the directory's size. The daemon commits after `acbc30b` fix faults
+that this batch or the promise check showed, and were tried on a few seeds each.
+
+## What it showed
+
+Tuning had used few seeds, mostly on Linux 6.12. Twenty fresh seeds on both kernels showed two things that this hid.
+
+- **Linux 6.1 is much worse wherever servers send into a full downlink**: `symmetric-10` adds 92 ms against 17, and `unequal-relays` breaks P4 in
+  18 of 20 runs against 3. With only uplinks shaped, the kernels agree within 1 ms.
+- **Medians hide rare collapses.** `asymmetric-exit` has a median of 11 ms on 6.12 and a worst run of 312.
+
+## Worse than 0.1.0
+
+| Case | 0.1.0 | `acbc30b` | Note |
+|---|---|---|---|
+| `slow-client`, added p99 | 25-37 ms | 110-240 | Announced rates replaced the in-flight cap |
+| `saturated-path`, added p50 | under 2 ms | 3.2 | Probably the tick, at three hops. The p99 is equal and goodput higher |
+| `failover-no-fault:jitter`, added p99 | 24 ms | 68 | Same batch |
+| `failover-no-fault:loss`, longest gap | 0.4-0.5 s | 1.1 | Same batch |
+| `cold-wake`, added p99 | 29 ms | 71-103 | |
+| `cpu-bound`, Gbit per CPU-second of middle and exit | 5.8, 4.4 | 4.0, 2.4 | Different guests. Alternating on one guest at `226742c`: 3.3-3.5 against 3.0-3.2, and 3.0 against 1.8-2.4 |
+| `busy-quiet`, cores | 0.11-0.14 | 0.23 | Heartbeats every 0.8 s in place of 1.25 |
+| `symmetric-50`, cores of three relays | 0.44 | 0.48 | Same batch, so the tick's gain is spent elsewhere |
+| Loopback, 10,000 opens | 1.3 s | 1.8-1.9 | Alternating on one guest. Transfers take up to a fifth longer |
+
+## Other checks
+
+- One million [seeded engine cases](engine-simulation.md) passed.
+- The `data_path` fuzzer ran for an hour at `d057825` (115,338 inputs), and the seven other targets for ten minutes each at `8bc39dd`.
+  They found only a stale assertion in the `onion` target.
