@@ -91,7 +91,15 @@ The data path woke ten times a second. It now sleeps until a link's next deadlin
 
 ## What still misses
 
-[Performance](../docs/performance.md) has the sweep on fresh seeds. Single tuning runs had hidden three misses: bulk gaps over 500 ms
-in 47 of 77 runs, a p99 of 2.2 times plain TCP's behind the 4 s queue, and failed opens under several faults a second.
-In traces of bulk gaps, detection takes 0.3 to 0.4 s, and `Opened` then waits up to 0.2 s in the new circuit's bulk queue.
-The teardowns of up to 5.9 s under random faults have not been traced.
+Single tuning runs had hidden most of these. Each reproduces with `finchway testnet sweep`, seeds 5001 to 5020, unless described.
+
+| Miss | Reproduction | Cause |
+|---|---|---|
+| Bulk gaps over 500 ms in 47 of 77 runs | `failover`, `failover-endpoint` | Detection takes 0.3 to 0.4 s, and `Opened` then waits up to 0.2 s in the new circuit's bulk queue. Gaps near 1.2 s are not traced |
+| Pushes and new opens wait over 5 s in 7 of 10 runs, up to 11 s | No scenario yet: 5 Mbit/s relays, streams without credentials to an endpoint, and the guard killed 3 s after downloads start | All move to one standby. The downloads leave it 3 s later, and their stale cells drain at about 12 a second, which also suppresses the stall. Untried: retire a circuit that a transfer has just left, or grant a smaller window after a move |
+| New opens fail in 16 of 19 runs | `fault-random-moves` | Relays refused circuits in exactly those runs, and the client gives up within 1 s. Suspected: cuts lower the uplink estimate that admission uses. The history lacks a refusal's reason |
+| Teardowns of up to 5.9 s in 6 of 38 runs, and 49 false ones | `fault-random`, `fault-random-moves` | Not traced. Suspected for the late ones: one-way cuts in a chain |
+| Download gaps of up to 1.6 s | `degraded-relay` | Suspected: a trickle of cells raises the tolerated gap to its 1.2 s limit |
+| Latency recovers after 8 s in 3 of 40 runs | `degraded-relay:delay` | Not traced |
+| A p99 of 2.2 times plain TCP's, and failed opens | `bloated-client-line` | Suspected: all streams wait for one link's loss recovery, and the open timeout does not grow with the round trip |
+| An open that the client abandons across a fault stays at its first exit for 15 minutes | Pause an exit during an open | The exit cannot tell it from a silent stream whose client is offline. Untried: acknowledge every `Opened` |
