@@ -97,7 +97,7 @@ Single tuning runs had hidden most of these. Each reproduces with `finchway test
 |---|---|---|
 | Bulk gaps over 500 ms in 47 of 77 runs | `failover`, `failover-endpoint` | Detection takes 0.3 to 0.4 s, and `Opened` then waits up to 0.2 s in the new circuit's bulk queue. Gaps near 1.2 s are not traced |
 | Pushes and new opens wait over 5 s in 7 of 10 runs, up to 11 s | No scenario yet: 5 Mbit/s relays, streams without credentials to an endpoint, and the guard killed 3 s after downloads start | All move to one standby. The downloads leave it 3 s later, and their stale cells drain at about 12 a second, which also suppresses the stall. Untried: retire a circuit that a transfer has just left, or grant a smaller window after a move |
-| New opens fail in 16 of 19 runs | `fault-random-moves` | Relays refused circuits in exactly those runs, and the client gives up within 1 s. Suspected: cuts lower the uplink estimate that admission uses. The history lacks a refusal's reason |
+| New opens fail in 16 of 19 runs | `fault-random-moves` | Relays refused circuits in exactly those runs, and the client gives up within 1 s. In one traced run, a guard refused for `interactive_load` 2 s after two cuts. Suspected: the cuts lower its uplink estimate, or the moves count as low-rate load |
 | Teardowns of up to 5.9 s in 6 of 38 runs, and 49 false ones | `fault-random`, `fault-random-moves` | Not traced. Suspected for the late ones: one-way cuts in a chain |
 | Download gaps of up to 1.6 s | `degraded-relay` | Suspected: a trickle of cells raises the tolerated gap to its 1.2 s limit |
 | Latency recovers after 8 s in 3 of 40 runs | `degraded-relay:delay` | Not traced |
