@@ -54,6 +54,7 @@ from 185 to 20 ms.
 | Requests paced apart from other input | `surge` added 270 ms in two of three runs, against 75-98 |
 | Unpaced turns for every stream that had been quiet | Downloads that wait a second for the uplink are quiet too. `wake-all:symmetric-4` dropped 200-500 packets; with the fix, 7-28 in three runs and 436 in one |
 | The least refill time as a server's RTT | Bytes in flight made 15 ms look like 1.4, which capped the window: `large-object:slow-exit` took 11-15 s, against 3.2-3.5 |
+| Locking the buffer only for reads that leave it half empty (`acbc30b`) | Linux 6.1 autotuned it on the others, and windows of 4 kB admitted 500. `symmetric-10` added 92 ms there (20 seeds), against 18-23 (5 seeds) |
 | Doubling every starved window | `feed:slow-exit` took 1.3-3.6 times its idle time, and `distant-downloads` added 40 ms. With factors of 3 for short transfers and 1.5 for long ones: 1.4 and 10-16 |
 
 ## Ablation
@@ -80,3 +81,14 @@ The threshold became 1.5 ms.
 - A server that resets its connection right after a reply loses what exceeds its window: 5 of 600 replies of 60 kB.
 - Two links that carry most of the input and report the same false delay lower the shared estimate.
 - A peer that ignores its rate lowers no estimate, but builds a queue as any foreign traffic does.
+
+The remaining misses of the sweep at `acbc30b`, which preceded the fix for Linux 6.1. `finchway testnet sweep` reproduces them with seeds 5001-5020.
+
+| Scenario | Miss | Suspected cause |
+|---|---|---|
+| `many-links` | Gaps of up to 4.8 s, and refusals, in about half of the runs | Links are unlimited until the first queue, and 24 start at once |
+| `many-links:cake`, `symmetric-50:uploads:fq_codel` | 26-65 ms | Sparse links pass a queue per flow, so the median delay hides it until it drops |
+| `surge` | 56-90 ms | Overdue requests pass together after 0.7 s |
+| `idle-streams` in real time | 230 ms, gaps of 4 s | The runs lacked CPU time |
+| `busy-exit:symmetric` | 69% of the line | The same, with 0.8-1.0 cores for the relay |
+| `symmetric-relay` | About 20 ms, against 16 for 0.1.0 | Unknown. A margin of 5% changes nothing |

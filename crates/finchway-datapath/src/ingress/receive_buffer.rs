@@ -115,9 +115,7 @@ impl ReceiveBuffer {
     ) -> io::Result<Option<&'a [u8]>> {
         // Any read autotunes an unlocked buffer. But the kernel drops the segments that overflow a
         // locked one, and their sender then backs off for seconds.
-        let needs_lock =
-            self.is_controlled && self.unread_bytes.saturating_sub(buffer.len()) <= self.size / 2;
-        if needs_lock {
+        if self.is_controlled {
             socket.set_option(SocketOption::ReceiveBufferLock(true))?;
         }
         let result = if is_peek {
@@ -125,7 +123,7 @@ impl ReceiveBuffer {
         } else {
             socket.read(buffer)
         };
-        if needs_lock {
+        if self.is_controlled {
             socket.set_option(SocketOption::ReceiveBufferLock(false))?;
         }
         let byte_count = result?;
@@ -137,5 +135,25 @@ impl ReceiveBuffer {
             self.unread_bytes = self.unread_bytes.saturating_sub(byte_count);
         }
         Ok((byte_count > 0).then_some(&buffer[old_bytes..byte_count]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::memory_socket::{Wire, WireSettings};
+
+    #[test]
+    fn a_small_read_from_a_full_buffer_does_not_autotune_it() {
+        let (wire, [socket, server]) = Wire::create_pair(0, WireSettings::default());
+        let mut buffer = ReceiveBuffer::new(&*socket);
+        buffer.take_control(&*socket).unwrap();
+        server
+            .write(&[io::IoSlice::new(&vec![0; buffer.get_size()])])
+            .unwrap();
+        wire.deliver_bytes(1, usize::MAX);
+        buffer.count_arrivals(&*socket);
+        buffer.read_bytes(&*socket, &mut [0; 100], false).unwrap();
+        assert!(!wire.is_autotuned(0));
     }
 }

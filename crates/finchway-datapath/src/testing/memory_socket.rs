@@ -57,6 +57,8 @@ struct End {
     error: Option<ErrorKind>,
     waits_for_space: bool,
     has_event: bool,
+    is_buffer_locked: bool,
+    is_autotuned: bool,
 }
 
 #[derive(Debug)]
@@ -118,6 +120,12 @@ impl Wire {
     #[cfg(test)]
     pub fn get_quick_ack_count(&self, side: usize) -> usize {
         self.0.lock()[side].quick_ack_count
+    }
+
+    /// Returns whether `side` has read without a lock on its receive buffer.
+    #[cfg(test)]
+    pub fn is_autotuned(&self, side: usize) -> bool {
+        self.0.lock()[side].is_autotuned
     }
 
     pub fn reset_both_ends(&self) {
@@ -182,6 +190,7 @@ impl SocketIo for MemorySocket {
 
     fn read(&self, buffer: &mut [u8]) -> io::Result<usize> {
         self.access_end(|end, _| {
+            end.is_autotuned |= !end.is_buffer_locked;
             let byte_count = buffer.len().min(end.unread.len());
             end.unread.read_exact(&mut buffer[..byte_count])?;
             if byte_count > 0 || end.has_received_end {
@@ -234,6 +243,7 @@ impl SocketIo for MemorySocket {
 
     fn set_option(&self, option: SocketOption) -> io::Result<()> {
         self.access_end(|end, _| match option {
+            SocketOption::ReceiveBufferLock(is_locked) => end.is_buffer_locked = is_locked,
             SocketOption::ResetOnClose(is_enabled) => end.resets_on_close = is_enabled,
             SocketOption::QuickAck => end.quick_ack_count += 1,
             _ => {}
