@@ -21,7 +21,7 @@ slow through it, ever faster beyond. At 3 to 6% a second the queue peaks at 2 to
 - A drain withholds the predicted queue once. Samples from after its end then show whether the delay was ours.
 - A cut is bounded by its queue: a line k times slower would have queued k - 1 feedback delays.
 
-The write path's control code went from 3,139 to about 2,300 lines, and from 159 named constants to 83. That is just over half.
+The write path's control code went from 3,139 to about 2,300 lines, and from 159 named constants to 84. That is just over half.
 
 ## What failed
 
@@ -60,6 +60,7 @@ the real kernel then proved necessary. The model's flow queues are too mild.
 | Learn the usual loss only below the estimate | Loss behind a policer crept to 5% (model) | Under 3% |
 | A capacity needs delay on two links, unless there is only one | A client's 4 s queue made its guard refuse everybody | Not seen again |
 | Subtract four times the worker's mean lateness | Two cores and two busy loops, real time: an exit at 36 of 50 Mbit/s in one of two runs | No pacer was the limit. Goodput did not improve, for lack of input |
+| Under jitter, only a queue of up to 10 ms ends a cold start | `jitter`, third second of load: under 90% use in 7 of 28 runs, down to 1 Mbit/s | 2 of 21, down to 26. Applied without jitter too: 0 of 21, but `surge` 84 instead of 58 |
 | Short batches before the first estimate | First MiB on loopback 0.21 s (the estimator: 0.07) | 0.10 s |
 
 Subtracting each link's own recent minimum (`PathDelay`) was not measured alone.
@@ -76,4 +77,18 @@ median under heavy noise. Five tests are ignored because the controller misses t
 - A second relay that joins a full line gets about 38% of 50 Mbit/s, and a tenth of 1 Gbit/s. Two that start together share well.
   With slightly other constants, ten senders took each other for greedy flows and filled the FIFO.
 
-Slow clients now depend on their announced rate. A bottleneck in the middle of one path between relays is left to TCP.
+Misses in the final sweep (`acbc30b`, three seeds on each of 6.1 and 6.12, before the noise bound). Run each with `testnet sweep`:
+
+| Scenario | Now | Release 0.1.0 | Suspected cause |
+|---|---|---|---|
+| `slow-client` | 110 to 240 | 25 to 37 | The in-flight cap is gone, and the client's announced rate is too high at 1 Mbit/s. Bounding the bytes in flight by that rate gained nothing |
+| `saturated-path:lossy` | Gaps of 1.2 s on 6.12 | 0.08 s | No cell waits for a write, so some circuits lack credit or server turns |
+| `many-links:uplinks:cake` | Gaps over 1 s in 4 of 40 runs | | The same, since no write waited 0.6 s |
+| `single-download:200ms-lossy` | 39 to 45 Mbit/s, worst 10 | 59 | Bursty traffic rarely fills the pacer, so the ramp is slow |
+| `greedy-flow` | 17.5 to 19.5 Mbit/s, worst 15 | 21 | Probably no capacity, since the load is on one link, so TCP sets the share |
+| `rate-collapse` | The rate needs over 4 s to return in 2 of 6 runs | 1 of 10 | The plateau reaches 10% above the estimate after any idle batch, which takes 2.3 s to cross |
+| `cold-wake` | 71 to 103 | 35 to 45 | The uplink test stops at a rate that no feedback has confirmed: 15 on a line of 10 Mbit/s |
+| `symmetric-50:uplinks` on two cores with two busy loops, real time | 20 to 35 Mbit/s | 37 to 39 | The pacers are not the limit; the input is |
+| `typing-1000` | 87% of Tor's goodput | 85% | Each keystroke takes a 512-byte cell both ways |
+
+A bottleneck in the middle of one path between relays is left to TCP.

@@ -5,6 +5,9 @@ use super::{delay_filter::Rates, queue_detector::QueueDetector, search::Search};
 /// The share of the rate that is sent during a drain.
 pub(super) const DRAIN_GAIN: f64 = 0.5;
 
+/// Jitter grows with the packet rate. On a path that has some, only a longer queue ends a cold start.
+const MIN_FIRST_QUEUE_DELAY: f64 = 0.01;
+
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Drain {
     /// Counts the consecutive drains of one queue from 1.
@@ -67,7 +70,12 @@ impl Drain {
             self.withhold_delay(delay, now);
         }
 
-        if !search.expects_queue() && queue_delay < queue.threshold {
+        let margin = if search.estimate == 0.0 {
+            MIN_FIRST_QUEUE_DELAY.min(10.0 * queue.base_delay)
+        } else {
+            0.0
+        };
+        if !search.expects_queue() && queue_delay < queue.threshold.max(margin) {
             // A short queue far from the estimate is a burst or noise.
             search
         } else if last.limited_share == 0.0 && sent < search.rate / 2.0 {

@@ -308,3 +308,14 @@ fn short_constant_delay_does_not_stop_growth() {
         vec![(line.run_for(10), 0.9, 15.0)]
     });
 }
+
+#[test]
+fn ordered_jitter_does_not_end_a_cold_start_early() {
+    check_median_seed(&[(50.0, 20)], |line| {
+        (line.ordered_jitter, line.senders[0].offered_rate) = (Duration::from_millis(10), MBIT);
+        line.run_for(1);
+        line.senders[0].offered_rate = f64::INFINITY;
+        line.run_for(1);
+        vec![(line.run_for(1), 0.8, 95.0)]
+    });
+}
