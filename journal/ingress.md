@@ -54,7 +54,7 @@ from 185 to 20 ms.
 | Requests paced apart from other input | `surge` added 270 ms in two of three runs, against 75-98 |
 | Unpaced turns for every stream that had been quiet | Downloads that wait a second for the uplink are quiet too. `wake-all:symmetric-4` dropped 200-500 packets; with the fix, 7-28 in three runs and 436 in one |
 | The least refill time as a server's RTT | Bytes in flight made 15 ms look like 1.4, which capped the window: `large-object:slow-exit` took 11-15 s, against 3.2-3.5 |
-| Locking the buffer only for reads that leave it half empty (`acbc30b`) | Linux 6.1 autotuned it on the others, and windows of 4 kB admitted 500. `symmetric-10` added 92 ms there (20 seeds), against 18-23 (5 seeds) |
+| Locking the buffer only for reads that leave it half empty (`acbc30b`) | Linux 6.1 autotuned it on the others, and windows of 4 kB admitted 500. `symmetric-10` added 92 ms there (20 seeds), against 21, and 23 at worst |
 | Doubling every starved window | `feed:slow-exit` took 1.3-3.6 times its idle time, and `distant-downloads` added 40 ms. With factors of 3 for short transfers and 1.5 for long ones: 1.4 and 10-16 |
 
 ## Ablation
@@ -92,3 +92,4 @@ The remaining misses of the sweep at `acbc30b`, which preceded the fix for Linux
 | `idle-streams` in real time | 230 ms, gaps of 4 s | The runs lacked CPU time |
 | `busy-exit:symmetric` | 69% of the line | The same, with 0.8-1.0 cores for the relay |
 | `symmetric-relay` | About 20 ms, against 16 for 0.1.0 | Unknown. A margin of 5% changes nothing |
+| `symmetric-50` at `e85b2c7` | One of four runs had a Jain index of 0.46 (6.1), and one added 19 ms (6.12) | Unknown |
