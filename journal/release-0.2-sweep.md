@@ -2,17 +2,24 @@
 
 ## What was measured
 
-[The tables](../docs/performance.md) come from one batch on `acbc30b`, with seeds that no tuning had seen. The exceptions are the 640-relay network
+In [the tables](../docs/performance.md), the latency rows, the random networks and `unequal-relays` come from a second batch on `21d9a33`, with seeds from 6001.
+Its time limit left 16 to 19 of 20 seeds for `idle-streams` and `slow-relays`, and 6 or 7 of 8 for `unequal-relays`.
+
+Everything else, including `typing-1000`, the README's headline and all of Tor's figures, comes from a first batch on `acbc30b`, with seeds from 5001. The exceptions are the 640-relay network
 (`d0f2fcb`), the late cancellation (`0ee1eb4`), Chromium, and the directory's size. The daemon commits after `acbc30b` fix faults
 that this batch or the promise check showed, and were tried on a few seeds each.
 
-## What it showed
+## What the first batch showed
 
 Tuning had used few seeds, mostly on Linux 6.12. Twenty fresh seeds on both kernels showed two things that this hid.
 
 - **Linux 6.1 is much worse wherever servers send into a full downlink**: `symmetric-10` adds 92 ms against 17, and `unequal-relays` breaks P4 in
   18 of 20 runs against 3. With only uplinks shaped, the kernels agree within 1 ms.
 - **Medians hide rare collapses.** `asymmetric-exit` has a median of 11 ms on 6.12 and a worst run of 312.
+
+The second batch followed `e85b2c7`, which keeps the kernel from autotuning a server's window. `symmetric-10` on 6.1 then added 19 ms, the worst run of
+`asymmetric-exit` 23, and `unequal-relays` kept P4. But `slow-client` added 280 to 419 ms, and 1,041 in real time, and `many-links:uplinks` broke P4 in 3 of 40
+runs, where it had in none. We have not isolated which of the later fixes did that.
 
 ## Worse than 0.1.0
 
