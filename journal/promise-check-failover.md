@@ -1,9 +1,10 @@
 # Independent check of the promises, with failover
 
-The check is by a model that did not write the code. It ran on f3b0a48, and with new seeds on f43eb65. Later commits have had no full check.
+The check is by a model that did not write the code. It ran on f3b0a48 and f43eb65, and [again](#third-and-fourth-passes) on acbc30b and 21d9a33, each time with new seeds.
 
 No run skipped, repeated or altered a byte, gave a false end of file, or ran a request twice.
-The second pass found a panic and a busy loop, and several timing targets are missed.
+The second pass found a panic and a busy loop, both since fixed. Several timing targets are still missed, most of all by streams that share
+credentials with new downloads, which waited up to 11 s.
 
 ## Method
 
@@ -99,3 +100,81 @@ floods, and timing in real time.
 | Path and pool tests | Replaced by simulations. Four properties had no successor, and were reported |
 | Uplink simulation | About 18 cases left with the old estimator, among them a policer, greedy flows and host stalls. The rest keep their bounds on more seeds |
 | A request on a link that is about to close | Removed with its mechanism; a retry handles that race |
+
+## Third and fourth passes
+
+The method is the same, with 12 and 6 runs in real time, and every scenario finished at least twice in each pass. The promises are those of the design and of
+`docs/failure.md`, `paths.md` and `limits.md`. Cells give failures of all checks, and the worst value. Reruns of earlier seeds are not counted.
+The third pass's two cold-start rows are from 35 further runs, with seeds from 9300.
+
+| | acbc30b | 21d9a33, the final daemon |
+|---|---|---|
+| Seeds | 9200-9208 | 9401-9404 |
+| Runs finished in time, of those started | 149 of 149 | 65 of 70 |
+| Faults; streams; GB | 2,329; 31,420; 7.5 | 952; 12,525; 2.9 |
+| P1, P2: every byte is right | 0 of 149 | 0 of 65 |
+| No false end of file | 0 of 149 | 0 of 65 |
+| No request runs twice | 0 of 149 | 0 of 65 |
+| A failure reply means that no byte arrived | 0 of 149 | 0 of 65 |
+| No daemon exits | 0 of 149 | 0 of 65 |
+| Streams survive while both ends do | 1 of 149 | 0 of 65 |
+| No stream hangs | 0 of 149 | 0 of 65 |
+| Opens succeed, without overload or a lost end | 4 of 114 | 2 of 51 |
+| Data before a reset arrives | 1 of 149 | 0 of 65 |
+| Far ends release closed streams within 80 s | 0 of 119 | 0 of 55 |
+| Abandoned opens too | 10 of 119, 7 in a run | 2 of 55, 1 in a run |
+| P2: teardown within 5 s at both ends | 0 of 108, 4.5 s | 0 of 48, 3.8 s |
+| For spare circuits too | 7 of 54, 5.7 s | 4 of 24, 5.8 s |
+| A 2 s pause tears nothing down | 0 of 27 | 0 of 12 |
+| P2: resume within 5 s of one fault | 0 of 162, 0.71 s | 0 of 64, 0.67 s |
+| Of the end of faults on both circuits | 1 of 72, 6.4 s | 0 of 24, 1.45 s |
+| Of one fault while another position is full | 0 of 9, 0.47 s | 0 of 4, 0.42 s |
+| Of a change of the client's address (new) | 0 of 8, 4.8 s | 0 of 12, 4.7 s |
+| Of two faults 3 s after a cold start (new) | 15 of 35, 11.0 s | 1 of 3, 5.2 s |
+| No exchange takes over 1 s in that cold start (new) | 35 of 35, 6.0 s | 3 of 3, 5.5 s |
+| A fault adds at most 300 ms to the worst exchange | 0 of 162, 286 ms | 0 of 64, 208 ms |
+| To the worst push | 10 of 162, 344 ms | 1 of 64, 336 ms |
+| A fault stops bulk for at most 500 ms | 32 of 72, 0.71 s | 11 of 24, 0.67 s |
+| Degraded relay: p99 within 50 ms after 1 s | 4 of 18, 235 ms | 0 of 8, 47 ms |
+| Degraded relay: no gap over 1 s | 0 of 9, 0.69 s | 2 of 4, 1.66 s |
+| P3, steady | 0 of 54, 18 ms | 0 of 20, 12 ms |
+| P3, in a surge | 35 of 54, 175 ms | 9 of 20, 182 ms |
+| P3 beside another client's bloated line | 0 of 9 | 0 of 4 |
+| P4 without a fault | 1 of 63, 1002 ms | 0 of 24, 642 ms |
+| P5: the error arrives within 1 s | 1 of 9, 1.05 s | 0 of 4, 0.79 s |
+| An offline client continues within 1 s | 0 of 9, 0.72 s | 0 of 4, 0.50 s |
+| A dead exit's streams are reset within 60 s | 0 of 6, 58.1 s | 0 of 2, 58.0 s |
+| SIGTERM ends a relay in time | 0 of 24 | 0 of 13 |
+| No third guard at 1% loss | 0 of 9 | 0 of 4 |
+| Behind a 4 s FIFO, p99 is within twice plain TCP's | 8 of 18, 7.9 times | 5 of 8, 4.0 times |
+
+The panic (10), the rejected input (11), the busy loop (12), the leak of closed streams (2) and the harm to other clients (7) recurred in neither pass.
+Finding 9 was not rerun, nor `failover`: their runs timed out on a busy machine. What the first passes did not check is still unchecked, and so is the size of the admission reserves.
+
+| | Finding | State at 21d9a33 |
+|---|---|---|
+| 14 | **Streams that share credentials with new downloads wait for seconds.** Start 10 chats, 6 pushes and 10 transfers at once through cold 5 Mbit/s relays, two in five of them without credentials. Kill a guard 3 s later, and pause a middle for 0.4 s. Streams with their own circuits waited at most 0.67 s | Open. The rerun of seed 9311 still waits 10.9 s |
+| 15 | A client's reset overtook its unsent data on four streams, after a stall of over 3 s | Addressed by f9ea177, with a unit test. Not seen since, but a rerun before the fix did not show it either |
+| 16 | An open that the client abandons for another exit stays at the first, with an empty connection to the server | Open: the exit cannot tell it from a silent stream, which it keeps for 15 minutes |
+| 17 | Behind a 4 s FIFO, opens time out after 30 s | Open, and perhaps worse: seeds 9108 and 9111 went from no failed open to 7, and from 2.5 and 1.6 times plain TCP to 3.2 and 10. Runs of one seed vary widely |
+| 18 | A refusal reached the application after 1.05 s | Not seen after 52a428e |
+| 19 | Four opens timed out during 30 s of overlapping faults, one with success and a reset | Permitted |
+| 20 | `fault-random-moves`, seeds 9000 and 9001, misses P3. On acbc30b it also had a teardown of 5.6 s and 25 failed opens | Open: added p99 of up to 943 ms, a bulk gap of 1.4 s, and one false teardown |
+
+Finding 14 looks like head-of-line blocking, not a deadlock. All streams of the path move to one standby. In seed 9311 the exit had received at least 128 of its cells
+within a second of the fault, and had sent 32 by then, 64 after 5 s and 128 after 9 s. The download and the chats recovered after 3.5 s, but the sparse push and every new open
+stayed behind those cells. Untried: attach no stream to a circuit that a transfer has just left, and move its remaining streams too.
+
+## Test changes from f43eb65 to 21d9a33
+
+| Change | Verdict |
+|---|---|
+| 547a286 tests a rejecting exit apart from the other faulty exits | The old test was wrong: it had three faulty exits, and the limit of three tries was documented before it. The two new tests keep every assertion, require every request to succeed, and each have the two faulty exits that the limit allows |
+| Uplink simulation | Stricter, since the removed cases are back. Weaker than the release: five tests are ignored as known misses. Noisy cases judge the median of 9 seeds |
+| Host stalls, in 1ef5c86 | **Weakened**: two paths that had passed moved to the ignored test, and one came back |
+| `browsers-8`, `many-circuits` | **Weakened**: downloads are unmeasured in the first 8 and 10 s of the competing load |
+| An idle client's wake-ups in 20 s: 60 instead of 54 | Looser, but equal to the target of 3 a second |
+| `failover-mass` bounds added latency instead of bulk gaps | Stricter: it has no bulk, so the old target checked nothing |
+| A full position with 10 and 30 relays; a quarter of an equal share instead of a sixth; SIGTERM behind a slow guard; no rejected input in seeded cases | Stricter |
+| A standby counts as intact only if all candidates are | Covers standbys through the same guard, but excuses a stall if any candidate has failed |
+| Expected values for sustained bulk, weights and probe timeouts; renames | As strict: they follow design changes |
