@@ -110,17 +110,17 @@ The third pass's two cold-start rows are from 35 further runs, with seeds from 9
 | | acbc30b | 21d9a33, the final daemon |
 |---|---|---|
 | Seeds | 9200-9208 | 9401-9404 |
-| Runs finished in time, of those started | 149 of 149 | 65 of 70 |
-| Faults; streams; GB | 2,329; 31,420; 7.5 | 952; 12,525; 2.9 |
-| P1, P2: every byte is right | 0 of 149 | 0 of 65 |
-| No false end of file | 0 of 149 | 0 of 65 |
-| No request runs twice | 0 of 149 | 0 of 65 |
-| A failure reply means that no byte arrived | 0 of 149 | 0 of 65 |
-| No daemon exits | 0 of 149 | 0 of 65 |
-| Streams survive while both ends do | 1 of 149 | 0 of 65 |
-| No stream hangs | 0 of 149 | 0 of 65 |
+| Runs finished in time, of those started | 149 of 149 | 66 of 70 |
+| Faults; streams; GB | 2,329; 31,420; 7.5 | 1,014; 13,338; 2.9 |
+| P1, P2: every byte is right | 0 of 149 | 0 of 66 |
+| No false end of file | 0 of 149 | 0 of 66 |
+| No request runs twice | 0 of 149 | 0 of 66 |
+| A failure reply means that no byte arrived | 0 of 149 | 0 of 66 |
+| No daemon exits | 0 of 149 | 0 of 66 |
+| Streams survive while both ends do | 1 of 149 | 1 of 66 |
+| No stream hangs | 0 of 149 | 0 of 66 |
 | Opens succeed, without overload or a lost end | 4 of 114 | 2 of 51 |
-| Data before a reset arrives | 1 of 149 | 0 of 65 |
+| Data before a reset arrives | 1 of 149 | 0 of 66 |
 | Far ends release closed streams within 80 s | 0 of 119 | 0 of 55 |
 | Abandoned opens too | 10 of 119, 7 in a run | 2 of 55, 1 in a run |
 | P2: teardown within 5 s at both ends | 0 of 108, 4.5 s | 0 of 48, 3.8 s |
