@@ -149,6 +149,7 @@ The third pass's two cold-start rows are from 35 further runs, with seeds from 9
 | Behind a 4 s FIFO, p99 is within twice plain TCP's | 8 of 18, 7.9 times | 5 of 8, 4.0 times |
 
 The panic (10), the rejected input (11), the busy loop (12), the leak of closed streams (2) and the harm to other clients (7) recurred in neither pass.
+Four runs of the longest scenarios were stopped at the deadline. An extra run of exit faults, seed 9400, twice exceeded a timeout no longer than such runs took.
 Finding 9 was not rerun, nor `failover`: their runs timed out on a busy machine. What the first passes did not check is still unchecked, and so is the size of the admission reserves.
 
 | | Finding | State at 21d9a33 |
@@ -160,6 +161,7 @@ Finding 9 was not rerun, nor `failover`: their runs timed out on a busy machine.
 | 18 | A refusal reached the application after 1.05 s | Not seen after 52a428e |
 | 19 | Four opens timed out during 30 s of overlapping faults, one with success and a reset | Permitted |
 | 20 | `fault-random-moves`, seeds 9000 and 9001, misses P3. On acbc30b it also had a teardown of 5.6 s and 25 failed opens | Open: added p99 of up to 943 ms, a bulk gap of 1.4 s, and one false teardown |
+| 21 | As in finding 13, one stream that opened 0.7 s after an exit's restart got success and a reset. No byte reached its server | Not traced |
 
 Finding 14 looks like head-of-line blocking, not a deadlock. All streams of the path move to one standby. In seed 9311 the exit had received at least 128 of its cells
 within a second of the fault, and had sent 32 by then, 64 after 5 s and 128 after 9 s. The download and the chats recovered after 3.5 s, but the sparse push and every new open
