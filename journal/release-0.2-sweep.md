@@ -40,3 +40,5 @@ runs, where it had in none. We have not isolated which of the later fixes did th
 - One million [seeded engine cases](engine-simulation.md) passed.
 - The `data_path` fuzzer ran for an hour at `d057825` (115,338 inputs), and the seven other targets for ten minutes each at `8bc39dd`.
   They found only a stale assertion in the `onion` target.
+- `reply_is_complete_although_the_server_leaves_part_of_the_request_unread` failed once, in a whole suite on a busy machine, and its message was not kept.
+  It then passed 81 times alone. The cause is unknown; it may be the rare truncation that [ingress](ingress.md) lists for distant servers.
