@@ -6,8 +6,9 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 
 ## Uplink and sockets
 
-- [rate-controller](rate-controller.md): Estimating the uplink from the delay and loss of timed writes.
-- [tick](tick.md): When writes are batched.
+- [queue-model](queue-model.md): Measuring the uplink by fitting a queue to the sender's own bytes.
+- [rate-controller](rate-controller.md): A ramp with a delay threshold. **Partly replaced** by [queue-model](queue-model.md).
+- [tick](tick.md): How often a relay wakes, and what that costs.
 - [write-path-layers](write-path-layers.md): What each layer of the first write path gains.
 - [uplink-estimator](uplink-estimator.md): Finding the uplink's rate with pulses. **Replaced** by [rate-controller](rate-controller.md).
 - [uplink-sawtooth](uplink-sawtooth.md): The first estimator, which raised the rate until a queue appeared. **Replaced** by [uplink-estimator](uplink-estimator.md).
@@ -21,6 +22,8 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 ## Downlink and flow control
 
 - [ingress](ingress.md): Announced rates and servers' windows.
+- [server-windows](server-windows.md): Opening a server's window by an exact amount.
+- [downlink-estimator](downlink-estimator.md): Telling a downlink's queue from jitter, losses and false reports.
 - [credit](credit.md): The size of credit windows.
 - [downlinks](downlinks.md): Spacing credit grants. **Replaced** by [ingress](ingress.md).
 - [downlink-rate](downlink-rate.md): The rate of the downlink budget. **Replaced** by [ingress](ingress.md).
@@ -36,6 +39,9 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 ## Streams and failover
 
 - [failover](failover.md): Detecting a stall, and moving in one flight.
+- [moving-transfers](moving-transfers.md): Bounding the stale and duplicate cells of a move.
+- [shared-circuits](shared-circuits.md): Streams behind a new download's queue.
+- [stall-notices](stall-notices.md): Late and false teardowns under repeated faults.
 - [standbys](standbys.md): Ready standby circuits against building on demand.
 - [stream-resume](stream-resume.md): Exactly-once delivery across circuits.
 - [stream-lifetime](stream-lifetime.md): When and how a stream ends.
@@ -52,6 +58,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 ## Admission and memory
 
 - [admission](admission.md): When a node refuses, and the bounds on peers.
+- [false-refusals](false-refusals.md): Refusals of load that fits, and `max_circuits` as a ceiling.
 - [refusal-latency](refusal-latency.md): Where a refusal waits.
 - [uplink-test](uplink-test.md): Measuring an idle uplink with padding.
 - [connection-floods](connection-floods.md): TLS floods at a relay of unknown capacity.
@@ -68,6 +75,7 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [busy-relay](busy-relay.md): The cost of 3,000 links and 25,000 circuits.
 - [busy-relay-cpu](busy-relay-cpu.md): Reducing that cost from one core to two thirds.
 - [flat-out-cpu](flat-out-cpu.md): Throughput per core, against Tor's.
+- [tls-records](tls-records.md): Why the data path protects TLS records itself.
 - [cell-buffers](cell-buffers.md): Where a queued cell is stored.
 - [circuit-handshake](circuit-handshake.md): 8,000 handshakes a second on one core.
 - [interfaces](interfaces.md): The speed of SOCKS, `connect` and endpoints.
@@ -98,9 +106,11 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 
 - [baseline](baseline.md): The first complete version.
 - [release-0.2-sweep](release-0.2-sweep.md): the builds behind the current figures, and what became worse.
+- [random-networks](random-networks.md): Where exchanges waited on networks that nobody tuned for, and the faults between mechanisms.
 - [performance-0.1](performance-0.1.md): Latency and goodput of 0.1.0.
 - [capacity-0.1](capacity-0.1.md): CPU and memory of a busy relay in 0.1.0.
 - [ablation](ablation.md): Which of 22 control mechanisms in 0.1.0 had an effect.
 - [whole-network](whole-network.md): The promises on up to 6,500 relays.
 - [promise-check](promise-check.md): Independent checks of the promises in 0.1.0.
 - [promise-check-failover](promise-check-failover.md): The same for 0.2.0, with failover.
+- [promise-check-release](promise-check-release.md): The same for the release, with shaped downlinks, suspends and real time.

@@ -153,7 +153,7 @@ refusing after the TCP handshake would show the server a connection that the app
 
 A standby takes a tenth of a lease. An explicit activation frame was our first proposal; a cheating client would never send
 it, so each hop counts bytes. At the far end both circuits of a moving stream count at once, and the client has no other
-exit to try, so refusing there at the ordinary limit would fail every failover of a full exit. It refuses at twice the limit.
+exit to try, so refusing there at the ordinary limit would fail every failover of a full exit. It refuses at twice the limit ([later tightened](false-refusals.md)).
 
 We expected to need a new rule for equal shares of a full guard, and sketched preemption of the largest holder's newest
 circuit. It was not needed: under `held <= 7 x free` a freed slot always goes to a smaller holder. Three greedy clients that

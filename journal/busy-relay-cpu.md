@@ -60,7 +60,7 @@ the second judged by a total that was noisier than the gain.
 
 **The record layer** used rustls's interface for external record layers, and passed tests against
 rustls's own. We removed it in `3baa624`: 580 lines of nonce, key update and framing code are too much
-risk for 0.07 core.
+risk for 0.07 core. It [returned later](tls-records.md).
 
 **Turns have an upper bound.** Linux halves an idle socket's congestion window once per retransmission
 timeout, here 224 ms. Turns over 448 ms apart met a quarter of the window: unsent bytes rose from 0.05 to
@@ -90,3 +90,31 @@ Both values of 95 come from one round, in which the vCPUs waited 155 s in total 
 - The middle's RSS there is still about three times the baseline's.
 - TCP sends a 25 kB turn as segments of two or three packets, since it sizes them for 1 ms at the
   socket's own rate. We found no socket option that changes this.
+
+## On a symmetric line
+
+The target is 0.45 core and 200 MiB. Figures are single runs on five shared Intel vCPUs, in most of which the load generator was short of CPU.
+
+**Memory.** Idle circuits held two expanded AES keys each, about 30 MiB in all. A key is now expanded on use and freed after a second
+or two (`f529bfc`). The peak fell from 227-229 to 202-210 MiB. It comes when 2,000 downloads start at once; the steady state is about 165.
+
+**CPU.** At 16,000 writes a second, the kernel takes 0.22 core, the cipher 0.07 and X25519 0.04. Our own code takes 0.34, in cache
+misses of which none has 3%. So 0.45 needs far fewer writes, and longer rounds conflict with the progress promise.
+
+| Tried | Result | Kept |
+|---|---|---|
+| A least floor interval of 350 ms, since 4,000 writes a second are single cells | 5% fewer writes, and no measurable time | no |
+| Peers' bursts of 0.3 ms in place of 0.1, for fewer reads | No measurable time, and gaps of over 1 s | no |
+| A lower limit on standing queues | 5 MiB | no |
+| A longest tick of 1 ms in place of 2 | 0.72 against 0.69 core | no |
+
+Two faults showed only at this size:
+
+- The pacer took an iteration of over 1 ms for idle time and discarded its tokens, so the line was 60 to 78% used. We first suspected the
+  rate controller, whose estimate was right. With an allowance that grows with the rate (`83c85f3`), it is 93%.
+- The first cell of a circuit's first answer was escalated at once and got a write of its own. A 14 kB answer then took eleven
+  segments and one more round trip, and the idle p99 rose from 53 to 62 ms (`8df8928`). Letting writes continue past escalated flows had
+  changed nothing.
+
+On few cores, some runs also pause for 40 ms once a second, which gives an idle p99 near 80 ms. The test network's `ss` has that
+duration and period, and shares the load generator's CPUs. We did not confirm it.

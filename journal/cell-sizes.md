@@ -26,4 +26,6 @@ could honour. We expected them at least to win on goodput; they lose, because pa
 alone cost a tenth of the goodput and four times the per-cell work.
 
 A slow circuit uses small cells even for a download, since one large cell a second is too coarse for the progress
-promise. That is why `typing-1000` carries 32 Mbit/s where `saturated-path` carries 42.
+promise. That held `typing-1000` to 32 Mbit/s where `saturated-path` carries 42, until [the bound was lowered](queue-model.md#misses-that-had-other-causes).
+
+The first window of any transfer also uses small cells, because [a later hop may be crowded](random-networks.md).

@@ -31,7 +31,7 @@ The timeout is the smoothed round trip, a margin of at least 50 ms, and the 25 m
 would slow the detection of the next fault. Two stalls in a row show a slower path.
 
 `Open` carries up to 4 KiB at once. Stream acknowledgements are lazy, so the client relates its offsets to the circuit's
-receipts and resends only what those do not cover. A low-rate stream still takes the old circuit's data, so a needless move delays nothing.
+receipts and resends only what those do not cover. A low-rate stream still takes 4 KiB of the old circuit's data, so a needless move delays nothing.
 
 ## Moving or sending on both circuits
 
@@ -59,8 +59,7 @@ and show each message's timing to a second guard. Moving meets the target, so it
 | Move on any stall | A transfer that moved to a dead standby and back waited behind its own stale cells. With one shared middle (`fault-short-cuts`): 200 download moves, gaps of 4.7 s | It moves only once the standby has answered: 10 moves, 2.3 s |
 | Time a moved download's `Open` as low-rate | Its receipt shares a bulk cell with `Opened`. After a kill had doubled the other guard's load, the download left its new circuit and returned behind its own stale cells: gaps over 0.8 s in 15 of 32 runs, up to 1.5 s | A transfer brings the bulk tolerance to its new circuit. Recovery from a kill: at most 0.40 s in 77 runs |
 
-An upload still moves on the far end's request alone, because a further round trip would exceed 500 ms. So a request that a shared fault
-delayed moves it needlessly.
+An upload still moves on the far end's request alone, because a further round trip would exceed 500 ms. [Moving transfers](moving-transfers.md) has the later changes.
 
 ## Chains of faults
 
@@ -68,8 +67,7 @@ delayed moves it needlessly.
 ends when a heartbeat is overdue, and an end whose probe then goes unanswered tears down. Two warnings can be swallowed, so three intervals and
 the pause must fit: 0.8 s, which is 56% more heartbeats. `fault-chain.toml` takes 3.5 s.
 
-The first limit, two notices per circuit and then one per 30 s, let two harmless pauses use up what the next chain needed (5.2 s). Only a notice
-that passes through the middle can signal between guard and exit, so only those are limited to two.
+[Stall notices](stall-notices.md) covers their rate limit.
 
 A cut of one direction lets one more heartbeat out, and a chain of three with such a cut took 5.8 s. Closing that needs half as many heartbeats again; not built.
 
@@ -84,6 +82,29 @@ Median exchange, as a multiple of plain TCP's. Other parts of the daemon changed
 | Credit and the in-flight cap were sized for the minimum round trip | The smoothed one beyond 1.1 s | 4 to 6 |
 | The guard took one client's queue for its own, and paced at 16 kB/s | In the rate controller | Below 2 |
 
+The p99 still misses. We guessed that receipts, which double a chat's upstream cells, fill a congestion window of a few segments, and let them wait a second
+longer for a message (`da26324`, removed in `ba08f1f`). We also tried `TCP_THIN_LINEAR_TIMEOUTS`. Added p99, median of ten seeds: 20 s as it is,
+23 s with the longer wait, 33 s with both, and 8.1 s for plain TCP. The open timeout now grows with the round trip, like the others.
+
+## Without a fault
+
+Ten minutes of `failover-no-fault`, one run each. No client contacted a third guard.
+
+| | Chat p99 without, with moves, ms | Goodput, Mbit/s | Moves |
+|---|---|---|--:|
+| Saturation | 114, 114 | 6.01, 5.97 | 0 |
+| Jitter | Timed out, for an unknown reason; 316 | 5.50 with moves | 23 |
+| Jitter, mean of two runs of 120 s | 299, 305 | 4.92, 5.37 | 12 |
+| 1% loss | 474, 503 | 5.89, 5.66 | 1,650 |
+
+Those runs capped the probe timeout's half round trip at 100 ms. In runs of 100 s with loss, p99 was 467 to 510 without moves, 445 to 513 with the cap, and 466 and 488
+without it. The cap showed no gain and was removed.
+
+In three real-time runs with two guards and two middles, the exit used 5.2 to 5.3 CPU-seconds on `saturated-path` both with and without probes and standbys, for 42.2 Mbit/s.
+On `typing-1000` it used 6.7 to 7.5 with them and 7.0 to 7.6 without, for 36.1 and 36.2 Mbit/s.
+
+A paused client whose monotonic clock a preloaded library stopped resumed its endpoint streams in 0.36 s after 10 minutes, and 0.44 s after 8 hours.
+
 ## An idle client
 
 The data path woke ten times a second. It now sleeps until a link's next deadline, and sends its heartbeats early when a guard's heartbeat wakes it anyway:
@@ -91,15 +112,16 @@ The data path woke ten times a second. It now sleeps until a link's next deadlin
 
 ## What still misses
 
-Single tuning runs had hidden most of these. Each reproduces with `finchway testnet sweep`, seeds 5001 to 5020, unless described.
+[Moving transfers](moving-transfers.md) and [stall notices](stall-notices.md) list their own remainders.
 
 | Miss | Reproduction | Cause |
 |---|---|---|
-| Bulk gaps over 500 ms in 47 of 77 runs | `failover`, `failover-endpoint` | Detection takes 0.3 to 0.4 s, and `Opened` then waits up to 0.2 s in the new circuit's bulk queue. Gaps near 1.2 s are not traced |
-| Pushes and new opens wait over 5 s in 7 of 10 runs, up to 11 s | No scenario yet: 5 Mbit/s relays, streams without credentials to an endpoint, and the guard killed 3 s after downloads start | All move to one standby. The downloads leave it 3 s later, and their stale cells drain at about 12 a second, which also suppresses the stall. Untried: retire a circuit that a transfer has just left, or grant a smaller window after a move |
-| New opens fail in 16 of 19 runs | `fault-random-moves` | Relays refused circuits in exactly those runs, and the client gives up within 1 s. In one traced run, a guard refused for `interactive_load` 2 s after two cuts. Suspected: the cuts lower its uplink estimate, or the moves count as low-rate load |
-| Teardowns of up to 5.9 s in 6 of 38 runs, and 49 false ones | `fault-random`, `fault-random-moves` | Not traced. Suspected for the late ones: one-way cuts in a chain |
-| Download gaps of up to 1.6 s | `degraded-relay` | Suspected: a trickle of cells raises the tolerated gap to its 1.2 s limit |
-| Latency recovers after 8 s in 3 of 40 runs | `degraded-relay:delay` | Not traced |
-| A p99 of 2.2 times plain TCP's, and failed opens | `bloated-client-line` | Suspected: all streams wait for one link's loss recovery, and the open timeout does not grow with the round trip |
-| An open that the client abandons across a fault stays at its first exit for 15 minutes | Pause an exit during an open | The exit cannot tell it from a silent stream whose client is offline. Untried: acknowledge every `Opened` |
+| The worst push gains up to 353 ms | The promise check | The request, the `Open` and the data each cross the path once. Untried: send the data with the request |
+| Slow downloads on 400 to 500 ms paths wait 1.4 s at p99 | 640 relays | They move 0.9 to 1.4 s after their last byte, and the move takes a round trip |
+| A p99 of 2.4 times plain TCP's | `bloated-client-line` | Suspected: all streams wait for one link's loss recovery |
+| Two opens failed in one of five runs | `fault-random-moves` | Not traced |
+| An abandoned open can still stay at its first exit for 15 minutes | One stream in about 145 runs of the promise check | An exit drops a stream after 60 s if it has no data and no receipt covered its `Opened`. But a client that has just moved the open still sends that receipt |
+| An upload that shared a slow circuit with a new download stopped for 1.6 s | The promise check | Suspected: its stream credit waits behind the download until they are separated |
+
+A reset just after an exit's restart (findings 13 and 21) is correct: the early data had gone toward the old process. A handshake reply that a fault delays has the same
+effect, because it makes the data look older than the process. A scripted case confirmed that. It needs three faults within seconds, so we left it.

@@ -25,6 +25,7 @@ The prototype was a patch outside this history. It paced from the first byte, wh
 ## The estimate
 
 While a queue stands, bytes arrive at the downlink's rate. Nearly all the work went into deciding what is a queue.
+[Another estimator](downlink-estimator.md) has replaced the one described here.
 
 | Delay that was taken for a queue | Effect | Rule |
 |---|---|---|
@@ -41,6 +42,8 @@ nothing. Only a rate that lasts for two quarters of a second now counts. On that
 from 185 to 20 ms.
 
 ## Servers' windows
+
+[A later design](server-windows.md) has replaced these rules.
 
 | Attempt | Result |
 |---|---|
@@ -75,21 +78,11 @@ The threshold became 1.5 ms.
 
 ## Open
 
-- Initial windows cannot be withdrawn. They are sized for 8 Mbit/s until the line is measured, and when all streams of a 4 or
-  10 Mbit/s exit wake at once, its FIFO overflows and gaps reach 1-2.6 s.
-- A client's 1 Mbit/s downlink queued 250-325 ms in three of eight runs. In the one traced, the estimate was right. The cause is unknown.
-- A server that resets its connection right after a reply loses what exceeds its window: 5 of 600 replies of 60 kB.
-- Two links that carry most of the input and report the same false delay lower the shared estimate.
 - A peer that ignores its rate lowers no estimate, but builds a queue as any foreign traffic does.
 
 The remaining misses of the sweep at `acbc30b`, which preceded the fix for Linux 6.1. `finchway testnet sweep` reproduces them with seeds 5001-5020.
 
 | Scenario | Miss | Suspected cause |
 |---|---|---|
-| `many-links` | Gaps of up to 4.8 s, and refusals, in about half of the runs | Links are unlimited until the first queue, and 24 start at once |
-| `many-links:cake`, `symmetric-50:uploads:fq_codel` | 26-65 ms | Sparse links pass a queue per flow, so the median delay hides it until it drops |
-| `surge` | 56-90 ms | Overdue requests pass together after 0.7 s |
-| `idle-streams` in real time | 230 ms, gaps of 4 s | The runs lacked CPU time |
-| `busy-exit:symmetric` | 69% of the line | The same, with 0.8-1.0 cores for the relay |
-| `symmetric-relay` | About 20 ms, against 16 for 0.1.0 | Unknown. A margin of 5% changes nothing |
+| `busy-exit:symmetric` | 69% of the line | See [servers' windows](server-windows.md#open) |
 | `symmetric-50` at `e85b2c7` | One of four runs had a Jain index of 0.46 (6.1), and one added 19 ms (6.12) | Unknown |

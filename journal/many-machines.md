@@ -38,8 +38,7 @@ the shortest delay is what it was. The offset moves only in steps of 0.5 ms, bec
 each frame of a burst would reverse the burst. The last row also has a cheaper delay line, which we
 did not measure apart.
 
-Several frames in one datagram would gain nothing: at full size a machine sends each other one about 50
-packets a second. Batching the wake-ups does, a little (360 relays on 10 machines, one run each):
+Batching the wake-ups gains a little (360 relays on 10 machines, one run each):
 
 | Sender | Wake-ups a second, seven busiest thread kinds | CPU in the opening burst | Tunnel lateness p99 |
 |---|---|---|---|
@@ -55,6 +54,13 @@ averaged 46 to 70% of a core and fell behind in bursts. Three threads, each for 
 
 Running the daemons under `nice -n 10` (`3cf3ec4`) lowered the packets that were over 50 ms late before
 the load from 294 to 29 on the median machine, at full size, although that run's period was longer.
+
+We had dismissed several frames in one datagram, because at full size a machine sends each other one only about 100 a second. But frames between
+regions have 40 ms or more to spare, and can leave with the next urgent one. A frame now waits for half of its delay beyond 10 ms, and a generated
+host's delay rose from 5 to 10 ms. We did not measure this alone, and on 12 machines the CPU time of their own tunnel did not fall (0.8 core).
+
+With that, `chrt --fifo` for the threads `tunnel` and `delay-line`, and less load, 32 relays a machine had a lateness p99 of 1.0 ms, and a machine with 26% steal time 2.9 ms.
+Of a machine's 2.9 busy cores, the daemons' data paths took 1.1, the machine's own tunnel 0.75, ours 0.75, and the load 0.07.
 
 No buffer helps a machine whose host withholds its CPUs. One of 180 had 44 to 58% steal time and
 packets that were 1 s late, while the p99 over all machines stayed within its bound. The report
@@ -124,7 +130,7 @@ configured: the emulated CPUs were too slow for any timing, and the reports said
 | Relays | 6,500, of which 15% are exits and 53% can be guards | `--relays` |
 | Lines | Symmetric, with 100 ms FIFOs. Median 30 Mbit/s, p90 160, p99 400, divided by 10 but at least 5 Mbit/s | `--rate-divisor` |
 | Clients | 60,000, each with its own guards and freely chosen paths. 20 share a process, address, pacer and directory | `--clients`, `--clients-per-process` |
-| Regions | Europe 60%, America 30%, Asia 10%; 40 to 90 ms between them, plus 5 ms for each host | |
+| Regions | Europe 60%, America 30%, Asia 10%; 40 to 90 ms between them, plus 10 ms for each host (5 before `d9077a5`) | |
 | Churn | Each relay restarts every 2 hours, for about 10 s | `--relay-uptime` |
 | Failures | None. With the option, that share of the machines has its daemons killed, as many are paused for 10 s, and as many cut off | `--machine-failures` |
 

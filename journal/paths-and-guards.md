@@ -51,6 +51,17 @@ corrected that. In the model, a guard that needs 1 s for 14 of 20 middles got th
 Ignoring overdue handshakes would hide a guard that drops them silently. The losing build therefore runs until the middle's handshake
 ends, and only that result counts. A guard that steers by delay alone now gets no warning.
 
+The full-size run then gave 7,341 false warnings, although a client has only four circuits. Its logs named no cause. With 195 relays, the cold start
+gave 375 reports that a guard did not list the middle yet: clients rebuild their spares as the list grows, and a guard's list can be older than
+theirs. That lag grows with the network, from 1 s here to 32 s at full size.
+
+| Option | Verdict |
+|---|---|
+| Ignore that report | A hostile guard would always send it |
+| Require a success of the same middle through the other guard | In a large network, a client almost never tries a middle twice |
+| **Ignore it for a middle that was first listed in this hour or the last** | A guard can steer away only from relays at the start of their weight ramp |
+| **Require failures in four periods of 10 s** | Also covers a guard's own outage, which fails many middles at once. The warning takes at least 30 s |
+
 ## Using unequal relays
 
 `unequal-relays` has 30 relays of 3, 7 and 15 Mbit/s, and a maximum flow of 62.8 Mbit/s of payload. A max-min fair flow model
@@ -75,3 +86,38 @@ built: they help only a download that outlives the first minutes of a new networ
 
 That is 83% and 71%, against a target of 90%. In the second run, circuits were spread nearly in proportion to the rates, and most
 uplink estimates were 80 to 95% of their lines.
+
+### Where the capacity idles
+
+The share is a product of three factors: what the routes of a run allow (the model above, on the recorded routes), how much of that
+is on the wire, and the payload in it, relative to the 89.7% that the maximum flow assumes. Linux 6.12, virtual time:
+
+| | Share | Routes | Use | Payload |
+|---|---|---|---|---|
+| `21d9a33`, five seeds | 69 to 79% | 82 to 92% | 85 to 92% | 95% |
+| The same with `advertised_bandwidth`, one seed | 83% | 93% | 94% | 95% |
+| `4d278c7`, two seeds | 65 and 68% | 78 and 79% | 87 and 92% | 94 to 95% |
+| The same with `advertised_bandwidth` | 80 and 84% | 91 and 97% | 91 to 92% | 95% |
+| `21d9a33` in real time, four seeds | 67 to 76% | 83 to 94% | 75 to 92% | 94 to 95% |
+| `2913c40` in the same batch | 69 to 74% | 84 to 90% | 85 to 93% | 94 to 95% |
+
+The payload factor is ACKs, credit and small cells, which the maximum flow leaves out. A saturated relay uses about 96% of its line. So perfect
+routes would give 91%, and the target leaves 1% for chance. Most of the lost use is at guards and middles that their downlink limits: they ran at 70 to 91% of their lines, and exits at 90 to 98%. Position weights play no part, since each relay has one role.
+
+We modelled moving a download within its path, which keeps its exit (30 draws, median routes factor):
+
+| Rule | Equal weights | True weights |
+|---|---|---|
+| None | 85% | 95% |
+| Try the standby once, and return if it is slower | 91% | 97% |
+| The same three times | 93% | 96% |
+| Move to the standby if its relays' weights have grown 1.5 times as much | 90% | 96% |
+| Redraw among the two guards and three middles by that growth | 93% | 95% |
+| Take the best of those six routes, if relays reported their fair share | 95% | 97% |
+
+None reaches the target, and we built none. A trial moves every download in the common case, where the exit or the client's line is the
+limit. Weights of equal relays change seconds apart, which would send all downloads to the first. A report would reveal a relay's load.
+
+The runs did show wrong weights. Where the downlink limits a relay, its uplink never fills, and 3 Mbit/s middles claimed up to 385% of their line.
+A claim is now capped at the saturated downlink's rate, but not below the peak rate, because peers can lower that estimate. Saturated relays then claimed
+71 to 101% (two seeds). A download that has started gains nothing from it, and a downlink estimate that is too low now lowers the weight too: 4 of 120 relays claimed 39 to 69%.

@@ -1,5 +1,7 @@
 # The uplink's rate controller
 
+[A fitted queue](queue-model.md) has replaced the threshold and the search, and has the present list of misses.
+
 ## Problem
 
 [The pulse estimator](uplink-estimator.md) took the lowest octile of all sockets' delay for the uplink's queue. Behind fq_codel

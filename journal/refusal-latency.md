@@ -192,3 +192,16 @@ A full exit on a symmetric 50 Mbit/s line still misses. In virtual time, before 
 against 37 to 72 for the first release; in the one that we traced, requests were late by up to 49 ms while the exit's downlink FIFO held up to 36. With that controller, three runs in real time gave
 13, 21 and 23 ms, the first two with a late delay line. In two of them most slow refusals fall in the first half second, as 300 circuits are requested at once, and lose up to 31 ms
 on the way *to* the exit and at most 8 on the way back. That is about one round trip, which again suggests the middle's congestion window. We did not confirm it.
+
+That guess was wrong. In `fault-full-exit:symmetric`, nearly every slow refusal coincided with 4 to 24 ms in the exit's downlink FIFO, as hundreds of servers' windows opened at the
+start of the load or after a mass resume. With the later changes to those windows and to the estimators, the p99 fell from 16 and 31 ms to 10.1 to 12.2 (four seeds, virtual time). That still misses.
+
+## Behind low-rate cells
+
+A quiet circuit's cell and a control frame have the same rank, so they leave in order of arrival. When 300 streams closed at once on a full 10 Mbit/s middle, refusals waited
+behind their cells for up to 150 ms. No flood had shown that, because its typing sessions have recent traffic and rank later. A refusal now goes first among low-rate flows, within the share for
+answers. The p99 of about 50 refusals a run fell from 29-93 ms to 2-13 ms (four seeds).
+
+At `2913c40`, on four quiet machines with the guard on one CPU, the p99 was 0.4 to 3.7 ms for `many-links` and 1.2 to 4.4 ms for `event-loop-lag`.
+
+Still open: in `interactive-load`, typing alone takes about 80% of the uplink. Its p99 was 140 ms before the flood and 1.4 to 2 s during it, in two runs.

@@ -1,11 +1,39 @@
 # The sweep behind the figures of 0.2.0
 
-## What was measured
+## The third batch
 
-In [the tables](../docs/performance.md), the latency rows, the random networks and `unequal-relays` come from a second batch on `21d9a33`, with seeds from 6001.
+[The tables](../docs/performance.md) come from `9795783`, with seeds from 7001. The only later daemon commit, `c449cec`, lengthens one timeout of an endpoint.
+The exceptions are the 640-relay network and `unequal-relays` (`4d278c7`), the ten other seeds of `bloated-client-line`, Chromium, and the directory's size.
+The batch followed the rewrites of [the uplink's controller](queue-model.md), [the downlink's](downlink-estimator.md) and [servers' windows](server-windows.md).
+It was stopped during its twentieth seed.
+
+| Added p99 on 6.1 and 6.12, ms | `21d9a33` | `9795783`, first nine seeds |
+|---|---|---|
+| `symmetric-50` | 10, 8 | 5.8, 6.0 |
+| `symmetric-50:200` | 15, 12 | 5.7, 5.3 |
+| `symmetric-50:uploads:fq_codel` | 35, 23 | 7, 8 |
+| `many-links:cake` | 37, 35, with gaps | 23, 26 |
+| `surge` | 100, 67 at 12.2 Mbit/s | 17, 23 at 8.8, 10.2 |
+| `slow-client` | 419, 280 | 25, 24 |
+
+What it showed:
+
+- **A third kernel behaves differently again.** On Linux 6.18 the idle p99 of `symmetric-50` is 97 ms, against a median of 77, so its added p99 of 2 ms means
+  nothing. On 7.3 the same binary had 77 and 82. Real-time rows are not corrected by 0.1.0's idle p99.
+- **`slow-client` still collapses rarely** (seed 7002 on 6.1: 949 ms). The FIFO overflowed as the load began, drained to 180 ms, filled again, and emptied only after 27 s.
+  We suspect that the 5 s window of the base delay absorbed the queue, which then drained by the 3% margin alone. The slow client alone did not reproduce it in 21 runs; three more were stopped unfinished.
+- **Busy relays are worse in real time.** `busy-middle:symmetric` fills 94% of its line in place of 86%, but adds 10, 38 and 60 ms in place of 11. [The exit](server-windows.md) regressed further.
+- One real-time run of `client-duplex` had a gap of 2.7 s, and one virtual run of `many-links` a write wait over 1 s. Neither is traced.
+- With 40 downloads and 40 chats on symmetric 10 Mbit/s lines, the runs that measured CPU moved 5.6 Mbit/s against Tor's 6.8.
+- Single downloads fell from 89 to 70-80 Mbit/s, though the kernel changed too. One late cancellation took 8.2 s.
+- Browsing on symmetric lines was not measured again. In the first batch it missed with a slow guard (4.4 s for 5 MB, 50 ms for small messages) and a slow exit (feed 1.34x).
+
+## The earlier batches
+
+The latency rows, the random networks and `unequal-relays` came from a second batch on `21d9a33`, with seeds from 6001.
 Its time limit left 16 to 19 of 20 seeds for `idle-streams` and `slow-relays`, and 6 or 7 of 8 for `unequal-relays`.
 
-Everything else, including `typing-1000`, the README's headline and all of Tor's figures, comes from a first batch on `acbc30b`, with seeds from 5001. The exceptions are the 640-relay network
+Everything else, including `typing-1000`, the README's headline and all of Tor's figures, came from a first batch on `acbc30b`, with seeds from 5001. The exceptions were the 640-relay network
 (`d0f2fcb`), the late cancellation (`0ee1eb4`), Chromium, and the directory's size. The daemon commits after `acbc30b` fix faults
 that this batch or the promise check showed, and were tried on a few seeds each.
 

@@ -59,6 +59,8 @@ helped here only because the required rate had grown meanwhile.
 
 ## A limit before the capacity is confirmed
 
+This limit now [applies only after the timeout](false-refusals.md#the-uplink-test).
+
 A trace showed the estimate within 25% of the link's rate after 0.2 s of padding, and the third confirmation after 2.1-2.3 s.
 Everything that arrived in between was admitted. The test now hands admission its estimate earlier. The difficulty is a fast
 link whose estimate merely stalls: behind a longer route in `opening-burst`, and for lack of CPU in `busy-circuits-250000`.

@@ -298,3 +298,48 @@ Open faults, which late packets may only have amplified:
 
 The floor for one saturated 5 Mbit/s relay is about 14 ms: an exchange passes four of its queues, each behind at most one large cell of
 3.4 ms. The valid runs at 640 relays are five times that. `distant-links.toml` is the small reproduction.
+
+## The exit's downlink
+
+A generated network of 34 relays shows the same added p99 in virtual time, 51 to 89 ms. We logged every low-rate cell and each read and write at the exit, and
+took the largest part of each of the slowest 2% of about 8,500 exchanges:
+
+| | 34 relays, `21d9a33` | 195 relays on 6 machines, `3391864` | The same, `843b3b0` |
+|---|---|---|---|
+| On the way into the exit, from the middle or the server | 65% | 44% | 7% |
+| On the way out of the exit | 18% | 17% | 1% |
+| The rest of a response, mostly a second round trip to the server | 1% | 33% | 61% |
+| The exit held the request | 11% | 4% | 17% |
+| Elsewhere | 5% | 2% | 14% |
+| From the middle to the exit, p99 | 31 ms | 25 ms | 21 ms |
+
+Guards and middles add almost nothing. An exchange crosses the exit's downlink twice, so the work went into [servers' windows](ingress.md). Smaller windows shortened that queue, and
+in the last column left some streams with less than three segments, which raised the p99 of all exchanges from 85 to 149 ms until that was fixed.
+
+640 relays with the light options, on 20 machines, so that each failure hits 5%. One run at `4d278c7`, against that of `d0f2fcb` above. Hosts now have 10 ms of delay instead of 5.
+
+| | Bound | `d0f2fcb` | `4d278c7` |
+|---|---|---|---|
+| Tunnel lateness p99, ms | 10 | 2.4 | 2.3 |
+| Added p99 across saturated relays; in the first 15 s, ms | 50 | 66; 70 | 48; 56 |
+| Longest bulk gap, s | 1 | 0.83 | 1.11 |
+| Refusal p99, ms | 25 | 44 | 22.5 |
+| Stall p99 with an intact standby, s | 1 | 1.24 | 1.36 |
+| Resumes and moves | | 5,200 | 3,037 |
+| Bulk goodput, Mbit/s | | 176 | 169 |
+
+P1 and P2 held, with no false teardown and no warning of a guard. The one gap over 1 s began with the load, at a download whose exit is in Asia and whose other nodes are in Europe or America.
+Seven of the eight longest stalls are downloads, whose move itself took 390 to 520 ms. Six moved 0.9 to 1.4 s after their last byte and one only at the teardown, and the checker subtracts no round trip from a bulk flow's stall.
+48 ms is still 3.4 times the floor.
+
+## The plan for the next full-size run
+
+With reduced loads, 32 relays on each machine of 8 cores gave a tunnel lateness p99 of 1.0 to 2.3 ms, on up to 20 machines. The full size would take 200 to 208, and has not been tried.
+The `tunnel` and `delay-line` threads need `chrt -f 10`, and `rmem_max` and `wmem_max` need 64 MiB. Rates are divided by 20, 1% of the clients transfer in place of 8%,
+and chat is about 4.6 times rarer.
+
+```sh
+finchway testnet generate --rate-divisor 20 --bulk-clients 1 --machine-failures 5 > full.toml
+finchway testnet run 'full.toml:phases.setup="8 s":phases.drain="5 s":workloads.chat.interval=["5 s","15 s"]' \
+    --idle "12 s" --loaded "70 s" --machines hosts.txt --machine-index N --output-directory run
+```

@@ -43,6 +43,10 @@ impl StallTimer {
         self.mean = Some((7 * mean + duration) / 8);
     }
 
+    pub fn get_mean(&self) -> Option<Duration> {
+        self.mean
+    }
+
     /// The mean counts twice, because a hop that has no link yet adds a TCP and a TLS handshake.
     pub fn get_timeout(&self) -> Duration {
         let timeout = self

@@ -5,6 +5,7 @@ mod guard_sample;
 mod guards;
 mod health;
 mod path;
+mod path_bias;
 mod relays;
 mod routing;
 mod state;

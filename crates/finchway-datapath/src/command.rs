@@ -8,7 +8,7 @@ use finchway_protocol::{
     frame::Demand,
     handshake::{HandshakeReply, HopKeys},
     identity::Identity,
-    message::{ControlMessage, OpenRequest, ResumePoint, StreamId, StreamToken, Target},
+    message::{ControlMessage, MoveRequest, OpenRequest, StreamId, StreamToken, Target},
     onion::{CircuitToken, Onion, SealedReport},
     reason::{RefusalReason, ResetReason, TeardownReason},
 };
@@ -143,10 +143,7 @@ pub(crate) enum WorkerCommand {
         reason: ResetReason,
     },
     /// A heartbeat is overdue on or behind the circuit's other channel.
-    Stall {
-        key: ChannelKey,
-        is_received: bool,
-    },
+    Stall(ChannelKey),
     Failover(ChannelKey, FailoverCommand),
     Stream(StreamToken, Box<StreamAction>),
     /// A stream moves to the engine of the channel that it attaches to.
@@ -162,17 +159,14 @@ pub(crate) enum FailoverCommand {
     /// To a client's standby: the circuit that it stands by for.
     Protect(CircuitToken, Address),
     /// To a far end's standby.
-    RequestMove {
-        circuit: CircuitToken,
-        is_stalled: bool,
-    },
+    RequestMove(MoveRequest),
     /// From a client's standby, which has received that request.
-    HandleMoveRequest {
-        is_stalled: bool,
-    },
+    HandleMoveRequest(MoveRequest),
     /// To a client's standby, which answers `MarkSlow` if its round trip is shorter.
     Compare(Duration),
-    MarkSlow,
+    MarkSlow {
+        standby_round_trip: Duration,
+    },
 }
 
 /// Work that follows a stream from engine to engine.
@@ -189,6 +183,5 @@ pub(crate) enum StreamAction {
 /// What a stream does once it has reached the engine of its new channel.
 pub(crate) enum Arrival {
     SendOpen,
-    /// With the send offset of the open.
-    ConfirmOpen(StreamId, ResumePoint, u64),
+    ConfirmOpen(StreamId, Box<OpenRequest>),
 }

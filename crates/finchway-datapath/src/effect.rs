@@ -59,7 +59,7 @@ pub enum CircuitUpdate {
     },
     /// Sent only at a client.
     Health(CircuitHealth),
-    /// The shortest round trip to the far end so far.
+    /// The shortest round trip to the far end so far, or behind seconds of queue the smoothed one.
     RoundTrip(Duration),
     /// The circuit now passes through this node. No update follows.
     Joined,

@@ -18,7 +18,7 @@ use std::{
 
 use delay_meter::DelayMeter;
 pub use finchway_scheduler::Blocked;
-use finchway_scheduler::{AckDelay, SchedulerKind, TICK, Urgency, compute_tick, priority::Shard};
+use finchway_scheduler::{AckDelay, SchedulerKind, TICK, Urgency, priority::Shard};
 use kist::KistRounds;
 use socket::GatedSocket;
 pub use uplink::Uplink;
@@ -51,8 +51,8 @@ pub struct Egress {
     uplink: Arc<Uplink>,
     sockets: Vec<Option<GatedSocket>>,
     meter: DelayMeter,
-    /// Whether the write that is being prepared will be timed.
-    is_write_timed: bool,
+    /// Present if the write that is being prepared will be timed: the bytes that it stands for.
+    sample_bytes: Option<u64>,
     ticks_until: Instant,
     /// Of the writes to local destinations while the uplink had a queue, those that were delayed
     /// too, minus those that were not. They are paced while this is positive.
@@ -75,7 +75,7 @@ impl Egress {
             uplink,
             sockets: Vec::new(),
             meter: DelayMeter::new(now),
-            is_write_timed: false,
+            sample_bytes: None,
             ticks_until: now,
             local_queue_score: 0,
             kist_rounds: KistRounds::new(now),
@@ -108,15 +108,14 @@ impl Egress {
 
     /// Reports the queueing delay of a frame from the peer. The link's ACKs share it.
     pub fn set_input_delay(&mut self, index: usize, delay: Duration, now: Instant) {
-        get_socket(&mut self.sockets, index).ack_delay = AckDelay::new(delay, now);
+        let delay = AckDelay::new(delay, now);
+        get_socket(&mut self.sockets, index).ack_delay = delay;
+        self.meter.record_heartbeat(index, delay);
     }
 
-    /// Returns for how long events should accumulate, if a write has recently waited for a rate limit.
-    pub fn get_tick(&self, now: Instant) -> Option<Duration> {
-        (self.uplink.kind == SchedulerKind::Paced
-            && now < self.ticks_until
-            && self.continue_at != Some(now))
-        .then(|| compute_tick(self.get_rate()))?
+    /// Returns whether the round has ended with writes that need not wait.
+    pub fn is_round_incomplete(&self, now: Instant) -> bool {
+        self.continue_at == Some(now)
     }
 
     /// Returns the size of the next write, or the time at which to ask again.
@@ -146,8 +145,8 @@ impl Egress {
     /// Announces a link's next write, and returns whether it must ask for an immediate ACK. TCP may
     /// delay the ACK of a single segment by up to 200 ms, which would hide any shorter queue.
     pub fn request_ack(&mut self, index: usize, byte_count: usize) -> bool {
-        self.is_write_timed = self.uplink.claim_sample(byte_count);
-        self.is_write_timed
+        self.sample_bytes = self.uplink.claim_sample(byte_count);
+        self.sample_bytes.is_some()
             && byte_count <= get_socket(&mut self.sockets, index).window.get_sample().mss
     }
 
@@ -157,7 +156,8 @@ impl Egress {
         let mut start = self.uplink.charge_write(wire_bytes, now);
         // On a path this short, feedback ends any excess at once, so short bursts count too.
         start.is_pacer_limited |= now < self.ticks_until && self.get_min_rtt(index) < TICK;
-        if std::mem::take(&mut self.is_write_timed) && byte_count > 1 {
+        if let Some(sample_bytes) = self.sample_bytes.take().filter(|_| byte_count > 1) {
+            start.byte_count = sample_bytes;
             let socket = get_socket(&mut self.sockets, index);
             self.meter
                 .time_write(index, socket, byte_count, start, &self.uplink);

@@ -45,7 +45,10 @@ use std::{
 };
 
 use finchway_protocol::message::StreamToken;
-use finchway_scheduler::priority::{Scheduler, Shard};
+use finchway_scheduler::{
+    SchedulerKind,
+    priority::{Scheduler, Shard},
+};
 use foldhash::HashMap;
 use rand::{SeedableRng, rngs::StdRng};
 
@@ -62,12 +65,14 @@ use crate::{
     settings::EngineSettings,
     shared::Shared,
     socket::{
-        Readiness,
+        Pacing, Readiness,
         table::{SocketOwner, SocketTable},
     },
     statistics::Statistics,
     stream::state::StreamState,
     table::{Address, ChannelKey, ChannelKind, LinkKey, LinkKind, StreamKey, StreamKind, Table},
+    tick::TickTimer,
+    tls::PlaintextBuffer,
 };
 
 /// The most that one socket is read, or written, before the others get their turn.
@@ -81,7 +86,8 @@ const IO_BUFFER_SIZE: usize = 128 * 1024;
 /// 2. [`read_links`](Self::read_links).
 /// 3. [`handle_timeout`](Self::handle_timeout), whether or not a timeout is due.
 /// 4. [`write_next_socket`](Self::write_next_socket), until it returns false.
-/// 5. [`poll_timeout`](Self::poll_timeout), and waits until then at most.
+/// 5. [`finish_iteration`](Self::finish_iteration), and sleeps until then.
+/// 6. [`poll_timeout`](Self::poll_timeout), and waits for an event until then at most.
 ///
 /// After steps 2, 3 and 4 it drains [`poll_event`](Self::poll_event). `now` never decreases.
 pub struct Engine {
@@ -100,6 +106,7 @@ pub struct Engine {
     egress: Egress,
     scheduler: Scheduler<FlowOwner>,
     is_relay: bool,
+    padding_resumes_at: Instant,
     ingress: Ingress,
 
     effects: VecDeque<Effect>,
@@ -116,12 +123,17 @@ pub struct Engine {
     teardowns: TeardownPacer<Teardown>,
     /// Streams that received messages from the link being read.
     updated_streams: Vec<StreamKey>,
+    /// The channel whose cells are being written. Its monitor is updated once, after the last of them.
+    served_channel: Option<ChannelKey>,
     read_buffer: Box<[u8]>,
-    frame_buffer: Vec<u8>,
+    frame_buffer: PlaintextBuffer,
     write_buffer: Box<[u8]>,
+    record_buffer: Vec<u8>,
 
     probe_timers: BinaryHeap<Reverse<(Instant, ChannelKey)>>,
     timer: MaintenanceTimer,
+    /// Clients, endpoints and the baseline schedulers wake for every event.
+    ticks: Option<TickTimer>,
     memory: MemoryAccount,
     statistics: Statistics,
     history: History,
@@ -148,6 +160,7 @@ impl Engine {
             egress: Egress::new(shared.uplink.clone(), shard, now),
             scheduler: Scheduler::new(settings.scheduler, now),
             is_relay: settings.is_relay,
+            padding_resumes_at: now,
             ingress: Ingress::new(index, shared.downlink.clone(), settings.scheduler, now),
             effects: VecDeque::new(),
             outboxes: (0..settings.worker_count)
@@ -159,11 +172,15 @@ impl Engine {
             deferred_links: BTreeSet::new(),
             teardowns: TeardownPacer::new(now),
             updated_streams: Vec::new(),
+            served_channel: None,
             read_buffer: vec![0; IO_BUFFER_SIZE].into(),
-            frame_buffer: Vec::new(),
+            frame_buffer: PlaintextBuffer::default(),
             write_buffer: vec![0; writes::WRITE_BUFFER_SIZE].into(),
+            record_buffer: Vec::new(),
             probe_timers: BinaryHeap::new(),
             timer: MaintenanceTimer::new(now),
+            ticks: (settings.is_relay && settings.scheduler == SchedulerKind::Paced)
+                .then(|| TickTimer::new(now)),
             memory: MemoryAccount::default(),
             statistics: Statistics::default(),
             history: History::new(settings.records_history),
@@ -178,6 +195,12 @@ impl Engine {
     /// Takes an event of the socket that [`Effect::RegisterSocket`] gave `index`.
     pub fn handle_event(&mut self, index: usize, readiness: Readiness, now: Instant) {
         self.now = now;
+        if let (Some(ticks), Some(pacing)) = (&mut self.ticks, self.sockets.get_pacing(index)) {
+            ticks.record_event(match pacing {
+                Pacing::Paced => self.egress.get_min_rtt(index),
+                Pacing::Unpaced => Duration::ZERO,
+            });
+        }
         match self.sockets.get_owner(index) {
             Some(SocketOwner::Link(key)) => self.handle_link_event(key, index, readiness),
             Some(SocketOwner::Stream(key)) => self.handle_stream_event(key, index, readiness),
@@ -210,9 +233,18 @@ impl Engine {
         })
     }
 
+    /// Returns the earliest time for the iteration after the one that `started_at`.
+    pub fn finish_iteration(&mut self, started_at: Instant) -> Instant {
+        let has_work = self.has_pending_input() || self.egress.is_round_incomplete(self.now);
+        match &mut self.ticks {
+            Some(ticks) if !has_work => ticks.finish_iteration(started_at),
+            _ => self.now,
+        }
+    }
+
     /// Returns the latest time for the next iteration.
     pub fn poll_timeout(&mut self) -> Instant {
-        if !self.readable_links.is_empty() || self.teardowns.has_backlog() {
+        if self.has_pending_input() {
             return self.now;
         }
         let tick_at = self.schedule_tick();
@@ -221,6 +253,10 @@ impl Engine {
             .map_or(tick_at, |time| time.min(tick_at));
         self.get_write_timeout()
             .map_or(tick_at, |write_at| write_at.min(tick_at))
+    }
+
+    fn has_pending_input(&self) -> bool {
+        !self.readable_links.is_empty() || self.teardowns.has_backlog()
     }
 
     /// Runs the commands that this worker has sent to itself, and removes closed entries. The caller

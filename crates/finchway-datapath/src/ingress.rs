@@ -2,34 +2,45 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `meter` | The rates, bulk flows and one-way delay of each source |
-//! | `estimator`, `downlink` | The downlink's rate, from the input of all workers |
+//! | `meter`, `link_delay` | The rates, bulk flows and one-way delay of each source |
+//! | `estimator`, `arrivals`, `queue_detector`, `queue_measurement`, `rate_probe` | The rate of a bottleneck |
+//! | `downlink`, `shared_delay` | Applies that to the input of all workers |
+//! | `source_limit` | Applies it to a source whose delay no other shares |
 //! | `division` | Each source's share of that rate |
 //! | `link_rates` | Announces the shares to peers |
-//! | `server_windows`, `turn_pacer`, `request_pacer` | Open servers' windows at the rate that links leave |
-//! | `stream_input`, `paced_stream`, `receive_buffer`, `initial_window` | The window of one server |
+//! | `server_windows`, `turn_pacer`, `request_queue` | Open servers' windows at the rate that links leave |
+//! | `stream_input`, `paced_stream`, `turn_limits`, `window_size`, `refill_timer`, `receive_buffer`, `initial_window` | The window of one server |
 //!
 //! `journal/ingress.md` has the measurements behind the constants.
 
+mod arrivals;
 mod division;
 mod downlink;
 mod estimator;
 mod initial_window;
+mod link_delay;
 mod link_rates;
 mod meter;
 mod paced_stream;
+mod queue_detector;
+mod queue_measurement;
+mod rate_probe;
 pub(crate) mod receive_buffer;
-mod request_pacer;
+mod refill_timer;
+mod request_queue;
 mod server_windows;
+mod shared_delay;
+mod source_limit;
 mod stream_input;
 #[cfg(test)]
 mod tests;
 mod turn_limits;
 mod turn_pacer;
+mod window_size;
 
 use std::{
     mem,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -38,14 +49,15 @@ use finchway_scheduler::{DecayingMaximum, MovingAverage, RateMeter, SchedulerKin
 
 pub use self::{downlink::Downlink, initial_window::InitialWindow};
 use self::{
-    downlink::{Budget, REPORT_INTERVAL, SourceId},
+    downlink::{Budget, REPORT_INTERVAL},
     link_rates::{Announcement, LinkRates},
     server_windows::ServerWindows,
+    source_limit::SourceLimit,
 };
 pub(crate) use self::{
     meter::Transfer,
-    stream_input::{KERNEL_BUFFER_BYTES, StreamInput, Turn},
-    turn_limits::TurnLimits,
+    server_windows::ReadKind,
+    stream_input::{KERNEL_BUFFER_BYTES, StreamInput},
 };
 use crate::{PACKET_HEADER_BYTES, SocketIo, Uplink, table::StreamKey};
 
@@ -77,7 +89,10 @@ pub(crate) struct Ingress {
     is_enabled: bool,
     budget: Budget,
     links: LinkRates,
-    servers: ServerWindows,
+    pub servers: ServerWindows,
+    /// This worker's part of the downlink's count.
+    circuit_count: usize,
+    server_limit: SourceLimit,
     /// Wire bytes that the downlink does not know of yet.
     unreported_bytes: f64,
     input: RateMeter,
@@ -98,8 +113,10 @@ impl Ingress {
             is_enabled: kind == SchedulerKind::Paced,
             budget: downlink.get_budget(),
             downlink,
-            links: LinkRates::default(),
+            links: LinkRates::new(now),
             servers: ServerWindows::new(now),
+            circuit_count: 0,
+            server_limit: SourceLimit::default(),
             unreported_bytes: 0.0,
             input: RateMeter::new(meter::RATE_TIME_CONSTANT, now),
             low_rate: MovingAverage::new(0.0, Duration::from_millis(800), now),
@@ -169,14 +186,31 @@ impl Ingress {
     /// Counts the ACKs that a write of `byte_count` bytes brings back.
     pub fn record_write(&mut self, byte_count: usize, now: Instant) {
         let packet_count = byte_count.div_ceil(SEGMENT_PAYLOAD_BYTES);
-        self.record_unpaced_input((packet_count * PACKET_HEADER_BYTES / 2) as f64, now);
+        self.record_unpaced_input((packet_count.div_ceil(2) * PACKET_HEADER_BYTES) as f64, now);
+    }
+
+    /// Each circuit may open a stream, which leaves less for the initial windows of others.
+    pub fn set_circuit_count(&mut self, count: usize) {
+        let change = count.wrapping_sub(mem::replace(&mut self.circuit_count, count));
+        if change != 0 {
+            self.downlink.circuit_count.fetch_add(change, Relaxed);
+        }
     }
 
     /// Starts to pace the window of a server behind the downlink.
-    pub fn add_stream(&mut self, key: StreamKey, input: &mut StreamInput, socket: &dyn SocketIo) {
-        if self.is_enabled && input.buffer.take_control(socket).is_ok() {
+    pub fn add_stream(
+        &mut self,
+        key: StreamKey,
+        input: &mut StreamInput,
+        socket: &dyn SocketIo,
+        now: Instant,
+    ) {
+        if self.is_enabled
+            && let Ok(sample) = socket.read_tcp_info()
+            && input.buffer.take_control(socket).is_ok()
+        {
             let window = self.downlink.reserve_bytes(input.buffer.get_size());
-            self.servers.add_stream(key, input, window);
+            input.pacing = Some(self.servers.add_stream(key, window, &sample, now));
         }
     }
 
@@ -185,55 +219,17 @@ impl Ingress {
         &mut self,
         input: &mut StreamInput,
         byte_count: usize,
+        unsent_bytes: usize,
         now: Instant,
     ) -> Demand {
         if !input.is_paced() {
             return Demand::Low;
         }
         self.unreported_bytes += to_wire_bytes(byte_count);
+        self.server_limit.record_input(to_wire_bytes(byte_count));
         self.input.record_amount(to_wire_bytes(byte_count), now);
-        self.servers.record_arrival(input, byte_count, now)
-    }
-
-    pub fn remove_stream(&mut self, input: &mut StreamInput) {
-        self.servers.remove_stream(input);
-    }
-
-    /// Queues a paced stream if it needs a turn. Returns whether it should peek meanwhile.
-    pub fn schedule_stream(
-        &mut self,
-        input: &StreamInput,
-        unsent_bytes: usize,
-        now: Instant,
-    ) -> bool {
-        self.servers.schedule_stream(input, unsent_bytes, now)
-    }
-
-    /// Returns the next stream if its turn is due. [`Self::finish_turn`] must follow.
-    pub fn select_turn(&mut self, now: Instant) -> Option<(StreamKey, usize)> {
-        self.servers.select_turn(now)
-    }
-
-    pub fn compute_limits(&self, input: &StreamInput, quantum: usize, now: Instant) -> TurnLimits {
-        self.servers.compute_limits(input, quantum, now)
-    }
-
-    pub fn finish_turn(&mut self, input: &mut StreamInput, turn: Turn, now: Instant) {
-        self.servers.finish_turn(input, turn, now);
-    }
-
-    /// Call when the stream has data for its server. See [`StreamInput::is_request_held`].
-    pub fn handle_request(&mut self, key: StreamKey, input: &mut StreamInput, now: Instant) {
-        self.servers.handle_request(key, input, now);
-    }
-
-    /// Returns a stream, possibly closed, whose request is due for [`Self::release_request`].
-    pub fn pop_request(&mut self, now: Instant) -> Option<StreamKey> {
-        self.servers.pop_request(now)
-    }
-
-    pub fn release_request(&mut self, input: &mut StreamInput, now: Instant) {
-        self.servers.release_request(input, now);
+        self.servers
+            .record_arrival(input, byte_count, unsent_bytes, now)
     }
 
     pub fn pop_announcement(&mut self) -> Option<Announcement> {
@@ -247,11 +243,10 @@ impl Ingress {
     /// Returns the arrival rate in bytes per second, if a measured limit holds it there.
     pub fn get_saturated_rate(&self) -> Option<f64> {
         let budget = &self.budget;
-        let dominant_limit = budget
-            .dominant_limit
-            .map(|(_, limit)| limit.min(budget.rate));
-        let limit = dominant_limit.or(budget.is_measured.then_some(budget.rate))?;
-        Some(budget.arrival_rate).filter(|&rate| rate > SATURATED_FRACTION * limit)
+        let is_saturated = (budget.is_measured
+            && budget.arrival_rate > SATURATED_FRACTION * budget.rate)
+            || self.links.limited_rate > budget.arrival_rate / 2.0;
+        is_saturated.then_some(budget.arrival_rate)
     }
 
     /// Takes the `lateness` of a timer. Input waits as long for a busy host, which is no queue.
@@ -263,23 +258,21 @@ impl Ingress {
     /// Exchanges measurements for the current budget, if that is due.
     pub fn update_rates(&mut self, uplink: &Uplink, now: Instant) {
         if now - self.reported_at >= REPORT_INTERVAL && self.is_enabled {
-            self.downlink
-                .set_uplink_rate(uplink.get_rate() as f64, uplink.has_filled_link());
+            self.downlink.record_uplink(uplink);
             self.update_budget(now);
         }
     }
 
     fn update_budget(&mut self, now: Instant) {
         self.reported_at = now;
-        let source = SourceId {
-            worker: self.worker,
-            socket: None,
-        };
-        let mut samples = self.links.collect_samples(self.worker, now);
-        samples.extend(self.servers.compute_sample(source, now));
         let stall = self.stall.get_maximum(now);
-        for sample in &mut samples {
+        let mut samples = self.links.collect_samples(stall, &self.budget, now);
+        if let Some(mut sample) = self.servers.compute_sample(now) {
             sample.delay = (sample.delay - stall).max(0.0);
+            if sample.rate > 0.0 {
+                self.server_limit.record_sample(&sample, &self.budget, now);
+            }
+            samples.push(sample);
         }
         let wire_bytes = mem::take(&mut self.unreported_bytes);
         self.budget = (self.downlink).report_input(self.worker, wire_bytes, samples, now);
@@ -289,8 +282,9 @@ impl Ingress {
             self.divide_budget(now);
         }
         let rate = self.budget_fraction * self.budget.rate;
-        let link_rate = self.input.get_rate(now) - self.servers.get_meter().get_rate(now);
-        let rate = rate.min(self.budget.get_source_limit(source) + link_rate);
+        let server_rate = self.servers.get_meter().get_rate(now);
+        let link_rate = self.input.get_rate(now) - server_rate;
+        let rate = rate.min(self.server_limit.get_limit() + link_rate);
         self.servers.set_rate(rate, &self.budget, now);
     }
 
@@ -302,8 +296,7 @@ impl Ingress {
             .record_sample(self.input.get_rate(now) - bulk_rate, now);
         let low_rate = self.low_rate.get_average().max(0.0);
         let (shares, other_rate) = self.downlink.claim_shares(self.worker, claims, low_rate);
-        self.links
-            .assign_shares(&shares, self.worker, &self.budget, now);
+        self.links.assign_shares(&shares, &self.budget, now);
         self.budget_fraction = (1.0 - other_rate / self.budget.rate).max(0.1);
     }
 

@@ -29,7 +29,9 @@ mod stream;
 mod table;
 #[cfg(any(test, feature = "testing"))]
 pub mod testing;
+mod tick;
 mod timer;
+pub mod tls;
 pub mod tls_config;
 
 pub use circuit::{monitor::CircuitHealth, multiplexer::MAX_STREAMS_PER_CIRCUIT};

@@ -27,6 +27,7 @@ use crate::{
     history::ChannelName,
     socket::{Readiness, SocketOption, allow_would_block},
     table::ChannelKey,
+    tls::PlaintextBuffer,
 };
 
 /// How long a link stays open without a circuit, unless the control plane sets another time.
@@ -87,7 +88,7 @@ impl LinkState {
             idle_timeout: DEFAULT_IDLE_TIMEOUT,
             channels: HashMap::default(),
             peak_channel_count: 0,
-            next_circuit_id: if session.is_initiator() { 1 } else { 2 },
+            next_circuit_id: if session.records.is_initiator() { 1 } else { 2 },
             last_peer_circuit_id: 0,
             session,
             control_bytes: VecDeque::new(),
@@ -190,10 +191,15 @@ impl LinkState {
         length
     }
 
-    /// Encrypts `plaintext`, writes what the socket accepts, and returns that byte count.
-    pub fn write_plaintext(&mut self, plaintext: &[u8], now: Instant) -> io::Result<usize> {
+    /// Encrypts `plaintext` into `buffer`, writes what the socket accepts, and returns that byte count.
+    pub fn write_plaintext(
+        &mut self,
+        plaintext: &[u8],
+        buffer: &mut Vec<u8>,
+        now: Instant,
+    ) -> io::Result<usize> {
         self.last_written_at = now;
-        self.session.write_plaintext(plaintext)
+        self.session.write_plaintext(plaintext, buffer)
     }
 
     /// Returns whether encrypted bytes wait for the socket.
@@ -212,16 +218,17 @@ impl LinkState {
         !mem::replace(&mut self.is_readable, true)
     }
 
-    /// Reads once through `buffer`, and appends the plaintext that follows the last complete frame.
+    /// Reads once through `buffer`, and fills `plaintext` with what follows the last complete frame.
     /// Returns the byte count of the read, and whether the socket must be read again.
     pub fn read_plaintext(
         &mut self,
         buffer: &mut [u8],
-        plaintext: &mut Vec<u8>,
+        plaintext: &mut PlaintextBuffer,
         now: Instant,
     ) -> io::Result<(usize, bool)> {
         self.is_readable = false;
-        plaintext.append(&mut self.partial_frame);
+        plaintext.replace_contents(&self.partial_frame);
+        self.partial_frame.clear();
         let byte_count = match allow_would_block(self.session.socket.read(buffer))? {
             Some(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
             Some(byte_count) => {
@@ -230,8 +237,7 @@ impl LinkState {
             }
             None => 0,
         };
-        self.session
-            .decrypt_into(&buffer[..byte_count], plaintext)?;
+        (self.session.records).open_records(&buffer[..byte_count], plaintext)?;
         // A short read has emptied the socket, and new bytes raise a new event.
         let has_more = byte_count == buffer.len() || (byte_count > 0 && self.is_read_closed);
         Ok((byte_count, has_more))

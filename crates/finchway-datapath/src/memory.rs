@@ -40,6 +40,9 @@ pub trait Reservation: Send + Sync {
     fn activate(&mut self) -> Result<(), finchway_protocol::reason::RefusalReason> {
         Ok(())
     }
+
+    /// Called when a forwarded circuit has lost its link to the next hop, or else to the previous one.
+    fn record_link_failure(&self, _is_next_link: bool) {}
 }
 
 impl Reservation for () {}

@@ -39,6 +39,8 @@ pub struct Load {
     pub event_loop_lag: Duration,
     /// Bytes per second written for low-rate circuits, averaged over about a second.
     pub interactive_rate: u64,
+    /// The same if each open circuit had the mean rate of the last few seconds.
+    pub sustained_interactive_rate: u64,
     /// The measured or configured ceiling of the uplink in bytes per second, once there is one.
     pub uplink_capacity: Option<u64>,
     pub stream_count: usize,
@@ -128,6 +130,7 @@ impl Shared {
             load.event_loop_lag = load.event_loop_lag.max(statistics.event_loop_lag);
             load.stream_count += statistics.stream_count as usize;
             load.interactive_rate += statistics.interactive_rate as u64;
+            load.sustained_interactive_rate += statistics.sustained_interactive_rate as u64;
         }
         load
     }

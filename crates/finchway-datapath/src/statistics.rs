@@ -28,6 +28,8 @@ pub struct Statistics {
     pub bulk_delay: DelayHistogram,
     /// Bytes per second of interactive flows, over about a second.
     pub interactive_rate: f64,
+    /// The same if each open channel had the mean rate of the last few seconds.
+    pub sustained_interactive_rate: f64,
     pub(crate) unmetered_interactive_bytes: usize,
     pub event_loop_lag: Duration,
 }

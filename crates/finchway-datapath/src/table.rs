@@ -145,9 +145,14 @@ impl<Kind: Copy, T> Table<Kind, T> {
 
     /// Returns one of `slice_count` disjoint subsets of the keys; consecutive steps cover them all.
     pub fn collect_key_slice(&self, step: usize, slice_count: usize) -> Vec<Key<Kind>> {
-        (step % slice_count..self.entries.capacity().div_ceil(BLOCK_LENGTH))
+        let (slice, capacity) = (step % slice_count, self.entries.capacity());
+        let later_indexes = (slice + slice_count..capacity.div_ceil(BLOCK_LENGTH))
             .step_by(slice_count)
-            .flat_map(|block| block * BLOCK_LENGTH..(block + 1) * BLOCK_LENGTH)
+            .flat_map(|block| block * BLOCK_LENGTH..(block + 1) * BLOCK_LENGTH);
+        // The timers of a small table would otherwise all send their cells in one burst.
+        (slice..capacity.min(slice_count * BLOCK_LENGTH))
+            .step_by(slice_count)
+            .chain(later_indexes)
             .filter_map(|index| {
                 let entry = self.entries.get(index)?;
                 entry.is_open.then(|| Key::new(index, entry.generation))
@@ -171,5 +176,25 @@ impl<Kind, T> IndexMut<Key<Kind>> for Table<Kind, T> {
         let entry = &mut self.entries[key.index as usize];
         assert!(entry.generation == key.generation, "{STALE_KEY}");
         &mut entry.value
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slices_cover_all_keys_and_divide_even_a_small_table_evenly() {
+        for entry_count in [20, 960] {
+            let mut table = Table::<StreamKind, ()>::new();
+            let expected: Vec<_> = (0..entry_count).map(|_| table.insert(())).collect();
+            let slices: Vec<_> = (0..10)
+                .map(|step| table.collect_key_slice(step, 10))
+                .collect();
+            assert!(slices.iter().all(|slice| slice.len() == entry_count / 10));
+            let mut keys = slices.concat();
+            keys.sort();
+            assert_eq!(keys, expected);
+        }
     }
 }

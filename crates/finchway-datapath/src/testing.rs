@@ -20,6 +20,7 @@ mod peer;
 mod stream_tests;
 #[cfg(test)]
 mod tests;
+pub(crate) mod tls;
 #[cfg(test)]
 mod traffic_tests;
 

@@ -28,7 +28,7 @@ const PUBLIC_KEY_PREFIX: [u8; 12] = [
     0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00,
 ];
 
-static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider {
         cipher_suites: vec![
             aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
@@ -74,6 +74,7 @@ pub fn create_server_config(own_key: &IdentityKey) -> Arc<ServerConfig> {
         .map(|service| service.as_protocol_name().to_vec())
         .into();
     config.send_tls13_tickets = 0;
+    config.enable_secret_extraction = true;
     Arc::new(config)
 }
 
@@ -82,7 +83,16 @@ pub fn create_client_config(
     identity: Identity,
     service: Service,
 ) -> Arc<ClientConfig> {
-    let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
+    create_client_config_with_provider(PROVIDER.clone(), own_key, identity, service).into()
+}
+
+pub(crate) fn create_client_config_with_provider(
+    provider: Arc<CryptoProvider>,
+    own_key: Arc<OptionalClientKey>,
+    identity: Identity,
+    service: Service,
+) -> ClientConfig {
+    let mut config = ClientConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has TLS 1.3 cipher suites")
         .dangerous()
@@ -90,7 +100,8 @@ pub fn create_client_config(
         .with_client_cert_resolver(own_key);
     config.alpn_protocols = vec![service.as_protocol_name().to_vec()];
     config.resumption = Resumption::disabled();
-    Arc::new(config)
+    config.enable_secret_extraction = true;
+    config
 }
 
 fn convert_key(key: &IdentityKey) -> Arc<CertifiedKey> {

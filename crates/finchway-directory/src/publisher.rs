@@ -226,7 +226,7 @@ impl Publisher {
 
     /// Answers one directory connection, or closes it at once if too many are open.
     pub async fn serve_connection(&self, stream: TlsStream, peer_identity: Option<Identity>) {
-        let Ok(address) = stream.get_ref().0.peer_addr() else {
+        let Ok(address) = stream.get_socket().peer_addr() else {
             return;
         };
         let peer = Peer {

@@ -101,7 +101,7 @@ impl Server {
     ) {
         let exchange = async {
             // Otherwise a reader that pauses would later release the throttled bytes in one burst.
-            SockRef::from(stream.get_ref().0).set_tcp_notsent_lowat(MAX_CHUNK_SIZE as u32)?;
+            SockRef::from(stream.get_socket()).set_tcp_notsent_lowat(MAX_CHUNK_SIZE as u32)?;
             for _ in 0..MAX_REQUESTS_PER_CONNECTION {
                 self.serve_request(&mut stream, peer, handler).await?;
             }

@@ -110,6 +110,13 @@ impl NetworkView {
             .is_some_and(|entry| self.guard_thresholds.is_eligible(entry))
     }
 
+    /// Returns whether a relay was first listed in this hour or the previous one.
+    pub fn is_newly_listed(&self, identity: &Identity) -> bool {
+        self.get_entry(identity).is_some_and(|entry| {
+            u64::from(entry.first_listed_hour) + 1 >= self.get_time() / HOUR_SECONDS
+        })
+    }
+
     /// Returns the weight of a relay in bytes per second.
     pub fn get_weight(&self, identity: &Identity) -> Option<u64> {
         self.get_entry(identity)

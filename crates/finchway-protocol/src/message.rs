@@ -19,6 +19,9 @@ use crate::{
 /// The longest host name of a [`Target`], in bytes. With it an open still fits a small cell.
 pub const MAX_HOST_LENGTH: usize = 255;
 
+/// Less free space in a payload is not worth a message.
+pub const MIN_FREE_LENGTH: usize = 16;
+
 /// Names a stream on one circuit. The client chooses rising values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StreamId(pub u32);
@@ -88,17 +91,25 @@ pub enum Message<'a> {
     },
     /// Makes this circuit the standby of the named one, in place of any other.
     Protect(CircuitToken),
-    /// The far end's one answer to [`Message::Protect`]: that circuit is stalled, or else slow.
-    MoveRequest {
-        circuit: CircuitToken,
-        is_stalled: bool,
-    },
+    /// The far end's one answer to [`Message::Protect`].
+    MoveRequest(MoveRequest),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveRequest {
+    pub circuit: CircuitToken,
+    /// Otherwise the circuit is slow.
+    pub is_stalled: bool,
+    /// The stream data that has arrived on that circuit, so that a move can start with new data.
+    pub received_bytes: u64,
+    /// When the far end decided, in milliseconds after the standby's handshake.
+    pub send_time_ms: i64,
 }
 
 /// What the messages of one cell amount to.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CellContent {
-    pub has_data: bool,
+    pub data_length: usize,
     /// Its loss would delay an application.
     pub needs_receipt: bool,
     /// It holds more than a receipt.
@@ -106,10 +117,16 @@ pub struct CellContent {
 }
 
 impl CellContent {
+    pub fn has_data(self) -> bool {
+        self.data_length > 0
+    }
+
     pub fn record_message(&mut self, message: &Message<'_>) {
         use StreamMessage::{Data, End, Open, Opened, Reset};
 
-        self.has_data |= matches!(message, Message::Stream(_, Data(_)));
+        if let Message::Stream(_, Data(data)) = message {
+            self.data_length += data.len();
+        }
         self.needs_receipt |= matches!(
             message,
             Message::Stream(_, Data(_) | End | Open(_) | Opened(_) | Reset(_))
@@ -180,6 +197,9 @@ pub struct OpenRequest {
     pub send_time_ms: i64,
     /// The circuit's round trip as the client has measured it, for the far end's first probe timeout.
     pub round_trip_ms: u16,
+    /// Since this attachment, the client has discarded none of the stream's data on this circuit. The
+    /// far end may skip what it has sent here, since that arrives before the confirmation.
+    pub previous_id: Option<StreamId>,
 }
 
 /// Where a receiver expects its peer to continue on a new circuit.
@@ -254,7 +274,7 @@ impl<'a> PayloadWriter<'a> {
 
     /// Returns whether the free space is too small to be worth a message.
     pub fn is_full(&self) -> bool {
-        self.get_free_length() < 16
+        self.get_free_length() < MIN_FREE_LENGTH
     }
 
     pub fn get_length(&self) -> usize {

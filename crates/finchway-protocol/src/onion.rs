@@ -11,6 +11,7 @@ use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 use strum::VariantArray;
+use zeroize::Zeroizing;
 
 use crate::{ProtocolError, cell::CellSize, handshake::HopKeys, reason::TeardownReason};
 
@@ -105,6 +106,23 @@ impl Onion {
         Ok(())
     }
 
+    /// Like [`Self::seal_cell`], but writes to `output`, which has the length of `cell`.
+    pub fn seal_cell_into(&mut self, cell: &[u8], output: &mut [u8]) -> Result<(), ProtocolError> {
+        let [layer] = &mut self.layers[..] else {
+            output.copy_from_slice(cell);
+            return self.seal_cell(output);
+        };
+        let (text, padding) = cell.split_at(cell.len() - TAG_SIZE * (layer.position + 1));
+        check_padding(padding)?;
+        let (ciphertext, trailer) = output.split_at_mut(text.len());
+        trailer.fill(0);
+        let (nonce, tag) = (layer.sealing.advance_nonce()?, &mut trailer[..TAG_SIZE]);
+        (layer.sealing.get_cipher())
+            .seal_out_of_place_scatter(nonce, Aad::empty(), text, ciphertext, &[], tag)
+            .expect("a cell is below GCM's length limit");
+        Ok(())
+    }
+
     /// Decrypts `cell` in place, zeroes the tags, and returns the payload.
     pub fn open_cell<'a>(&mut self, cell: &'a mut [u8]) -> Result<&'a [u8], ProtocolError> {
         if self.layers.is_empty() {
@@ -117,6 +135,14 @@ impl Onion {
             layer.opening.open_bytes(nonce, covered)?;
         }
         Ok(&cell[..cell.len() - self.get_overhead()])
+    }
+
+    /// Frees the expanded keys that have not been used since the previous call.
+    pub fn release_unused_ciphers(&mut self) {
+        for layer in &mut self.layers {
+            layer.sealing.release_unused_cipher();
+            layer.opening.release_unused_cipher();
+        }
     }
 
     /// Seals this hop's own report.
@@ -231,16 +257,34 @@ impl Layer {
 }
 
 struct DirectionKey {
-    key: LessSafeKey,
+    key: Zeroizing<[u8; 16]>,
+    /// The expanded key takes 640 bytes, so it exists only while it is in use.
+    cipher: Option<LessSafeKey>,
+    is_used: bool,
     cell_count: u64,
 }
 
 impl DirectionKey {
     fn new(key_material: &[u8; 32]) -> Self {
-        let key = UnboundKey::new(&AES_128_GCM, &key_material[..AES_128_GCM.key_len()]);
         Self {
-            key: LessSafeKey::new(key.expect("the key has the algorithm's length")),
+            key: std::array::from_fn(|index| key_material[index]).into(),
+            cipher: None,
+            is_used: false,
             cell_count: 0,
+        }
+    }
+
+    fn get_cipher(&mut self) -> &LessSafeKey {
+        self.is_used = true;
+        self.cipher.get_or_insert_with(|| {
+            let key = UnboundKey::new(&AES_128_GCM, &*self.key);
+            LessSafeKey::new(key.expect("the key has the algorithm's length"))
+        })
+    }
+
+    fn release_unused_cipher(&mut self) {
+        if !std::mem::take(&mut self.is_used) {
+            self.cipher = None;
         }
     }
 
@@ -253,17 +297,17 @@ impl DirectionKey {
     }
 
     /// Encrypts `bytes` up to their last [`TAG_SIZE`], which receive the tag.
-    fn seal_bytes(&self, nonce: Nonce, bytes: &mut [u8]) {
+    fn seal_bytes(&mut self, nonce: Nonce, bytes: &mut [u8]) {
         let (text, tag_bytes) = bytes.split_at_mut(bytes.len() - TAG_SIZE);
         let tag = self
-            .key
+            .get_cipher()
             .seal_in_place_separate_tag(nonce, Aad::empty(), text);
         tag_bytes.copy_from_slice(tag.expect("a cell is below GCM's length limit").as_ref());
     }
 
     /// Reverses [`Self::seal_bytes`] and zeroes the tag.
-    fn open_bytes(&self, nonce: Nonce, bytes: &mut [u8]) -> Result<(), ProtocolError> {
-        let text = self.key.open_in_place(nonce, Aad::empty(), bytes);
+    fn open_bytes(&mut self, nonce: Nonce, bytes: &mut [u8]) -> Result<(), ProtocolError> {
+        let text = self.get_cipher().open_in_place(nonce, Aad::empty(), bytes);
         let text_length = text.map_err(|_| ProtocolError::Authentication)?.len();
         bytes[text_length..].fill(0);
         Ok(())
@@ -288,5 +332,31 @@ fn check_padding(padding: &[u8]) -> Result<(), ProtocolError> {
     match padding.iter().fold(0, |bits, byte| bits | byte) {
         0 => Ok(()),
         _ => Err(ProtocolError::Authentication),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn idle_layer_frees_its_cipher_and_continues_with_the_next_nonce() {
+        let keys = HopKeys {
+            forward: [1; 32],
+            backward: [2; 32],
+            transcript_hash: [0; 32],
+        };
+        let (mut hop, mut client) = (Onion::for_hop(0, &keys), Onion::default());
+        client.add_hop(&keys);
+        for _ in 0..2 {
+            let mut cell = [0; 512];
+            hop.seal_cell(&mut cell).unwrap();
+            client.open_cell(&mut cell).unwrap();
+            let has_cipher = [(); 2].map(|()| {
+                hop.release_unused_ciphers();
+                hop.layers[0].sealing.cipher.is_some()
+            });
+            assert_eq!(has_cipher, [true, false]);
+        }
     }
 }

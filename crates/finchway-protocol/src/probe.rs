@@ -41,6 +41,9 @@ const TEARDOWN_TIMEOUT: Duration = Duration::from_millis(2800);
 /// On a path with a longer round trip, a teardown also waits for several loss recoveries.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(300);
 
+/// How often the queue of a circuit is measured while other streams share it with bulk.
+const QUEUE_PROBE_INTERVAL: Duration = Duration::from_millis(200);
+
 /// Further probes are sent without being timed.
 const MAX_TIMED_PROBES: usize = 16;
 
@@ -52,6 +55,7 @@ const MAX_TIMED_PROBES: usize = 16;
 pub struct Prober {
     round_trip: RoundTrip,
     first_probe_at: Option<Instant>,
+    next_queue_probe_at: Instant,
     sent_probe_count: u64,
     answered_probe_count: u64,
     /// The number and the send time of unanswered probes, always with the latest.
@@ -63,7 +67,9 @@ pub struct Prober {
     is_sending_bulk: bool,
     /// The probes that follow bulk cells, which may keep them queued for seconds.
     queued_probes: Range<u64>,
+    sent_data_bytes: u64,
 
+    received_data_bytes: u64,
     received_probe_count: u64,
     /// When the first and the last probe without a receipt arrived.
     unanswered_arrivals: Option<(Instant, Instant)>,
@@ -73,6 +79,8 @@ pub struct Prober {
     bulk_gaps: BulkGaps,
 
     is_stalled: bool,
+    /// The receipts of earlier probes do not end the stall.
+    recovery_probe_number: u64,
     /// Stalls since the last receipt that came in time.
     stall_count: u8,
 }
@@ -82,6 +90,7 @@ impl Prober {
         Self {
             round_trip: RoundTrip::default(),
             first_probe_at: None,
+            next_queue_probe_at: now,
             sent_probe_count: 0,
             answered_probe_count: 0,
             timed_probes: VecDeque::new(),
@@ -89,6 +98,8 @@ impl Prober {
             is_probe_due: false,
             is_sending_bulk: false,
             queued_probes: 0..0,
+            sent_data_bytes: 0,
+            received_data_bytes: 0,
             received_probe_count: 0,
             unanswered_arrivals: None,
             is_receipt_due: false,
@@ -96,6 +107,7 @@ impl Prober {
             last_bulk_input_at: None,
             bulk_gaps: BulkGaps::default(),
             is_stalled: false,
+            recovery_probe_number: 0,
             stall_count: 0,
         }
     }
@@ -128,6 +140,14 @@ impl Prober {
         self.answered_probe_count
     }
 
+    pub fn get_sent_data_bytes(&self) -> u64 {
+        self.sent_data_bytes
+    }
+
+    pub fn get_received_data_bytes(&self) -> u64 {
+        self.received_data_bytes
+    }
+
     /// Returns whether a cell must be sent even if it has no other content.
     pub fn has_messages(&self) -> bool {
         self.is_probe_due || self.is_receipt_due
@@ -145,6 +165,12 @@ impl Prober {
         self.bulk_gaps.record_bulk(now);
     }
 
+    /// Like [`Self::expect_bulk`], for a transfer that has moved here. Its rate is not known yet.
+    pub fn expect_transfer(&mut self, now: Instant) {
+        self.bulk_gaps = BulkGaps::default();
+        self.expect_bulk(now);
+    }
+
     /// Returns whether the circuit carried bulk shortly before its current wait, or else its latest input.
     pub fn is_near_bulk(&self) -> bool {
         self.bulk_gaps
@@ -159,11 +185,51 @@ impl Prober {
         }
     }
 
+    /// Ends the current or next cell with a probe, even among bulk, and returns its number.
+    pub fn require_probe(&mut self) -> u64 {
+        self.is_probe_due = true;
+        self.get_next_probe_number()
+    }
+
+    /// Like [`Self::request_probe`], at a limited rate. It keeps [`Self::has_bulk_queue`] current.
+    pub fn request_queue_probe(&mut self, now: Instant) {
+        if now >= self.next_queue_probe_at && self.timed_probes.is_empty() {
+            self.next_queue_probe_at = now + QUEUE_PROBE_INTERVAL;
+            self.request_probe(now);
+        }
+    }
+
+    /// Returns whether a receipt is overdue on a circuit with bulk, whose cells relays cannot reorder.
+    pub fn has_bulk_queue(&self, now: Instant) -> bool {
+        self.get_oldest_wait().is_some_and(|since| {
+            self.bulk_gaps.is_recent(since)
+                && now - since > self.round_trip.compute_timeout() + RECEIPT_DELAY
+        })
+    }
+
     pub fn declare_stall(&mut self, now: Instant) {
         let is_new = !mem::replace(&mut self.is_stalled, true);
         self.stall_count = self.stall_count.saturating_add(is_new.into());
         self.bulk_gaps.forget_gaps();
         self.request_probe(now);
+    }
+
+    /// Lets a stall last until the bulk cells sent so far have arrived. A stream that returned
+    /// earlier would wait behind them.
+    pub fn prolong_stall(&mut self) {
+        if self.is_stalled && self.queued_probes.end > self.answered_probe_count + 1 {
+            self.recovery_probe_number = self.require_probe();
+        }
+    }
+
+    /// Records discarded data. The circuit is stalled until a round trip has passed without any.
+    pub fn record_stale_input(&mut self, now: Instant) {
+        (self.is_stalled, self.recovery_probe_number) = (true, self.get_next_probe_number());
+        self.request_probe(now);
+    }
+
+    pub fn has_stale_cells(&self) -> bool {
+        self.answered_probe_count < self.recovery_probe_number
     }
 
     pub fn start_cell(&mut self, writer: &mut PayloadWriter<'_>, now: Instant) {
@@ -189,7 +255,7 @@ impl Prober {
         now: Instant,
     ) {
         let content = writer.get_content();
-        let is_bulk = content.has_data && is_backlogged;
+        let is_bulk = content.has_data() && is_backlogged;
         let needs_probe = mem::take(&mut self.is_probe_due)
             || if self.is_sending_bulk {
                 !is_bulk && writer.get_length() > 0
@@ -197,6 +263,7 @@ impl Prober {
                 content.needs_receipt
             };
         self.blocked_since = None;
+        self.sent_data_bytes += content.data_length as u64;
         if needs_probe && writer.append_message(&Message::Probe) {
             self.sent_probe_count += 1;
             self.first_probe_at.get_or_insert(now);
@@ -235,7 +302,9 @@ impl Prober {
         if probe_count <= self.answered_probe_count || probe_count > self.sent_probe_count {
             return Err(ProtocolError::Unexpected("a receipt without a probe"));
         }
-        (self.answered_probe_count, self.is_stalled) = (probe_count, false);
+        self.answered_probe_count = probe_count;
+        self.is_stalled &= self.has_stale_cells();
+        self.is_probe_due |= self.sent_probe_count < self.recovery_probe_number;
         let answered_count = self
             .timed_probes
             .partition_point(|&(number, _)| number <= probe_count);
@@ -247,15 +316,19 @@ impl Prober {
         let sample = (now - sent_at).saturating_sub(delay);
         let is_timely = sample <= self.round_trip.compute_timeout();
         let is_near_bulk = self.bulk_gaps.is_recent(sent_at);
-        // One stall is a fault, and must not slow the detection of the next. Two show a slower path.
+        if is_timely {
+            self.stall_count = 0;
+        }
         if is_near_bulk && sample > self.get_round_trip() {
             return Ok(None);
         }
-        if is_timely || self.stall_count >= 2 {
+        // A fault must not slow the detection of the next. After two stalls, a third probe tells two
+        // faults from a slower path.
+        if is_timely || self.stall_count > 2 {
             self.round_trip.record_sample(sample);
-        }
-        if is_timely {
-            self.stall_count = 0;
+        } else if self.stall_count == 2 {
+            self.stall_count += 1;
+            self.request_probe(now);
         }
         Ok((!is_near_bulk).then_some(sample))
     }
@@ -263,9 +336,10 @@ impl Prober {
     pub fn record_cell(&mut self, content: CellContent, is_backlogged: bool, now: Instant) {
         let was_receiving_bulk = self.is_receiving_bulk();
         self.last_input_at = now;
-        if content.has_data && is_backlogged {
+        self.received_data_bytes += content.data_length as u64;
+        if content.has_data() && is_backlogged {
             self.bulk_gaps.record_bulk(now);
-            self.is_stalled &= self.is_sending_bulk;
+            self.is_stalled &= self.is_sending_bulk || self.has_stale_cells();
             if let Some(previous_at) = self.last_bulk_input_at.replace(now)
                 && was_receiving_bulk
             {
@@ -305,7 +379,8 @@ impl Prober {
     /// Returns when a circuit that owes a receipt counts as dead.
     pub fn get_teardown_time(&self) -> Option<Instant> {
         let silent_since = self.get_silence_start()?;
-        let round_trip = self.get_round_trip();
+        // An assumed round trip may be that of a handshake which a fault delayed.
+        let round_trip = self.round_trip.get_measured_mean().unwrap_or_default();
         Some(
             silent_since
                 + TEARDOWN_TIMEOUT
@@ -314,7 +389,7 @@ impl Prober {
         )
     }
 
-    fn is_receiving_bulk(&self) -> bool {
+    pub fn is_receiving_bulk(&self) -> bool {
         self.last_bulk_input_at
             .is_some_and(|time| self.last_input_at - time < MAX_SOURCE_PAUSE)
     }
@@ -329,7 +404,7 @@ impl Prober {
             .then(|| self.last_input_at + self.bulk_gaps.compute_tolerated_gap())
     }
 
-    fn get_stall_time(&self) -> Option<Instant> {
+    pub fn get_stall_time(&self) -> Option<Instant> {
         let silent_since = self.get_silence_start().filter(|_| !self.is_stalled)?;
         // The peer notices if the bulk cells stop. With bulk in both directions, one end has to act.
         if self.is_behind_bulk() && !self.is_receiving_bulk() {

@@ -43,6 +43,8 @@ pub enum RefusalReason {
     ConnectionRate,
     /// The exit has as many streams as its line carries.
     Streams,
+    /// Like `InteractiveLoad`, but the circuits usually send less, as before the backlog of a fault.
+    InteractiveBurst,
 }
 
 impl RefusalReason {
@@ -50,7 +52,10 @@ impl RefusalReason {
     pub fn is_momentary(self) -> bool {
         matches!(
             self,
-            Self::HandshakeBacklog | Self::EventLoopLag | Self::ConnectionRate
+            Self::HandshakeBacklog
+                | Self::EventLoopLag
+                | Self::ConnectionRate
+                | Self::InteractiveBurst
         )
     }
 }

@@ -3,10 +3,14 @@
 //! Every decision is a few counter comparisons, so that the data-path thread can refuse a circuit
 //! in the event loop iteration in which the request arrives.
 
+mod ceiling;
 mod pool;
 mod rules;
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Instant,
+};
 
 use finchway_protocol::{
     frame::{CircuitPurpose, CreateRequest},
@@ -20,7 +24,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub use self::pool::{Holder, Lease, Pool};
-use self::rules::Resources;
+use self::{ceiling::Ceiling, rules::Resources};
 use crate::{DaemonError, position};
 
 const MIN_DESCRIPTOR_LIMIT: usize = 64;
@@ -43,8 +47,6 @@ const SPARE_RESUME_ATTEMPTS: usize = 128;
 const STANDBY_RESERVE_PERCENT: usize = 10;
 /// The same for streams that move, because their old circuits count until they are torn down.
 const MOVE_RESERVE_PERCENT: usize = 50;
-/// All streams of a far end may move at once, and the client cannot replace it.
-const FAR_END_MOVE_RESERVE_PERCENT: usize = 100;
 
 /// Above this share of a limit on descriptors, idle links close early.
 const SCARCITY_PERCENT: usize = 80;
@@ -98,9 +100,11 @@ impl From<Lease> for LinkLeases {
 
 pub struct Admission {
     data_path: DataPath,
-    max_circuits: Mutex<Option<usize>>,
+    /// Stays locked until the circuit that it has admitted has its lease.
+    ceiling: Mutex<Ceiling>,
     /// The result of the latest uplink test. It applies while the estimator has no capacity.
     tested_bound: Mutex<UplinkBound>,
+    is_testing_uplink: AtomicBool,
     max_descriptors: usize,
     testing_network: bool,
     circuits: Pool,
@@ -121,10 +125,13 @@ impl Admission {
         testing_network: bool,
     ) -> Result<Self, DaemonError> {
         let max_descriptors = check_descriptor_limit()? - RESERVED_DESCRIPTORS;
+        let mut ceiling = Ceiling::default();
+        ceiling.max_circuits = max_circuits;
         Ok(Self {
             data_path,
-            max_circuits: Mutex::new(max_circuits),
+            ceiling: Mutex::new(ceiling),
             tested_bound: Mutex::new(UplinkBound::AtLeast(0)),
+            is_testing_uplink: AtomicBool::new(false),
             max_descriptors,
             testing_network,
             circuits: Pool::default(),
@@ -140,11 +147,15 @@ impl Admission {
 
     /// Circuits above a lowered limit stay open.
     pub fn set_max_circuits(&self, max_circuits: Option<usize>) {
-        *self.max_circuits.lock() = max_circuits;
+        self.ceiling.lock().max_circuits = max_circuits;
     }
 
     pub fn set_serves_streams(&self, serves_streams: bool) {
         self.serves_streams.store(serves_streams, Relaxed);
+    }
+
+    pub fn set_testing(&self, is_testing_uplink: bool) {
+        self.is_testing_uplink.store(is_testing_uplink, Relaxed);
     }
 
     pub fn set_tested_bound(&self, bound: UplinkBound) {
@@ -179,7 +190,12 @@ impl Admission {
             self.compute_capacity(&resources, request.purpose, request.position);
         let circuit = if request.purpose == CircuitPurpose::Standby {
             self.circuits.acquire_tenth(holder, capacity)
-        } else if request.position >= position::EXIT && self.is_full_of_streams(&resources) {
+        } else if request.position < position::EXIT {
+            let is_move = request.purpose == CircuitPurpose::Resume;
+            let mut ceiling = self.ceiling.lock();
+            ceiling.admit_circuit(self.circuits.get_whole_count(), is_move, Instant::now())?;
+            self.circuits.acquire_lease(holder, capacity, capacity)
+        } else if self.is_full_of_streams(&resources) {
             return Err(RefusalReason::Streams);
         } else {
             self.circuits.acquire_lease(holder, capacity, capacity)
@@ -198,22 +214,29 @@ impl Admission {
 
     /// Counts the standby with `lease` as a whole circuit.
     pub fn activate_standby(&self, lease: &mut Lease, position: u8) -> Result<(), RefusalReason> {
-        let (capacity, reason) = self.get_resources().compute_circuit_capacity();
-        let reserve_percent = if position >= position::EXIT {
-            FAR_END_MOVE_RESERVE_PERCENT
+        let resources = self.get_resources();
+        let (capacity, reason) = resources.compute_circuit_capacity();
+        let mut ceiling = self.ceiling.lock();
+        let reserve = if position < position::EXIT {
+            ceiling.admit_circuit(self.circuits.get_whole_count(), true, Instant::now())?;
+            compute_reserve(capacity, MOVE_RESERVE_PERCENT)
         } else {
-            MOVE_RESERVE_PERCENT
+            // All streams of a far end may move at once, and no other node can take them.
+            resources.load.stream_count.min(capacity)
         };
         lease
-            .grow_to_unit(capacity + compute_reserve(capacity, reserve_percent))
+            .grow_to_unit(capacity + reserve)
             .map_err(|shortage| shortage.to_reason(reason))
     }
 
+    /// Keeps the slot of a circuit whose link has failed for a move.
+    pub fn record_lost_circuit(&self) {
+        self.ceiling.lock().record_lost_circuit(Instant::now());
+    }
+
     pub fn admit_stream(&self, circuit: Holder) -> Result<StreamLeases, ResetReason> {
-        let capacity = self
-            .get_resources()
-            .compute_flow_capacity()
-            .unwrap_or(usize::MAX);
+        let resources = self.get_resources();
+        let capacity = resources.compute_flow_capacity().unwrap_or(usize::MAX);
         let share = self
             .streams
             .acquire_lease(Some(circuit), capacity, capacity)
@@ -368,7 +391,9 @@ impl Admission {
 
     fn get_resources(&self) -> Resources {
         let mut load = self.data_path.get_load();
+        // During a test, the estimate of a fast uplink can pause on its way up.
         if load.uplink_capacity.is_none()
+            && !self.is_testing_uplink.load(Relaxed)
             && let UplinkBound::Capacity(rate) = self.get_uplink_bound()
         {
             load.uplink_capacity = Some(rate);
@@ -380,7 +405,7 @@ impl Admission {
             serves_streams: self.serves_streams.load(Relaxed),
             descriptor_count: self.descriptors.get_used_count(),
             max_descriptors: self.max_descriptors,
-            max_circuits: *self.max_circuits.lock(),
+            max_circuits: self.ceiling.lock().max_circuits,
         }
     }
 }

@@ -113,6 +113,7 @@ impl Relay {
         tasks.spawn_control(state.clone().follow_directory());
         tasks.spawn_control(state.clone().enforce_quota());
         tasks.spawn_control(state.clone().test_uplink_on_demand());
+        tasks.spawn_control(state.clone().retest_full_uplink());
         tasks.spawn_control(state.exit_host.clone().check_resolver());
         start_accepting(&state, listeners, &identity_key);
         Ok(Self(HopOwner(state)))

@@ -98,6 +98,8 @@ pub struct Server {
     pub tasks: Tasks,
     /// Notified when [`Self::compute_required_rate`] may have risen.
     pub demand_increased: Notify,
+    /// Notified when a circuit is refused for the uplink's capacity.
+    pub uplink_exhausted: Notify,
     descriptors_scarce: Notify,
     stream_sweeps: Throttle,
     tls_pacer: TlsPacer,
@@ -118,6 +120,7 @@ impl Server {
             admission: Admission::new(data_path.clone(), max_circuits, testing_network)?,
             tasks: Tasks::start(settings.worker_threads).map_err(DaemonError::Workers)?,
             demand_increased: Notify::new(),
+            uplink_exhausted: Notify::new(),
             descriptors_scarce: Notify::new(),
             stream_sweeps: Throttle::new(STREAM_SWEEP_INTERVAL),
             tls_pacer: TlsPacer::new(),

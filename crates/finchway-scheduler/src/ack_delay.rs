@@ -8,7 +8,7 @@ use crate::TICK;
 /// A heartbeat describes the ACKs that arrive within this time, to within this much.
 const TOLERANCE: Duration = Duration::from_millis(20);
 /// A queue is expected to last this many times its delay.
-const QUEUE_LIFETIME_RATIO: u32 = 10;
+const LIFETIME_RATIO: u32 = 10;
 
 /// The one-way queueing delay of the link's latest heartbeat.
 #[derive(Clone, Copy, Debug)]
@@ -28,21 +28,27 @@ impl AckDelay {
 
     /// Returns zero without a recent heartbeat.
     pub fn get_delay(&self, now: Instant) -> Duration {
-        self.delay * u32::from(now - self.measured_at < TOLERANCE)
+        self.delay * u32::from(now - self.measured_at < LIFETIME_RATIO * self.delay.max(TOLERANCE))
     }
 
-    /// Returns the outbound part of `round_trip_delay`, or `None` if that is unknown.
+    /// Returns the outbound part of `round_trip_delay`, or `None` if that is unknown. Other
+    /// links' heartbeats have shown `downlink_delay`.
     pub fn compute_outbound_delay(
         &self,
         round_trip_delay: Duration,
+        downlink_delay: Duration,
         now: Instant,
     ) -> Option<Duration> {
-        // A queue that drops packets holds up the heartbeats behind them, but not the ACKs.
-        let is_outdated = self.delay > TOLERANCE / 2
-            && (TOLERANCE..QUEUE_LIFETIME_RATIO * self.delay).contains(&(now - self.measured_at));
+        let delay = if now - self.measured_at < TOLERANCE {
+            self.delay
+        } else if self.get_delay(now) < downlink_delay + TOLERANCE {
+            self.get_delay(now).max(downlink_delay)
+        } else {
+            // A queue that drops packets holds up the heartbeats behind them, but not the ACKs.
+            return None;
+        };
         // A peer that claims too much would hide the queue that other links see.
-        let is_false = self.get_delay(now) > round_trip_delay + TOLERANCE;
-        (!is_outdated && !is_false).then(|| round_trip_delay.saturating_sub(self.get_delay(now)))
+        (delay <= round_trip_delay + TOLERANCE).then(|| round_trip_delay.saturating_sub(delay))
     }
 }
 
@@ -54,16 +60,22 @@ mod tests {
     fn heartbeat_lowers_or_discards_a_sample_and_never_raises_it() {
         let (now, from_millis) = (Instant::now(), Duration::from_millis);
         let cases = [
-            (30, 0, Some(20)),
-            (60, 0, Some(0)),
-            (5000, 0, None),
-            (30, 100, None),
-            (5, 30, Some(50)),
-            (30, 400, Some(50)),
+            (30, 0, 0, Some(20)),
+            (60, 0, 0, Some(0)),
+            (5000, 0, 0, None),
+            (30, 100, 0, None),
+            (5, 30, 0, Some(45)),
+            (30, 400, 0, Some(50)),
+            (0, 400, 40, Some(10)),
+            (0, 0, 40, Some(50)),
         ];
-        for (heartbeat_ms, age_ms, expected_ms) in cases {
+        for (heartbeat_ms, age_ms, downlink_ms, expected_ms) in cases {
             let delay = AckDelay::new(from_millis(heartbeat_ms) + TICK, now)
-                .compute_outbound_delay(from_millis(50), now + from_millis(age_ms));
+                .compute_outbound_delay(
+                    from_millis(50),
+                    from_millis(downlink_ms),
+                    now + from_millis(age_ms),
+                );
             assert_eq!(
                 delay,
                 expected_ms.map(from_millis),

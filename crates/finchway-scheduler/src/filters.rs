@@ -21,6 +21,10 @@ impl DecayingValue {
     }
 
     fn compute_decay(&self, now: Instant) -> f64 {
+        // All cells of one read have the same time.
+        if now <= self.updated_at {
+            return 1.0;
+        }
         (-(now - self.updated_at).as_secs_f64() / self.time_constant_seconds).exp()
     }
 

@@ -4,11 +4,14 @@ use std::time::{Duration, Instant};
 
 use crate::{TokenBucket, Urgency};
 
-/// The tick at 50 Mbit/s, and the unit of the write path's timers.
+/// The shortest tick of a busy relay, and the unit of the write path's timers.
 pub const TICK: Duration = Duration::from_micros(700);
-const TICK_RATE: f64 = 6_250_000.0;
 /// Unused time that a bucket retains: one tick, and one late wake-up.
 pub(crate) const BUCKET_DEPTH: Duration = Duration::from_micros(2500);
+/// What remains of it if no write was waiting. At the line's rate, a burst stays queued for long.
+const IDLE_DEPTH: Duration = Duration::from_millis(1);
+/// A worker with thousands of links relays at least this many bytes per second that it runs.
+const MIN_WORKER_RATE: f64 = 60_000_000.0;
 /// One large cell. It exceeds a segment, so the peer acknowledges it without delay.
 pub(crate) const MIN_BATCH_BYTES: usize = 2048;
 /// Urgent writes may run ahead of the rate by the bucket's depth plus these bytes. More would only
@@ -27,6 +30,7 @@ pub struct Pacer {
     /// When a token last went unused, other than through a late wake-up.
     idle_at: Instant,
     has_waiting_write: bool,
+    resumed_at: Instant,
 }
 
 impl Pacer {
@@ -36,6 +40,7 @@ impl Pacer {
             deferred_bytes: 0.0,
             charged_bytes: 0,
             idle_at: now,
+            resumed_at: now,
             has_waiting_write: false,
         }
     }
@@ -57,6 +62,7 @@ impl Pacer {
 
     /// Returns the size of the next write, or the time at which to ask again.
     pub fn check_write(&mut self, urgency: Urgency, now: Instant) -> Result<usize, Instant> {
+        self.discard_idle_tokens(now);
         let result = check_bucket(&self.bucket, self.compute_overdraft(urgency), now);
         self.has_waiting_write |= result.is_err();
         result
@@ -84,9 +90,20 @@ impl Pacer {
 
     fn count_bytes(&mut self, wire_bytes: usize, now: Instant) {
         self.charged_bytes += wire_bytes as u64;
-        if !std::mem::take(&mut self.has_waiting_write)
-            && self.bucket.get_tokens(now) >= compute_depth(self.bucket.get_rate())
+        self.discard_idle_tokens(now);
+    }
+
+    /// The whole depth is for the loop iteration that follows a wait.
+    fn discard_idle_tokens(&mut self, now: Instant) {
+        let byte_count =
+            self.bucket.get_tokens(now) - self.bucket.get_rate() * IDLE_DEPTH.as_secs_f64();
+        let write_seconds = compute_depth(self.bucket.get_rate()) / MIN_WORKER_RATE;
+        if std::mem::take(&mut self.has_waiting_write) {
+            self.resumed_at = now;
+        } else if byte_count >= 0.0
+            && now - self.resumed_at > IDLE_DEPTH.max(Duration::from_secs_f64(write_seconds))
         {
+            self.bucket.charge_tokens(byte_count, now);
             (self.idle_at, self.deferred_bytes) = (now, 0.0);
         }
     }
@@ -100,14 +117,6 @@ impl Pacer {
             Urgency::Interactive => max_bytes,
         }
     }
-}
-
-/// Returns the interval at which a worker wakes while its writes wait for a rate limit. Each hop
-/// delays a cell by up to that long, so a slow line, which needs little CPU time, has none.
-/// See `journal/tick.md`.
-pub fn compute_tick(rate: u64) -> Option<Duration> {
-    let ratio = rate as f64 / TICK_RATE;
-    (ratio > 0.5).then(|| TICK.mul_f64(ratio.sqrt().clamp(1.0, 2.0)))
 }
 
 pub(crate) fn compute_depth(rate: f64) -> f64 {
@@ -166,12 +175,32 @@ mod tests {
     }
 
     #[test]
+    fn long_iterations_of_a_fast_relay_lose_no_tokens() {
+        const FAST_RATE: u64 = 125_000_000;
+
+        let start = Instant::now();
+        let (mut pacer, mut now) = (Pacer::new(FAST_RATE, start), start);
+        while now < start + SECOND {
+            // The worker sleeps, reads, and then writes at 3 Gbit/s.
+            now += TICK;
+            pacer.charge_unpaced_traffic(66, now);
+            now += 2 * TICK;
+            while pacer.check_write(Urgency::Bulk, now).is_ok() {
+                pacer.charge_write(7500, now);
+                now += Duration::from_micros(20);
+            }
+        }
+        assert!(pacer.get_charged_bytes().abs_diff(FAST_RATE) < FAST_RATE / 100);
+        assert!(pacer.is_limiting(now));
+    }
+
+    #[test]
     fn idle_time_and_overdraft_give_bounded_bursts() {
         let start = Instant::now();
         let mut pacer = Pacer::new(RATE, start);
         let bursts = [Urgency::Bulk, Urgency::Floor, Urgency::Interactive]
             .map(|urgency| write_until_refused(&mut pacer, urgency, start + SECOND));
-        assert_eq!(bursts, [13_000, 9500, 19_000]);
+        assert_eq!(bursts, [5500, 9500, 19_000]);
     }
 
     #[test]
@@ -194,7 +223,7 @@ mod tests {
         assert!(pacer.check_write(Urgency::Floor, now).is_ok());
         assert_eq!(
             write_until_refused(&mut pacer, Urgency::Bulk, now + SECOND),
-            13_000
+            5500
         );
         pacer.charge_unpaced_traffic(1 << 30, now + 2 * SECOND);
         assert!(pacer.check_write(Urgency::Bulk, now + 2 * SECOND).is_err());

@@ -74,7 +74,10 @@ impl TimedWrite {
         (self.retransmitted_bytes, self.poll_at) = (sample.retransmitted_bytes, now + TICK / 2);
         if let Some(written_at) = self.waiting_since {
             if now > written_at {
-                self.result = current;
+                self.result = DelaySample {
+                    byte_count: self.result.byte_count,
+                    ..current
+                };
             }
             if is_queued_on_host || sample.sent_bytes >= self.offset + self.byte_count {
                 (self.waiting_since, self.poll_at) = (None, self.poll_at + sample.min_rtt);
@@ -118,6 +121,7 @@ mod tests {
             link: 0,
             sent_at: Instant::now(),
             charged_bytes: 0,
+            byte_count: 0,
             is_pacer_limited: true,
             delay: Duration::ZERO,
         };

@@ -263,7 +263,7 @@ fn create_group(kind: NodeKind, label: &str, count: usize) -> NodeGroup {
         labels: vec![label.to_owned()],
         kind,
         count,
-        delay: from_seconds(0.005),
+        delay: from_seconds(0.01),
         ..NodeGroup::default()
     }
 }

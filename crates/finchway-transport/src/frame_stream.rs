@@ -97,7 +97,7 @@ impl FrameStream {
             while let Some(frame) = Frame::decode(&mut input).map_err(io::Error::other)? {
                 self.consumed_length = self.input.len() - input.len();
                 if frame == Frame::AckRequest {
-                    send_pending_ack(self.stream.get_ref().0);
+                    send_pending_ack(self.stream.get_socket());
                 } else if let Some(value) = select(frame) {
                     return Ok(value);
                 }

@@ -3,7 +3,7 @@
 use std::{collections::HashMap, io, mem, sync::Arc};
 
 use finchway_datapath::{
-    Command, LinkKey, Shared, Socket, StreamCommand, StreamEvent, StreamUpdate,
+    Command, LinkKey, Shared, Socket, StreamCommand, StreamEvent, StreamUpdate, tls::RecordLayer,
 };
 use finchway_protocol::{frame::CreateRequest, message::StreamToken};
 use mio::{Poll, Token, Waker};
@@ -20,7 +20,7 @@ pub(crate) enum Request {
     Command(Command),
     AddLink {
         socket: Socket,
-        connection: Box<rustls::Connection>,
+        records: Box<RecordLayer>,
         acceptor: Option<Box<dyn CircuitAcceptor>>,
         reply: oneshot::Sender<io::Result<Link>>,
     },

@@ -9,7 +9,7 @@ use std::{
 };
 
 use finchway_datapath::{
-    SocketIo, Uplink,
+    Downlink, InitialWindow, SocketIo, Uplink,
     testing::{Egress, ReceiveBuffer},
 };
 use finchway_scheduler::{SchedulerKind, Urgency, priority::Shard};
@@ -17,14 +17,17 @@ use finchway_scheduler::{SchedulerKind, Urgency, priority::Shard};
 use crate::{linux_socket::LinuxSocket, tcp_socket::connect_destination};
 
 /// Returns an exit's non-blocking socket, and the server's.
-async fn connect_pair() -> (LinuxSocket, TcpStream) {
+async fn connect_pair(window: InitialWindow) -> (LinuxSocket, TcpStream) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let socket =
-        connect_destination(listener.local_addr().unwrap(), None, Default::default()).await;
+    let socket = connect_destination(listener.local_addr().unwrap(), None, window).await;
     (
         LinuxSocket(socket.unwrap().into_std().unwrap()),
         listener.accept().unwrap().0,
     )
+}
+
+fn reserve_window() -> InitialWindow {
+    Arc::new(Downlink::new(1, Instant::now())).reserve_window()
 }
 
 fn wait_until(mut is_done: impl FnMut() -> bool) {
@@ -57,7 +60,7 @@ fn fill_socket(egress: &mut Egress, socket: &LinuxSocket) -> usize {
 
 #[tokio::test]
 async fn stopped_reader_neither_floods_nor_freezes_the_socket() {
-    let (socket, mut receiver) = connect_pair().await;
+    let (socket, mut receiver) = connect_pair(reserve_window()).await;
     let (socket, now) = (Arc::new(socket), Instant::now());
     let mut egress = Egress::new(
         Arc::new(Uplink::new(SchedulerKind::Paced, None, now)),
@@ -73,17 +76,25 @@ async fn stopped_reader_neither_floods_nor_freezes_the_socket() {
     }
 }
 
+/// A server that closes with unread input discards all of its reply but the first flight.
 #[tokio::test]
-async fn a_destination_sends_ethernet_sized_segments_on_loopback() {
-    let (_socket, server) = connect_pair().await;
-    assert!(LinuxSocket(server).read_tcp_info().unwrap().mss <= 1460);
+async fn a_local_server_has_the_first_flight_of_plain_tcp() {
+    let read_flight_bytes = |server| {
+        let sample = LinuxSocket(server).read_tcp_info().unwrap();
+        (sample.cwnd_segments * sample.mss).min(sample.peer_window_bytes)
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let _client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let expected_bytes = read_flight_bytes(listener.accept().unwrap().0);
+    let (_socket, server) = connect_pair(InitialWindow::default()).await;
+    assert_eq!(read_flight_bytes(server), expected_bytes);
 }
 
 /// Returns a socket whose server always has data, once the handshake's window is full.
 async fn connect_backlogged_socket() -> (LinuxSocket, ReceiveBuffer) {
-    let (socket, mut server) = connect_pair().await;
+    let (socket, mut server) = connect_pair(reserve_window()).await;
     thread::spawn(move || server.write_all(&vec![0; 8 << 20]));
-    let mut buffer = ReceiveBuffer::new(&socket);
+    let mut buffer = ReceiveBuffer::default();
     buffer.take_control(&socket).unwrap();
     wait_until_full(&socket, &mut buffer);
     (socket, buffer)
@@ -125,4 +136,22 @@ async fn a_read_skips_the_bytes_that_a_peek_has_returned() {
         reads.map(|(length, is_peek)| read_length(length, is_peek)),
         [3000, 2000, 0, 3000]
     );
+}
+
+#[tokio::test]
+async fn an_ack_does_not_reopen_a_closed_window_whose_buffer_has_room() {
+    let (socket, mut server) = connect_pair(reserve_window()).await;
+    let mut buffer = ReceiveBuffer::default();
+    buffer.take_control(&socket).unwrap();
+    let window_bytes = buffer.get_size();
+    buffer.set_size(&socket, 10 * window_bytes).unwrap();
+    buffer.close_window(&socket).unwrap();
+    server.write_all(&vec![0; 2 * window_bytes]).unwrap();
+    let server = LinuxSocket(server);
+    wait_until(|| {
+        let sample = server.read_tcp_info().unwrap();
+        sample.unacked_segments == 0
+            && (sample.peer_window_bytes < sample.mss || sample.unsent_bytes == 0)
+    });
+    assert!(socket.count_unread_bytes() < window_bytes * 5 / 4);
 }

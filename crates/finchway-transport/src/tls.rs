@@ -2,22 +2,27 @@
 //!
 //! No function here has a timeout; the caller sets one.
 
+mod stream;
+
 use std::{io, net::SocketAddr, sync::Arc};
 
 pub use finchway_datapath::tls_config::Service;
-use finchway_datapath::tls_config::{
-    OptionalClientKey, create_client_config, create_server_config, parse_identity,
+use finchway_datapath::{
+    tls::Handshake,
+    tls_config::{OptionalClientKey, create_client_config, create_server_config, parse_identity},
 };
 use finchway_protocol::identity::{Identity, IdentityKey};
-use rustls::pki_types::ServerName;
-use tokio::net::TcpStream;
+use rustls::{ServerConfig, pki_types::ServerName};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
 
+pub use self::stream::TlsStream;
 use crate::{
     connection_refusal::decode_refusal, linux_socket::restore_host_congestion_control,
     tcp_socket::create_socket,
 };
-
-pub type TlsStream = tokio_rustls::TlsStream<TcpStream>;
 
 /// Opens TLS connections. A clone shares the key.
 #[derive(Clone)]
@@ -47,7 +52,7 @@ impl Connector {
     /// Runs the handshake of [`Self::connect`] on a connected `socket`.
     pub async fn connect_over(
         &self,
-        socket: TcpStream,
+        mut socket: TcpStream,
         identity: Identity,
         service: Service,
     ) -> io::Result<TlsStream> {
@@ -55,9 +60,10 @@ impl Connector {
 
         let config = create_client_config(self.own_key.clone(), identity, service);
         let server_name = ServerName::from(socket.peer_addr()?.ip());
-        let connector = tokio_rustls::TlsConnector::from(config);
-        let result = connector.connect(server_name, socket).await;
-        Ok(result.map_err(decode_refusal)?.into())
+        let mut handshake = Handshake::for_client(config, server_name)?;
+        let result = complete_handshake(&mut socket, &mut handshake).await;
+        result.map_err(decode_refusal)?;
+        Ok(TlsStream::new(socket, handshake.into_record_layer()?))
     }
 }
 
@@ -83,30 +89,51 @@ pub struct Accepted {
 
 /// Accepts TLS connections. A clone shares the configuration.
 #[derive(Clone)]
-pub struct Acceptor(tokio_rustls::TlsAcceptor);
+pub struct Acceptor(Arc<ServerConfig>);
 
 impl Acceptor {
     pub fn new(own_key: &IdentityKey) -> Self {
-        Self(create_server_config(own_key).into())
+        Self(create_server_config(own_key))
     }
 
-    pub async fn accept(&self, socket: TcpStream) -> io::Result<Accepted> {
+    pub async fn accept(&self, mut socket: TcpStream) -> io::Result<Accepted> {
         socket.set_nodelay(true)?;
-        let stream = self.0.accept(socket).await?;
-        let (socket, connection) = stream.get_ref();
+        let mut handshake = Handshake::for_server(self.0.clone())?;
+        complete_handshake(&mut socket, &mut handshake).await?;
+        let connection = handshake.get_state();
         let service = connection
             .alpn_protocol()
             .and_then(Service::from_protocol_name)
             .ok_or_else(|| io::Error::other("the peer offered no ALPN protocol"))?;
         if service == Service::Directory {
-            restore_host_congestion_control(socket)?;
+            restore_host_congestion_control(&socket)?;
         }
         let peer_key = connection.peer_certificates().and_then(<[_]>::first);
         Ok(Accepted {
             peer_identity: peer_key.and_then(|key| parse_identity(key).ok()),
-            stream: stream.into(),
+            stream: TlsStream::new(socket, handshake.into_record_layer()?),
             service,
         })
+    }
+}
+
+async fn complete_handshake(socket: &mut TcpStream, handshake: &mut Handshake) -> io::Result<()> {
+    let mut input = Vec::new();
+    loop {
+        let mut output = Vec::new();
+        let result = handshake.process_input(&input, &mut output);
+        result.and(socket.write_all(&output).await)?;
+        input.resize(handshake.count_missing_bytes()?, 0);
+        if input.is_empty() {
+            return Ok(());
+        }
+        match socket.read(&mut input).await? {
+            0 => {
+                let message = "the peer closed the connection during the TLS handshake";
+                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
+            }
+            byte_count => input.truncate(byte_count),
+        }
     }
 }
 
@@ -159,6 +186,6 @@ mod tests {
         let (stream, accepted) =
             run_handshake(None, &server_key, other_key.get_identity(), Service::Link).await;
         assert!(stream.unwrap_err().to_string().contains("expected"));
-        accepted.unwrap_err();
+        assert!(accepted.unwrap_err().to_string().contains("alert"));
     }
 }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use finchway_config::Address;
+use finchway_config::{Address, NodeKind};
 use finchway_directory::DirectoryHandle;
 use finchway_metrics::{Metrics, Readiness, serve_metrics};
 use finchway_protocol::identity::Identity;
@@ -100,7 +100,10 @@ fn run_life_cycle<D: Daemon>(config_path: &Path, start_daemon: impl Start<D>) ->
     start_log_thread()?;
     let (config, settings) = Config::load(config_path)?;
     let runtime = create_runtime(config.data_path.worker_threads)?;
-    runtime.spawn(huge_pages::follow_load());
+    // Its timer would nearly double the wake-ups of an idle client.
+    if D::Config::KIND != NodeKind::Client {
+        runtime.spawn(huge_pages::follow_load());
+    }
     runtime.block_on(handle_signals(config_path, config, settings, start_daemon))
 }
 

@@ -82,6 +82,14 @@ impl Path {
         }
     }
 
+    /// Returns whether the limit admits another move for slowness.
+    pub fn has_slow_move(&self, now: Instant) -> bool {
+        let mut times = self.slow_move_times.iter();
+        times
+            .nth_back(MAX_SLOW_MOVE_COUNT - 1)
+            .is_none_or(|time| now - *time >= SLOW_MOVE_WINDOW)
+    }
+
     /// Returns whether streams may leave a slow circuit at `now`, and if so counts the move.
     pub fn try_slow_move(&mut self, now: Instant) -> bool {
         let times = &mut self.slow_move_times;
@@ -89,8 +97,8 @@ impl Path {
         let is_ongoing = times
             .last()
             .is_some_and(|time| now - *time < SLOW_MOVE_DURATION);
-        let is_new = !is_ongoing && times.len() < MAX_SLOW_MOVE_COUNT;
-        times.extend(is_new.then_some(now));
+        let is_new = !is_ongoing && self.has_slow_move(now);
+        self.slow_move_times.extend(is_new.then_some(now));
         is_ongoing || is_new
     }
 

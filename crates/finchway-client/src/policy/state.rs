@@ -1,6 +1,11 @@
 //! What one client knows about the network, and the choices that follow from it.
 
-use std::{collections::HashSet, sync::Arc, time::Instant};
+use std::{
+    collections::HashSet,
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use finchway_directory::{NetworkView, RelayRecord, Role};
 use finchway_protocol::{
@@ -11,11 +16,12 @@ use finchway_protocol::{
 use rand::seq::SliceRandom;
 
 use super::{
-    blame::{Outcome, PathBias, attribute_teardown},
+    blame::attribute_teardown,
     guard_sample::GuardSample,
     guards::{Guards, LinkState, Outage},
     health::{Cause, ExitService, Health},
     path::{Context, Path, RecentMiddles},
+    path_bias::PathBias,
     relays::Relays,
     routing::{RouteRequest, RouteSelection},
 };
@@ -32,6 +38,8 @@ use crate::{
 const MAX_COMPARED_GUARD_COUNT: usize = 3;
 /// A stream to an endpoint can change its exit, so a path has as many for it as it has middles.
 const ENDPOINT_EXIT_COUNT: usize = 3;
+/// A longer interval between two refusals starts a new period of them.
+const MAX_REFUSAL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Policy {
     relays: Relays,
@@ -39,7 +47,7 @@ pub struct Policy {
     health: Health,
     path_bias: PathBias,
     recent_middles: RecentMiddles,
-    latest_refusal_time: Option<Instant>,
+    refusal_period: Option<Range<Instant>>,
 }
 
 impl Policy {
@@ -54,7 +62,7 @@ impl Policy {
             health: Health::default(),
             path_bias: PathBias::default(),
             recent_middles: RecentMiddles::new(now),
-            latest_refusal_time: None,
+            refusal_period: None,
         };
         policy.set_settings(settings);
         policy
@@ -215,7 +223,7 @@ impl Policy {
     }
 
     pub fn record_circuit(&mut self, route: &Route) {
-        self.path_bias.record_result(route, Outcome::Success);
+        self.path_bias.record_success(route);
     }
 
     pub fn record_build_failure(
@@ -318,9 +326,9 @@ impl Policy {
         self.health.get_absence(position, identity, time)
     }
 
-    /// Momentary refusals do not count.
-    pub fn has_refusal_since(&self, time: Instant) -> bool {
-        self.latest_refusal_time >= Some(time)
+    /// Returns the latest series of refusals. Momentary ones do not count.
+    pub fn get_refusal_period(&self) -> Option<&Range<Instant>> {
+        self.refusal_period.as_ref()
     }
 
     pub fn remove_expired(&mut self, now: Instant) {
@@ -331,11 +339,14 @@ impl Policy {
 
     fn record_route_failure(&mut self, route: &Route, step: Step, cause: Cause, now: Instant) {
         let refusal = cause.get_refusal();
-        if step.position == MIDDLE_POSITION && !refusal.is_some_and(RefusalReason::is_momentary) {
-            self.path_bias.record_result(
-                route,
-                refusal.map_or(Outcome::Failure, |_| Outcome::Refusal),
-            );
+        // The guard's list may be older than the client's.
+        let may_be_unlisted = cause == Cause::Build(ExtendFailure::NotPermitted)
+            && self.relays.view.is_newly_listed(&step.to);
+        if step.position == MIDDLE_POSITION
+            && !refusal.is_some_and(RefusalReason::is_momentary)
+            && !may_be_unlisted
+        {
+            self.path_bias.record_failure(route, refusal.is_some(), now);
         }
         self.record_failure(step, cause, now);
     }
@@ -346,7 +357,9 @@ impl Policy {
         self.health.record_failure(step, cause, now);
         if let Some(reason) = cause.get_refusal() {
             if !reason.is_momentary() {
-                self.latest_refusal_time = Some(now);
+                let period = self.refusal_period.take();
+                let period = period.filter(|period| now - period.end < MAX_REFUSAL_INTERVAL);
+                self.refusal_period = Some(period.map_or(now, |period| period.start)..now);
             }
             if step.position == GUARD_POSITION
                 && matches!(reason, Quota | Role | ShuttingDown)

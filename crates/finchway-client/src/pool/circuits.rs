@@ -47,14 +47,16 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
         CircuitEvent::HopAdded { position, duration } => {
             tables.stall_timer.record_sample(duration);
             tables.diagnostics.record_admission(position);
+            if let Some(build) = tables.get_group_mut(group_id).find_build(id) {
+                build.hop_count = position + 1;
+            }
             if tables.policy.record_handshake(route.get_step(position)) {
                 tables.wake_blocked_groups();
             }
         }
         CircuitEvent::HopOverdue { position } => {
             tables.running_builds.remove(&id);
-            let mut builds = tables.get_group_mut(group_id).builds.iter_mut();
-            if let Some(build) = builds.find(|build| build.id == id) {
+            if let Some(build) = tables.get_group_mut(group_id).find_build(id) {
                 build.stalled_step = Some(route.get_step(position));
             }
             tables.policy.record_step_failure(
@@ -76,9 +78,15 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
                 ExtendFailure::Refused(RefusalReason::Handshake) => {
                     tables.effects.push_back(Effect::RefreshDirectory);
                 }
-                ExtendFailure::Refused(reason) if !reason.is_momentary() && has_waiting_streams => {
-                    shedding::shed_circuits(tables, route.get_step(position).to);
-                    tables.diagnostics.record_refusal(&route, position, now);
+                ExtendFailure::Refused(reason) if !reason.is_momentary() => {
+                    shedding::shed_circuits(
+                        tables,
+                        route.get_step(position).to,
+                        has_waiting_streams,
+                    );
+                    if has_waiting_streams {
+                        tables.diagnostics.record_refusal(&route, position, now);
+                    }
                 }
                 _ => {}
             }
@@ -315,6 +323,7 @@ fn start_build(tables: &mut Tables, group_id: GroupId, route: Route, priority: P
     let build = Build {
         id,
         route: route.clone(),
+        hop_count: 0,
         stalled_step: None,
     };
     tables.get_group_mut(group_id).builds.push(build);
@@ -343,15 +352,22 @@ fn handle_health(tables: &mut Tables, group_id: GroupId, id: CircuitId, health: 
         .primary
         .as_ref()
         .is_some_and(|primary| primary.id == id);
+    // Streams return to a circuit that has recovered only if they could leave it again.
+    let may_return = health == CircuitHealth::Responsive
+        && (tables.paths.get(&group.path_id))
+            .is_some_and(|entry| entry.path.has_slow_move(tables.now));
     for circuit in group.iter_circuits_mut().filter(|circuit| circuit.id == id) {
         circuit.health = health;
+        circuit.was_slow &= !may_return;
         circuit.was_slow |= health == CircuitHealth::Slow && !is_primary;
     }
     if health == CircuitHealth::Stalled {
         group.priority = group.priority.min(Priority::Open);
     }
     if let (Some(primary), Some(standby)) = (&mut group.primary, &mut group.standby)
-        && (primary.health, standby.health) == (CircuitHealth::Slow, CircuitHealth::Responsive)
+        && primary.health == CircuitHealth::Slow
+        && (standby.health == CircuitHealth::Responsive
+            || (is_primary && standby.health == CircuitHealth::Slow))
         && standby.is_sound()
         && let Some(entry) = tables.paths.get_mut(&group.path_id)
         && entry.path.try_slow_move(tables.now)

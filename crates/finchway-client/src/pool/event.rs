@@ -85,7 +85,7 @@ pub enum CircuitEvent {
         is_resume_only: bool,
     },
     Health(CircuitHealth),
-    /// The shortest round trip to the far end so far.
+    /// The shortest round trip to the far end so far, or behind seconds of queue the smoothed one.
     RoundTrip(Duration),
     /// A hop has announced its shutdown in a report that it authenticated.
     Draining {

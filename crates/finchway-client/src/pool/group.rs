@@ -36,6 +36,8 @@ const MOVE_BURST_SIZE: f64 = 2.0;
 const MOVES_PER_SECOND: f64 = 0.5;
 const MIN_RETURN_GAIN: Duration = Duration::from_millis(5);
 const MOVE_MARGIN: Duration = Duration::from_millis(100);
+/// By then a transfer has ended, or has a circuit of its own.
+const CONGESTION_DURATION: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GroupKind {
@@ -65,6 +67,8 @@ pub struct Group {
     pub kind: GroupKind,
     /// The group takes no further stream.
     pub is_retired: bool,
+    /// When the circuit was last known to have a queue of bulk cells.
+    pub congested_at: Option<Instant>,
     pub streams: BTreeSet<StreamId>,
     /// Includes the streams that have left.
     pub total_stream_count: u64,
@@ -83,9 +87,12 @@ pub struct Group {
     /// No build starts before this time.
     pub retry_time: Instant,
     pub obstacle: Option<StreamError>,
-    rotation: usize,
+    /// See [`RouteRequest::rotation`].
+    pub rotation: usize,
     circuit_limit: TokenBucket,
     move_limit: TokenBucket,
+    /// A stall that ends before this time was not worth its move, so the return needs no reserve for another.
+    brief_stall_deadline: Instant,
 }
 
 pub struct Circuit {
@@ -95,7 +102,7 @@ pub struct Circuit {
     pub round_trip: Option<Duration>,
     /// A hop is shutting down, or the guard is no longer in use.
     pub is_obsolete: bool,
-    /// The streams have left the circuit as slow, and return only while the other one is stalled.
+    /// The streams have left the circuit as slow. Until it recovers, they return only during a stall.
     pub was_slow: bool,
     /// When the circuit was last the primary. Relays may count it in full if it ever was.
     active_at: Option<Instant>,
@@ -105,6 +112,8 @@ pub struct Circuit {
 pub struct Build {
     pub id: CircuitId,
     pub route: Route,
+    /// The number of hops that have admitted the circuit.
+    pub hop_count: usize,
     /// The first step whose handshake was overdue.
     pub stalled_step: Option<Step>,
 }
@@ -122,6 +131,7 @@ impl Group {
             far_end,
             kind,
             is_retired: false,
+            congested_at: None,
             streams: BTreeSet::new(),
             total_stream_count: 0,
             priority: Priority::Open,
@@ -137,6 +147,7 @@ impl Group {
             rotation,
             circuit_limit: TokenBucket::new(CIRCUITS_PER_SECOND, CIRCUIT_BURST_SIZE, now),
             move_limit: TokenBucket::new(MOVES_PER_SECOND, MOVE_BURST_SIZE, now),
+            brief_stall_deadline: now,
         }
     }
 
@@ -146,6 +157,16 @@ impl Group {
         !self.is_retired
             && self.far_end == *far_end
             && (self.streams.is_empty() || (is_shared && self.streams.len() < MAX_STREAM_COUNT))
+    }
+
+    pub fn is_congested(&self, now: Instant) -> bool {
+        self.congested_at
+            .is_some_and(|time| now - time < CONGESTION_DURATION)
+    }
+
+    /// Returns whether the cells in the circuit can belong to more than one stream.
+    pub fn is_shared(&self) -> bool {
+        self.kind != GroupKind::Bulk && self.total_stream_count > 1
     }
 
     pub fn has_sound_primary(&self) -> bool {
@@ -167,6 +188,10 @@ impl Group {
             .map(|circuit| (circuit.id, &circuit.route));
         let mut routes = circuits.chain(self.builds.iter().map(|build| (build.id, &build.route)));
         routes.find_map(|(other_id, route)| (other_id == id).then_some(route))
+    }
+
+    pub fn find_build(&mut self, id: CircuitId) -> Option<&mut Build> {
+        self.builds.iter_mut().find(|build| build.id == id)
     }
 
     pub fn remove_circuit(&mut self, id: CircuitId) {
@@ -205,13 +230,17 @@ impl Group {
         if circuits.is_empty() {
             return circuits;
         }
-        if previous_id.is_none() || self.move_limit.get_tokens(now) >= 1.0 {
+        let may_move = previous_id.is_none() || self.move_limit.get_tokens(now) >= 1.0;
+        if may_move {
             circuits.sort_by_key(Circuit::get_defects);
+        }
+        if may_move || now < self.brief_stall_deadline {
             if previous_id.is_some_and(|id| id != circuits[0].id) {
                 self.move_limit.charge_tokens(1.0, now);
                 // A new circuit has no round-trip sample yet.
                 let round_trip = circuits.iter().find_map(|circuit| circuit.round_trip);
-                self.move_deadline = Some(now + MOVE_MARGIN + 2 * round_trip.unwrap_or_default());
+                self.brief_stall_deadline = now + MOVE_MARGIN + 2 * round_trip.unwrap_or_default();
+                self.move_deadline = Some(self.brief_stall_deadline);
             } else if let [primary, standby, ..] = &mut circuits[..]
                 && self
                     .get_return_time(primary, standby, now)
@@ -226,6 +255,7 @@ impl Group {
             (
                 circuit.get_defects(),
                 circuit.route.count_shared_relays(&primary.route),
+                !circuit.is_shorter_former_primary(primary),
                 circuit.active_at,
             )
         });
@@ -362,10 +392,7 @@ impl Group {
         if standby.active_at.is_none() || !standby.is_sound() || standby.was_slow {
             return None;
         }
-        let round_trips = primary.round_trip.zip(standby.round_trip);
-        let is_shorter =
-            round_trips.is_some_and(|(current, previous)| previous + MIN_RETURN_GAIN < current);
-        (is_shorter && self.kind != GroupKind::Bulk)
+        (standby.is_shorter_former_primary(primary) && self.kind != GroupKind::Bulk)
             .then_some(now)
             .or(self.move_deadline)
     }
@@ -406,6 +433,12 @@ impl Priority {
 impl Circuit {
     pub fn is_sound(&self) -> bool {
         matches!(self.get_defects(), (false, false, _))
+    }
+
+    fn is_shorter_former_primary(&self, primary: &Self) -> bool {
+        let round_trips = primary.round_trip.zip(self.round_trip);
+        self.active_at.is_some()
+            && round_trips.is_some_and(|(current, previous)| previous + MIN_RETURN_GAIN < current)
     }
 
     fn get_defects(&self) -> (bool, bool, bool) {

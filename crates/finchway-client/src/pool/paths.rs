@@ -30,8 +30,9 @@ const SPARE_PORTS: [u16; 2] = [443, 0];
 
 /// An idle circuit occupies capacity at three relays, and many isolation keys never recur.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// The most recently used idle groups have no timeout. They serve as spares for their paths.
-const MIN_IDLE_COUNT: usize = 2;
+/// The most recently used idle groups have no timeout, and keep their standbys. They serve as
+/// spares for their paths.
+pub const MIN_IDLE_COUNT: usize = 2;
 const MAX_IDLE_COUNT: usize = 32;
 
 /// Returns the path of `key`. A new key takes a spare's path if one suits `destination`.
@@ -90,6 +91,11 @@ pub fn mark_idle(tables: &mut Tables, id: GroupId) {
     }
     tables.idle_groups.push((tables.now, id));
     expire_idle_groups(tables);
+    if let Some(&(_, older_id)) = tables.idle_groups.iter().nth_back(MIN_IDLE_COUNT)
+        && let Some(standby) = tables.get_group_mut(older_id).standby.take()
+    {
+        tables.release_circuit(standby.id);
+    }
 }
 
 pub fn remove_expired(tables: &mut Tables) {
@@ -146,6 +152,7 @@ fn take_spare(tables: &mut Tables, destination: &Destination) -> Option<PathId> 
         group.builds.push(Build {
             id: build_id,
             route: route.clone(),
+            hop_count: route.relays.len(),
             stalled_step: None,
         });
         tables.circuit_groups.remove(&base.id);

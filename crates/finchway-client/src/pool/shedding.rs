@@ -1,15 +1,16 @@
-//! Frees the client's own unused capacity at a node that has refused a stream's circuit.
+//! Frees the client's own unused capacity at a node that has refused a circuit.
 
 use finchway_protocol::identity::Identity;
 
 use super::{
     event::Effect,
     group::{Circuit, GroupId},
+    paths::MIN_IDLE_COUNT,
     tables::Tables,
 };
 
-/// Closes the idle and spare circuits through `node`.
-pub fn shed_circuits(tables: &mut Tables, node: Identity) {
+/// Closes the idle circuits through `node`. The latest ones, and spares, only if a stream `is_waiting`.
+pub fn shed_circuits(tables: &mut Tables, node: Identity, is_waiting: bool) {
     let now = tables.now;
     let demand = tables.path_demand.get_sum(now);
     tables.path_demand.record_amount(-demand, now);
@@ -20,10 +21,12 @@ pub fn shed_circuits(tables: &mut Tables, node: Identity) {
     let idle_groups = tables
         .idle_groups
         .iter()
+        .rev()
+        .skip(if is_waiting { 0 } else { MIN_IDLE_COUNT })
         .filter(|(time, _)| now - *time >= min_idle_time);
     let unused_ids = idle_groups
         .map(|(_, id)| id)
-        .chain(&tables.spare_groups)
+        .chain(tables.spare_groups.iter().filter(|_| is_waiting))
         .copied();
     let ids = Vec::from_iter(unused_ids.filter(|id| {
         tables.groups[id].iter_circuits().any(uses_node) && !has_departing_stream(tables, *id)

@@ -2,7 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use finchway_protocol::reason::{ExtendFailure, ResetReason};
+use finchway_protocol::{
+    liveness::compute_delay_allowance,
+    reason::{ExtendFailure, ResetReason},
+};
 use finchway_transport::StreamEvent;
 
 use super::{
@@ -21,6 +24,8 @@ const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a request waits while every relay for a position is full. It covers one probe of each,
 /// and leaves time for the error to reach the application within a second.
 const REFUSAL_TIMEOUT: Duration = Duration::from_millis(600);
+/// A request that was already waiting gets this long from the first refusal, which closes idle circuits.
+const MIN_REFUSAL_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long a detached stream waits for its exit while the client is online. With the 5 s of the
 /// teardown, the application has its reset within a minute.
 const EXIT_RESUME_TIMEOUT: Duration = Duration::from_secs(55);
@@ -66,6 +71,8 @@ pub fn handle_event(tables: &mut Tables, id: StreamId, attach_count: u32, event:
         }
         StreamEvent::SustainedBulk => separate_stream(tables, id, GroupKind::Bulk),
         StreamEvent::LowRate => separate_stream(tables, id, GroupKind::LowRate),
+        StreamEvent::Blocked => leave_congested_group(tables, id),
+        StreamEvent::Backlogged => cancel_separation(tables, id),
     }
 }
 
@@ -172,7 +179,8 @@ fn select_exit(tables: &mut Tables, id: StreamId, path_id: PathId) -> Result<Far
         .map(FarEnd::Exit)
 }
 
-/// Prefers a group of `kind` that has streams, then an idle one.
+/// Prefers a group of `kind` that has streams, then an idle one. Only a stream without a circuit
+/// takes a congested one, because relays may refuse another.
 fn join_group(
     tables: &mut Tables,
     id: StreamId,
@@ -180,7 +188,8 @@ fn join_group(
     far_end: FarEnd,
     kind: GroupKind,
 ) {
-    let current_id = tables.streams[&id].group_id;
+    let (stream, now) = (&tables.streams[&id], tables.now);
+    let current_id = stream.group_id;
     let groups = tables.paths[&path_id].groups.iter();
     let group_id = groups
         .map(|group_id| (*group_id, &tables.groups[group_id]))
@@ -188,15 +197,24 @@ fn join_group(
             let is_current = current_id == Some(*group_id) && group.kind == kind;
             (is_current && group.far_end == far_end) || group.accepts_stream(&far_end, kind)
         })
+        .filter(|(_, group)| stream.circuit_id.is_none() || !group.is_congested(now))
         .min_by_key(|(_, group)| {
             (
                 !group.has_sound_primary(),
+                group.is_congested(now),
                 group.streams.is_empty(),
                 group.kind != kind,
             )
         })
         .map(|(group_id, _)| group_id);
-    let group_id = group_id.unwrap_or_else(|| tables.insert_group(path_id, far_end, kind));
+    let group_id = group_id.unwrap_or_else(|| {
+        let group_id = tables.insert_group(path_id, far_end, kind);
+        // Transfers spread over the routes. Another route would change a session's round trip.
+        if let Some(current_id) = current_id.filter(|_| kind != GroupKind::Bulk) {
+            tables.get_group_mut(group_id).rotation = tables.groups[&current_id].rotation;
+        }
+        group_id
+    });
     tables.get_group_mut(group_id).kind = kind;
     if current_id != Some(group_id) {
         set_group(tables, id, Some(group_id));
@@ -264,7 +282,20 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
             check_absence(stream, absence)?;
         }
     }
-    let is_full = error.is_lack_of_capacity() && tables.policy.has_refusal_since(stream.start_time);
+    // A relay that refuses a racing build may have admitted an earlier one.
+    let is_admitted = group.iter().flat_map(|group| &group.builds).any(|build| matches!(error, StreamError::Refused { position, .. } if position < build.hop_count));
+    let full_since = (tables.policy.get_refusal_period())
+        .filter(|period| {
+            error.is_lack_of_capacity() && !is_admitted && period.end >= stream.start_time
+        })
+        .map(|period| period.start);
+    let round_trip = group.and_then(|group| group.primary.as_ref()?.round_trip);
+    let open_timeout = OPEN_TIMEOUT
+        + compute_delay_allowance(
+            round_trip
+                .max(tables.stall_timer.get_mean())
+                .unwrap_or_default(),
+        );
     let deadline = if stream.has_opened {
         let Some(online_since) = tables.policy.get_online_since() else {
             return Ok(None);
@@ -281,11 +312,11 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
             + timeout
     } else if has_circuit {
         error = StreamError::Timeout;
-        waiting_since + OPEN_TIMEOUT
-    } else if is_full && !stream.is_pinned {
-        stream.start_time + REFUSAL_TIMEOUT
+        waiting_since + open_timeout
+    } else if let Some(time) = full_since.filter(|_| !stream.is_pinned) {
+        (stream.start_time + REFUSAL_TIMEOUT).max(time + MIN_REFUSAL_TIMEOUT)
     } else {
-        stream.start_time + OPEN_TIMEOUT
+        stream.start_time + open_timeout
     };
     match deadline > tables.now {
         true => Ok(Some(deadline)),
@@ -396,19 +427,55 @@ fn separate_stream(tables: &mut Tables, id: StreamId, kind: GroupKind) {
     let Some(group_id) = tables.streams[&id].group_id else {
         return;
     };
+    let now = tables.now;
     let group = tables.get_group_mut(group_id);
     // A slow download can pass for a low-rate stream beside its own bulk cells.
-    let is_alone = group.kind == GroupKind::Bulk || group.total_stream_count == 1;
-    if group.kind == kind || (kind == GroupKind::LowRate && is_alone) {
+    if group.kind == kind || (kind == GroupKind::LowRate && !group.is_shared()) {
         return;
     }
     if kind == GroupKind::Bulk && group.streams.len() == 1 {
         group.kind = kind;
     } else {
-        let (path_id, far_end) = (group.path_id, group.far_end.clone());
-        join_group(tables, id, path_id, far_end, kind);
+        if kind == GroupKind::Bulk {
+            group.congested_at = Some(now);
+        }
+        change_group(tables, id, group_id, kind);
+    }
+}
+
+fn leave_congested_group(tables: &mut Tables, id: StreamId) {
+    let (group_id, now) = (tables.streams[&id].group_id, tables.now);
+    if let Some(group_id) = group_id.filter(|_| group_id == find_attached_group(tables, id))
+        && let group = tables.get_group_mut(group_id)
+        && group.is_shared()
+    {
+        group.congested_at = Some(now);
+        let kind = group.kind;
+        change_group(tables, id, group_id, kind);
+    }
+}
+
+/// Returns a stream that still waits for its new group's circuit to the group that it has left.
+fn cancel_separation(tables: &mut Tables, id: StreamId) {
+    if let Some(new_id) = tables.streams[&id].group_id
+        && let Some(previous_id) = find_attached_group(tables, id).filter(|id| *id != new_id)
+        && tables.groups[&previous_id].kind == tables.groups[&new_id].kind
+    {
+        set_group(tables, id, Some(previous_id));
         update_stream(tables, id);
     }
+}
+
+/// Returns the owner of the stream's circuit.
+fn find_attached_group(tables: &Tables, id: StreamId) -> Option<GroupId> {
+    let circuit_id = tables.streams[&id].circuit_id?;
+    tables.circuit_groups.get(&circuit_id).copied()
+}
+
+fn change_group(tables: &mut Tables, id: StreamId, previous_id: GroupId, kind: GroupKind) {
+    let group = &tables.groups[&previous_id];
+    join_group(tables, id, group.path_id, group.far_end.clone(), kind);
+    update_stream(tables, id);
 }
 
 fn finish_stream(tables: &mut Tables, id: StreamId, result: Result<(), StreamError>) {

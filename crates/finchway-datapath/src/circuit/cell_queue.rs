@@ -7,7 +7,7 @@ use std::{collections::VecDeque, time::Instant};
 
 use finchway_protocol::{ProtocolError, cell::CellSize};
 
-use crate::prefetch::prefetch_value;
+use crate::prefetch::prefetch_buffer;
 
 /// Bounds the memory of cells that have left, which is released with the last cell of their batch.
 pub(crate) const MAX_BATCH_CELL_COUNT: usize = 4;
@@ -28,9 +28,12 @@ impl CellBatch {
         is_forwarded: bool,
         now: Instant,
     ) -> Result<Self, ProtocolError> {
+        let mut bytes = Vec::with_capacity(cells.len() * cells[0].len());
+        prefetch_buffer(bytes.spare_capacity_mut());
+        cells.iter().for_each(|cell| bytes.extend_from_slice(cell));
         Ok(Self {
             cell_size: CellSize::from_bytes(cells[0].len())?,
-            bytes: cells.concat().into(),
+            bytes: bytes.into(),
             arrived_at: now,
             is_forwarded,
         })
@@ -73,9 +76,14 @@ impl CellQueue {
         if self.batches.pop_front_if(is_consumed).is_some() {
             self.batch_bytes -= std::mem::take(&mut self.offset);
         }
-        if let Some((next_cell, _)) = self.peek_cell() {
-            prefetch_value(next_cell);
-        }
+    }
+
+    /// A queued cell has left the cache. This loads the second while the cipher works on the first.
+    pub fn prefetch_second_cell(&self) {
+        let batches = self.batches.iter().zip([self.offset, 0]);
+        let mut cells = batches
+            .flat_map(|(batch, offset)| batch.bytes[offset..].chunks(batch.cell_size.to_bytes()));
+        prefetch_buffer(cells.nth(1).unwrap_or_default());
     }
 
     pub fn get_oldest_arrival(&self) -> Option<Instant> {

@@ -40,7 +40,7 @@ pub(crate) struct Channel {
     pub transfer: Transfer,
     pub charge: Charge,
     is_draining: bool,
-    stall_limit: StallLimit,
+    pub stall_limit: StallLimit,
     /// How long the channel waited for its latest write.
     last_wait: Duration,
 
@@ -165,7 +165,7 @@ impl Channel {
             _ => Duration::ZERO,
         };
         if let Some(multiplexer) = self.get_multiplexer() {
-            multiplexer.last_credit_wait = blocked_duration;
+            multiplexer.last_credit_wait = Some(blocked_duration);
         }
         self.credit.add_grant(byte_count);
     }
@@ -181,25 +181,26 @@ impl Channel {
         Ok(())
     }
 
+    /// Like [`Self::seal_cell`], but moves the first queued cell to `output`, which has its length.
+    pub fn seal_queued_cell(
+        &mut self,
+        output: &mut [u8],
+        now: Instant,
+    ) -> Result<(), ProtocolError> {
+        let (cell, _) = self.queue.peek_cell().expect("a cell is queued");
+        self.queue.prefetch_second_cell();
+        self.onion.seal_cell_into(cell, output)?;
+        self.queue.remove_cell();
+        self.credit.record_sent(output.len(), now);
+        Ok(())
+    }
+
     /// Returns the wait for the latest write, in which the channel can be served twice.
     pub fn record_wait(&mut self, wait: Duration, is_bulk: bool) -> Duration {
         if !wait.is_zero() || !is_bulk {
             self.last_wait = wait;
         }
         self.last_wait
-    }
-
-    /// Unless `is_received`, the stall notice concerns this channel's own link.
-    pub fn admit_incoming_notice(&mut self, is_received: bool, now: Instant) -> bool {
-        let position = self.onion.get_last_position();
-        (!is_received || self.stall_limit.admit_passing_notice(position, true))
-            && self.stall_limit.admit_notice(now)
-    }
-
-    /// Unless `is_received`, the stall notice concerns the link of the circuit's other channel.
-    pub fn admit_outgoing_notice(&mut self, is_received: bool) -> bool {
-        let position = self.onion.get_last_position();
-        !is_received || self.stall_limit.admit_passing_notice(position, false)
     }
 
     /// Checks that a received shutdown announcement is the first, and travels toward the client.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use finchway_protocol::{ProtocolError, message::CellContent};
+use finchway_protocol::{ProtocolError, liveness::NOTICE_PROBE_INTERVAL, message::CellContent};
 
 /// A receipt, two acknowledgements, credit and a probe.
 const ANSWERS_PER_CELL: u32 = 5;
@@ -13,8 +13,7 @@ const ANSWERS_PER_CELL: u32 = 5;
 /// The confirmation, the end, a repeated acknowledgement, returned credit and two resets.
 const ANSWERS_PER_OPEN: u32 = 6;
 
-/// A far end also probes after a stall notice, of which it gets two and then one per interval.
-const UNREQUESTED_PROBE_INTERVAL: Duration = Duration::from_secs(3);
+/// A far end also probes after a stall notice, once per [`NOTICE_PROBE_INTERVAL`].
 const UNREQUESTED_PROBE_BURST: u64 = 4;
 
 /// The least that data for a departed stream costs, and the room that this rounding needs.
@@ -76,8 +75,8 @@ impl InputFilter {
         content: CellContent,
         circuit_age: Duration,
     ) -> Result<(), ProtocolError> {
-        self.answer_count += u64::from(!content.has_data);
-        let interval_count = circuit_age.as_secs() / UNREQUESTED_PROBE_INTERVAL.as_secs();
+        self.answer_count += u64::from(!content.has_data());
+        let interval_count = circuit_age.as_secs() / NOTICE_PROBE_INTERVAL.as_secs();
         if self.answer_count > self.permitted_answer_count
             && self.spent_interval_count < interval_count
         {

@@ -7,19 +7,31 @@ use std::{
 
 use finchway_protocol::{
     ProtocolError,
-    message::{Message, PayloadWriter},
+    liveness::{NOTICE_PROBE_INTERVAL, ORDINARY_ROUND_TRIP, STALL_NOTICE_INTERVAL},
+    message::{CellContent, Message, MoveRequest, PayloadWriter},
     onion::CircuitToken,
     probe::{Prober, SlowdownAction, SlowdownDetector},
 };
+use finchway_scheduler::MovingAverage;
 
 use crate::table::Address;
-
-/// How long a circuit stays [`CircuitHealth::Slow`] after one comparison with its standby.
-const SLOW_DURATION: Duration = Duration::from_secs(1);
 
 /// How often a far end repeats the search for a stalled circuit's standby, and how often a teardown
 /// that a slow link has deferred is reconsidered.
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A transfer's standby is probed this long before the stall, when the receipt is already late.
+const VERIFICATION_LEAD: Duration = Duration::from_millis(60);
+
+/// How long the standby's answer permits a transfer to move.
+const VERIFICATION_LIFETIME: Duration = Duration::from_millis(250);
+
+/// The last of a stall notice's probes follows every fault whose notice a relay defers.
+const PROBES_PER_NOTICE: u8 =
+    1 + (STALL_NOTICE_INTERVAL.as_secs() / NOTICE_PROBE_INTERVAL.as_secs()) as u8;
+
+/// A slowdown of 300 ms justifies a route that is 100 ms longer after about a second.
+const MEAN_DELAY_TIME_CONSTANT: Duration = Duration::from_secs(2);
 
 const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(1);
 
@@ -27,7 +39,7 @@ const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(1);
 pub enum CircuitHealth {
     #[default]
     Responsive,
-    /// The circuit has become much slower, and its standby has just answered faster.
+    /// The circuit has become much slower than its standby, and has not recovered.
     Slow,
     /// A probe of either end has timed out.
     Stalled,
@@ -37,32 +49,39 @@ pub enum CircuitHealth {
 pub(crate) enum Finding {
     /// This circuit is slow. A standby that answers within this time is better.
     Slowdown(Duration),
-    /// This standby is better than that circuit.
-    FasterThan(Address),
+    /// This standby, which has this minimum round trip, has answered faster than that circuit.
+    FasterThan(Address, Duration),
 }
 
 pub(crate) struct Monitor {
     pub prober: Prober,
-    /// A client's circuit has reached an exit or endpoint.
+    /// The circuit has reached an exit or endpoint. A far end knows that only of a standby.
     pub is_complete: bool,
     /// A cell that followed the client's `Extend` would reach the next hop without its layer.
     pub is_extending: bool,
     is_client: bool,
     slowdown: SlowdownDetector,
-    slow_until: Option<Instant>,
+    /// The seconds by which round trips exceed their minimum, and that time in the latest sample.
+    mean_delay: MovingAverage,
+    latest_delay: Duration,
     reported_health: CircuitHealth,
     min_round_trip: Duration,
     reported_round_trip: Duration,
     /// A relay has reported an overdue heartbeat, and no receipt has arrived since.
     is_suspect: bool,
-    /// The standby has shown that it works since this circuit stalled.
-    is_standby_verified: bool,
+    remaining_notice_probes: u8,
+    next_notice_probe_at: Instant,
+    /// When the standby last showed that it works.
+    standby_verified_at: Option<Instant>,
     /// The time of this circuit's valid entry in the engine's timer queue.
     timer_at: Option<Instant>,
     checked_at: Instant,
 
     /// At a client: this circuit's standby, and whether that has used up its move request.
     standby: Option<(Address, bool)>,
+    next_renewal_at: Instant,
+    /// At a client: [`MoveRequest::received_bytes`].
+    confirmed_data_bytes: u64,
     /// As a standby: the token of the other circuit, and at a client its address.
     protected: Option<(CircuitToken, Option<Address>)>,
     /// As a standby: the round trip to beat.
@@ -78,15 +97,20 @@ impl Monitor {
             is_extending: false,
             is_client,
             slowdown: SlowdownDetector::new(now),
-            slow_until: None,
+            mean_delay: MovingAverage::new(0.0, MEAN_DELAY_TIME_CONSTANT, now),
+            latest_delay: Duration::ZERO,
             reported_health: CircuitHealth::Responsive,
             min_round_trip: Duration::MAX,
             reported_round_trip: Duration::MAX,
             is_suspect: false,
-            is_standby_verified: false,
+            remaining_notice_probes: 0,
+            next_notice_probe_at: now,
+            standby_verified_at: None,
             timer_at: None,
             checked_at: now,
             standby: None,
+            next_renewal_at: now,
+            confirmed_data_bytes: 0,
             protected: None,
             comparison: None,
             unsent_message: None,
@@ -111,10 +135,14 @@ impl Monitor {
         Some(self.standby?.0)
     }
 
-    /// Returns the standby if the far end must be told of it again.
-    pub fn take_used_standby(&mut self) -> Option<Address> {
+    /// Returns the standby if the far end must be told of it again, now that a cell has arrived.
+    /// Cells without content count at a limited rate, or a far end could provoke ever more.
+    pub fn take_used_standby(&mut self, has_content: bool, now: Instant) -> Option<Address> {
         let (standby, is_used) = self.standby.as_mut()?;
-        mem::take(is_used).then_some(*standby)
+        ((has_content || now >= self.next_renewal_at) && mem::take(is_used)).then(|| {
+            self.next_renewal_at = now + NOTICE_PROBE_INTERVAL;
+            *standby
+        })
     }
 
     /// Makes this circuit the standby of `token`, whose address only a client knows. Returns the
@@ -126,7 +154,7 @@ impl Monitor {
         now: Instant,
     ) -> Option<CircuitToken> {
         let previous = self.get_protected_token();
-        self.protected = Some((token, address));
+        (self.protected, self.is_complete) = (Some((token, address)), true);
         if self.is_client && previous != Some(token) {
             self.unsent_message = Some(Box::new(Message::Protect(token)));
             self.prober.expect_write(now);
@@ -138,11 +166,8 @@ impl Monitor {
         Some(self.protected?.0)
     }
 
-    pub fn request_move(&mut self, circuit: CircuitToken, is_stalled: bool) {
-        self.unsent_message = Some(Box::new(Message::MoveRequest {
-            circuit,
-            is_stalled,
-        }));
+    pub fn request_move(&mut self, request: MoveRequest) {
+        self.unsent_message = Some(Box::new(Message::MoveRequest(request)));
     }
 
     /// Returns the circuit that a move request names, unless this is no longer its standby.
@@ -151,21 +176,62 @@ impl Monitor {
     }
 
     /// Takes the far end's request to leave this circuit.
-    pub fn handle_move_request(&mut self, is_stalled: bool, now: Instant) {
+    pub fn handle_move_request(&mut self, request: MoveRequest, now: Instant) {
+        self.confirmed_data_bytes = request.received_bytes;
         self.standby = self.get_standby().map(|standby| (standby, true));
-        if is_stalled {
-            self.is_standby_verified = true;
+        // The receiver of a download times its cells. The sender's probe may only be queued behind them.
+        let is_downloading = self.prober.is_receiving_bulk() && !self.prober.is_behind_bulk();
+        if request.is_stalled && !is_downloading {
+            self.standby_verified_at = Some(now);
             return self.prober.declare_stall(now);
         }
         self.slowdown.record_late_sample(now);
         self.prober.request_probe(now);
     }
 
-    pub fn handle_stall_notice(&mut self, now: Instant) {
+    /// Returns a bound on the data that any of the circuit's streams has sent and the far end lacks.
+    pub fn get_unconfirmed_bytes(&self) -> u64 {
+        self.prober
+            .get_sent_data_bytes()
+            .saturating_sub(self.confirmed_data_bytes)
+    }
+
+    /// Most circuits have no streams, and get one probe.
+    pub fn handle_stall_notice(&mut self, has_streams: bool, now: Instant) {
         // A circuit that is still being built could gain a hop before the receipt.
         if !self.is_extending && (self.is_complete || self.prober.is_in_use()) {
-            self.is_suspect = true;
+            let probe_count = if self.prober.is_receiving_bulk() {
+                // These outlast the sender's probes, which its own cells may delay for seconds.
+                2 * PROBES_PER_NOTICE
+            } else if has_streams || self.prober.is_near_bulk() {
+                PROBES_PER_NOTICE
+            } else {
+                1
+            };
+            self.remaining_notice_probes = self.remaining_notice_probes.max(probe_count);
+            self.request_notice_probe(now);
+        }
+    }
+
+    pub fn record_cell(&mut self, content: CellContent, is_backlogged: bool, now: Instant) {
+        self.prober.record_cell(content, is_backlogged, now);
+        self.is_suspect &= is_backlogged || !self.prober.is_behind_bulk();
+    }
+
+    fn get_notice_probe_time(&self) -> Option<Instant> {
+        (self.remaining_notice_probes > 0 && !self.is_extending)
+            .then_some(self.next_notice_probe_at)
+    }
+
+    fn request_notice_probe(&mut self, now: Instant) {
+        if self.get_notice_probe_time().is_some_and(|time| time <= now) {
+            self.remaining_notice_probes -= 1;
+            (self.is_suspect, self.next_notice_probe_at) = (true, now + NOTICE_PROBE_INTERVAL);
             self.prober.request_probe(now);
+            // The receipt for the previous one may be queued behind that bulk.
+            if self.prober.is_receiving_bulk() {
+                self.prober.require_probe();
+            }
         }
     }
 
@@ -176,18 +242,31 @@ impl Monitor {
 
     /// A transfer that has to return waits behind the stale cells that it left. So it moves only to a
     /// standby that has answered in time.
-    pub fn needs_verified_standby(&self) -> bool {
-        self.prober.is_stalled()
+    pub fn needs_verified_standby(&self, now: Instant) -> bool {
+        (self.prober.is_stalled() || self.get_verification_time().is_some_and(|time| time <= now))
             && self.prober.is_near_bulk()
             && self.standby.is_some()
-            && !self.is_standby_verified
+            && !self.prober.has_stale_cells()
+            && self.reported_health != CircuitHealth::Stalled
+            && self
+                .standby_verified_at
+                .is_none_or(|time| now - time > VERIFICATION_LIFETIME)
     }
 
-    /// Records that the standby has won a comparison.
-    pub fn mark_slow(&mut self, now: Instant) {
-        self.is_standby_verified = self.prober.is_stalled();
+    fn get_verification_time(&self) -> Option<Instant> {
+        self.standby.filter(|_| self.prober.is_near_bulk())?;
+        Some(self.prober.get_stall_time()? - VERIFICATION_LEAD)
+    }
+
+    /// Records that the standby, whose minimum is `standby_round_trip`, has won a comparison.
+    pub fn mark_slow(&mut self, standby_round_trip: Duration, now: Instant) {
+        self.standby_verified_at = Some(now);
         if !self.prober.is_near_bulk() {
-            self.slow_until = Some(now + SLOW_DURATION);
+            let delay = Duration::from_secs_f64(self.mean_delay.get_average().max(0.0));
+            self.slowdown.mark_slow(
+                standby_round_trip,
+                self.min_round_trip.saturating_add(delay),
+            );
         }
     }
 
@@ -204,8 +283,14 @@ impl Monitor {
         self.min_round_trip = self.min_round_trip.min(sample);
         if let Some(limit) = self.comparison.take() {
             let primary = self.protected.and_then(|(_, address)| address);
-            return Ok(primary.filter(|_| sample < limit).map(Finding::FasterThan));
+            let primary = primary.filter(|_| sample < limit);
+            return Ok(primary.map(|primary| Finding::FasterThan(primary, self.min_round_trip)));
         }
+        // Only a delay that two samples show has lasted for the time between them.
+        let delay = sample - self.min_round_trip;
+        let lasting_delay = mem::replace(&mut self.latest_delay, delay).min(delay);
+        self.mean_delay
+            .record_sample(lasting_delay.as_secs_f64(), now);
         match self.slowdown.record_sample(sample, now) {
             Some(SlowdownAction::Report(limit)) => return Ok(Some(Finding::Slowdown(limit))),
             Some(SlowdownAction::Probe) if self.standby.is_some() => self.prober.request_probe(now),
@@ -217,7 +302,10 @@ impl Monitor {
     /// Returns the time for a teardown, if that has passed.
     pub fn handle_timeout(&mut self, now: Instant) -> Option<Instant> {
         self.checked_at = now;
-        self.slow_until.take_if(|time| *time <= now);
+        if self.slowdown.handle_timeout(now) {
+            self.prober.request_probe(now);
+        }
+        self.request_notice_probe(now);
         self.prober.handle_timeout(now);
         self.get_teardown_time().filter(|&time| time <= now)
     }
@@ -231,21 +319,24 @@ impl Monitor {
     }
 
     pub fn take_round_trip_change(&mut self) -> Option<Duration> {
-        let is_changed = self.reported_round_trip - self.min_round_trip >= ROUND_TRIP_RESOLUTION;
+        let round_trip = match self.prober.get_round_trip() {
+            _ if self.min_round_trip == Duration::MAX => return None,
+            mean if mean > ORDINARY_ROUND_TRIP => mean,
+            _ => self.min_round_trip,
+        };
+        let is_changed = self.reported_round_trip.abs_diff(round_trip) >= ROUND_TRIP_RESOLUTION;
         (self.is_client && is_changed).then(|| {
-            self.reported_round_trip = self.min_round_trip;
-            self.min_round_trip
+            self.reported_round_trip = round_trip;
+            round_trip
         })
     }
 
-    pub fn take_health_change(&mut self) -> Option<CircuitHealth> {
-        self.is_standby_verified &= self.prober.is_stalled();
-        let is_stalled = self.prober.is_stalled()
-            && (self.reported_health == CircuitHealth::Stalled || !self.needs_verified_standby());
-        let health = match (is_stalled, self.slow_until) {
+    pub fn take_health_change(&mut self, now: Instant) -> Option<CircuitHealth> {
+        let is_stalled = self.prober.is_stalled() && !self.needs_verified_standby(now);
+        let health = match (is_stalled, self.slowdown.is_slow()) {
             (true, _) => CircuitHealth::Stalled,
-            (false, Some(_)) => CircuitHealth::Slow,
-            (false, None) => CircuitHealth::Responsive,
+            (false, true) => CircuitHealth::Slow,
+            (false, false) => CircuitHealth::Responsive,
         };
         (self.is_client && mem::replace(&mut self.reported_health, health) != health)
             .then_some(health)
@@ -278,7 +369,10 @@ impl Monitor {
         });
         [
             self.prober.poll_timeout(),
-            self.slow_until,
+            self.slowdown.poll_timeout(),
+            self.get_notice_probe_time(),
+            self.get_verification_time()
+                .filter(|&time| time > self.checked_at),
             check_at,
             teardown_at,
         ]
@@ -292,12 +386,79 @@ impl Monitor {
 mod tests {
     use super::*;
 
+    /// Returns the health after round trips of 50 ms, `slow_count` of 350 ms, and a won comparison.
+    fn compare_after_slowdown(slow_count: usize, standby_ms: u64) -> Option<CircuitHealth> {
+        let mut now = Instant::now();
+        let mut monitor = Monitor::new(true, now);
+        let samples_ms = [50; 4]
+            .into_iter()
+            .chain(std::iter::repeat_n(350, slow_count));
+        for (probe_count, sample_ms) in (1..).zip(samples_ms) {
+            monitor.prober.request_probe(now);
+            let mut payload = [0; 64];
+            let mut writer = PayloadWriter::new(&mut payload);
+            monitor.start_cell(&mut writer, now);
+            monitor.prober.finish_cell(&mut writer, false, now);
+            now += Duration::from_millis(sample_ms);
+            monitor.handle_receipt(probe_count, 0, now).unwrap();
+        }
+        monitor.mark_slow(Duration::from_millis(standby_ms), now);
+        monitor.take_health_change(now)
+    }
+
+    #[test]
+    fn only_a_lasting_slowdown_justifies_a_longer_route() {
+        assert_eq!(compare_after_slowdown(2, 55), Some(CircuitHealth::Slow));
+        assert_eq!(compare_after_slowdown(2, 150), None);
+        assert_eq!(compare_after_slowdown(5, 150), Some(CircuitHealth::Slow));
+    }
+
+    #[test]
+    fn delayed_handshake_neither_defers_a_teardown_nor_reports_an_unmeasured_minimum() {
+        let now = Instant::now();
+        let mut monitor = Monitor::new(true, now);
+        monitor.is_complete = true;
+        monitor.prober.assume_round_trip(Duration::from_secs(2));
+        monitor.handle_stall_notice(false, now);
+        monitor.prober.expect_bulk(now);
+        monitor
+            .prober
+            .finish_cell(&mut PayloadWriter::new(&mut [0; 16]), false, now);
+        assert!(monitor.get_teardown_time().unwrap() < now + Duration::from_secs(3));
+        monitor.take_round_trip_change();
+        monitor
+            .handle_receipt(1, 0, now + Duration::from_millis(80))
+            .unwrap();
+        assert_eq!(monitor.take_round_trip_change(), None);
+    }
+
+    #[test]
+    fn move_request_does_not_stall_a_download_that_is_arriving() {
+        for (is_bulk, expected) in [(false, Some(CircuitHealth::Stalled)), (true, None)] {
+            let now = Instant::now();
+            let mut monitor = Monitor::new(true, now);
+            let content = CellContent {
+                data_length: 1,
+                ..CellContent::default()
+            };
+            monitor.record_cell(content, is_bulk, now);
+            let request = MoveRequest {
+                circuit: CircuitToken([0; 16]),
+                is_stalled: true,
+                received_bytes: 0,
+                send_time_ms: 0,
+            };
+            monitor.handle_move_request(request, now);
+            assert_eq!(monitor.take_health_change(now), expected);
+        }
+    }
+
     #[test]
     fn no_probe_follows_an_extend() {
         let now = Instant::now();
         let mut monitor = Monitor::new(true, now);
         monitor.is_complete = true;
-        monitor.handle_stall_notice(now);
+        monitor.handle_stall_notice(false, now);
         assert!(monitor.has_messages());
         monitor.is_extending = true;
         assert!(!monitor.has_messages());

@@ -4,7 +4,7 @@
 //! queue of its own here and its streams take short turns.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -28,6 +28,11 @@ pub const MAX_STREAMS_PER_CIRCUIT: usize = 256;
 
 /// A teardown overtakes queued cells, so a circuit without a handle waits this long after its last.
 const LINGER_DURATION: Duration = Duration::from_secs(3);
+
+/// Three relays may queue a low-rate cell for this long (promise P3).
+const MAX_MESSAGE_DELAY: Duration = Duration::from_millis(150);
+/// The kernel corrects a clock's rate by up to 500 ppm.
+const CLOCK_DRIFT_DIVISOR: u32 = 2000;
 
 /// What has followed the open of a stream that is still on its way to this circuit.
 #[derive(Default)]
@@ -74,8 +79,8 @@ pub(crate) struct Multiplexer {
     pub streams: HashMap<StreamId, StreamKey>,
     arriving_streams: HashMap<StreamId, EarlyInput>,
     /// A client's streams that have moved away, each with the offset that this circuit has reached.
-    /// They still take its data, so that a needless move delays nothing.
-    departed_streams: HashMap<StreamId, (StreamKey, u64)>,
+    /// They still take some of its data, so that a needless move delays nothing.
+    departed_streams: BTreeMap<StreamId, (StreamKey, u64)>,
     pub monitor: Monitor,
     pub input_filter: InputFilter,
     pub send_queue: SendQueue,
@@ -87,8 +92,8 @@ pub(crate) struct Multiplexer {
     /// At a client, this includes the time for which the host had been suspended.
     handshake_at: Instant,
     pub last_used_at: Instant,
-    /// How long the circuit was blocked before its latest grant.
-    pub last_credit_wait: Duration,
+    /// How long the circuit was blocked before its latest grant, if it has had one.
+    pub last_credit_wait: Option<Duration>,
 }
 
 impl Multiplexer {
@@ -97,7 +102,7 @@ impl Multiplexer {
             is_released: false,
             streams: HashMap::default(),
             arriving_streams: HashMap::default(),
-            departed_streams: HashMap::default(),
+            departed_streams: BTreeMap::new(),
             monitor: Monitor::new(is_client, now),
             input_filter: InputFilter::default(),
             send_queue: SendQueue::new(now),
@@ -106,12 +111,19 @@ impl Multiplexer {
             far_end: None,
             handshake_at: now,
             last_used_at: now,
-            last_credit_wait: Duration::ZERO,
+            last_credit_wait: None,
         }
     }
 
     pub fn has_messages(&self) -> bool {
         !self.send_queue.is_empty() || self.has_resets() || self.monitor.has_messages()
+    }
+
+    /// Takes a cell of either direction. A client times the queue of bulk that other streams share.
+    pub fn measure_queue(&mut self, is_bulk: bool, now: Instant) {
+        if is_bulk && self.far_end.is_some() && self.streams.len() > 1 {
+            self.monitor.prober.request_queue_probe(now);
+        }
     }
 
     pub fn record_handshake(&mut self, now: Instant) {
@@ -164,6 +176,13 @@ impl Multiplexer {
         }
     }
 
+    /// Returns whether a message that arrives at `time` took much longer than the handshake's reply.
+    pub fn is_delayed(&self, send_time_ms: i64, time: Instant) -> bool {
+        let max_delay = MAX_MESSAGE_DELAY + self.compute_age(time) / CLOCK_DRIFT_DIVISOR;
+        self.decode_send_time(send_time_ms)
+            .is_none_or(|sent_at| time - sent_at > max_delay)
+    }
+
     /// Returns whether a client may call [`Self::allocate_stream_id`].
     pub fn has_vacancy(&self) -> bool {
         self.streams.len() < MAX_STREAMS_PER_CIRCUIT && self.next_stream_id < u32::MAX
@@ -188,10 +207,20 @@ impl Multiplexer {
     }
 
     pub fn insert_departed_stream(&mut self, id: StreamId, key: StreamKey, input_offset: u64) {
-        if self.departed_streams.len() >= MAX_STREAMS_PER_CIRCUIT {
-            self.departed_streams.clear();
-        }
         self.departed_streams.insert(id, (key, input_offset));
+        if self.departed_streams.len() > 2 * MAX_STREAMS_PER_CIRCUIT {
+            self.departed_streams.pop_first();
+        }
+    }
+
+    pub fn remove_departed_stream(&mut self, key: StreamKey) {
+        self.departed_streams.retain(|_, entry| entry.0 != key);
+    }
+
+    /// Returns the identifier since which the stream has taken all of its data from this circuit.
+    pub fn find_departed_stream(&self, key: StreamKey) -> Option<StreamId> {
+        let mut entries = self.departed_streams.iter();
+        Some(*entries.find(|(_, entry)| entry.0 == key)?.0)
     }
 
     /// Checks a message for a client's stream that has left. Returns the stream and this circuit's
@@ -234,7 +263,10 @@ impl Multiplexer {
     }
 
     pub fn is_abandoned(&self, now: Instant) -> bool {
-        self.streams.is_empty() && now - self.last_used_at >= LINGER_DURATION && self.is_released
+        let is_unused = self.far_end.is_some() && self.next_stream_id == 0;
+        self.is_released
+            && self.streams.is_empty()
+            && (is_unused || now - self.last_used_at >= LINGER_DURATION)
     }
 
     /// Checks that a stream may be attached as `id`.
@@ -251,5 +283,22 @@ impl Multiplexer {
             });
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn released_circuit_lingers_only_if_it_has_had_a_stream() {
+        let now = Instant::now();
+        let mut multiplexer = Multiplexer::new(true, now);
+        multiplexer.add_hop(Identity([1; 32]), true, Duration::ZERO, now);
+        multiplexer.mark_released();
+        assert!(multiplexer.is_abandoned(now));
+        multiplexer.allocate_stream_id();
+        assert!(!multiplexer.is_abandoned(now));
+        assert!(multiplexer.is_abandoned(now + LINGER_DURATION));
     }
 }

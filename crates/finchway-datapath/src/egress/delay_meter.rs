@@ -2,15 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use finchway_scheduler::{DelaySample, MovingAverage, PathDelay, TICK, TimedWrite, WriteStatus};
+use finchway_scheduler::{AckDelay, DelaySample, PathDelay, TimedWrite, WriteStatus};
 
 use super::{Uplink, get_socket, socket::GatedSocket};
 
 /// Bounds the work for links that acknowledge nothing. It covers an RTT of one second.
 const MAX_TIMED_WRITE_COUNT: usize = 1024;
-
-/// A host that runs this worker late also delays its packets, by up to this multiple of the mean.
-const LATENESS_GAIN: f64 = 4.0;
 
 #[derive(Debug)]
 pub(super) struct DelayMeter {
@@ -19,8 +16,8 @@ pub(super) struct DelayMeter {
     next_poll_at: Option<Instant>,
     results: Vec<DelaySample>,
     shared_delay: PathDelay,
-    /// By how many seconds polls are later than the longest tick explains.
-    lateness: MovingAverage,
+    /// The latest heartbeats of two different links, with their socket indexes.
+    heartbeats: [(usize, AckDelay); 2],
     /// The mean queueing delay of all workers' links, as of the latest poll.
     pub delay: Duration,
 }
@@ -32,7 +29,7 @@ impl DelayMeter {
             next_poll_at: None,
             results: Vec::new(),
             shared_delay: PathDelay::new(now),
-            lateness: MovingAverage::new(0.0, Duration::from_secs(1), now),
+            heartbeats: [(usize::MAX, AckDelay::new(Duration::ZERO, now)); 2],
             delay: Duration::ZERO,
         }
     }
@@ -43,6 +40,13 @@ impl DelayMeter {
 
     pub fn remove_socket(&mut self, index: usize) {
         self.writes.retain(|(timed_index, _)| *timed_index != index);
+    }
+
+    pub fn record_heartbeat(&mut self, index: usize, delay: AckDelay) {
+        if self.heartbeats[0].0 != index {
+            self.heartbeats[1] = self.heartbeats[0];
+        }
+        self.heartbeats[0] = (index, delay);
     }
 
     /// Times the last `byte_count` bytes of `socket`, which has `index`.
@@ -75,10 +79,12 @@ impl DelayMeter {
         uplink: &Uplink,
         now: Instant,
     ) {
-        let Some(poll_at) = self.next_poll_at.filter(|poll_at| now >= *poll_at) else {
+        if self.next_poll_at.is_none_or(|poll_at| now < poll_at) {
             return;
-        };
-        let host_delay = self.measure_host_delay(poll_at, now);
+        }
+        // One peer's delay may be that of its own uplink.
+        let [first, second] = self.heartbeats.map(|(_, delay)| delay.get_delay(now));
+        let downlink_delay = first.min(second);
         let (current, rate) = (uplink.describe_pacer(now), uplink.get_rate());
         self.writes.retain_mut(|(index, write)| {
             if write.get_poll_time() > now {
@@ -96,7 +102,10 @@ impl DelayMeter {
             ) {
                 WriteStatus::Pending => return true,
                 WriteStatus::Acknowledged(result) => {
-                    let Some(delay) = socket.ack_delay.compute_outbound_delay(result.delay, now)
+                    let Some(delay) =
+                        socket
+                            .ack_delay
+                            .compute_outbound_delay(result.delay, downlink_delay, now)
                     else {
                         return false;
                     };
@@ -104,7 +113,7 @@ impl DelayMeter {
                     let shared_delay = self.shared_delay.record_sample(delay, now).min(link_delay);
                     self.results.push(DelaySample {
                         link: *index,
-                        delay: (delay - link_delay + shared_delay).saturating_sub(host_delay),
+                        delay: delay - link_delay + shared_delay,
                         ..result
                     });
                 }
@@ -119,32 +128,6 @@ impl DelayMeter {
             .min();
         if !self.results.is_empty() {
             self.delay = uplink.handle_samples(self.results.drain(..), now);
-        }
-    }
-
-    fn measure_host_delay(&mut self, poll_at: Instant, now: Instant) -> Duration {
-        let lateness = now - (poll_at + 2 * TICK);
-        self.lateness
-            .record_sample(lateness.min(20 * TICK).as_secs_f64(), now);
-        Duration::from_secs_f64(LATENESS_GAIN * self.lateness.get_average().max(0.0))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_polls_that_are_later_than_a_tick_discount_the_samples() {
-        for (lateness_ms, expected_ms) in [(1, 0), (4, 10), (1000, 55)] {
-            let (mut now, mut delay) = (Instant::now(), Duration::ZERO);
-            let (mut meter, end) = (DelayMeter::new(now), now + Duration::from_secs(8));
-            while now < end {
-                let poll_at = now;
-                now += Duration::from_millis(lateness_ms);
-                delay = meter.measure_host_delay(poll_at, now);
-            }
-            assert_eq!(delay.as_millis(), expected_ms);
         }
     }
 }

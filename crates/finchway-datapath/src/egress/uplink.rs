@@ -32,6 +32,7 @@ struct State {
     lost_bytes: u64,
     /// The write that takes the pacer's total beyond this is timed.
     next_sample_bytes: u64,
+    previous_sample_bytes: u64,
     updated_at: Instant,
 }
 
@@ -47,6 +48,7 @@ impl Uplink {
                 controller: RateController::new(now),
                 bandwidth_rate,
                 lost_bytes: 0,
+                previous_sample_bytes: 0,
                 next_sample_bytes: if kind == SchedulerKind::Paced {
                     MIN_SAMPLE_DISTANCE_BYTES
                 } else {
@@ -115,16 +117,17 @@ impl Uplink {
         state.pacer.check_write(urgency, now)
     }
 
-    /// Returns whether the caller must time its next write, of `byte_count` bytes.
-    pub(super) fn claim_sample(&self, byte_count: usize) -> bool {
+    /// If the caller must time its next write, of `byte_count` bytes, returns the bytes since the
+    /// previous timed write began.
+    pub(super) fn claim_sample(&self, byte_count: usize) -> Option<u64> {
         let state = &mut self.state.lock();
-        let end_bytes = state.pacer.get_charged_bytes() + byte_count as u64;
-        let is_due = end_bytes >= state.next_sample_bytes;
-        if is_due {
+        let start_bytes = state.pacer.get_charged_bytes();
+        let end_bytes = start_bytes + byte_count as u64;
+        (end_bytes >= state.next_sample_bytes).then(|| {
             state.next_sample_bytes =
                 end_bytes + MIN_SAMPLE_DISTANCE_BYTES.max(self.get_rate() / SAMPLES_PER_SECOND);
-        }
-        is_due
+            start_bytes - std::mem::replace(&mut state.previous_sample_bytes, start_bytes)
+        })
     }
 
     /// Returns the write's sample, without a delay.
@@ -188,6 +191,7 @@ impl State {
             link: 0,
             sent_at: now,
             charged_bytes: self.pacer.get_charged_bytes() - self.lost_bytes,
+            byte_count: 0,
             is_pacer_limited: self.pacer.is_limiting(now),
             delay: Duration::ZERO,
         }

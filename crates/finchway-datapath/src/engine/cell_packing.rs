@@ -18,8 +18,8 @@ use crate::{
 };
 
 /// With a smaller quantum, or a longer wait for credit, a circuit would send fewer than about
-/// five large cells a second. It sends small ones, so that it still moves several times a second.
-const MIN_LARGE_CELL_QUANTUM: usize = CellSize::Large.to_bytes();
+/// three large cells a second. It sends small ones, so that it still moves several times a second.
+const MIN_LARGE_CELL_QUANTUM: usize = CellSize::Large.to_bytes() * 2 / 3;
 const MAX_LARGE_CELL_CREDIT_WAIT: Duration = Duration::from_millis(1200);
 
 const SMALL_CELLS_PER_LARGE_CELL: usize = CellSize::Large.to_bytes() / CellSize::Small.to_bytes();
@@ -99,7 +99,7 @@ impl Engine {
         }
         let (now, queue) = (self.now, &mut self.get_multiplexer(key)?.send_queue);
         queue.extend_turn(first_stream, size, quantum);
-        if !writer.is_full() && writer.get_content().has_data {
+        if !writer.is_full() && writer.get_content().has_data() {
             queue.record_partial_cell(now);
         }
         self.finish_cell(key, &mut writer, demand != Demand::Low);
@@ -113,10 +113,15 @@ impl Engine {
         };
         let sendable_bytes = self.count_sendable_bytes(&multiplexer.send_queue);
         let small_payload_size = channel.onion.get_payload_size(CellSize::Small);
+        // Only the first grant shows whether a later hop is crowded, and it cannot split the cells.
+        let is_path_fast = multiplexer.last_credit_wait.map_or_else(
+            || !self.scheduler.is_bulk(channel.flow, self.now),
+            |wait| wait <= MAX_LARGE_CELL_CREDIT_WAIT,
+        );
         let is_large = sendable_bytes > (SMALL_CELLS_PER_LARGE_CELL - 1) * small_payload_size
             && !multiplexer.has_resets()
             && quantum >= MIN_LARGE_CELL_QUANTUM
-            && multiplexer.last_credit_wait <= MAX_LARGE_CELL_CREDIT_WAIT;
+            && is_path_fast;
         if is_large {
             CellSize::Large
         } else {
@@ -133,13 +138,16 @@ impl Engine {
             return None;
         };
         let queue = &multiplexer.send_queue;
+        if channel.queue.peek_cell().is_some()
+            || self.count_sendable_bytes(queue) >= channel.onion.get_payload_size(CellSize::Small)
+        {
+            return None;
+        }
         let permitted_at = queue.find_partial_cell_time(self.now)?;
         let round_trip = Some(self.egress.get_min_rtt(channel.socket_index))
             .filter(|&time| time >= TIMER_RESOLUTION)?;
         let deadline = permitted_at.min(multiplexer.last_used_at + round_trip);
-        let is_partial = channel.queue.peek_cell().is_none()
-            && self.count_sendable_bytes(queue) < channel.onion.get_payload_size(CellSize::Small);
-        (is_partial && deadline > self.now).then_some(deadline)
+        (deadline > self.now).then_some(deadline)
     }
 
     /// Counts the data of the first few streams of `queue`.
@@ -183,6 +191,7 @@ impl Engine {
             client.record_sent(self.now, self.suspended_duration);
             self.mark_sent_data(key);
         }
+        self.mark_confirmation(key);
         self.update_stream(key);
     }
 }

@@ -4,7 +4,7 @@ use std::{iter, time::Duration};
 
 use finchway_protocol::{
     ProtocolError,
-    cell::{Cell, CellSize},
+    cell::Cell,
     frame::{Demand, Frame},
     reason::TeardownReason,
 };
@@ -24,9 +24,6 @@ use crate::{
 
 /// Longer waits for a write are recorded in the history.
 const RECORDED_WAIT: Duration = Duration::from_millis(500);
-
-/// The end of a circuit encodes this, and then fills the cell inside the write buffer.
-static EMPTY_CELL: [u8; CellSize::Large.to_bytes()] = [0; _];
 
 impl Engine {
     /// A cell takes the rest of its batch from `following_frames`.
@@ -59,7 +56,7 @@ impl Engine {
             Frame::Destroy { report, .. } => {
                 self.request_teardown((key, TeardownReason::Neighbor, Origin::Neighbor(report)));
             }
-            Frame::Stall { .. } => self.handle_stall_notice(key, true),
+            Frame::Stall { .. } => self.handle_stall_notice(key),
             Frame::Draining { report, .. } => self.handle_draining(key, report)?,
             Frame::Heartbeat { .. }
             | Frame::AckRequest
@@ -114,44 +111,40 @@ impl Engine {
         let is_bulk = self.scheduler.is_bulk(flow, now);
         let wait = self.scheduler.get_wait(flow, now);
         let (mut length, mut forwarded_bytes) = (0, 0);
+        self.served_channel = Some(key);
         while length < limit && self.channels[key].get_backlog() == Backlog::Ready {
-            let circuit_id = self.channels[key].get_circuit_id();
-            let mut encode_cell = |cell: &[u8]| {
-                let frame = Frame::Cell {
-                    circuit_id,
-                    demand,
-                    cell,
-                };
-                let end = length + frame.encode(&mut output[length..]);
-                end - cell.len()..end
-            };
-            let queue = &mut self.channels[key].queue;
-            let (range, delay) = if let Some((cell, batch)) = queue.peek_cell() {
+            let (channel, output) = (&mut self.channels[key], &mut output[length..]);
+            let circuit_id = channel.get_circuit_id();
+            let (range, delay, result) = if let Some((cell, batch)) = channel.queue.peek_cell() {
                 forwarded_bytes += usize::from(batch.is_forwarded) * cell.len();
-                let encoded = (encode_cell(cell), now - batch.arrived_at);
-                queue.remove_cell();
-                encoded
+                let range = Frame::encode_cell_header(circuit_id, demand, cell.len(), output);
+                let delay = now - batch.arrived_at;
+                let result = channel.seal_queued_cell(&mut output[range.clone()], now);
+                (range, delay, result)
             } else {
                 let size = self.select_cell_size(&self.channels[key], quantum);
-                let range = encode_cell(&EMPTY_CELL[..size.to_bytes()]);
-                match self.fill_stream_cell(key, &mut output[range.clone()], size, quantum) {
-                    Some(()) => (range, wait),
-                    None => continue,
+                let range = Frame::encode_cell_header(circuit_id, demand, size.to_bytes(), output);
+                let cell = &mut output[range.clone()];
+                cell.fill(0);
+                if self.fill_stream_cell(key, cell, size, quantum).is_none() {
+                    continue;
                 }
+                (range, wait, self.channels[key].seal_cell(cell, now))
             };
-            // A queued cell has left the cache, and a copy fetches it faster than the cipher does.
-            let (channel, end) = (&mut self.channels[key], range.end);
-            let cell = &mut output[range];
-            if let Err(error) = channel.seal_cell(cell, now) {
+            if let Err(error) = result {
+                self.served_channel = None;
                 self.reject_circuit_input(key, error);
                 return length;
             }
-            length = end;
+            length += range.end;
+            let (channel, cell) = (&mut self.channels[key], &output[range]);
             self.statistics
                 .record_relayed_cell(cell.len(), is_bulk, delay);
             self.history
                 .record_cell(channel.name, Direction::Sent, &mut channel.digests, cell);
         }
+        self.served_channel = None;
+        self.update_monitor(key);
         let channel = &mut self.channels[key];
         channel.update_charge(&mut self.memory, now);
         self.scheduler
@@ -176,15 +169,20 @@ impl Engine {
                 },
             );
         }
+        if !is_bulk {
+            self.record_low_rate_wait(wait);
+        }
         self.admit_traffic(key, length);
         length
     }
 
     /// Returns the credit and memory of an idle channel, and closes one that nobody uses.
     pub(super) fn maintain_channel(&mut self, key: ChannelKey) {
+        self.send_due_stall_notice(key);
         let Some(channel) = self.channels.get_mut(key) else {
             return;
         };
+        channel.onion.release_unused_ciphers();
         if channel.get_backlog() != Backlog::Empty {
             return channel.update_charge(&mut self.memory, self.now);
         }

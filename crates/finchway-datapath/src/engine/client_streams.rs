@@ -43,7 +43,7 @@ impl Engine {
             self.now,
         );
         let mut stream = StreamState::new(locator, Side::Client(Box::new(end)), self.now);
-        stream.connection = Some(Connection::new(socket, Pacing::Unpaced, self.now));
+        stream.connection = Some(Connection::new(socket, Pacing::Unpaced));
         stream.sender.push_data(&early_data);
         stream.sender.hold_end(true);
         self.insert_stream(stream);
@@ -106,6 +106,21 @@ impl Engine {
         }
     }
 
+    /// Tells the client if one of its streams should leave the queue of other streams' cells.
+    pub(super) fn report_blocking(&mut self, key: StreamKey) {
+        let stream = &mut *self.streams[key];
+        if let (Side::Client(client), Some(attachment)) = (&stream.side, &stream.attachment)
+            && let Some(multiplexer) = self.channels[attachment.channel].get_multiplexer()
+            && let Some(event) = stream.traffic.poll_blocking(
+                multiplexer.monitor.prober.has_bulk_queue(self.now),
+                stream.sender.get_unsent_bytes(),
+            )
+        {
+            self.effects
+                .push_back(Effect::Stream(client.create_update(event)));
+        }
+    }
+
     pub(super) fn reset_attachments(&mut self, attachments: Vec<(Address, StreamId)>) {
         for (Address { worker, key }, id) in attachments {
             let reason = ResetReason::ConnectionReset;
@@ -125,13 +140,20 @@ impl Engine {
             key: attachment.channel,
         };
         client.record_departure(circuit, attachment.id);
-        // A transfer would then wait for the new circuit to pass the same data.
-        if client.has_opened()
-            && !stream.traffic.is_transfer()
-            && let Some(multiplexer) = self.channels[attachment.channel].get_multiplexer()
-        {
+        let Some(multiplexer) = self.channels[attachment.channel].get_multiplexer() else {
+            return;
+        };
+        if !client.is_awaiting_confirmation() {
+            // The end of the stream takes one offset.
+            let missing_offsets = multiplexer.monitor.get_unconfirmed_bytes() + 1;
+            let next_offset = stream.sender.get_next_offset();
+            client.raise_confirmed_offset(next_offset.saturating_sub(missing_offsets));
+        }
+        multiplexer.monitor.prober.prolong_stall();
+        if client.has_opened() {
             multiplexer.insert_departed_stream(attachment.id, key, attachment.input_offset);
         }
+        self.update_monitor(circuit.key);
     }
 
     pub(super) fn handle_opened(
@@ -223,6 +245,7 @@ impl Engine {
                 .try_into()
                 .unwrap_or(u16::MAX),
             target,
+            previous_id: multiplexer.find_departed_stream(key),
         };
         let id = multiplexer.allocate_stream_id();
         self.attach_stream(

@@ -75,7 +75,7 @@ impl Engine {
             } => self.request_teardown((key, reason, Origin::OtherChannel(report))),
             WorkerCommand::Draining { key, report } => self.send_draining(key, Some(report)),
             WorkerCommand::Failover(key, command) => self.run_failover_command(key, command),
-            WorkerCommand::Stall { key, is_received } => self.send_stall_notice(key, is_received),
+            WorkerCommand::Stall(key) => self.request_stall_notice(key),
             WorkerCommand::Reset { key, id, reason } => self.send_reset(key, id, reason),
             WorkerCommand::Stream(token, action) => self.route_stream_action(token, *action),
             WorkerCommand::Transfer {

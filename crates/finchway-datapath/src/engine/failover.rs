@@ -6,7 +6,10 @@ use std::{
 };
 
 use finchway_protocol::{
-    ProtocolError, message::PayloadWriter, onion::CircuitToken, reason::TeardownReason,
+    ProtocolError,
+    message::{MoveRequest, PayloadWriter},
+    onion::CircuitToken,
+    reason::TeardownReason,
 };
 
 use super::Engine;
@@ -35,22 +38,26 @@ impl Engine {
 
     pub(super) fn run_failover_command(&mut self, key: ChannelKey, command: FailoverCommand) {
         let now = self.now;
-        let Some(monitor) = self.get_monitor(key) else {
+        let Some(multiplexer) = self.get_multiplexer(key) else {
             return;
         };
+        let send_time_ms = multiplexer.encode_send_time(now);
+        let monitor = &mut multiplexer.monitor;
         match command {
             FailoverCommand::Protect(token, primary) => {
                 _ = monitor.protect_circuit(token, Some(primary), now)
             }
-            FailoverCommand::RequestMove {
-                circuit,
-                is_stalled,
-            } => monitor.request_move(circuit, is_stalled),
-            FailoverCommand::HandleMoveRequest { is_stalled } => {
-                monitor.handle_move_request(is_stalled, now)
+            FailoverCommand::RequestMove(request) => monitor.request_move(MoveRequest {
+                send_time_ms,
+                ..request
+            }),
+            FailoverCommand::HandleMoveRequest(request) => {
+                monitor.handle_move_request(request, now)
             }
             FailoverCommand::Compare(round_trip) => monitor.start_comparison(round_trip, now),
-            FailoverCommand::MarkSlow => monitor.mark_slow(now),
+            FailoverCommand::MarkSlow { standby_round_trip } => {
+                monitor.mark_slow(standby_round_trip, now)
+            }
         }
         self.update_monitor(key);
     }
@@ -74,17 +81,17 @@ impl Engine {
         }
     }
 
-    pub(super) fn handle_move_request(
-        &mut self,
-        key: ChannelKey,
-        token: CircuitToken,
-        is_stalled: bool,
-    ) {
+    pub(super) fn handle_move_request(&mut self, key: ChannelKey, mut request: MoveRequest) {
+        let time = self.now + self.suspended_duration;
+        // The fault has delayed the standby too. The far end asks again if the stall outlasts it.
+        request.is_stalled &= self
+            .get_multiplexer(key)
+            .is_some_and(|end| !end.is_delayed(request.send_time_ms, time));
         if let Some(primary) = self
             .get_monitor(key)
-            .and_then(|monitor| monitor.take_protected_circuit(token))
+            .and_then(|monitor| monitor.take_protected_circuit(request.circuit))
         {
-            self.send_failover_command(primary, FailoverCommand::HandleMoveRequest { is_stalled });
+            self.send_failover_command(primary, FailoverCommand::HandleMoveRequest(request));
         }
     }
 
@@ -106,9 +113,8 @@ impl Engine {
                 self.send_failover_command(standby, FailoverCommand::Compare(limit))
             }
             (Some(Finding::Slowdown(_)), None) => self.request_move(key, false),
-            (Some(Finding::FasterThan(primary)), _) => {
-                self.send_failover_command(primary, FailoverCommand::MarkSlow)
-            }
+            (Some(Finding::FasterThan(primary, standby_round_trip)), _) => self
+                .send_failover_command(primary, FailoverCommand::MarkSlow { standby_round_trip }),
             (None, _) => {}
         }
         Ok(())
@@ -123,6 +129,7 @@ impl Engine {
     ) {
         let now = self.now;
         if let Some(multiplexer) = self.get_multiplexer(key) {
+            multiplexer.measure_queue(is_backlogged && writer.get_content().has_data(), now);
             multiplexer
                 .monitor
                 .prober
@@ -136,12 +143,16 @@ impl Engine {
 
     /// Acts on any change of the circuit's monitor.
     pub(super) fn update_monitor(&mut self, key: ChannelKey) {
+        if self.served_channel == Some(key) {
+            return;
+        }
+        let now = self.now;
         let Some(monitor) = self.get_monitor(key) else {
             return;
         };
         let (has_messages, health, round_trip, time) = (
             monitor.has_messages(),
-            monitor.take_health_change(),
+            monitor.take_health_change(now),
             monitor.take_round_trip_change(),
             monitor.arm_timer(),
         );
@@ -199,7 +210,7 @@ impl Engine {
         monitor.disarm_timer(time);
         if monitor.poll_timeout().is_some_and(|due_at| due_at <= now) {
             let dead_since = monitor.handle_timeout(now);
-            if monitor.needs_verified_standby()
+            if monitor.needs_verified_standby(now)
                 && let Some(standby) = monitor.get_standby()
             {
                 let limit = 2 * monitor.prober.get_round_trip() + STANDBY_MARGIN;
@@ -221,14 +232,15 @@ impl Engine {
             return;
         };
         let standby = self.shared.standbys.lock().remove(&circuit);
-        if let Some(standby) = standby {
-            self.send_failover_command(
-                standby,
-                FailoverCommand::RequestMove {
-                    circuit,
-                    is_stalled,
-                },
-            );
+        if let (Some(standby), Some(monitor)) = (standby, self.get_monitor(key)) {
+            let request = MoveRequest {
+                circuit,
+                is_stalled,
+                received_bytes: monitor.prober.get_received_data_bytes(),
+                // The standby sets this.
+                send_time_ms: 0,
+            };
+            self.send_failover_command(standby, FailoverCommand::RequestMove(request));
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Instant;
 use finchway_protocol::{
     ProtocolError,
     frame::Demand,
-    message::{MAX_HOST_LENGTH, OpenRequest, ResumePoint, StreamId, StreamMessage, Target},
+    message::{MAX_HOST_LENGTH, OpenRequest, StreamId, StreamMessage, Target},
     reason::ResetReason,
 };
 
@@ -36,7 +36,7 @@ impl Engine {
             return;
         };
         far_end.permit = Some(permit);
-        stream.connection = Some(Connection::new(socket, pacing, self.now));
+        stream.connection = Some(Connection::new(socket, pacing));
         if self.register_connection(key) {
             self.deliver_stream_data(key);
         }
@@ -47,10 +47,10 @@ impl Engine {
         &mut self,
         channel: ChannelKey,
         id: StreamId,
-        mut request: OpenRequest,
+        request: OpenRequest,
         sent_at: Option<Instant>,
     ) -> Result<(), ProtocolError> {
-        if let Some(target) = request.target.take()
+        if let Some(target) = &request.target
             && let Some(sent_at) = sent_at
         {
             if target.host.len() > MAX_HOST_LENGTH {
@@ -65,7 +65,7 @@ impl Engine {
                 .lock()
                 .claim_token(request.token, self.index, sent_at, self.now)
             {
-                self.create_far_stream(channel, id, &request, target);
+                self.create_far_stream(channel, id, &request, target.clone());
                 return Ok(());
             }
         }
@@ -98,7 +98,7 @@ impl Engine {
         let key = self
             .insert_stream(stream)
             .expect("the stream has no socket to register");
-        self.confirm_attachment(key, channel, id, request.resume_point, request.send_offset);
+        self.confirm_attachment(key, channel, id, request);
         self.report_circuit(
             channel,
             CircuitUpdate::StreamRequested {
@@ -118,12 +118,16 @@ impl Engine {
     ) {
         let reason = match key {
             Ok(key) if request.epoch > self.streams[key].epoch => {
-                self.streams[key].epoch = request.epoch;
+                let stream = &mut *self.streams[key];
+                stream.epoch = request.epoch;
+                if let Side::Far(far_end) = &mut stream.side {
+                    far_end.is_open_at_client |= request.target.is_none();
+                }
                 self.statistics.resume_count += 1;
                 return self.transfer_stream(
                     key,
                     circuit,
-                    Arrival::ConfirmOpen(id, request.resume_point, request.send_offset),
+                    Arrival::ConfirmOpen(id, Box::new(request.clone())),
                 );
             }
             // The request was delayed on a circuit that the client has left.
@@ -148,8 +152,7 @@ impl Engine {
         key: StreamKey,
         channel: ChannelKey,
         id: StreamId,
-        resume_point: ResumePoint,
-        send_offset: u64,
+        request: &OpenRequest,
     ) {
         let Some(multiplexer) = self.get_multiplexer(channel) else {
             return;
@@ -157,13 +160,18 @@ impl Engine {
         let early_input = multiplexer.take_early_input(id);
         let vacancy = multiplexer.check_vacancy(id);
         let stream = &mut self.streams[key];
-        if let Err(error) = vacancy.and_then(|()| stream.sender.rewind_to(resume_point)) {
+        if let Err(error) = vacancy.and_then(|()| stream.sender.rewind_to(request.resume_point)) {
             return self.reject_circuit_input(channel, error);
+        }
+        if let (Side::Far(far_end), Some(id)) = (&stream.side, request.previous_id)
+            && let Some(offset) = far_end.find_sent_offset(self.channels[channel].name, id)
+        {
+            stream.sender.skip_to(offset);
         }
         stream.record_confirmation();
         stream.postpone_reset(self.now);
         let confirmation = StreamMessage::Opened(stream.receiver.take_resume_point());
-        self.attach_stream(key, channel, id, confirmation, send_offset);
+        self.attach_stream(key, channel, id, confirmation, request.send_offset);
         for message in early_input.iter_messages() {
             if self.streams[key].attachment.is_some()
                 && let Err(error) = self.handle_stream_message(key, message, Demand::Low)
@@ -171,6 +179,18 @@ impl Engine {
                 self.reject_circuit_input(channel, error);
             }
             self.deliver_updated_streams();
+        }
+    }
+
+    /// Requests a receipt for a confirmation in the cell that is being written.
+    pub(super) fn mark_confirmation(&mut self, key: StreamKey) {
+        let stream = &mut *self.streams[key];
+        if let (Side::Far(_), Some(attachment)) = (&stream.side, &mut stream.attachment)
+            && attachment.confirmation_probe.is_none()
+            && attachment.first_message.is_none()
+            && let Some(multiplexer) = self.channels[attachment.channel].get_multiplexer()
+        {
+            attachment.confirmation_probe = Some(multiplexer.monitor.prober.require_probe());
         }
     }
 

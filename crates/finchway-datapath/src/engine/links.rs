@@ -21,6 +21,7 @@ use crate::{
     socket::{Pacing, Readiness, Socket, table::SocketOwner},
     table::LinkKey,
     timer::TICK,
+    tls::{PlaintextBuffer, RecordLayer},
 };
 
 /// A request of six bytes allocates kilobytes, and admission runs only after all links are read.
@@ -33,12 +34,12 @@ impl Engine {
     pub fn add_link(
         &mut self,
         socket: Socket,
-        connection: rustls::Connection,
+        records: RecordLayer,
         now: Instant,
     ) -> io::Result<LinkKey> {
         self.now = now;
         let is_local = socket.has_loopback_peer();
-        let session = TlsSession::new(socket, connection)?;
+        let session = TlsSession::new(socket, records);
         let key = self.links.peek_next_key();
         let socket_index =
             self.register_socket(&session.socket, SocketOwner::Link(key), Pacing::Paced)?;
@@ -82,9 +83,11 @@ impl Engine {
     ) {
         let link = &mut self.links[key];
         let length = link.queue_control_frame(frame);
-        if matches!(frame, Frame::Created { .. } | Frame::Refused { .. }) {
-            self.scheduler
-                .record_setup_answer(link.control_flow, length, self.now);
+        let (flow, now) = (link.control_flow, self.now);
+        match frame {
+            Frame::Created { .. } => self.scheduler.record_setup_answer(flow, length, now),
+            Frame::Refused { .. } => self.scheduler.record_refusal(flow, length, now),
+            _ => {}
         }
         match delay.checked_sub(TICK) {
             Some(delay) => {
@@ -158,7 +161,10 @@ impl Engine {
             for channel in self.links[key].collect_channels() {
                 // A circuit that ends here has this link's timeout.
                 if self.get_multiplexer(channel).is_none() {
-                    self.handle_stall_notice(channel, false);
+                    self.handle_stall_notice(channel);
+                    // If the link recovers, the other end's probes show that to an end whose own
+                    // probe is queued behind its bulk cells.
+                    self.request_stall_notice(channel);
                 }
             }
         }
@@ -184,7 +190,7 @@ impl Engine {
     fn read_link(&mut self, key: LinkKey) {
         let mut plaintext = mem::take(&mut self.frame_buffer);
         let read_result = self.read_plaintext(key, &mut plaintext);
-        if let Err(error) = self.handle_frames(key, &plaintext) {
+        if let Err(error) = self.handle_frames(key, plaintext.as_slice()) {
             tracing::debug!(%error, "protocol violation on a link");
             #[cfg(any(test, feature = "testing"))]
             self.violations.push(error);
@@ -192,14 +198,13 @@ impl Engine {
         } else if read_result.is_err() {
             self.close_link(key, TeardownReason::LinkClosed);
         }
-        plaintext.clear();
         self.frame_buffer = plaintext;
         self.deliver_updated_streams();
         self.finish_event();
         self.enforce_memory_limit();
     }
 
-    fn read_plaintext(&mut self, key: LinkKey, plaintext: &mut Vec<u8>) -> io::Result<()> {
+    fn read_plaintext(&mut self, key: LinkKey, plaintext: &mut PlaintextBuffer) -> io::Result<()> {
         let link = &mut self.links[key];
         let (byte_count, has_more) =
             link.read_plaintext(&mut self.read_buffer, plaintext, self.now)?;

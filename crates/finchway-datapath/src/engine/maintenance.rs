@@ -38,6 +38,7 @@ pub(super) struct MaintenanceTimer {
     last_active_at: Instant,
     tick_count: usize,
     interactive_bytes: RateMeter,
+    interactive_bytes_per_channel: RateMeter,
 }
 
 impl MaintenanceTimer {
@@ -50,6 +51,7 @@ impl MaintenanceTimer {
             last_active_at: now,
             tick_count: 0,
             interactive_bytes: RateMeter::new(Duration::from_secs(1), now),
+            interactive_bytes_per_channel: RateMeter::new(Duration::from_secs(4), now),
         }
     }
 }
@@ -103,6 +105,9 @@ impl Engine {
         if self.timer.was_active {
             self.timer.last_active_at = self.now;
         }
+        if let Some(ticks) = &mut self.ticks {
+            ticks.update_duration(self.statistics.sent_bytes, self.now);
+        }
         self.flush_deferred_links();
         self.enforce_memory_limit();
         self.ingress.record_lateness(lateness - slack, self.now);
@@ -150,6 +155,10 @@ impl Engine {
             .interactive_bytes
             .record_amount(byte_count as f64, self.now);
         statistics.interactive_rate = self.timer.interactive_bytes.get_rate(self.now);
+        let channel_count = self.channels.len().max(1) as f64;
+        let meter = &mut self.timer.interactive_bytes_per_channel;
+        meter.record_amount(byte_count as f64 / channel_count, self.now);
+        statistics.sustained_interactive_rate = meter.get_rate(self.now) * channel_count;
         *self.shared.statistics[self.index].lock() = statistics.clone();
     }
 }

@@ -6,7 +6,7 @@ use finchway_protocol::{
     ProtocolError,
     cell::CellSize,
     frame::Demand,
-    message::{CellContent, ControlMessage, Message, StreamId, StreamMessage},
+    message::{CellContent, ControlMessage, MIN_FREE_LENGTH, Message, StreamId, StreamMessage},
     reason::ResetReason,
 };
 
@@ -25,10 +25,12 @@ impl Engine {
         demand: Demand,
     ) -> Result<(), ProtocolError> {
         let (mut remainder, mut content) = (payload, CellContent::default());
-        let (mut message_count, mut data_length) = (0, 0);
+        let mut message_count = 0;
         while let Some(message) = Message::decode(&mut remainder)? {
             match message {
-                Message::Stream(_, StreamMessage::Data(data)) => data_length += data.len(),
+                Message::Stream(id, StreamMessage::Data(_)) => {
+                    self.record_cell_boundary(key, id, remainder.len() <= MIN_FREE_LENGTH);
+                }
                 // Each one costs an effect and an allocation.
                 Message::Control(_) if message_count > 0 => {
                     return Err(ProtocolError::Unexpected(
@@ -51,7 +53,7 @@ impl Engine {
         };
         if is_client {
             let is_large = payload.len() > small_length;
-            if message_count == 0 || (is_large && data_length <= 3 * small_length) {
+            if message_count == 0 || (is_large && content.data_length <= 3 * small_length) {
                 return Err(ProtocolError::Unexpected(
                     "a cell that its content does not need",
                 ));
@@ -63,14 +65,24 @@ impl Engine {
         }
         multiplexer
             .monitor
-            .prober
             .record_cell(content, demand != Demand::Low, self.now);
-        if content.needs_receipt
-            && let Some(standby) = multiplexer.monitor.take_used_standby()
+        multiplexer.measure_queue(content.has_data() && demand != Demand::Low, self.now);
+        if let Some(standby) = multiplexer
+            .monitor
+            .take_used_standby(content.needs_receipt, self.now)
         {
             self.set_standby(key, standby);
         }
         Ok(())
+    }
+
+    fn record_cell_boundary(&mut self, key: ChannelKey, id: StreamId, has_filled_cell: bool) {
+        if let Some(multiplexer) = self.get_multiplexer(key)
+            && let Some(&stream) = multiplexer.streams.get(&id)
+        {
+            let traffic = &mut self.streams[stream].traffic;
+            traffic.record_cell_boundary(has_filled_cell);
+        }
     }
 
     fn handle_message(
@@ -120,10 +132,7 @@ impl Engine {
                 delay_micros,
             } => self.handle_receipt(key, probe_count, delay_micros)?,
             Message::Protect(token) if !is_client => self.handle_protect(key, token),
-            Message::MoveRequest {
-                circuit,
-                is_stalled,
-            } if is_client => self.handle_move_request(key, circuit, is_stalled),
+            Message::MoveRequest(request) if is_client => self.handle_move_request(key, request),
             _ => {
                 return Err(ProtocolError::Unexpected(
                     "a message in the wrong direction",
@@ -141,15 +150,27 @@ impl Engine {
         message: &StreamMessage<'_>,
         demand: Demand,
     ) -> Result<(), ProtocolError> {
-        if let Some(multiplexer) = self.channels[key].get_multiplexer()
-            && let Some((stream_key, offset)) = multiplexer.absorb_message(id, message)?
-            && let Some(stream) = self.streams.get_mut(*stream_key)
+        let Some(multiplexer) = self.channels[key].get_multiplexer() else {
+            return Ok(());
+        };
+        let data_length = match message {
+            StreamMessage::Data(data) => data.len() as u64,
+            _ => 0,
+        };
+        let mut is_stale = data_length > 0 && demand != Demand::Low;
+        if let Some(&mut (stream_key, ref mut offset)) = multiplexer.absorb_message(id, message)?
+            && let Some(stream) = self.streams.get_mut(stream_key)
         {
-            let (stream_key, byte_count) = (
-                *stream_key,
-                stream.receiver.handle_message(offset, message)?,
-            );
-            self.record_stream_input(stream_key, byte_count, demand);
+            if stream.takes_earlier_data(key, offset.saturating_add(data_length)) {
+                let byte_count = stream.receiver.handle_message(offset, message)?;
+                self.record_stream_input(stream_key, byte_count, demand);
+                return Ok(());
+            }
+            multiplexer.remove_departed_stream(stream_key);
+            is_stale = true;
+        }
+        if is_stale && multiplexer.streams.is_empty() {
+            multiplexer.monitor.prober.record_stale_input(self.now);
         }
         Ok(())
     }

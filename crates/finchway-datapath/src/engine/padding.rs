@@ -18,9 +18,25 @@ const PADDING_FRAME: Frame<'static> = Frame::Cell {
     cell: &[0; CellSize::Large.to_bytes()],
 };
 
+/// A longer wait of a low-rate cell breaks promise P3, and pauses the padding for [`PAUSE_DURATION`].
+const MAX_LOW_RATE_WAIT: Duration = Duration::from_millis(50);
+const PAUSE_DURATION: Duration = Duration::from_millis(200);
+
 impl Engine {
+    /// Priority does not protect a cell that waits for its socket's window, while padding on other
+    /// links takes the line and causes losses.
+    pub(super) fn record_low_rate_wait(&mut self, wait: Duration) {
+        if wait > MAX_LOW_RATE_WAIT {
+            self.padding_resumes_at = self.now + PAUSE_DURATION;
+        }
+    }
+
     pub(super) fn send_padding(&mut self, key: LinkKey, duration: Duration) {
-        let Some(link) = self.links.get_mut(key) else {
+        let Some(link) = self
+            .links
+            .get_mut(key)
+            .filter(|_| self.now >= self.padding_resumes_at)
+        else {
             return;
         };
         let flow = match &link.padding {
@@ -48,7 +64,9 @@ impl Engine {
     pub(super) fn serve_padding_flow(&mut self, key: LinkKey, output: &mut [u8]) -> usize {
         let length = PADDING_FRAME.encode(output);
         match self.links[key].padding {
-            Some(Padding { flow, until }) if self.now < until => {
+            Some(Padding { flow, until })
+                if (self.padding_resumes_at..until).contains(&self.now) =>
+            {
                 self.scheduler
                     .record_service(flow, length, Backlog::Ready, self.now);
             }

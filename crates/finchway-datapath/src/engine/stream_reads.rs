@@ -8,7 +8,7 @@ use finchway_scheduler::priority::Source;
 
 use super::{Engine, IO_BUFFER_SIZE};
 use crate::{
-    ingress::Turn,
+    ingress::ReadKind,
     socket::table::SocketOwner,
     stream::{connection::Connection, state::StreamState},
     table::StreamKey,
@@ -28,21 +28,38 @@ impl Engine {
     /// Sends the announcements and the requests, and opens the windows, that are due.
     pub(super) fn serve_ingress(&mut self) {
         self.ingress.update_rates(&self.shared.uplink, self.now);
+        self.ingress.set_circuit_count(self.channels.len());
         self.send_announcements();
-        while let Some(key) = self.ingress.pop_request(self.now) {
+        while let Some(key) = self.ingress.servers.pop_request(self.now) {
             if let Some((connection, _)) = self
                 .streams
                 .get_mut(key)
                 .and_then(|stream| split_stream(stream))
             {
                 self.ingress
+                    .servers
                     .release_request(&mut connection.input, self.now);
                 self.deliver_stream_data(key);
             }
         }
         self.finish_event();
-        while let Some((key, quantum)) = self.ingress.select_turn(self.now) {
-            self.take_turn(key, quantum);
+        loop {
+            let servers = &mut self.ingress.servers;
+            let key = if let Some((key, quantum)) = servers.select_turn(self.now) {
+                let (connection, sender) =
+                    split_stream(&mut self.streams[key]).expect("the stream has a socket");
+                servers.grant_turn(
+                    &mut connection.input,
+                    quantum,
+                    sender.get_unsent_bytes(),
+                    self.now,
+                );
+                key
+            } else if let Some(key) = servers.pop_due_stream(self.now) {
+                key
+            } else {
+                return;
+            };
             self.update_stream(key);
             self.finish_event();
         }
@@ -62,79 +79,70 @@ impl Engine {
 
     /// Counts the socket's arrivals, and passes on as many as the stream needs.
     pub(super) fn read_stream_data(&mut self, key: StreamKey) {
-        self.count_stream_arrivals(key);
-        while let Some((connection, sender)) = split_stream(&mut self.streams[key])
-            && !connection.is_read_finished()
+        let has_arrivals = self.count_stream_arrivals(key);
+        let Some((connection, sender)) = split_stream(&mut self.streams[key]) else {
+            return;
+        };
+        let (servers, now) = (&mut self.ingress.servers, self.now);
+        if connection.is_read_closed() || connection.is_read_finished() {
+            servers.remove_stream(&mut connection.input, now);
+        }
+        let mut kind = None;
+        if connection.input.is_paced() {
+            // `serve_ingress` returns to a stream with arrivals, after this iteration's turns.
+            if has_arrivals {
+                return;
+            }
+            let (input, socket) = (&mut connection.input, &*connection.socket);
+            match servers.poll_read(input, socket, sender.get_unsent_bytes(), now) {
+                Ok(None) => return,
+                Ok(due_kind) => kind = due_kind,
+                Err(error) => return connection.record_error(&error, now),
+            }
+        }
+        while !connection.is_read_finished()
             && let new_bytes @ 1.. = compute_read_size(sender, self.memory.get_spare_bytes())
+            && (kind.is_some() || sender.get_unsent_bytes() < MIN_READ_SIZE)
         {
-            let (input, unsent_bytes) = (&connection.input, sender.get_unsent_bytes());
-            let length = input.compute_read_length(new_bytes).min(IO_BUFFER_SIZE);
-            if input.is_paced() && !connection.is_read_closed() {
-                if self.ingress.schedule_stream(input, unsent_bytes, self.now) {
-                    connection.read_into(sender, &mut self.read_buffer[..length], true, self.now);
-                }
-                return;
-            }
             // Only a read finds the end of the stream.
-            let length = length.clamp(connection.is_read_closed().into(), UNPACED_READ_SIZE);
-            if unsent_bytes >= MIN_READ_SIZE
-                || length == 0
-                || !connection.read_into(sender, &mut self.read_buffer[..length], false, self.now)
-            {
+            let length = (connection.input.compute_read_length(new_bytes)).clamp(
+                connection.is_read_closed().into(),
+                kind.map_or(UNPACED_READ_SIZE, |_| IO_BUFFER_SIZE),
+            );
+            let (buffer, is_peek) = (
+                &mut self.read_buffer[..length],
+                kind == Some(ReadKind::Peek),
+            );
+            if length == 0 || !connection.read_into(sender, buffer, is_peek, now) || is_peek {
                 return;
             }
         }
-    }
-
-    /// Opens the socket's window by about `quantum`.
-    fn take_turn(&mut self, key: StreamKey, quantum: usize) {
-        let (connection, sender) =
-            split_stream(&mut self.streams[key]).expect("the stream has a socket");
-        let (mut turn, now) = (Turn::default(), self.now);
-        let limits = self.ingress.compute_limits(&connection.input, quantum, now);
-        if !connection.is_read_finished() {
-            let new_bytes = compute_read_size(sender, self.memory.get_spare_bytes());
-            let length = connection
-                .input
-                .compute_read_length(new_bytes)
-                .min(IO_BUFFER_SIZE);
-            match connection
-                .input
-                .start_turn(&*connection.socket, limits, length, now)
-            {
-                Ok(started_turn) => turn = started_turn,
-                Err(error) => connection.record_error(&error, now),
-            }
-        }
-        let buffer = &mut self.read_buffer[..turn.read_bytes];
-        if !buffer.is_empty() {
-            connection.read_into(sender, buffer, false, now);
-        }
-        self.ingress.finish_turn(&mut connection.input, turn, now);
     }
 
     /// Counts bytes when they reach the kernel, not when they are read: that is when their ACKs
     /// leave, and the rate at which a backlogged stream is read says nothing about its demand.
-    fn count_stream_arrivals(&mut self, key: StreamKey) {
+    /// Returns whether there were any.
+    fn count_stream_arrivals(&mut self, key: StreamKey) -> bool {
         let stream = &mut *self.streams[key];
         let Some((connection, sender)) = split_stream(stream) else {
-            return;
+            return false;
         };
         if !connection.take_readiness() {
-            return;
+            return false;
         }
         let (input, unsent_bytes) = (&mut connection.input, sender.get_unsent_bytes());
         let byte_count = input.count_arrivals(&*connection.socket, unsent_bytes);
         if byte_count == 0 {
-            return;
+            return false;
         }
-        let source = match self
-            .ingress
-            .record_stream_input(input, byte_count, self.now)
-        {
-            Demand::Low => Source::Local,
-            demand => Source::Declared(demand),
-        };
+        let source =
+            match self
+                .ingress
+                .record_stream_input(input, byte_count, unsent_bytes, self.now)
+            {
+                Demand::Low => Source::Local,
+                demand => Source::Declared(demand),
+            };
         if let Some((index, Some(_))) = connection.registration {
             self.statistics.received_bytes += byte_count as u64;
             self.egress.record_read(index, byte_count, self.now);
@@ -152,6 +160,7 @@ impl Engine {
             );
             self.schedule_channel(channel);
         }
+        true
     }
 }
 

@@ -32,8 +32,12 @@ impl Engine {
                 });
                 connection.registration = Some((index, flow));
                 if flow.is_some() && !connection.socket.has_loopback_peer() {
-                    self.ingress
-                        .add_stream(key, &mut connection.input, &*connection.socket);
+                    self.ingress.add_stream(
+                        key,
+                        &mut connection.input,
+                        &*connection.socket,
+                        self.now,
+                    );
                 }
                 self.streams[key].connection = Some(connection);
                 true
@@ -51,7 +55,9 @@ impl Engine {
         if let Some(connection) = &mut self.streams[key].connection
             && let Some((index, flow)) = connection.registration.take()
         {
-            self.ingress.remove_stream(&mut connection.input);
+            self.ingress
+                .servers
+                .remove_stream(&mut connection.input, self.now);
             if let Some(flow) = flow {
                 self.scheduler.remove_flow(flow);
             }
@@ -83,7 +89,8 @@ impl Engine {
             && stream.receiver.get_undelivered_bytes() > 0
         {
             self.ingress
-                .handle_request(key, &mut connection.input, self.now);
+                .servers
+                .handle_request(&mut connection.input, self.now);
         }
         match stream.connection.as_ref().and_then(Connection::get_flow) {
             Some(flow) if stream.can_deliver_data() => self.scheduler.mark_ready(flow, self.now),

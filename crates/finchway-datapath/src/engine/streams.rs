@@ -127,8 +127,8 @@ impl Engine {
     ) {
         match arrival {
             Arrival::SendOpen => self.send_open(key, channel),
-            Arrival::ConfirmOpen(id, resume_point, send_offset) => {
-                self.confirm_attachment(key, channel, id, resume_point, send_offset)
+            Arrival::ConfirmOpen(id, request) => {
+                self.confirm_attachment(key, channel, id, &request)
             }
         }
     }
@@ -149,7 +149,9 @@ impl Engine {
         multiplexer.streams.insert(id, key);
         // The receipt for a transfer's `Open` or `Opened` can return in a bulk cell.
         if is_transfer {
-            multiplexer.monitor.prober.expect_bulk(now);
+            multiplexer.monitor.prober.expect_transfer(now);
+            // In small cells, the repeated data would take many turns of a progress floor.
+            multiplexer.last_credit_wait.get_or_insert_default();
         }
         let stream = &mut self.streams[key];
         let is_resume_request = matches!(stream.side, Side::Client(_)) && stream.epoch > 0;
@@ -170,6 +172,10 @@ impl Engine {
     pub(super) fn detach_stream(&mut self, key: StreamKey) -> Option<Attachment> {
         let stream = &mut self.streams[key];
         let attachment = stream.take_attachment(self.now)?;
+        if let Side::Far(far_end) = &mut stream.side {
+            let channel = self.channels[attachment.channel].name;
+            far_end.record_departure(channel, attachment.id, stream.sender.get_next_offset());
+        }
         let credit = attachment.compute_remaining_credit(&stream.receiver);
         if let Some(multiplexer) = self.get_multiplexer(attachment.channel) {
             if let Some(credit) = credit {
@@ -191,15 +197,21 @@ impl Engine {
         self.forget_standby(channel, multiplexer.monitor.get_protected_token());
         let mut keys: Vec<_> = multiplexer.streams.values().copied().collect();
         keys.sort_unstable();
+        let answered_probe_count = multiplexer.monitor.prober.get_answered_probe_count();
         for key in keys {
-            self.detach_stream(key);
+            let attachment = self.detach_stream(key);
             let stream = &mut self.streams[key];
             stream.record_change(&mut self.history, StreamChange::Detached);
             match &mut stream.side {
                 Side::Client(client) => self
                     .effects
                     .push_back(Effect::Stream(client.report_detached(self.now))),
-                Side::Far(far_end) => far_end.lost_circuit_permit.clone_from(&permit),
+                Side::Far(far_end) => {
+                    far_end.lost_circuit_permit.clone_from(&permit);
+                    far_end.is_open_at_client |= attachment
+                        .and_then(|attachment| attachment.confirmation_probe)
+                        .is_some_and(|number| number <= answered_probe_count);
+                }
             }
         }
     }
@@ -325,6 +337,7 @@ impl Engine {
             return self.fail_stream(key, ResetReason::ResumeTimeout);
         }
         stream.run_timers(now);
+        self.report_blocking(key);
         self.report_stream_class(key);
         self.update_stream(key);
     }

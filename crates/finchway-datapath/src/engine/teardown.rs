@@ -105,6 +105,14 @@ impl Engine {
             position: report.position,
         });
 
+        if matches!(
+            reason,
+            TeardownReason::LinkClosed | TeardownReason::LinkTimeout
+        ) && matches!(role, Role::Forwarding(_))
+            && let Some(permit) = channel.take_permit()
+        {
+            permit.record_link_failure(is_from_other_channel);
+        }
         match role {
             Role::Forwarding(_) if is_from_other_channel => {}
             Role::Forwarding(other) => self.tear_down_other_channel(other, reason, later_report),
@@ -194,29 +202,29 @@ impl Engine {
     }
 
     /// Passes a notice on to the end of the circuit, which tears it down unless a probe is answered.
-    /// Unless `is_received`, it concerns the link of `key`.
-    pub(super) fn handle_stall_notice(&mut self, key: ChannelKey, is_received: bool) {
-        let channel = &mut self.channels[key];
-        if !channel.admit_incoming_notice(is_received, self.now) {
-            return;
-        }
-        match &mut channel.role {
-            &mut Role::Forwarding(other) => self.send_command(
-                other.worker,
-                WorkerCommand::Stall {
-                    key: other.key,
-                    is_received,
-                },
-            ),
-            Role::End(multiplexer) => multiplexer.monitor.handle_stall_notice(self.now),
+    pub(super) fn handle_stall_notice(&mut self, key: ChannelKey) {
+        match &mut self.channels[key].role {
+            &mut Role::Forwarding(other) => {
+                self.send_command(other.worker, WorkerCommand::Stall(other.key))
+            }
+            Role::End(multiplexer) => multiplexer
+                .monitor
+                .handle_stall_notice(!multiplexer.streams.is_empty(), self.now),
             Role::Requested | Role::Closed => {}
         }
         self.update_monitor(key);
     }
 
-    pub(super) fn send_stall_notice(&mut self, key: ChannelKey, is_received: bool) {
+    pub(super) fn request_stall_notice(&mut self, key: ChannelKey) {
+        if let Some(channel) = self.channels.get_mut(key) {
+            channel.stall_limit.request_notice();
+            self.send_due_stall_notice(key);
+        }
+    }
+
+    pub(super) fn send_due_stall_notice(&mut self, key: ChannelKey) {
         if let Some(channel) = self.channels.get_mut(key)
-            && channel.admit_outgoing_notice(is_received)
+            && channel.stall_limit.take_notice(self.now)
         {
             let (link, circuit_id) = (channel.link, channel.get_circuit_id());
             self.send_paced_frame(link, &Frame::Stall { circuit_id });

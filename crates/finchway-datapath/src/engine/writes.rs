@@ -1,9 +1,6 @@
 //! The write path: the scheduler selects a socket, and egress says how much it may receive.
 
-use std::{
-    mem,
-    time::{Duration, Instant},
-};
+use std::{mem, time::Instant};
 
 use finchway_protocol::{
     frame::{Frame, MAX_FRAME_SIZE},
@@ -45,12 +42,6 @@ impl Engine {
         );
         self.scheduler
             .promote_overdue_flows(self.egress.get_shard_rate(), self.now);
-    }
-
-    /// Returns the interval between loop iterations, or `None` if the next event should start one.
-    pub fn get_tick(&self) -> Option<Duration> {
-        let has_work = !self.readable_links.is_empty() || self.teardowns.has_backlog();
-        self.egress.get_tick(self.now).filter(|_| !has_work)
     }
 
     pub(super) fn get_write_timeout(&self) -> Option<Instant> {
@@ -110,14 +101,14 @@ impl Engine {
 
     fn write_link(&mut self, key: LinkKey, urgency: Urgency, limit: usize) -> usize {
         let mut buffer = mem::take(&mut self.write_buffer);
-        // Nothing new is encrypted while the TLS library still holds bytes.
+        // Nothing new is encrypted while the TLS session still holds bytes.
         let length = if self.links[key].has_unsent_bytes() {
             0
         } else {
             self.fill_write_buffer(key, urgency, limit, &mut buffer)
         };
         let link = &mut self.links[key];
-        let result = link.write_plaintext(&buffer[..length], self.now);
+        let result = link.write_plaintext(&buffer[..length], &mut self.record_buffer, self.now);
         self.write_buffer = buffer;
         let Ok(byte_count) = result else {
             // Frames that arrived before the failure are lost with the link, like those in flight.

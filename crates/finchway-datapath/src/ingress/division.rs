@@ -1,9 +1,14 @@
 //! Divides the bulk part of the downlink among sources: links, and each worker's servers.
 
+use super::arrivals::CELL_BYTES;
+
 /// A source's demand is a multiple of its peak rate, plus a fraction of the mean share. What it
 /// leaves unused is lost until the next division, so only a starting source gets much.
 const STEADY_GROWTH: (f64, f64) = (1.06, 0.03);
 const START_GROWTH: (f64, f64) = (2.0, 0.4);
+
+/// However little its flows have sent, a source may move each of them this fast.
+const MIN_FLOW_RATE: f64 = 3.0 * CELL_BYTES;
 
 /// What one source asks for. Rates are in wire bytes per second.
 #[derive(Clone, Copy, Debug)]
@@ -17,7 +22,7 @@ pub(super) struct Claim {
     pub is_starting: bool,
 }
 
-/// Returns the weighted max-min share of each claim. The shares add up to `total_rate`.
+/// Returns the weighted max-min share of each claim. Together they use `total_rate`.
 pub(super) fn divide_rate(total_rate: f64, claims: &[Claim]) -> Vec<f64> {
     let total_weight: f64 = claims.iter().map(|claim| claim.weight).sum();
     let total_count: f64 = claims.iter().map(|claim| claim.flow_count).sum();
@@ -31,7 +36,8 @@ pub(super) fn divide_rate(total_rate: f64, claims: &[Claim]) -> Vec<f64> {
             } else {
                 STEADY_GROWTH
             };
-            let demand = gain * claim.peak_bulk_rate + headroom * mean_rate;
+            let demand = (gain * claim.peak_bulk_rate + headroom * mean_rate)
+                .max(claim.flow_count * MIN_FLOW_RATE);
             (demand, fraction, index)
         })
         .collect();
@@ -39,13 +45,39 @@ pub(super) fn divide_rate(total_rate: f64, claims: &[Claim]) -> Vec<f64> {
 
     let mut shares = vec![0.0; claims.len()];
     let (mut remaining_rate, mut remaining_fraction) = (total_rate, 1.0_f64);
+    let mut headroom = 0.0_f64;
     for &(demand, fraction, index) in &demands {
         shares[index] = demand.min(remaining_rate * fraction / remaining_fraction.max(fraction));
-        remaining_rate -= shares[index];
+        // Sources rarely use their headroom at the same time, so it adds up like independent errors.
+        let unused_rate = if shares[index] < demand {
+            0.0
+        } else {
+            (shares[index] - claims[index].bulk_rate).max(0.0)
+        };
+        remaining_rate -= shares[index] - unused_rate + headroom.hypot(unused_rate) - headroom;
+        headroom = headroom.hypot(unused_rate);
         remaining_fraction -= fraction;
     }
+    let remaining_rate = (total_rate - shares.iter().sum::<f64>()).max(0.0);
     for (_, fraction, index) in demands {
         shares[index] += remaining_rate * fraction;
     }
     shares
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_source_whose_flows_have_stalled_can_move_each_of_them() {
+        let claims = [1e6, 0.0].map(|rate| Claim {
+            bulk_rate: rate,
+            peak_bulk_rate: rate,
+            flow_count: 30.0,
+            weight: 30.0,
+            is_starting: false,
+        });
+        assert!(divide_rate(1e6, &claims)[1] > 30.0 * 2.0 * CELL_BYTES);
+    }
 }

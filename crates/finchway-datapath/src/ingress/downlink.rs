@@ -9,31 +9,32 @@ use parking_lot::Mutex;
 
 use super::{
     division::{Claim, divide_rate},
-    estimator::{ArrivalHistory, Estimator, INITIAL_RATE},
+    estimator::{Estimator, INITIAL_RATE},
+    shared_delay::{DelayAgreement, MIN_LINK_DELAY, compute_link_delay},
 };
+use crate::Uplink;
 
 /// The time between two reports of a busy worker, and between two updates of the estimate.
 pub(super) const REPORT_INTERVAL: Duration = Duration::from_millis(10);
 
-/// The time over which the downlink counts as loaded or not, in seconds.
-const LOAD_WINDOW: f64 = 0.2;
+/// A relay forwards no more than its uplink carries. So while the limit exceeds this fraction of the
+/// uplink's capacity, or the downlink's measured one, delay needs no agreement.
+const FORWARDED_FRACTION: f64 = 0.85;
 
-/// Delays within this factor agree. Behind a queue per flow, sources wait for unequal times.
-const AGREEMENT_FACTOR: f64 = 2.0;
+/// A link with this fraction of the input matters to the latency of many circuits.
+const LARGE_LINK_FRACTION: f64 = 0.03;
 
-/// One source's delay may be in its own uplink, whose controller gets this many seconds to react first.
-const SENDER_QUEUE_DELAY: f64 = 0.002;
+/// The limit keeps this fraction of the highest sustained input, until every source has this many
+/// seconds of delay. So peers that agree on a false delay limit only themselves.
+const PROVEN_FRACTION: f64 = 0.8;
+const UNANIMOUS_DELAY: f64 = 0.004;
 
-/// A worker's link with this socket index, or else its servers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct SourceId {
-    pub worker: usize,
-    pub socket: Option<usize>,
-}
+/// Recent low-rate input reserves at most this fraction of the limit. In a surge, it is the start of bulk.
+const MAX_LOW_RATE_FRACTION: f64 = 2.0 / 3.0;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct DelaySample {
-    pub source: SourceId,
+    pub is_link: bool,
     pub delay: f64,
     pub rate: f64,
 }
@@ -42,23 +43,15 @@ pub(super) struct DelaySample {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Budget {
     pub rate: f64,
-    /// Several sources have met a queue, so links are limited too.
+    /// A queue has shown the downlink's rate, so links are limited too.
     pub is_measured: bool,
     /// Half of `rate` is in use.
     pub is_loaded: bool,
     pub arrival_rate: f64,
-    /// The limit of a source that sends most of the input, and has met a queue.
-    pub dominant_limit: Option<(SourceId, f64)>,
-}
-
-impl Budget {
-    /// Returns the limit that applies to `source` alone, which is infinite unless it dominates.
-    pub fn get_source_limit(&self, source: SourceId) -> f64 {
-        match self.dominant_limit {
-            Some((dominant, limit)) if dominant == source => limit,
-            _ => f64::INFINITY,
-        }
-    }
+    /// The delay in seconds to which `rate` responds.
+    pub shared_delay: f64,
+    /// The fraction of each source's recent low-rate input for which `rate` has room.
+    pub low_rate_gain: f64,
 }
 
 #[derive(Debug)]
@@ -66,6 +59,8 @@ pub struct Downlink {
     state: Mutex<State>,
     /// The sum of the initial windows that servers have not used yet.
     pub(super) reserved_window_bytes: AtomicUsize,
+    /// Counts each circuit once for each of its links.
+    pub(super) circuit_count: AtomicUsize,
 }
 
 #[derive(Debug)]
@@ -73,13 +68,11 @@ struct State {
     samples: Vec<Vec<DelaySample>>,
     claims: Vec<(Vec<Claim>, f64)>,
     total_bytes: f64,
-    history: ArrivalHistory,
     updated_at: Instant,
-    /// Follows the delay on which several sources agree, and limits all.
-    shared: Estimator,
-    /// Follows the delay of one source, and limits only that one. Behind a queue per flow, or at a
-    /// client, no other source meets the same queue; but a peer can also make up its delay.
-    dominant: Option<(DelaySample, Estimator)>,
+    estimator: Estimator,
+    shared_delay: f64,
+    agreement: DelayAgreement,
+    proven_rate: f64,
     uplink_rate: f64,
 }
 
@@ -90,13 +83,16 @@ impl Downlink {
                 samples: vec![Vec::new(); worker_count],
                 claims: vec![Default::default(); worker_count],
                 total_bytes: 0.0,
-                history: ArrivalHistory::default(),
                 updated_at: now,
-                shared: Estimator::default(),
-                dominant: None,
+                estimator: Estimator::new(0.0, now),
+                shared_delay: 0.0,
+                agreement: DelayAgreement::default(),
+                proven_rate: 0.0,
+
                 uplink_rate: INITIAL_RATE,
             }),
             reserved_window_bytes: AtomicUsize::new(0),
+            circuit_count: AtomicUsize::new(0),
         }
     }
 
@@ -110,16 +106,15 @@ impl Downlink {
         self.state.lock().compute_budget()
     }
 
-    /// Unless the uplink `is_measured`, its `rate` is only a guess.
-    pub(super) fn set_uplink_rate(&self, rate: f64, is_measured: bool) {
+    pub(super) fn record_uplink(&self, uplink: &Uplink) {
+        let (rate, is_measured) = (uplink.get_rate() as f64, uplink.has_filled_link());
+        let uplink_capacity = uplink.get_capacity();
         let mut state = self.state.lock();
+        state.estimator.uplink_capacity = uplink_capacity.map_or(f64::INFINITY, |rate| rate as f64);
         // Few downlinks are slower than their uplink, whose estimate may be twice its rate, and more
         // on a slow line.
         let capacity = rate / 2.0 - INITIAL_RATE;
-        state.shared.assume_capacity(capacity);
-        if let Some((_, estimator)) = &mut state.dominant {
-            estimator.assume_capacity(capacity);
-        }
+        state.estimator.assume_capacity(capacity);
         state.uplink_rate = if is_measured {
             rate
         } else {
@@ -130,8 +125,8 @@ impl Downlink {
     /// Returns the measured rate. Until there is one, the uplink's rate is the best guess.
     pub(super) fn guess_rate(&self) -> f64 {
         let state = self.state.lock();
-        if state.shared.is_measured() {
-            state.shared.get_limit()
+        if state.estimator.is_measured() {
+            state.get_limit()
         } else {
             state.uplink_rate
         }
@@ -163,14 +158,17 @@ impl Downlink {
         low_rate: f64,
     ) -> (Vec<f64>, f64) {
         let mut state = self.state.lock();
-        let (claim_count, rate) = (claims.len(), state.shared.get_limit());
+        let (claim_count, rate) = (claims.len(), state.get_limit());
         state.claims[worker] = (claims, low_rate);
-        let total_low_rate: f64 = state.claims.iter().map(|(_, low_rate)| low_rate).sum();
+        let total_low_rate = state.compute_low_rate();
         let (earlier, later) = state.claims.split_at(worker);
         let claims = later.iter().chain(earlier).flat_map(|(claims, _)| claims);
         let claims: Vec<_> = claims.copied().collect();
         drop(state);
-        let mut shares = divide_rate((rate - total_low_rate).max(rate / 3.0), &claims);
+        let mut shares = divide_rate(
+            rate - total_low_rate.min(MAX_LOW_RATE_FRACTION * rate),
+            &claims,
+        );
         let other_rate: f64 = shares.drain(claim_count..).sum();
         (shares, other_rate + total_low_rate - low_rate)
     }
@@ -178,75 +176,99 @@ impl Downlink {
 
 impl State {
     fn update_estimates(&mut self, now: Instant) {
-        // A longer pause is idle time, or a stall of this process.
-        let elapsed = (now - self.updated_at)
-            .min(3 * REPORT_INTERVAL)
-            .as_secs_f64();
         self.updated_at = now;
-        self.history.record_total(self.total_bytes, now);
         let mut samples = self.samples.concat();
-        samples.sort_unstable_by(|a, b| a.delay.total_cmp(&b.delay));
-        let largest = samples.iter().max_by(|a, b| a.rate.total_cmp(&b.rate));
-        let others = (samples.iter())
-            .filter(|sample| largest.is_some_and(|largest| largest.source != sample.source));
-        // The largest source cannot raise the result above twice the delay of the others.
-        let (all, others) = (find_median_delay(samples.iter()), find_median_delay(others));
-        let delay = all.max(others).min(AGREEMENT_FACTOR * all.min(others));
-        self.shared
-            .update_limit(&self.history, (samples.len() > 1).then_some(delay), elapsed);
+        let mut delay = self.agreement.find_delay(&mut samples, now);
+        let limit = self.estimator.get_limit();
+        let min_rate = LARGE_LINK_FRACTION * self.estimator.get_arrival_rate();
+        let mut link_delays = (samples.iter().rev())
+            .filter(|sample| sample.is_link && sample.rate > min_rate)
+            .map(|sample| sample.delay);
+        let [longest_delay, second_delay] = [(); 2].map(|()| link_delays.next().unwrap_or(0.0));
+        let is_sufficient = limit > FORWARDED_FRACTION * self.estimator.uplink_capacity;
+        let min_delay = MIN_LINK_DELAY / if is_sufficient { 2.0 } else { 1.0 };
+        let max_delay = if is_sufficient || self.estimator.is_probing() {
+            f64::INFINITY
+        } else {
+            second_delay
+        };
+        if let Some(link_delay) = compute_link_delay(&samples, min_delay, max_delay) {
+            delay = Some(link_delay.max(delay.unwrap_or(0.0)));
+        }
+        self.estimator.source_count = self.claims.iter().map(|(claims, _)| claims.len()).sum();
+        self.estimator.update_limit(self.total_bytes, delay, now);
+        self.estimator.record_link_delay(longest_delay);
+        let limit = self.estimator.get_limit();
+        if !self.estimator.has_queue() {
+            self.proven_rate = self.proven_rate.max(self.estimator.get_sustained_rate());
+        } else if samples.iter().all(|sample| sample.delay > UNANIMOUS_DELAY) {
+            self.proven_rate = self.proven_rate.min(limit);
+        }
+        self.shared_delay = delay.filter(|_| limit >= self.get_limit()).unwrap_or(0.0);
+    }
 
-        if let Some(&largest) = largest
-            && largest.rate > self.history.compute_rate(LOAD_WINDOW) / 2.0
-            && (self.dominant).is_none_or(|(sample, _)| sample.source != largest.source)
-        {
-            self.dominant = Some((largest, self.shared));
-        }
-        if let Some((dominant, estimator)) = &mut self.dominant {
-            let sample = samples
-                .iter()
-                .find(|sample| sample.source == dominant.source && sample.rate > 0.0);
-            *dominant = *sample.unwrap_or(&DelaySample {
-                delay: 0.0,
-                ..*dominant
-            });
-            if self.shared.has_queue() {
-                *estimator = self.shared;
-            }
-            estimator.update_limit(
-                &self.history,
-                sample.map(|sample| (sample.delay - SENDER_QUEUE_DELAY).max(0.0)),
-                elapsed,
-            );
-        }
+    fn get_limit(&self) -> f64 {
+        self.estimator
+            .get_limit()
+            .max(PROVEN_FRACTION * self.proven_rate)
+    }
+
+    fn compute_low_rate(&self) -> f64 {
+        self.claims.iter().map(|(_, low_rate)| low_rate).sum()
     }
 
     fn compute_budget(&self) -> Budget {
-        let (rate, arrival_rate) = (
-            self.shared.get_limit(),
-            self.history.compute_rate(LOAD_WINDOW),
-        );
-        let dominant = self
-            .dominant
-            .filter(|(_, estimator)| estimator.is_measured());
+        let (rate, arrival_rate) = (self.get_limit(), self.estimator.get_arrival_rate());
         Budget {
             rate,
-            is_measured: self.shared.is_measured(),
+            is_measured: self.estimator.is_measured(),
             is_loaded: arrival_rate > rate / 2.0,
             arrival_rate,
-            dominant_limit: dominant.map(|(sample, estimator)| {
-                let (limit, other_rate) = (estimator.get_limit(), arrival_rate - sample.rate);
-                (sample.source, limit - other_rate.clamp(0.0, limit / 2.0))
-            }),
+            shared_delay: self.shared_delay,
+            low_rate_gain: (MAX_LOW_RATE_FRACTION * rate / self.compute_low_rate()).min(1.0),
         }
     }
 }
 
-/// Returns the median of the sorted `samples`, weighted by their rates.
-fn find_median_delay<'a>(mut samples: impl Iterator<Item = &'a DelaySample> + Clone) -> f64 {
-    let mut remaining_rate = samples.clone().map(|sample| sample.rate).sum::<f64>() / 2.0;
-    let median = samples.find(|sample| {
-        remaining_rate -= sample.rate;
-        remaining_rate <= 0.0
-    });
-    median.map_or(0.0, |sample| sample.delay)
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_delayed_links_show_a_queue_that_the_median_hides() {
+        for (delayed_count, is_measured) in [(1, false), (2, true)] {
+            let started_at = Instant::now();
+            let downlink = Downlink::new(1, started_at);
+            for index in 1..120 {
+                let samples = (0..7).map(|link_index| DelaySample {
+                    is_link: true,
+                    delay: 0.05 * f64::from(index > 100 && link_index < delayed_count),
+                    rate: 1e6,
+                });
+                downlink.report_input(
+                    0,
+                    70e3,
+                    samples.collect(),
+                    started_at + index * REPORT_INTERVAL,
+                );
+            }
+            assert_eq!(downlink.get_budget().is_measured, is_measured);
+        }
+    }
+
+    #[test]
+    fn shares_and_low_rates_fit_the_limit_after_a_surge() {
+        let downlink = Downlink::new(1, Instant::now());
+        let claim = Claim {
+            bulk_rate: 1e6,
+            peak_bulk_rate: 1e6,
+            flow_count: 1.0,
+            weight: 1.0,
+            is_starting: false,
+        };
+        let low_rate = 2.0 * INITIAL_RATE;
+        let (shares, _) = downlink.claim_shares(0, vec![claim], low_rate);
+        let budget = downlink.get_budget();
+        assert!(shares[0] + budget.low_rate_gain * low_rate < 1.01 * budget.rate);
+    }
 }

@@ -15,30 +15,28 @@ use super::{
 use crate::socket::{SocketIo, SocketOption};
 
 /// What Linux offers by default.
-const ORDINARY_WINDOW_BYTES: usize = 46 * SEGMENT_BYTES;
+pub(super) const ORDINARY_WINDOW_BYTES: usize = 46 * SEGMENT_BYTES;
 
 /// Admits a server's initial congestion window, and a low-rate burst of 16 KiB.
 pub(super) const BURST_WINDOW_BYTES: usize = 12 * SEGMENT_BYTES;
 
+/// Admits most interactive answers.
+pub(super) const SMALL_WINDOW_BYTES: usize = 3 * SEGMENT_BYTES;
+
 /// Selects the window scale. With a coarser one, rounding overflows a small buffer.
 pub(super) const MAX_WINDOW_BYTES: usize = u16::MAX as usize * WINDOW_UNIT_BYTES;
 
-/// Each window is offered until the unused ones would occupy the downlink for this many seconds.
-/// Then a window is one segment, which a Linux server splits into two.
-const WINDOW_TIERS: [(usize, f64); 3] = [
-    (ORDINARY_WINDOW_BYTES, 0.02),
-    (BURST_WINDOW_BYTES, 0.08),
-    (3 * SEGMENT_BYTES, 0.3),
-];
+/// What the least receive buffer of Linux offers.
+pub(super) const MIN_WINDOW_BYTES: usize = 9 * WINDOW_UNIT_BYTES;
 
-/// A server sends its whole window at once. That may take this many seconds of a measured downlink.
-const IDLE_BURST_DURATION: f64 = 0.03;
-const LOADED_BURST_DURATION: f64 = 0.008;
+/// What each circuit may bring at once: a request, the least window and a receipt.
+const CIRCUIT_BYTES: usize = 2 * SEGMENT_BYTES;
 
 const TIMESTAMP_OPTION_BYTES: usize = 12;
 
-/// Counts toward its downlink's sum until it is dropped. The default is for a local destination.
-#[derive(Debug)]
+/// Counts toward its downlink's sum until it is dropped. The default is for a local destination, and
+/// leaves the window to the kernel.
+#[derive(Debug, Default)]
 pub struct InitialWindow {
     byte_count: usize,
     downlink: Option<Arc<Downlink>>,
@@ -47,19 +45,24 @@ pub struct InitialWindow {
 impl Downlink {
     /// Selects the window of a new connection.
     pub fn reserve_window(self: &Arc<Self>) -> InitialWindow {
-        let reserved_seconds =
-            self.reserved_window_bytes.load(Relaxed) as f64 / self.guess_rate().max(1.0);
-        let budget = self.get_budget();
-        let burst_duration = match (budget.is_measured, budget.is_loaded) {
-            (false, _) => f64::INFINITY,
-            (true, false) => IDLE_BURST_DURATION,
-            (true, true) => LOADED_BURST_DURATION,
-        };
-        let max_bytes = ((burst_duration * budget.rate) as usize).max(3 * SEGMENT_BYTES);
-        let tier = WINDOW_TIERS.into_iter().find(|&(byte_count, max_seconds)| {
-            byte_count <= max_bytes && reserved_seconds < max_seconds
-        });
-        self.reserve_bytes(tier.map_or(SEGMENT_BYTES, |(byte_count, _)| byte_count))
+        let (budget, rate) = (self.get_budget(), self.guess_rate());
+        let to_seconds = |byte_count: usize| byte_count as f64 / rate;
+        // An unmeasured line may have half of the guessed rate.
+        let free_seconds = if budget.is_measured { 0.7 } else { 0.4 }
+            - to_seconds(self.circuit_count.load(Relaxed) * CIRCUIT_BYTES);
+        // A window is offered if it passes the downlink within these seconds, together with all unused ones.
+        let tiers = [
+            (ORDINARY_WINDOW_BYTES, 0.015),
+            (
+                BURST_WINDOW_BYTES,
+                if budget.is_loaded { 0.02 } else { 0.03 },
+            ),
+            (SMALL_WINDOW_BYTES, free_seconds.max(0.05)),
+        ];
+        let reserved_bytes = self.reserved_window_bytes.load(Relaxed);
+        let tier = (tiers.into_iter())
+            .find(|&(byte_count, seconds)| to_seconds(reserved_bytes + byte_count) <= seconds);
+        self.reserve_bytes(tier.map_or(MIN_WINDOW_BYTES, |(byte_count, _)| byte_count))
     }
 
     pub(super) fn reserve_bytes(self: &Arc<Self>, byte_count: usize) -> InitialWindow {
@@ -72,35 +75,40 @@ impl Downlink {
 }
 
 impl InitialWindow {
+    pub(super) fn get_bytes(&self) -> usize {
+        self.byte_count
+    }
+
     /// Configures a `socket` that is about to connect to a destination.
     pub fn prepare_socket(&self, socket: &dyn SocketIo) -> io::Result<()> {
+        // A crash right after the handshake must not look like an empty request.
+        socket.set_option(SocketOption::ResetOnClose(true))?;
+        // Before Linux 5.14, a buffer whose size has been set cannot be unlocked.
+        if self.downlink.is_none()
+            || socket
+                .set_option(SocketOption::ReceiveBufferLock(false))
+                .is_err()
+        {
+            return Ok(());
+        }
         // Slow start counts segments.
-        let segment_bytes = if self.byte_count == ORDINARY_WINDOW_BYTES {
+        let segment_bytes = if self.byte_count >= BURST_WINDOW_BYTES {
             SEGMENT_PAYLOAD_BYTES
         } else {
             SEGMENT_BYTES
         };
         [
-            // A crash right after the handshake must not look like an empty request.
-            SocketOption::ResetOnClose(true),
-            // A peer sends nothing into a window below its segment size, which on loopback is 64 KiB.
             SocketOption::MaxSegmentSize(segment_bytes + TIMESTAMP_OPTION_BYTES),
             // The SYN offers whole segments, and `tcp_init_buffer_space` then holds one back.
-            SocketOption::ReceiveBufferSize(self.byte_count + SEGMENT_BYTES - 1),
+            SocketOption::ReceiveBufferSize(
+                self.byte_count
+                    + usize::from(self.byte_count > SEGMENT_BYTES) * (SEGMENT_BYTES - 1),
+            ),
             SocketOption::ReceiveBufferLock(false),
             SocketOption::WindowClamp(MAX_WINDOW_BYTES),
         ]
         .into_iter()
         .try_for_each(|option| socket.set_option(option))
-    }
-}
-
-impl Default for InitialWindow {
-    fn default() -> Self {
-        Self {
-            byte_count: ORDINARY_WINDOW_BYTES,
-            downlink: None,
-        }
     }
 }
 
@@ -124,13 +132,21 @@ mod tests {
     fn windows_shrink_while_earlier_ones_are_unused() {
         let downlink = Arc::new(Downlink::new(1, Instant::now()));
         let windows = [(); 100].map(|()| downlink.reserve_window());
-        let mut segment_counts: Vec<_> = windows
-            .iter()
-            .map(|window| window.byte_count / SEGMENT_BYTES)
-            .collect();
-        segment_counts.dedup();
-        assert_eq!(segment_counts, [46, 12, 3, 1]);
+        let mut sizes: Vec<_> = windows.iter().map(InitialWindow::get_bytes).collect();
+        sizes.dedup();
+        assert_eq!(
+            sizes,
+            [BURST_WINDOW_BYTES, SMALL_WINDOW_BYTES, MIN_WINDOW_BYTES]
+        );
         drop(windows);
-        assert_eq!(downlink.reserve_window().byte_count, ORDINARY_WINDOW_BYTES);
+        assert_eq!(downlink.reserve_window().byte_count, BURST_WINDOW_BYTES);
+    }
+
+    #[test]
+    fn the_windows_of_all_circuits_that_4_mbit_per_second_admit_pass_in_half_a_second() {
+        let downlink = Arc::new(Downlink::new(1, Instant::now()));
+        downlink.circuit_count.store(125, Relaxed);
+        let windows = [(); 125].map(|()| downlink.reserve_window());
+        assert!(windows.iter().map(InitialWindow::get_bytes).sum::<usize>() < 250_000);
     }
 }

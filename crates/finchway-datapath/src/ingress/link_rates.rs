@@ -3,25 +3,36 @@
 use std::time::{Duration, Instant};
 
 use finchway_protocol::frame::{Demand, Frame};
+use finchway_scheduler::TokenBucket;
 
 use super::{
-    URGENT_CHANGE,
+    SATURATED_FRACTION, URGENT_CHANGE,
     division::Claim,
-    downlink::{Budget, DelaySample, SourceId},
+    downlink::{Budget, DelaySample},
     initial_window::BURST_WINDOW_BYTES,
-    meter::{DelayMeter, SourceMeter, Transfer},
+    link_delay::LinkDelay,
+    meter::{SourceMeter, Transfer},
+    source_limit::SourceLimit,
 };
 
 const UNLIMITED_RATE: f64 = u32::MAX as f64;
 
-/// The fraction of the downlink at which an idle link may start a transfer, until its first share arrives.
-const IDLE_FRACTION: f64 = 0.125;
+/// The fraction of the downlink at which an idle link may start a transfer, until its first share
+/// arrives. It is divided by the root of the number of links, of which several may start together.
+const IDLE_FRACTION: f64 = 0.25;
 
 /// The fraction of the downlink by which the sum of the announced rates may be out of date.
 const MAX_TOTAL_ERROR: f64 = 0.004;
 
-/// A peer may write what the downlink takes in this many seconds at once.
+/// A slow link is written only a few times a second. If its rate changes by this fraction, the
+/// announcement gets a write of its own: one for this many bytes of input, and this many a second at most.
+const LARGE_CHANGE: f64 = 0.1;
+const BYTES_PER_WRITE: f64 = 10_000.0;
+const MAX_WRITES_PER_SECOND: f64 = 500.0;
+
+/// A peer may write what the downlink takes in this many seconds at once, or after a pause.
 const BURST_DURATION: f64 = 0.0001;
+const IDLE_BURST_DURATION: f64 = 0.003;
 
 /// A [`Frame::Rate`] to be written to `socket`. Unless it is urgent, it waits for another write.
 pub(crate) struct Announcement {
@@ -31,32 +42,53 @@ pub(crate) struct Announcement {
 }
 
 /// Methods ignore a `socket` that has not been added.
-#[derive(Default)]
 pub(super) struct LinkRates {
     links: Vec<Option<Box<LinkInput>>>,
+    link_count: usize,
     /// The sockets of the links that have a recent delay sample, and of those that have bulk flows.
     sampled_sockets: Vec<usize>,
     bulk_sockets: Vec<usize>,
     announcements: Vec<Announcement>,
+    announcement_writes: TokenBucket,
+    /// The input of the links that have reached a limit of their own.
+    pub limited_rate: f64,
 }
 
 struct LinkInput {
     meter: SourceMeter,
-    delay: DelayMeter,
+    delay: LinkDelay,
+    limit: SourceLimit,
     padding: Transfer,
     announced_rate: f64,
+    /// The rate of the latest urgent announcement.
+    written_rate: f64,
     is_sampled: bool,
     has_bulk: bool,
 }
 
 impl LinkRates {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            links: Vec::new(),
+            link_count: 0,
+            sampled_sockets: Vec::new(),
+            bulk_sockets: Vec::new(),
+            announcements: Vec::new(),
+            announcement_writes: TokenBucket::new(0.0, f64::INFINITY, now),
+            limited_rate: 0.0,
+        }
+    }
+
     pub fn add_link(&mut self, socket: usize, now: Instant) {
         self.links
             .resize_with(self.links.len().max(socket + 1), || None);
+        self.link_count += 1;
         self.links[socket] = Some(Box::new(LinkInput {
             meter: SourceMeter::new(now),
-            delay: DelayMeter::new(now),
+            delay: LinkDelay::new(now),
+            limit: SourceLimit::default(),
             announced_rate: UNLIMITED_RATE,
+            written_rate: UNLIMITED_RATE,
             padding: Transfer::default(),
             is_sampled: false,
             has_bulk: false,
@@ -64,16 +96,20 @@ impl LinkRates {
     }
 
     pub fn remove_link(&mut self, socket: usize) {
-        self.links.get_mut(socket).map(Option::take);
+        self.link_count -= usize::from(self.links.get_mut(socket).and_then(Option::take).is_some());
         self.sampled_sockets.retain(|&other| other != socket);
         self.bulk_sockets.retain(|&other| other != socket);
     }
 
     /// Returns whether the link crosses the downlink.
     pub fn record_input(&mut self, socket: usize, wire_bytes: f64, now: Instant) -> bool {
-        let link = find_link(&mut self.links, socket);
-        link.map(|link| link.meter.record_input(wire_bytes, now))
-            .is_some()
+        let Some(link) = find_link(&mut self.links, socket) else {
+            return false;
+        };
+        link.meter.record_input(wire_bytes, now);
+        link.delay.record_input(wire_bytes);
+        link.limit.record_input(wire_bytes);
+        true
     }
 
     /// Records bytes of `transfer`, or else of padding. Returns whether the link had no bulk flow.
@@ -105,18 +141,31 @@ impl LinkRates {
         link.delay.record_heartbeat(interval, now)
     }
 
-    pub fn collect_samples(&mut self, worker: usize, now: Instant) -> Vec<DelaySample> {
+    /// Delay of up to `stall` seconds is this host's own.
+    pub fn collect_samples(
+        &mut self,
+        stall: f64,
+        budget: &Budget,
+        now: Instant,
+    ) -> Vec<DelaySample> {
         let mut samples = Vec::new();
+        self.limited_rate = 0.0;
         self.sampled_sockets.retain(|&socket| {
             let link = get_link(&mut self.links, socket);
-            let sample = link.delay.get_delay(now).map(|delay| DelaySample {
-                source: SourceId {
-                    worker,
-                    socket: Some(socket),
-                },
-                delay,
+            let sample = link.delay.get_sample(now).map(|delay| DelaySample {
+                is_link: true,
+                delay: (delay - stall).max(0.0),
                 rate: link.meter.get_rate(now),
             });
+            if let Some(sample) = &sample {
+                // A lossy link waits longer for its recoveries, and its sender's BBR holds bytes back.
+                let delay = sample.delay - link.delay.get_path_loss_delay(now);
+                link.limit
+                    .record_sample(&DelaySample { delay, ..*sample }, budget, now);
+                if sample.rate > SATURATED_FRACTION * link.limit.get_limit() {
+                    self.limited_rate += sample.rate;
+                }
+            }
             samples.extend(sample);
             link.is_sampled = sample.is_some();
             link.is_sampled
@@ -137,37 +186,47 @@ impl LinkRates {
     }
 
     /// Takes the `shares` of the claims that [`Self::collect_claims`] has just returned.
-    pub fn assign_shares(&mut self, shares: &[f64], worker: usize, budget: &Budget, now: Instant) {
+    pub fn assign_shares(&mut self, shares: &[f64], budget: &Budget, now: Instant) {
         let mut total_error = 0.0;
+        let write_rate = (budget.rate / BYTES_PER_WRITE).min(MAX_WRITES_PER_SECOND);
+        self.announcement_writes
+            .set_rate(write_rate, write_rate / 2.0, now);
         for (&socket, share) in self.bulk_sockets.iter().zip(shares) {
             let link = get_link(&mut self.links, socket);
             // The peer counts its low-rate writes too, so that bulk yields to their bursts.
             let rate = if budget.is_measured {
-                share + link.meter.compute_low_rate(now)
+                share + budget.low_rate_gain * link.meter.compute_low_rate(now)
             } else {
                 UNLIMITED_RATE
             };
-            let source = SourceId {
-                worker,
-                socket: Some(socket),
+            let rate = rate.min(link.limit.get_limit());
+            let Some(mut announcement) = link.change_rate(socket, rate, budget, &mut total_error)
+            else {
+                continue;
             };
-            let rate = rate.min(budget.get_source_limit(source));
-            self.announcements
-                .extend(link.change_rate(socket, rate, budget, &mut total_error));
+            announcement.is_urgent = announcement.is_urgent
+                || ((rate / link.written_rate - 1.0).abs() > LARGE_CHANGE
+                    && self.announcement_writes.try_charge_tokens(1.0, now));
+            if announcement.is_urgent {
+                link.written_rate = rate;
+            }
+            self.announcements.push(announcement);
         }
     }
 
     /// Gives a link without bulk flows a rate that does not depend on other links' load. Its peer
     /// paces the first cells of new circuits too, so the rate stays ahead of the link's own input.
     pub fn assign_idle_rate(&mut self, socket: usize, budget: &Budget, now: Instant) {
+        let fraction = IDLE_FRACTION / (self.link_count as f64).sqrt();
         let Some(link) = find_link(&mut self.links, socket).filter(|link| !link.has_bulk) else {
             return;
         };
         let rate = if budget.is_measured {
-            (budget.rate * IDLE_FRACTION + 4.0 * link.meter.get_rate(now)).min(budget.rate)
+            (budget.rate * fraction + 4.0 * link.meter.get_rate(now)).min(budget.rate)
         } else {
             UNLIMITED_RATE
         };
+        let rate = rate.min(link.limit.get_limit() / 2.0);
         if !(0.5..4.0).contains(&(link.announced_rate / rate)) {
             let announcement =
                 link.change_rate(socket, rate.log2().round().exp2(), budget, &mut 0.0);
@@ -199,8 +258,10 @@ impl LinkInput {
         }
         self.announced_rate = rate;
         // A small object need not wait for its link's share, and a fast downlink absorbs large writes.
-        let burst_bytes = ((budget.rate * BURST_DURATION) as usize)
-            .max(usize::from(!self.has_bulk) * BURST_WINDOW_BYTES);
+        let idle_bytes = BURST_WINDOW_BYTES
+            .min((budget.rate.min(self.limit.get_limit()) * IDLE_BURST_DURATION) as usize);
+        let burst_bytes =
+            ((budget.rate * BURST_DURATION) as usize).max(usize::from(!self.has_bulk) * idle_bytes);
         Some(Announcement {
             socket,
             frame: Frame::Rate {
@@ -219,4 +280,67 @@ fn find_link(links: &mut [Option<Box<LinkInput>>], socket: usize) -> Option<&mut
 
 fn get_link(links: &mut [Option<Box<LinkInput>>], socket: usize) -> &mut LinkInput {
     find_link(links, socket).expect("remove_link removes a socket from all lists")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LINK_COUNT: usize = 25;
+    const BUDGET: Budget = Budget {
+        rate: 1e6,
+        is_measured: true,
+        is_loaded: true,
+        arrival_rate: 1e6,
+        shared_delay: 0.0,
+        low_rate_gain: 1.0,
+    };
+
+    fn create_links(now: Instant) -> LinkRates {
+        let mut links = LinkRates::new(now);
+        (0..LINK_COUNT).for_each(|socket| links.add_link(socket, now));
+        links
+    }
+
+    #[test]
+    fn slow_links_get_writes_for_large_changes_within_a_budget() {
+        let now = Instant::now();
+        let mut links = create_links(now);
+        for socket in 0..LINK_COUNT {
+            links.record_bulk(socket, None, 2200.0, Demand::MAX, now);
+        }
+        let urgent_counts = [40e3, 38e3, 30e3, 40e3].map(|share| {
+            links.assign_shares(&[share; LINK_COUNT], &BUDGET, now);
+            std::iter::from_fn(|| links.pop_announcement())
+                .filter(|announcement| announcement.is_urgent)
+                .count()
+        });
+        assert_eq!(urgent_counts, [LINK_COUNT, 0, LINK_COUNT, LINK_COUNT]);
+        links.assign_shares(&[30e3; LINK_COUNT], &BUDGET, now);
+        assert!(
+            links
+                .pop_announcement()
+                .is_some_and(|announcement| !announcement.is_urgent)
+        );
+    }
+
+    #[test]
+    fn ten_idle_links_that_start_together_fit_the_downlink() {
+        let now = Instant::now();
+        let mut links = create_links(now);
+        links.assign_idle_rate(0, &BUDGET, now);
+        let Some(Announcement {
+            frame:
+                Frame::Rate {
+                    bytes_per_second,
+                    burst_bytes,
+                },
+            ..
+        }) = links.pop_announcement()
+        else {
+            panic!("a measured downlink must announce a rate");
+        };
+        // Their shares arrive within 100 ms.
+        assert!(10.0 * f64::from(bytes_per_second / 10 + burst_bytes) < BUDGET.rate / 10.0);
+    }
 }

@@ -1,4 +1,4 @@
-//! Measures the input of one source: its rates, its bulk flows and its one-way delay.
+//! Measures the input of one source: its rates and bulk flows, and the delay of servers.
 
 use std::{
     collections::VecDeque,
@@ -8,25 +8,15 @@ use std::{
 use finchway_protocol::frame::Demand;
 use finchway_scheduler::{DecayingMaximum, RateMeter, WindowedMinimum};
 
-use super::{
-    division::Claim,
-    downlink::{DelaySample, SourceId},
-    estimator::SHORT_WINDOW,
-};
+use super::{division::Claim, downlink::DelaySample, estimator::SHORT_WINDOW};
 
 pub(super) const RATE_TIME_CONSTANT: Duration = Duration::from_millis(200);
 
 /// Every bulk flow moves within this time, so a longer pause ends a transfer.
 const FLOW_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Clocks that differ by 100 ppm drift apart by at most 1 ms before the least delay expires.
-const BASE_DELAY_WINDOW: Duration = Duration::from_secs(5);
-
-/// A minimum spans one to two of these, so about [`SHORT_WINDOW`].
+/// A minimum spans one to two of these.
 const DELAY_WINDOW: Duration = Duration::from_millis(20);
-
-/// Longer than a loss recovery on any usable path.
-const MAX_RECOVERY_DURATION: f64 = 1.0;
 
 /// The bulk input of one circuit or stream.
 #[derive(Clone, Copy, Debug, Default)]
@@ -109,49 +99,6 @@ impl SourceMeter {
     }
 }
 
-/// The queueing delay of a link's input, in seconds, from the times at which the peer wrote heartbeats.
-#[derive(Debug)]
-pub(super) struct DelayMeter {
-    heartbeat_at: Instant,
-    /// The one-way delay of the latest heartbeat, plus an unknown constant.
-    offset: f64,
-    base_offset: WindowedMinimum<f64>,
-    recent_delay: WindowedMinimum<f64>,
-    /// Until then, delay is taken for the next loss recovery and not for a queue.
-    recovery_ends_at: Instant,
-}
-
-impl DelayMeter {
-    pub fn new(now: Instant) -> Self {
-        Self {
-            heartbeat_at: now,
-            offset: 0.0,
-            base_offset: WindowedMinimum::new(BASE_DELAY_WINDOW, now),
-            recent_delay: WindowedMinimum::new(DELAY_WINDOW, now),
-            recovery_ends_at: now,
-        }
-    }
-
-    /// Returns the delay of a heartbeat that was written `interval` after the previous one.
-    pub fn record_heartbeat(&mut self, interval: Duration, now: Instant) -> f64 {
-        let gap = now - std::mem::replace(&mut self.heartbeat_at, now);
-        self.offset += gap.as_secs_f64() - interval.as_secs_f64();
-        let delay = self.offset - self.base_offset.record_sample(self.offset, now);
-        self.recent_delay.record_sample(delay, now);
-        // Heartbeats that arrive together have waited for a retransmission or for this process. A
-        // bottleneck would have kept them apart.
-        if gap.is_zero() {
-            let duration = Duration::from_secs_f64((2.0 * delay).min(MAX_RECOVERY_DURATION));
-            self.recovery_ends_at = self.recovery_ends_at.max(now + duration);
-        }
-        delay
-    }
-
-    pub fn get_delay(&self, now: Instant) -> Option<f64> {
-        (self.recent_delay.get_minimum(now)).filter(|_| now >= self.recovery_ends_at)
-    }
-}
-
 /// The queueing delay of servers' input, in seconds.
 #[derive(Debug)]
 pub(super) struct ServerDelayMeter {
@@ -177,13 +124,8 @@ impl ServerDelayMeter {
         self.answer_delay.record_sample(delay.as_secs_f64(), now);
     }
 
-    /// Returns the sample of `source`, whose input has `rate`.
-    pub fn compute_sample(
-        &mut self,
-        source: SourceId,
-        rate: f64,
-        now: Instant,
-    ) -> Option<DelaySample> {
+    /// Returns the sample of servers whose input has `rate`.
+    pub fn compute_sample(&mut self, rate: f64, now: Instant) -> Option<DelaySample> {
         (self.refill_delays).retain(|(time, _)| (now - *time).as_secs_f64() < SHORT_WINDOW);
         let mut delays: Vec<_> = self.refill_delays.iter().map(|(_, delay)| *delay).collect();
         // One late window may only show that its server had nothing to send.
@@ -200,7 +142,7 @@ impl ServerDelayMeter {
             )
         };
         Some(DelaySample {
-            source,
+            is_link: false,
             delay,
             rate,
         })

@@ -14,7 +14,7 @@ pub(super) const WINDOW_UNIT_BYTES: usize = 128;
 pub(super) const SEGMENT_BYTES: usize = 11 * WINDOW_UNIT_BYTES;
 
 /// Peeking passes bytes on and keeps the window closed. Consuming them opens it by any amount.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct ReceiveBuffer {
     /// The payload that the buffer holds when it is full.
     size: usize,
@@ -22,32 +22,28 @@ pub struct ReceiveBuffer {
     is_controlled: bool,
     /// The kernel measures its overhead per byte on the first full segment.
     is_overhead_known: bool,
-    /// The buffer holds more than `size`, as after an overflow.
-    is_size_stale: bool,
+    /// The payload for which the kernel's buffer is sized, unless the kernel may have changed that.
+    kernel_size: Option<usize>,
+    /// An estimate of the largest window that the kernel will advertise, its `rcv_ssthresh`. Only data
+    /// that finds more room than that in the buffer raises it.
+    max_window_bytes: usize,
     unread_bytes: usize,
     /// The first part of `unread_bytes`, which has been passed on.
     peeked_bytes: usize,
 }
 
 impl ReceiveBuffer {
-    pub fn new(socket: &dyn SocketIo) -> Self {
-        // Until data arrives, Linux reserves half of a buffer for its overhead.
-        let size = socket.read_receive_buffer_size().unwrap_or(0) / 2;
-        Self {
-            size: size - size % SEGMENT_BYTES,
-            is_controlled: false,
-            is_overhead_known: false,
-            is_size_stale: true,
-            unread_bytes: 0,
-            peeked_bytes: 0,
-        }
-    }
-
-    /// Ends autotuning, and keeps the first ACKs from extending the handshake's window.
+    /// Ends autotuning, and keeps the first ACKs from extending the handshake's window. Fails without
+    /// an effect before Linux 5.14.
     pub fn take_control(&mut self, socket: &dyn SocketIo) -> io::Result<()> {
+        socket.set_option(SocketOption::ReceiveBufferLock(false))?;
         if std::mem::replace(&mut self.is_controlled, true) {
             return Ok(());
         }
+        // Until data arrives, Linux reserves half of a buffer for its overhead.
+        let size = socket.read_receive_buffer_size()? / 2;
+        self.size = (size - size % SEGMENT_BYTES).max(size.min(SEGMENT_BYTES));
+        self.max_window_bytes = self.size;
         socket.set_option(SocketOption::ReceiveBufferSize(self.size * 3 / 4))?;
         socket.set_option(SocketOption::ReceiveBufferLock(false))
     }
@@ -60,13 +56,28 @@ impl ReceiveBuffer {
         self.unread_bytes
     }
 
-    pub fn get_peeked_bytes(&self) -> usize {
-        self.peeked_bytes
+    /// Returns the unread bytes that no peek has passed on.
+    pub fn get_pending_bytes(&self) -> usize {
+        self.unread_bytes - self.peeked_bytes
     }
 
-    /// Returns whether the peer has used its window. Segments with options leave a little of it.
-    pub fn is_full(&self) -> bool {
-        self.unread_bytes > self.size - self.size / 32
+    /// Returns the bytes that the peer may still send.
+    pub fn get_open_bytes(&self) -> usize {
+        self.size.saturating_sub(self.unread_bytes)
+    }
+
+    #[cfg(test)]
+    pub fn predict_window(&self) -> usize {
+        self.get_open_bytes().min(self.max_window_bytes)
+    }
+
+    /// Returns the least size with which the kernel comes to advertise `window_bytes` at once.
+    pub fn compute_min_size(&self, window_bytes: usize) -> usize {
+        if window_bytes < self.max_window_bytes + SEGMENT_BYTES / 2 {
+            window_bytes
+        } else {
+            window_bytes + self.max_window_bytes
+        }
     }
 
     /// Returns the bytes that have arrived since the previous call.
@@ -74,26 +85,37 @@ impl ReceiveBuffer {
         let new_bytes = socket
             .count_unread_bytes()
             .saturating_sub(self.unread_bytes);
+        let free_bytes = self.get_open_bytes().saturating_sub(SEGMENT_BYTES);
+        self.max_window_bytes =
+            free_bytes.clamp(self.max_window_bytes, self.max_window_bytes + 2 * new_bytes);
         self.unread_bytes += new_bytes;
         if self.is_controlled
             && new_bytes >= SEGMENT_BYTES
             && !std::mem::replace(&mut self.is_overhead_known, true)
         {
-            self.is_size_stale = true;
+            self.kernel_size = None;
             // The next turn repeats a call that fails.
             let _ = self.set_size(socket, self.size);
         }
-        self.is_size_stale |= self.unread_bytes >= self.size + SEGMENT_BYTES;
+        if self.unread_bytes >= self.size + SEGMENT_BYTES
+            || (new_bytes > 0 && self.kernel_size == Some(0))
+        {
+            // An overflow enlarges the buffer.
+            self.kernel_size = None;
+        }
         new_bytes
     }
 
     /// Takes effect on the window with the next read or arrival.
     pub fn set_size(&mut self, socket: &dyn SocketIo, size: usize) -> io::Result<()> {
-        if size < self.size || self.is_size_stale {
+        if self
+            .kernel_size
+            .is_none_or(|kernel_size| size < kernel_size)
+        {
             socket.set_option(SocketOption::ReceiveBufferSize(size / 2))?;
             socket.set_option(SocketOption::ReceiveBufferLock(false))?;
         }
-        if size != self.size || self.is_size_stale {
+        if self.kernel_size != Some(size) {
             // This enlarges the buffer by the kernel's own measure of its overhead, and up to
             // `tcp_rmem`. The limit of `SO_RCVBUF` is by default too small for a distant peer.
             socket.set_option(SocketOption::ReceiveLowWater(
@@ -101,8 +123,16 @@ impl ReceiveBuffer {
             ))?;
             socket.set_option(SocketOption::ReceiveLowWater(1))?;
         }
-        (self.size, self.is_size_stale) = (size, false);
+        (self.size, self.kernel_size) = (size, Some(size));
         Ok(())
+    }
+
+    /// Keeps ACKs from reopening a used window until [`Self::set_size`]. Merged segments take less
+    /// memory than the kernel has assumed, and it would offer the difference: 80% more on Linux 6.1.
+    pub fn close_window(&mut self, socket: &dyn SocketIo) -> io::Result<()> {
+        self.kernel_size = Some(0);
+        socket.set_option(SocketOption::ReceiveBufferSize(0))?;
+        socket.set_option(SocketOption::ReceiveBufferLock(false))
     }
 
     /// Reads into `buffer`, and returns the bytes that no peek has returned, or `None` at the end of
@@ -144,9 +174,25 @@ mod tests {
     use crate::testing::memory_socket::{Wire, WireSettings};
 
     #[test]
+    fn a_kernel_that_cannot_unlock_a_buffer_connects_and_reads_with_autotuning() {
+        let (wire, [socket, server]) = Wire::create_pair(0, WireSettings::default());
+        wire.reject_buffer_locks(0);
+        let downlink = std::sync::Arc::new(crate::Downlink::new(1, std::time::Instant::now()));
+        downlink.reserve_window().prepare_socket(&*socket).unwrap();
+        let mut buffer = ReceiveBuffer::default();
+        buffer.take_control(&*socket).unwrap_err();
+        server.write(&[io::IoSlice::new(b"a")]).unwrap();
+        wire.deliver_bytes(1, usize::MAX);
+        assert_eq!(
+            buffer.read_bytes(&*socket, &mut [0], false).unwrap(),
+            Some(&b"a"[..])
+        );
+    }
+
+    #[test]
     fn a_small_read_from_a_full_buffer_does_not_autotune_it() {
         let (wire, [socket, server]) = Wire::create_pair(0, WireSettings::default());
-        let mut buffer = ReceiveBuffer::new(&*socket);
+        let mut buffer = ReceiveBuffer::default();
         buffer.take_control(&*socket).unwrap();
         server
             .write(&[io::IoSlice::new(&vec![0; buffer.get_size()])])

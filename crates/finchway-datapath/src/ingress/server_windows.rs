@@ -1,31 +1,34 @@
-//! Paces the input from a worker's servers. A *turn* reads one stream's socket and opens its window.
+//! Paces the input from a worker's servers. A *turn* empties one stream's socket and opens its window.
 
 use std::{
-    mem,
+    cmp::Reverse,
+    collections::BinaryHeap,
+    io, mem,
     time::{Duration, Instant},
 };
 
 use finchway_protocol::frame::Demand;
 use finchway_scheduler::{
-    SchedulerKind, TokenBucket, Urgency,
+    SchedulerKind, TcpSample,
     priority::{Backlog, FlowClass, Scheduler, Source},
 };
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use super::{
-    InitialWindow, Transfer,
-    downlink::{Budget, DelaySample, SourceId},
+    InitialWindow,
+    downlink::{Budget, DelaySample},
     estimator::INITIAL_RATE,
-    initial_window::BURST_WINDOW_BYTES,
+    initial_window::{BURST_WINDOW_BYTES, ORDINARY_WINDOW_BYTES, SMALL_WINDOW_BYTES},
     meter::{ServerDelayMeter, SourceMeter},
-    paced_stream::{PacedStream, Request},
-    receive_buffer::SEGMENT_BYTES,
-    request_pacer::RequestPacer,
-    stream_input::{StreamInput, Turn, has_partial_segment},
+    paced_stream::{MAX_CLOSED_DURATION, PacedStream, Request},
+    receive_buffer::ReceiveBuffer,
+    request_queue::RequestQueue,
+    stream_input::{STARVED_BYTES, StreamInput},
     to_wire_bytes,
-    turn_limits::{Conditions, TurnLimits, compute_step_bytes},
+    turn_limits::TurnLimits,
     turn_pacer::TurnPacer,
 };
-use crate::table::StreamKey;
+use crate::{SocketIo, table::StreamKey};
 
 /// The scheduler's only socket: all streams wait for the same downlink.
 const DOWNLINK: usize = 0;
@@ -35,325 +38,385 @@ const BACKLOGGED: Source = Source::Declared(Demand::NEW_BACKLOG);
 /// After this long without traffic, a stream's next request may start a download.
 const IDLE_DURATION: Duration = Duration::from_secs(2);
 
-/// A server that uses a window this soon after one round trip had data waiting.
-const MAX_REFILL_DELAY: Duration = Duration::from_millis(30);
+/// For this long after a window update seems to have been lost, others may be lost too.
+const LOSS_MEMORY: Duration = Duration::from_secs(20);
 
-/// First answers keep their priority within this fraction of the rate and three low-rate bursts, as
-/// when a page's first objects arrive together.
-const FIRST_ANSWER_FRACTION: f64 = 0.25;
-const FIRST_ANSWER_DEPTH_BYTES: f64 = 3.0 * BURST_WINDOW_BYTES as f64;
+/// How a paced socket is read now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ReadKind {
+    /// Once, without opening the window.
+    Peek,
+    /// Until it is empty.
+    Turn,
+}
 
-/// Lets one window grow as in slow start, but not those of a surge of downloads.
-const GROWTH_DEPTH_BYTES: f64 = 100_000.0;
-
-pub(super) struct ServerWindows {
+pub(crate) struct ServerWindows {
     meter: SourceMeter,
     /// Orders the streams that need a turn as the write path orders flows.
     turns: Scheduler<StreamKey>,
+    rng: SmallRng,
     pacer: TurnPacer,
-    requests: RequestPacer,
-    /// First answers beyond this bucket are the starts of many downloads, and count as bulk.
-    first_answers: TokenBucket,
-    /// Without contention nothing waits, and windows grow ahead of their use as with plain TCP.
-    is_contended: bool,
-    is_measured: bool,
-    /// Bounds that growth.
-    growth: TokenBucket,
+    requests: RequestQueue,
+    /// When streams may have a postponed turn, a peek or an ACK due.
+    timers: BinaryHeap<Reverse<(Instant, StreamKey)>>,
+    limits: TurnLimits,
+    /// Until then, window updates are taken to get lost.
+    lossy_until: Instant,
     delay: ServerDelayMeter,
 }
 
 impl ServerWindows {
-    pub fn new(now: Instant) -> Self {
+    pub(super) fn new(now: Instant) -> Self {
         Self {
             meter: SourceMeter::new(now),
             turns: Scheduler::new(SchedulerKind::Paced, now),
+            rng: SmallRng::seed_from_u64(0),
             pacer: TurnPacer::new(INITIAL_RATE, now),
-            requests: RequestPacer::new(INITIAL_RATE, now),
-            first_answers: TokenBucket::new(0.0, f64::INFINITY, now),
-            is_contended: false,
-            is_measured: false,
-            growth: TokenBucket::new(0.0, f64::INFINITY, now),
+            requests: RequestQueue::new(),
+            timers: BinaryHeap::new(),
+            limits: TurnLimits::new(INITIAL_RATE, false),
+            lossy_until: now,
             delay: ServerDelayMeter::new(now),
         }
     }
 
-    pub fn get_meter(&self) -> &SourceMeter {
+    pub(super) fn get_meter(&self) -> &SourceMeter {
         &self.meter
     }
 
     /// Sets the `rate` of all the worker's input, which is its part of `budget`.
-    pub fn set_rate(&mut self, rate: f64, budget: &Budget, now: Instant) {
-        self.pacer.set_rate(rate, now);
-        self.is_measured = budget.is_measured;
-        self.requests.set_rate(rate, self.is_contended, now);
-        (self.first_answers).set_rate(rate * FIRST_ANSWER_FRACTION, FIRST_ANSWER_DEPTH_BYTES, now);
-        self.growth.set_rate(rate / 2.0, GROWTH_DEPTH_BYTES, now);
-        self.is_contended = budget.is_loaded
-            || self.requests.has_backlog()
-            || self.growth.get_tokens(now) < 0.0
-            || self.first_answers.get_tokens(now) < BURST_WINDOW_BYTES as f64;
+    pub(super) fn set_rate(&mut self, rate: f64, budget: &Budget, now: Instant) {
+        let is_loaded = budget.arrival_rate > rate / 2.0 || self.requests.has_backlog(now);
+        self.limits = TurnLimits::new(rate, is_loaded);
+        // A rate that is only a guess must not slow a single fetch down.
+        let is_guess = !(budget.is_measured || self.limits.is_loaded);
+        let extra_depth_bytes = usize::from(is_guess) * ORDINARY_WINDOW_BYTES;
+        let unused_rate = self.pacer.compute_unused_rate(budget.is_measured, now) * 1.0;
+        self.pacer
+            .set_rate(rate + unused_rate.min(rate), extra_depth_bytes as f64, now);
     }
 
     /// Charges input that no turn has paid for.
-    pub fn charge_input(&mut self, wire_bytes: f64, now: Instant) {
-        if self.is_contended {
-            self.pacer.charge_arrival(wire_bytes, now);
-        }
+    pub(super) fn charge_input(&mut self, wire_bytes: f64, now: Instant) {
+        self.pacer.charge_arrival(wire_bytes, now);
     }
 
-    pub fn add_stream(&mut self, key: StreamKey, input: &mut StreamInput, window: InitialWindow) {
-        input.pacing = Some(Box::new(PacedStream {
-            flow: self.turns.add_flow(DOWNLINK, FlowClass::Destination, key),
-            transfer: Transfer::default(),
-            initial_window: Some(window),
-            received_bytes: 0,
-            answer_bytes: 0,
-            precharged_bytes: 0,
-            active_at: None,
-            request_window_bytes: None,
-            opened_at: None,
-            request: Request::Unpaced,
-        }));
+    pub(super) fn add_stream(
+        &mut self,
+        key: StreamKey,
+        window: InitialWindow,
+        sample: &TcpSample,
+        now: Instant,
+    ) -> Box<PacedStream> {
+        let flow = self.turns.add_flow(DOWNLINK, FlowClass::Destination, key);
+        Box::new(PacedStream::new((key, flow), window, sample, now))
     }
 
-    pub fn remove_stream(&mut self, input: &mut StreamInput) {
+    pub fn remove_stream(&mut self, input: &mut StreamInput, now: Instant) {
         if let Some(stream) = input.pacing.take() {
+            self.pacer.record_unused_bytes(stream.precharged_bytes, now);
             self.turns.remove_flow(stream.flow);
         }
     }
 
     /// Returns the stream's demand. A narrow window hides that from the write path.
-    pub fn record_arrival(
+    pub(super) fn record_arrival(
         &mut self,
         input: &mut StreamInput,
         byte_count: usize,
+        unsent_bytes: usize,
         now: Instant,
     ) -> Demand {
-        let refill = input.take_delay_sample(now);
-        let Some(stream) = &mut input.pacing else {
+        let (Some(stream), buffer) = (&mut input.pacing, &input.buffer) else {
             return Demand::Low;
         };
-        if let Some((delay, refill_bytes)) = refill {
-            let delay = delay.as_secs_f64() - to_wire_bytes(refill_bytes) / self.pacer.get_rate();
+        stream.record_arrival(buffer, byte_count, unsent_bytes, now);
+        let unread_bytes = buffer.get_unread_bytes();
+        if let Some(delay) = stream.refills.take_sample(unread_bytes, now) {
+            if delay > MAX_CLOSED_DURATION {
+                self.lossy_until = now + LOSS_MEMORY;
+                // The wait must not make a download look new.
+                self.turns.record_hidden_backlog(stream.flow, now);
+            }
+            let delay = delay.as_secs_f64() - to_wire_bytes(unread_bytes) / self.pacer.get_rate();
             self.delay.record_refill(delay, now);
         }
+        self.record_answer(stream, byte_count, now);
+        let precharged_bytes = stream.precharged_bytes.min(byte_count);
+        stream.precharged_bytes -= precharged_bytes;
+        self.charge_input(to_wire_bytes(byte_count - precharged_bytes), now);
         if (stream.opened_at.take())
-            .is_some_and(|opened_at| now - opened_at < input.min_rtt + MAX_REFILL_DELAY)
+            .is_some_and(|opened_at| now - opened_at < stream.refills.get_timeout())
         {
             self.turns.record_hidden_backlog(stream.flow, now);
         }
-        if let Request::ReleasedAt(released_at) = stream.request {
-            let delay = (now - released_at).saturating_sub(input.min_rtt);
-            self.delay.record_answer(delay, now);
-            stream.request = Request::Unpaced;
-        }
-        stream.active_at = Some(now);
-        stream.received_bytes = stream.received_bytes.saturating_add(byte_count);
-        stream.answer_bytes = (stream.answer_bytes + byte_count).min(BURST_WINDOW_BYTES);
-        stream.initial_window = None;
-        self.charge_input(
-            to_wire_bytes(byte_count.saturating_sub(stream.precharged_bytes)),
-            now,
-        );
-        stream.precharged_bytes = stream.precharged_bytes.saturating_sub(byte_count);
-        let is_complete = has_partial_segment(stream.answer_bytes);
-        if let Some(window_bytes) = (stream.request_window_bytes)
-            .take_if(|bytes| is_complete || stream.answer_bytes >= *bytes)
-        {
-            self.requests
-                .record_answer(stream.answer_bytes, window_bytes);
-        }
-
-        let is_surge = stream.received_bytes == stream.answer_bytes
-            && !self.first_answers.try_charge_tokens(byte_count as f64, now);
-        self.is_contended |= is_surge;
-        let source = if input.buffer.is_full() || is_surge {
+        // Among many first answers, a large one would delay the first bytes of the others.
+        let is_surge = stream.request != Request::Unpaced
+            && unread_bytes >= SMALL_WINDOW_BYTES
+            && self.requests.has_backlog(now);
+        let source = if stream.is_window_full(buffer) || is_surge {
             BACKLOGGED
         } else {
             Source::Local
         };
-        self.turns
-            .record_arrival(stream.flow, byte_count, source, now);
-        let (demand, wire_bytes) = (
-            self.turns.get_demand(stream.flow, now),
-            to_wire_bytes(byte_count),
-        );
+        (self.turns).record_arrival(stream.flow, byte_count, source, now);
+        self.request_turn(stream, buffer, unsent_bytes, now);
+        if now < self.lossy_until && stream.is_window_full(buffer) {
+            stream.reopen_at = Some(now + MAX_CLOSED_DURATION);
+        }
+        stream.expires_at = stream
+            .has_paused(buffer, now)
+            .then(|| now + stream.refills.get_timeout());
+        // Timers run after this iteration's turns, which make a peek and an ACK unnecessary.
+        let later_times = [stream.ack_due_at, stream.reopen_at, stream.expires_at]
+            .into_iter()
+            .flatten();
+        let times = later_times.filter(|&time| time > now).chain([now]);
+        self.timers
+            .extend(times.map(|time| Reverse((time, stream.key))));
+        let demand = self.turns.get_demand(stream.flow, now);
+        let wire_bytes = to_wire_bytes(byte_count);
         self.meter.record_input(wire_bytes, now);
         if demand != Demand::Low {
-            self.meter
-                .record_bulk(&mut stream.transfer, wire_bytes, demand, now);
+            (self.meter).record_bulk(&mut stream.transfer, wire_bytes, demand, now);
         }
         demand
     }
 
-    /// Queues the stream if it needs a turn. Returns whether it should peek meanwhile.
-    pub fn schedule_stream(
-        &mut self,
-        input: &StreamInput,
-        unsent_bytes: usize,
-        now: Instant,
-    ) -> bool {
-        let Some(stream) = &input.pacing else {
-            return false;
-        };
-        // Single segments would fill no cell, and would never show that the window limits the server.
-        let (step_bytes, unread_bytes) = (
-            compute_step_bytes(self.pacer.get_rate()),
-            input.buffer.get_unread_bytes(),
-        );
-        let is_arriving = (1..step_bytes.min(BURST_WINDOW_BYTES)).contains(&unread_bytes)
-            && !input.buffer.is_full();
-        if input.needs_turn(unsent_bytes) {
-            if is_arriving {
-                let step_time = Duration::from_secs_f64(step_bytes as f64 / self.pacer.get_rate());
-                self.turns.defer_flow(stream.flow, now + step_time);
-            } else {
-                if input.buffer.is_full() {
-                    // However long ago the window closed, its turn must wait for the pacer.
-                    (self.turns).record_arrival(stream.flow, 0, BACKLOGGED, now);
-                }
-                self.turns.mark_ready(stream.flow, now);
-            }
-        }
-        let is_first_window = stream.received_bytes == unread_bytes;
-        input.needs_peek(unsent_bytes)
-            && (!(is_arriving && self.is_contended)
-                || is_first_window
-                || !self.turns.is_bulk(stream.flow, now))
-    }
-
-    /// Returns the next stream and its quantum if its turn is due. [`Self::finish_turn`] must follow.
+    /// Returns the next stream and its quantum if it may have a turn. [`Self::grant_turn`] must follow.
     pub fn select_turn(&mut self, now: Instant) -> Option<(StreamKey, usize)> {
         let rate = self.pacer.get_rate() as u64;
         self.turns.promote_overdue_flows(rate, now);
-        let urgency = self.turns.select_socket().map(|(_, urgency)| urgency);
-        (urgency == Some(Urgency::Interactive) || self.pacer.admit_turn(urgency.is_some(), now))
-            .then(|| self.turns.select_flow(DOWNLINK, urgency?, rate))?
+        let socket = self.turns.select_socket();
+        (self.pacer.admit_turn(socket.is_some(), now))
+            .then(|| self.turns.select_flow(DOWNLINK, socket?.1, rate))?
     }
 
-    pub fn compute_limits(&self, input: &StreamInput, quantum: usize, now: Instant) -> TurnLimits {
-        let stream = input
-            .pacing
-            .as_ref()
-            .expect("only paced streams take turns");
-        let conditions = Conditions {
-            rate: self.pacer.get_rate(),
-            is_measured: self.is_measured,
-            is_contended: self.is_contended,
-            is_bulk: self.turns.is_bulk(stream.flow, now),
-            wait: self.turns.get_wait(stream.flow, now),
-            quantum,
-            weight: self.turns.get_weight(stream.flow),
-            answer_bytes: stream.answer_bytes,
-        };
-        conditions.compute_limits(input.buffer.get_size(), input.min_rtt)
-    }
-
-    pub fn finish_turn(&mut self, input: &mut StreamInput, turn: Turn, now: Instant) {
-        let backlog = if input.buffer.get_unread_bytes() == 0 {
-            Backlog::Empty
+    /// Sizes and charges the stream's turn, which [`Self::poll_read`] then starts.
+    pub fn grant_turn(
+        &mut self,
+        input: &mut StreamInput,
+        quantum: usize,
+        unsent_bytes: usize,
+        now: Instant,
+    ) {
+        let stream = input.pacing.as_mut().expect("the stream has a flow");
+        let wait = self.turns.get_wait(stream.flow, now);
+        // A transfer's first turn comes from the floor without being late.
+        let quantum = if wait < MAX_CLOSED_DURATION / 2 {
+            self.turns.compute_quantum(self.limits.rate as u64)
         } else {
-            Backlog::Blocked
+            quantum
         };
-        let Some(stream) = &mut input.pacing else {
-            return;
-        };
-        if turn.was_full {
-            // The window has hidden the demand for as long as the stream has waited.
-            self.turns.record_arrival(stream.flow, 0, BACKLOGGED, now);
+        let weight = self.turns.get_weight(stream.flow);
+        let limits =
+            (self.limits).adapt_to_transfer(quantum, weight, input.buffer.get_unread_bytes());
+
+        stream.resize_window(&input.buffer, unsent_bytes, limits, wait, now);
+        let grant_bytes = stream.compute_grant(&input.buffer, unsent_bytes, limits, now);
+        stream.precharged_bytes += grant_bytes;
+        let free_at = (self.pacer).charge_turn(grant_bytes, stream.refills.get_min_rtt(), now);
+        let start_time = if self.limits.is_loaded { free_at } else { now };
+        if start_time > now {
+            self.timers.push(Reverse((start_time, stream.key)));
         }
-        // A short segment ends a message, so the server of a steady stream was not waiting.
-        stream.opened_at = (turn.was_full
-            || (turn.read_bytes >= 2 * SEGMENT_BYTES
-                && !has_partial_segment(turn.read_bytes)
-                && self.turns.is_bulk(stream.flow, now)))
-        .then_some(now);
-        // A low-rate stream may never use its window.
-        if self.is_contended && self.turns.is_bulk(stream.flow, now) {
-            stream.precharged_bytes =
-                (stream.precharged_bytes + turn.grant_bytes).min(input.buffer.get_size());
+        let was_waiting =
+            self.turns.is_bulk(stream.flow, now) && !stream.has_paused(&input.buffer, now);
+        stream.opened_at = was_waiting.then_some(start_time);
+        stream.turn = Some((start_time, grant_bytes));
+        // Equal costs would keep streams at equal virtual times. A stream that returns from its round trip
+        // would then wait for all of them, whatever its weight.
+        let cost = self.rng.random_range(grant_bytes / 2..=grant_bytes * 3 / 2);
+        (self.turns).record_service(stream.flow, cost, Backlog::Empty, now);
+    }
+
+    /// Returns a stream, possibly closed, for which [`Self::poll_read`] is due.
+    pub fn pop_due_stream(&mut self, now: Instant) -> Option<StreamKey> {
+        let &Reverse((_, key)) = self.timers.peek().filter(|timer| timer.0.0 <= now)?;
+        self.timers.pop();
+        Some(key)
+    }
+
+    /// Prepares the read that is due, if any. Otherwise queues the stream if it needs a turn.
+    pub fn poll_read(
+        &mut self,
+        input: &mut StreamInput,
+        socket: &dyn SocketIo,
+        unsent_bytes: usize,
+        now: Instant,
+    ) -> io::Result<Option<ReadKind>> {
+        let (Some(stream), buffer) = (&mut input.pacing, &mut input.buffer) else {
+            return Ok(None);
+        };
+        if stream.expires_at.is_some_and(|time| time <= now) && stream.precharged_bytes > 0 {
             self.pacer
-                .charge_opening(turn.grant_bytes, input.min_rtt, now);
-        } else if turn.grant_bytes > turn.read_bytes {
-            self.growth
-                .charge_tokens((turn.grant_bytes - turn.read_bytes) as f64, now);
-            self.is_contended |= self.growth.get_tokens(now) < 0.0;
+                .record_unused_bytes(mem::take(&mut stream.precharged_bytes), now);
         }
-        let served_bytes = if self.is_contended {
-            turn.grant_bytes
-        } else {
-            turn.read_bytes
+        self.request_turn(stream, buffer, unsent_bytes, now);
+        if let Some((_, grant_bytes)) = stream.turn.take_if(|(start_time, _)| *start_time <= now) {
+            stream.open_window(buffer, socket, grant_bytes, now)?;
+            return Ok(Some(ReadKind::Turn));
+        }
+        // Single segments fill no cell.
+        let is_incomplete = || {
+            self.limits.is_loaded
+                && stream.is_step_arriving(buffer, self.limits.step_bytes)
+                && self.turns.is_bulk(stream.flow, now)
         };
-        self.turns
-            .record_service(stream.flow, served_bytes, backlog, now);
+        let is_peeking =
+            unsent_bytes < STARVED_BYTES && buffer.get_pending_bytes() > 0 && !is_incomplete();
+        stream.send_due_ack(buffer, socket, is_peeking, now)?;
+        Ok(is_peeking.then_some(ReadKind::Peek))
     }
 
-    /// Call when the stream has data for its server.
-    pub fn handle_request(&mut self, key: StreamKey, input: &mut StreamInput, now: Instant) {
+    /// Call when the stream has data for its server. See [`StreamInput::is_request_held`].
+    pub fn handle_request(&mut self, input: &mut StreamInput, now: Instant) {
         let Some(stream) = &mut input.pacing else {
             return;
         };
         // The server may have had nothing to send before this request.
-        input.opening = None;
-        let answer_bytes = mem::take(&mut stream.answer_bytes);
-        if (stream.active_at.replace(now)).is_none_or(|active_at| now - active_at >= IDLE_DURATION)
+        stream.refills.cancel_sample();
+        stream.expires_at = None;
+        // The request carries the window for its answer.
+        stream.step_due_at = stream.step_due_at.map(|_| now);
+        let min_rtt = stream.refills.get_min_rtt();
+        let pause = (stream.active_at.replace(now)).map_or(IDLE_DURATION, |time| now - time);
+        let is_unanswered = matches!(
+            stream.request,
+            Request::Held
+                | Request::Released {
+                    answer_bytes: 0,
+                    ..
+                }
+        );
+        if !is_unanswered
+            && pause >= stream.refills.get_timeout()
+            && input.buffer.get_unread_bytes() == 0
         {
+            if !self.turns.is_scheduled(stream.flow) {
+                stream.widen_small_window(&input.buffer, now);
+            }
+            let byte_count = stream.predict_answer().min(input.buffer.get_size());
+            if pause < IDLE_DURATION && self.limits.is_loaded {
+                // Turns leave a gap for the answer. A correction afterwards would take a round trip.
+                stream.precharged_bytes = byte_count;
+                self.pacer.charge_opening(byte_count, min_rtt, now);
+            }
+        }
+        if pause >= IDLE_DURATION {
             stream.request = Request::Held;
-            self.requests.push_request(key, now);
-        } else if self.is_contended
-            && !self.turns.is_bulk(stream.flow, now)
-            && answer_bytes > stream.precharged_bytes
-        {
-            // The turns leave a gap for an answer like the previous one.
-            let precharged_bytes = mem::replace(&mut stream.precharged_bytes, answer_bytes);
-            (self.pacer).charge_opening(answer_bytes - precharged_bytes, input.min_rtt, now);
+            self.requests.push_request(stream.key, now);
+        } else if !is_unanswered {
+            stream.request = Request::Unpaced;
         }
     }
 
+    /// Returns a stream, possibly closed, whose request is due for [`Self::release_request`].
     pub fn pop_request(&mut self, now: Instant) -> Option<StreamKey> {
-        self.requests
-            .pop_request(self.compute_request_time(now), now)
+        let ready_at = self.pacer.compute_ready_time(self.limits.burst_bytes, now);
+        self.requests.pop_request(ready_at, now)
     }
 
     pub fn release_request(&mut self, input: &mut StreamInput, now: Instant) {
         let Some(stream) = &mut input.pacing else {
             return;
         };
-        stream.request = Request::ReleasedAt(now);
-        let window_bytes = input.buffer.get_size().min(BURST_WINDOW_BYTES);
-        stream.request_window_bytes = Some(window_bytes);
-        let expected_bytes = self.requests.charge_answer(window_bytes, now);
-        if self.requests.has_backlog() {
-            self.pacer
-                .charge_opening(expected_bytes, input.min_rtt, now);
-            stream.precharged_bytes = expected_bytes;
+        let window_bytes = input.buffer.get_size().clamp(1, ORDINARY_WINDOW_BYTES);
+        if stream.initial_window.is_some()
+            && window_bytes == BURST_WINDOW_BYTES
+            && !self.limits.is_loaded
+        {
+            // Linux exceeds its largest window so far only for data that finds room in the buffer.
+            stream.turn = Some((now, 2 * BURST_WINDOW_BYTES));
+        }
+        stream.request = Request::Released {
+            released_at: now,
+            window_bytes,
+            answer_bytes: 0,
+        };
+        // Overdue requests would accumulate a debt without a bound.
+        if self.pacer.compute_ready_time(self.limits.burst_bytes, now) <= now {
+            stream.precharged_bytes = self.requests.predict_answer(window_bytes);
+            (self.pacer).charge_opening(stream.precharged_bytes, stream.refills.get_min_rtt(), now);
         }
     }
 
-    pub fn get_next_timeout(&self, now: Instant) -> Option<Instant> {
-        let turn_at =
-            (self.turns.get_ready_flow_count() > 0).then(|| self.pacer.compute_ready_time(now));
-        [
-            turn_at,
-            self.requests
-                .get_next_timeout(self.compute_request_time(now), now),
+    pub(super) fn get_next_timeout(&self, now: Instant) -> Option<Instant> {
+        let timeouts = [
+            (self.turns.get_ready_flow_count() > 0).then(|| self.pacer.compute_turn_time(now)),
+            (self.requests)
+                .get_next_timeout(self.pacer.compute_ready_time(self.limits.burst_bytes, now)),
             self.turns.get_next_timeout(),
-        ]
-        .into_iter()
-        .flatten()
-        .min()
+            self.timers.peek().map(|&Reverse((time, _))| time),
+        ];
+        timeouts.into_iter().flatten().min()
     }
 
-    pub fn compute_sample(&mut self, source: SourceId, now: Instant) -> Option<DelaySample> {
-        (self.delay).compute_sample(source, self.meter.get_rate(now), now)
+    pub(super) fn compute_sample(&mut self, now: Instant) -> Option<DelaySample> {
+        (self.delay).compute_sample(self.meter.get_rate(now), now)
     }
 
-    /// A backlog of requests shares the downlink with the other input, and precedes the turns.
-    fn compute_request_time(&self, now: Instant) -> Instant {
-        if self.requests.has_backlog() {
-            self.pacer.compute_ready_time(now)
-        } else {
-            now
+    /// Counts `byte_count` bytes toward the answer to a request that was held, if there is one.
+    fn record_answer(&mut self, stream: &mut PacedStream, byte_count: usize, now: Instant) {
+        let Request::Released {
+            released_at,
+            window_bytes,
+            answer_bytes,
+        } = &mut stream.request
+        else {
+            return;
+        };
+        if *answer_bytes == 0 {
+            let delay = (now - *released_at).saturating_sub(stream.refills.get_min_rtt());
+            self.delay.record_answer(delay, now);
         }
+        let byte_count = byte_count.min(*window_bytes - *answer_bytes);
+        self.requests
+            .record_answer_part(byte_count as f64 / *window_bytes as f64, *answer_bytes == 0);
+        *answer_bytes += byte_count;
+        if answer_bytes == window_bytes {
+            stream.request = Request::Unpaced;
+        }
+    }
+
+    /// If the stream needs a turn, queues it. A low-rate one may never use its window, so it gets the
+    /// turn at once, and is charged for what arrives.
+    fn request_turn(
+        &mut self,
+        stream: &mut PacedStream,
+        buffer: &ReceiveBuffer,
+        unsent_bytes: usize,
+        now: Instant,
+    ) {
+        if self.turns.is_scheduled(stream.flow)
+            || !stream.needs_turn(buffer, unsent_bytes, self.limits.step_bytes, now)
+        {
+            return;
+        }
+        if stream.is_window_full(buffer) {
+            // However long ago the window closed, its turn must wait for the pacer.
+            self.turns.record_arrival(stream.flow, 0, BACKLOGGED, now);
+        }
+        let is_bulk = self.turns.is_bulk(stream.flow, now);
+        if let Some(wait) = stream.compute_step_wait(buffer, self.limits, is_bulk) {
+            let due_at = *stream.step_due_at.get_or_insert_with(|| {
+                self.timers.push(Reverse((now + wait, stream.key)));
+                now + wait
+            });
+            if due_at > now {
+                return;
+            }
+        }
+        if is_bulk {
+            return self.turns.mark_ready(stream.flow, now);
+        }
+        let limits = self.limits.adapt_to_low_rate();
+        if buffer.get_unread_bytes() >= SMALL_WINDOW_BYTES
+            || buffer.get_size() >= BURST_WINDOW_BYTES
+        {
+            stream.resize_window(buffer, unsent_bytes, limits, Duration::ZERO, now);
+        }
+        stream.turn = Some((now, stream.compute_grant(buffer, unsent_bytes, limits, now)));
+        (self.turns).record_service(stream.flow, buffer.get_unread_bytes(), Backlog::Empty, now);
     }
 }

@@ -1,136 +1,86 @@
-//! How far one turn may open a server's window.
-
-use std::time::Duration;
+//! How far one turn may open a server's window. The server sends all of it at once.
 
 use super::{
-    initial_window::{BURST_WINDOW_BYTES, MAX_WINDOW_BYTES},
+    initial_window::{BURST_WINDOW_BYTES, ORDINARY_WINDOW_BYTES, SMALL_WINDOW_BYTES},
     receive_buffer::SEGMENT_BYTES,
 };
 
-/// A step occupies the downlink for this many seconds, but has at least this many segments. Each
-/// costs a window update and up to six system calls.
+/// The seconds of the downlink that one turn opens at least. Each turn costs the uplink one or two ACKs.
 const STEP_DURATION: f64 = 0.001;
-const MIN_STEP_SEGMENTS: f64 = 3.0;
 
-/// A server sends an opened window at once. Under contention that may take this many seconds.
-const MAX_GRANT_DURATION: f64 = 0.006;
-
-/// The factor by which a window that limits its stream grows in each round trip. Under contention,
-/// bursts are worth their queue only for a short transfer. An idle downlink keeps the window ahead of
-/// the server's slow start.
-const LONG_TRANSFER_GAIN: f64 = 1.5;
-const SHORT_TRANSFER_GAIN: f64 = 3.0;
-const IDLE_GAIN: f64 = 4.0;
+/// The most: under load, for a short transfer under load, and without load.
+const LOADED_BURST_DURATION: f64 = 0.0035;
+const SHORT_BURST_DURATION: f64 = 0.005;
+const IDLE_BURST_DURATION: f64 = 0.02;
 
 /// The scheduler's weight from which a transfer counts as short.
-const MIN_SHORT_WEIGHT: f64 = 8.0;
+const MIN_SHORT_WEIGHT: f32 = 64.0;
 
-/// Added to a server's RTT, in seconds: two ticks, and the queue that the estimate tolerates.
-const ROUND_TRIP_SLACK: f64 = 0.004;
-
-/// Until the downlink is measured, windows may be this far ahead of the limit, which grows with their use.
-const UNMEASURED_GAIN: f64 = 3.0;
-
-/// What one turn of a stream may do.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct TurnLimits {
-    /// The bytes to read from a stream that has a backlog, and the window of a slow one.
-    pub(super) step_bytes: usize,
-    /// The window of a starved stream opens by this multiple of the bytes read.
-    pub(super) gain: f64,
-    pub(super) max_grant_bytes: usize,
-    pub(super) max_window_bytes: usize,
-    /// Whether a backlog shrinks the window. That of a short transfer drains before long, if a
-    /// measured rate has bounded its window.
-    pub(super) may_shrink: bool,
-}
-
-/// The state of the downlink and of a stream at the start of its turn.
-pub(super) struct Conditions {
+pub(super) struct TurnLimits {
+    /// The rate at which a stream may receive.
     pub rate: f64,
-    pub is_measured: bool,
-    pub is_contended: bool,
-    pub is_bulk: bool,
-    /// The time for which the stream has waited for this turn.
-    pub wait: Duration,
-    pub quantum: usize,
-    /// The scheduler's weight, which is 1 for a long transfer.
-    pub weight: f32,
-    /// The bytes since the latest request.
-    pub answer_bytes: usize,
+    pub is_loaded: bool,
+    /// What a turn waits for, and the least window of a transfer.
+    pub step_bytes: usize,
+    /// The most that a turn opens, unless the line proves faster than `rate`.
+    pub burst_bytes: usize,
+    /// The most on any line, so that each of many streams moves within the scheduler's progress floor.
+    pub round_bytes: usize,
+    /// Keeps the open window close to the stream's recent flights. Servers that pace themselves would
+    /// otherwise accumulate windows, and use them together.
+    pub follows_use: bool,
 }
 
-impl Conditions {
-    pub fn compute_limits(&self, window_bytes: usize, min_rtt: Duration) -> TurnLimits {
-        // With many streams, smaller steps let each move within the scheduler's progress floor.
-        let round_bytes = (2 * self.quantum).next_multiple_of(SEGMENT_BYTES);
-        let step_bytes = compute_step_bytes(self.rate).min(round_bytes);
-        let is_long = f64::from(self.weight) < MIN_SHORT_WEIGHT;
-        let round_trip = min_rtt.as_secs_f64() + ROUND_TRIP_SLACK;
-        let (gain, max_grant_bytes) = if self.is_bulk && self.is_contended {
-            let gain = if is_long {
-                LONG_TRANSFER_GAIN
-            } else {
-                SHORT_TRANSFER_GAIN
-            };
-            // A window whose turns wait for much of a round trip is large enough.
-            let waited_thirds = 3.0 * self.wait.as_secs_f64() / (round_trip + ROUND_TRIP_SLACK);
-            let max_grant_bytes = (self.rate * MAX_GRANT_DURATION) as usize;
-            (
-                gain / (1.0 + waited_thirds),
-                max_grant_bytes.max(2 * step_bytes),
-            )
-        } else if self.is_contended || (!self.is_bulk && window_bytes < BURST_WINDOW_BYTES) {
-            (1.0, MAX_WINDOW_BYTES)
+impl TurnLimits {
+    pub fn new(rate: f64, is_loaded: bool) -> Self {
+        let to_bytes = |duration: f64| (rate * duration) as usize;
+        let step_bytes = if to_bytes(SHORT_BURST_DURATION) < SMALL_WINDOW_BYTES {
+            2 * SEGMENT_BYTES
         } else {
-            (IDLE_GAIN, MAX_WINDOW_BYTES)
+            let window_count = (to_bytes(STEP_DURATION) / SMALL_WINDOW_BYTES).max(1);
+            (window_count * SMALL_WINDOW_BYTES).min(ORDINARY_WINDOW_BYTES)
         };
-        let allowed_bytes = if self.answer_bytes < BURST_WINDOW_BYTES {
-            window_bytes.max(BURST_WINDOW_BYTES)
-        } else if self.is_contended {
-            2 * step_bytes
+        let burst_duration = if is_loaded {
+            LOADED_BURST_DURATION
         } else {
-            window_bytes
+            IDLE_BURST_DURATION
         };
-        let max_rate = self.rate
-            * if self.is_measured {
-                1.0
-            } else {
-                UNMEASURED_GAIN
-            };
-        TurnLimits {
+        Self {
+            rate,
+            is_loaded,
             step_bytes,
-            gain,
-            max_grant_bytes,
-            may_shrink: is_long || !self.is_measured,
-            max_window_bytes: allowed_bytes.max((max_rate * round_trip) as usize),
+            burst_bytes: to_bytes(burst_duration).max(step_bytes + SEGMENT_BYTES),
+            round_bytes: usize::MAX,
+            follows_use: false,
         }
     }
-}
 
-pub(super) fn compute_step_bytes(rate: f64) -> usize {
-    (rate * STEP_DURATION / SEGMENT_BYTES as f64).max(MIN_STEP_SEGMENTS) as usize * SEGMENT_BYTES
-}
+    /// Returns the limits of a turn that the scheduler has selected, and that reads `read_bytes`.
+    pub fn adapt_to_transfer(self, quantum: usize, weight: f32, read_bytes: usize) -> Self {
+        let is_short = weight >= MIN_SHORT_WEIGHT;
+        // A burst preserves a window of which much has arrived during a wait.
+        let burst_bytes = ((SHORT_BURST_DURATION * self.rate) as usize)
+            .max(2 * self.step_bytes)
+            .min(if is_short { usize::MAX } else { read_bytes });
+        let round_bytes = quantum
+            .max(SMALL_WINDOW_BYTES.min(2 * quantum))
+            .next_multiple_of(SEGMENT_BYTES);
+        Self {
+            step_bytes: self.step_bytes.min(round_bytes),
+            round_bytes: if is_short { usize::MAX } else { round_bytes },
+            burst_bytes: self.burst_bytes.max(burst_bytes),
+            follows_use: self.is_loaded && !is_short,
+            ..self
+        }
+    }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_short_transfer_keeps_its_window_only_on_a_measured_downlink() {
-        for is_measured in [false, true] {
-            let conditions = Conditions {
-                rate: 2.5e6,
-                is_measured,
-                is_contended: true,
-                is_bulk: true,
-                wait: Duration::ZERO,
-                quantum: 8192,
-                weight: 100.0,
-                answer_bytes: 1 << 20,
-            };
-            let limits = conditions.compute_limits(1 << 20, Duration::from_millis(10));
-            assert_eq!(limits.may_shrink, !is_measured);
+    /// Without load, even a low-rate window grows ahead of the server's next flight, as with plain TCP.
+    pub fn adapt_to_low_rate(self) -> Self {
+        Self {
+            rate: if self.is_loaded { 0.0 } else { self.rate },
+            step_bytes: self.step_bytes.min(BURST_WINDOW_BYTES),
+            ..self
         }
     }
 }

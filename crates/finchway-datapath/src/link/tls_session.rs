@@ -1,33 +1,31 @@
 //! An established TLS connection over a non-blocking socket.
 
-use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::{
+    io::{self, IoSlice},
+    mem,
+};
 
-use rustls::Connection;
-
-use crate::socket::{Socket, SocketIo, allow_would_block};
+use crate::{
+    socket::{Socket, allow_would_block},
+    tls::RecordLayer,
+};
 
 pub(crate) struct TlsSession {
     pub socket: Socket,
-    connection: Connection,
+    pub records: RecordLayer,
+    /// Records that the socket has not accepted. The write path adds none until they have left.
+    unsent_bytes: Vec<u8>,
     name: u64,
 }
 
 impl TlsSession {
-    pub fn new(socket: Socket, mut connection: Connection) -> io::Result<Self> {
-        // The write path bounds each write, and writes nothing more until it is flushed.
-        connection.set_buffer_limit(None);
-        let name = connection
-            .export_keying_material([0; 8], b"EXPORTER-finchway-link-name", None)
-            .map_err(io::Error::other)?;
-        Ok(Self {
+    pub fn new(socket: Socket, records: RecordLayer) -> Self {
+        Self {
             socket,
-            connection,
-            name: u64::from_le_bytes(name),
-        })
-    }
-
-    pub fn is_initiator(&self) -> bool {
-        matches!(self.connection, Connection::Client(_))
+            name: records.derive_name(),
+            records,
+            unsent_bytes: Vec::new(),
+        }
     }
 
     /// Returns a value that is the same at both ends and unique to the connection.
@@ -35,72 +33,23 @@ impl TlsSession {
         self.name
     }
 
-    /// Appends to `plaintext` whatever `ciphertext` completes.
-    pub fn decrypt_into(
-        &mut self,
-        mut ciphertext: &[u8],
-        plaintext: &mut Vec<u8>,
-    ) -> io::Result<()> {
-        loop {
-            self.connection
-                .process_new_packets()
-                .map_err(io::Error::other)?;
-            let mut reader = self.connection.reader();
-            while let Some(chunk) = allow_would_block(reader.fill_buf())? {
-                if chunk.is_empty() {
-                    return Err(ErrorKind::UnexpectedEof.into());
-                }
-                plaintext.extend_from_slice(chunk);
-                let length = chunk.len();
-                reader.consume(length);
-            }
-            if ciphertext.is_empty() {
-                // rustls shrinks its input buffer when a read starts. Doing that now hands the
-                // memory to the next link while it is still in the cache.
-                return allow_would_block(self.connection.read_tls(&mut BlockedReader)).map(drop);
-            }
-            self.connection.read_tls(&mut ciphertext)?;
-        }
-    }
-
-    /// Encrypts `plaintext`, writes what the socket accepts, and returns that byte count.
-    pub fn write_plaintext(&mut self, plaintext: &[u8]) -> io::Result<usize> {
-        self.connection.writer().write_all(plaintext)?;
-        let mut written_bytes = 0;
-        while self.has_unsent_bytes()
+    /// Encrypts `plaintext` into `buffer`, writes what the socket accepts, and returns that byte count.
+    pub fn write_plaintext(&mut self, plaintext: &[u8], buffer: &mut Vec<u8>) -> io::Result<usize> {
+        buffer.clear();
+        buffer.extend(mem::take(&mut self.unsent_bytes));
+        self.records.seal_records(plaintext, buffer)?;
+        let mut unsent_bytes = &buffer[..];
+        while !unsent_bytes.is_empty()
             && let Some(count) =
-                allow_would_block(self.connection.write_tls(&mut SocketWriter(&*self.socket)))?
+                allow_would_block(self.socket.write(&[IoSlice::new(unsent_bytes)]))?
         {
-            written_bytes += count;
+            unsent_bytes = &unsent_bytes[count..];
         }
-        Ok(written_bytes)
+        self.unsent_bytes = unsent_bytes.to_vec();
+        Ok(buffer.len() - unsent_bytes.len())
     }
 
     pub fn has_unsent_bytes(&self) -> bool {
-        self.connection.wants_write()
-    }
-}
-
-struct BlockedReader;
-
-impl Read for BlockedReader {
-    fn read(&mut self, _buffer: &mut [u8]) -> io::Result<usize> {
-        Err(ErrorKind::WouldBlock.into())
-    }
-}
-
-struct SocketWriter<'a>(&'a dyn SocketIo);
-
-impl Write for SocketWriter<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write(&[IoSlice::new(bytes)])
-    }
-
-    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
-        self.0.write(slices)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+        !self.unsent_bytes.is_empty()
     }
 }

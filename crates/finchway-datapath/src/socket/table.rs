@@ -51,6 +51,10 @@ impl SocketTable {
         self.entries.get(index).map(|entry| entry.owner)
     }
 
+    pub fn get_pacing(&self, index: usize) -> Option<Pacing> {
+        self.entries.get(index).map(|entry| entry.pacing)
+    }
+
     pub fn get_socket(&self, index: usize) -> Socket {
         self.entries[index].socket.clone()
     }

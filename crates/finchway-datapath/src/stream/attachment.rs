@@ -17,8 +17,11 @@ pub(crate) struct Attachment {
     pub id: StreamId,
     /// The open or its confirmation, until it is sent.
     pub first_message: Option<StreamMessage<'static>>,
+    /// At a far end: the number of the probe that follows `first_message`.
+    pub confirmation_probe: Option<u64>,
     /// The offset of the next data that this circuit delivers.
     pub input_offset: u64,
+    pub initial_input_offset: u64,
     /// This end has sent its reset on this circuit.
     pub is_reset: bool,
     /// No data may follow on this circuit.
@@ -40,9 +43,12 @@ impl Attachment {
             channel,
             id,
             first_message: Some(first_message),
+            confirmation_probe: None,
             input_offset,
+            initial_input_offset: input_offset,
             is_reset: false,
             is_reset_by_peer: false,
+
             is_ready: false,
             marks: VecDeque::new(),
         }

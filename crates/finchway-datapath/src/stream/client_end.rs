@@ -29,6 +29,10 @@ pub enum StreamEvent {
     SustainedBulk,
     /// The stream is active and low-rate, and shares its circuit.
     LowRate,
+    /// The stream has no backlog, and its messages would wait behind the queued cells of others.
+    Blocked,
+    /// Revokes [`Self::Blocked`]: the stream has a backlog of its own.
+    Backlogged,
     /// The last event. After an error, dropping the handle resets the application's connection.
     Closed(Result<(), ResetReason>),
 }

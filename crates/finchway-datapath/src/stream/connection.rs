@@ -44,9 +44,9 @@ pub(super) enum Failure {
 }
 
 impl Connection {
-    pub fn new(socket: Socket, pacing: Pacing, now: Instant) -> Self {
+    pub fn new(socket: Socket, pacing: Pacing) -> Self {
         Self {
-            input: StreamInput::new(&*socket, now),
+            input: StreamInput::new(&*socket),
             socket,
             pacing,
             registration: None,

@@ -5,9 +5,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_protocol::{message::StreamMessage, stream::StreamReceiver};
+use finchway_protocol::{
+    message::{StreamId, StreamMessage},
+    stream::StreamReceiver,
+};
 
-use crate::{memory::Permit, stream::registry::Retention};
+use crate::{history::ChannelName, memory::Permit, stream::registry::Retention};
 
 /// Below the 30 s that a request waits for a circuit, so a client that has left fails no other's.
 const SLOT_RESERVATION_TIMEOUT: Duration = Duration::from_secs(20);
@@ -17,10 +20,14 @@ pub(crate) struct FarEnd {
     pub permit: Option<Permit>,
     /// Keeps new users from taking the admission slot that the stream's resume will need.
     pub lost_circuit_permit: Option<Arc<Permit>>,
+    /// The client is known to have seen a confirmation. Until then it may have left for another exit.
+    pub is_open_at_client: bool,
     /// The client has shown that it will not repeat its open.
     is_open_final: bool,
     /// An earlier open, perhaps with data, may still be delayed on another circuit.
     has_delayed_open: bool,
+    /// The latest attachments to two circuits, each with the offset that it had sent.
+    departures: [Option<(ChannelName, StreamId, u64)>; 2],
 }
 
 impl FarEnd {
@@ -36,6 +43,21 @@ impl FarEnd {
             message,
             StreamMessage::Acknowledge { .. } | StreamMessage::Reset(_)
         );
+    }
+
+    pub fn record_departure(&mut self, channel: ChannelName, id: StreamId, sent_offset: u64) {
+        let mut departures = self.departures.into_iter().flatten();
+        let other_departure = departures.find(|entry| entry.0 != channel);
+        self.departures = [Some((channel, id, sent_offset)), other_departure];
+    }
+
+    pub fn find_sent_offset(&self, channel: ChannelName, min_id: StreamId) -> Option<u64> {
+        let mut departures = self.departures.iter().flatten();
+        Some(
+            departures
+                .find(|entry| entry.0 == channel && entry.1 >= min_id)?
+                .2,
+        )
     }
 
     pub fn expire_reservation(&mut self, detached_since: Option<Instant>, now: Instant) {

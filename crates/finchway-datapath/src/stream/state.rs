@@ -6,9 +6,10 @@ use std::{mem, time::Instant};
 
 use finchway_protocol::{
     ProtocolError,
+    cell::CellSize,
     message::{Message, PayloadWriter, StreamMessage, StreamToken},
     reason::ResetReason,
-    stream::{DOWNLOAD_WINDOW, StreamReceiver, StreamSender, UPLOAD_WINDOW},
+    stream::{DOWNLOAD_WINDOW, MAX_UNCONFIRMED_BYTES, StreamReceiver, StreamSender, UPLOAD_WINDOW},
 };
 
 use crate::{
@@ -18,6 +19,7 @@ use crate::{
         attachment::Attachment, client_end::ClientEnd, connection::Connection, far_end::FarEnd,
         traffic::StreamTraffic,
     },
+    table::ChannelKey,
 };
 
 pub(crate) struct StreamState {
@@ -158,6 +160,21 @@ impl StreamState {
             self.last_acknowledged_at = now;
         }
         self.sender.write_messages(id, writer, now);
+    }
+
+    /// Returns whether the stream takes data up to `end_offset` from an earlier attachment to
+    /// `channel`. Another circuit repeats that data, and delivers nothing new until it has.
+    pub fn takes_earlier_data(&self, channel: ChannelKey, end_offset: u64) -> bool {
+        // A transfer may get only two cells a second.
+        let max_bytes = if self.traffic.is_transfer() {
+            CellSize::Large.to_bytes()
+        } else {
+            MAX_UNCONFIRMED_BYTES
+        };
+        self.attachment.as_ref().is_none_or(|attachment| {
+            attachment.channel == channel
+                || end_offset <= attachment.initial_input_offset + max_bytes as u64
+        })
     }
 
     pub fn record_confirmation(&mut self) {

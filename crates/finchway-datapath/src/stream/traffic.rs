@@ -2,7 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use finchway_protocol::frame::Demand;
+use finchway_protocol::{
+    frame::Demand,
+    stream::{DOWNLOAD_WINDOW, MAX_UNCONFIRMED_BYTES},
+};
 use finchway_scheduler::priority::LOW_RATE_BYTES_PER_SECOND;
 
 use super::client_end::StreamEvent;
@@ -38,6 +41,10 @@ pub(crate) struct StreamTraffic {
     last_event: Option<StreamEvent>,
     /// `last_event` belongs to the current attachment.
     is_reported: bool,
+    /// The latest received data filled its cell, so the sender probably had more.
+    expects_data: bool,
+    /// [`StreamEvent::Blocked`] is in effect for the current attachment.
+    is_blocked: bool,
 }
 
 /// The stream's data, in either direction, in consecutive cells of a backlogged circuit.
@@ -59,11 +66,17 @@ impl StreamTraffic {
             low_rate_at: now,
             last_event: None,
             is_reported: false,
+            expects_data: false,
+            is_blocked: false,
         }
     }
 
     pub fn record_attachment(&mut self) {
-        self.is_reported = false;
+        (self.is_reported, self.is_blocked) = (false, false);
+    }
+
+    pub fn record_cell_boundary(&mut self, has_filled_cell: bool) {
+        self.expects_data = has_filled_cell;
     }
 
     /// Records `byte_count` bytes of data that were received or sent in a cell of `demand`.
@@ -123,9 +136,15 @@ impl StreamTraffic {
         self.run.is_some_and(|run| run.byte_count > BURST_BYTES)
     }
 
-    /// Returns whether the stream is still backlogged, and has been so for seconds.
-    pub fn is_long_transfer(&self) -> bool {
-        self.demand > Demand::Backlogged { age_seconds: 1 }
+    /// Returns whether the stream is still backlogged, and has been so for seconds. A short one must
+    /// have been so for longer than a fault can have delayed it.
+    pub fn is_long_transfer(&self, sent_bytes: u64) -> bool {
+        let age_seconds = if sent_bytes < DOWNLOAD_WINDOW.into() {
+            6
+        } else {
+            1
+        };
+        self.demand > Demand::Backlogged { age_seconds }
     }
 
     pub fn get_demand(&self) -> Demand {
@@ -155,6 +174,20 @@ impl StreamTraffic {
         let is_new = self.last_event.replace(event) != Some(event) || !self.is_reported;
         self.is_reported = true;
         is_new.then_some(event)
+    }
+
+    /// Returns whether the stream should leave a circuit that `has_queue`, if that has changed. A
+    /// transfer stays, since it would fill the next circuit too, and leave stale cells in this one.
+    pub fn poll_blocking(&mut self, has_queue: bool, unsent_bytes: usize) -> Option<StreamEvent> {
+        let is_backlogged =
+            self.is_transfer() || self.expects_data || unsent_bytes > MAX_UNCONFIRMED_BYTES;
+        let event = match self.is_blocked {
+            false if has_queue && !is_backlogged => StreamEvent::Blocked,
+            true if is_backlogged => StreamEvent::Backlogged,
+            _ => return None,
+        };
+        self.is_blocked = !self.is_blocked;
+        Some(event)
     }
 
     fn get_current_run(&self, now: Instant) -> Option<Run> {

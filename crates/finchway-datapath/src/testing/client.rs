@@ -22,11 +22,13 @@ pub(super) struct Client {
     pub circuits: Vec<ClientCircuit>,
     /// A stream's index is also its destination port.
     pub streams: Vec<ClientStream>,
+    pub ignores_health: bool,
     built_count: usize,
 }
 
 pub(super) struct ClientCircuit {
     pub address: Address,
+    pub health: CircuitHealth,
     path: Vec<usize>,
     hop_count: usize,
 }
@@ -100,6 +102,7 @@ impl Client {
                 address,
                 path,
                 hop_count: 0,
+                health: CircuitHealth::Responsive,
             });
         }
     }
@@ -174,9 +177,11 @@ impl Client {
         };
         let (circuit, node) = (&mut self.circuits[index], &mut network.nodes[CLIENT]);
         if let CircuitUpdate::Health(health) = update {
+            circuit.health = health;
             for stream in &mut self.streams {
-                stream.needs_circuit |=
-                    stream.circuit == Some(address) && health != CircuitHealth::Responsive;
+                stream.needs_circuit |= !self.ignores_health
+                    && stream.circuit == Some(address)
+                    && matches!(health, CircuitHealth::Slow | CircuitHealth::Stalled);
             }
         } else if let CircuitUpdate::Message(ControlMessage::Extended(_)) = update
             && let Some(&hop) = circuit.path.get(circuit.hop_count)

@@ -58,6 +58,7 @@ struct End {
     waits_for_space: bool,
     has_event: bool,
     is_buffer_locked: bool,
+    rejects_buffer_locks: bool,
     is_autotuned: bool,
 }
 
@@ -126,6 +127,19 @@ impl Wire {
     #[cfg(test)]
     pub fn is_autotuned(&self, side: usize) -> bool {
         self.0.lock()[side].is_autotuned
+    }
+
+    #[cfg(test)]
+    pub fn set_capacity(&self, capacity: usize) {
+        self.0
+            .lock()
+            .iter_mut()
+            .for_each(|end| end.capacity = capacity);
+    }
+
+    #[cfg(test)]
+    pub fn reject_buffer_locks(&self, side: usize) {
+        self.0.lock()[side].rejects_buffer_locks = true;
     }
 
     pub fn reset_both_ends(&self) {
@@ -242,6 +256,11 @@ impl SocketIo for MemorySocket {
     }
 
     fn set_option(&self, option: SocketOption) -> io::Result<()> {
+        if matches!(option, SocketOption::ReceiveBufferLock(_))
+            && self.access_end(|end, _| end.rejects_buffer_locks)
+        {
+            return Err(ErrorKind::Unsupported.into());
+        }
         self.access_end(|end, _| match option {
             SocketOption::ReceiveBufferLock(is_locked) => end.is_buffer_locked = is_locked,
             SocketOption::ResetOnClose(is_enabled) => end.resets_on_close = is_enabled,

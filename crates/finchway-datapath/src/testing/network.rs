@@ -4,29 +4,28 @@ use std::{
     collections::BTreeMap,
     mem,
     net::SocketAddr,
-    sync::{Arc, LazyLock},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use finchway_protocol::{
     frame::{CircuitPurpose, CreateRequest},
     handshake::{HandshakeReply, HandshakeRequest, HopKeys},
-    identity::{Identity, IdentityKey},
+    identity::Identity,
     message::{ControlMessage, HopAddress, StreamToken, Target},
     onion::Onion,
     reason::{ExtendFailure, RefusalReason, ResetReason, TeardownReason},
 };
-use rustls::{ClientConnection, Connection, ServerConfig, ServerConnection};
 
 use super::{
     application::{Application, generate_payload},
     memory_socket::{Wire, WireSettings},
     node::Node,
+    tls::create_record_layers,
 };
 use crate::{
     Address, CircuitCommand, CircuitUpdate, Command, Effect, EngineSettings, InitialWindow,
-    LinkKey, Pacing, Socket, StreamCommand,
-    tls_config::{OptionalClientKey, Service, create_client_config, create_server_config},
+    LinkKey, Pacing, Socket, StreamCommand, tls::RecordLayer,
 };
 
 /// Node indexes. Those between the client and the exit are relays.
@@ -36,11 +35,6 @@ pub(super) const ENDPOINT: usize = 4;
 pub(super) const NODE_COUNT: usize = 5;
 /// The misbehaving peer, which has no engine.
 pub(super) const PEER: usize = NODE_COUNT;
-
-static SERVER: LazyLock<(Identity, Arc<ServerConfig>)> = LazyLock::new(|| {
-    let key = IdentityKey::from_seed(&[1; 32]);
-    (key.get_identity(), create_server_config(&key))
-});
 
 pub(super) struct Network {
     pub now: Instant,
@@ -124,27 +118,9 @@ impl Network {
     }
 
     /// Returns the initiator's and the acceptor's end of a new TLS connection.
-    pub fn create_link_ends(&mut self) -> [(Socket, Connection); 2] {
-        let config = create_client_config(
-            Arc::new(OptionalClientKey::new(None)),
-            SERVER.0,
-            Service::Link,
-        );
-        let mut connections: [Connection; 2] = [
-            ClientConnection::new(config, "node".try_into().unwrap())
-                .unwrap()
-                .into(),
-            ServerConnection::new(SERVER.1.clone()).unwrap().into(),
-        ];
-        for sender in [0, 1, 0] {
-            let mut flight = Vec::new();
-            while connections[sender].wants_write() {
-                connections[sender].write_tls(&mut flight).unwrap();
-            }
-            connections[1 - sender].read_tls(&mut &flight[..]).unwrap();
-            connections[1 - sender].process_new_packets().unwrap();
-        }
-        let ([first, second], [initiator, acceptor]) = (self.create_socket_pair(), connections);
+    pub fn create_link_ends(&mut self) -> [(Socket, RecordLayer); 2] {
+        let ([first, second], [initiator, acceptor]) =
+            (self.create_socket_pair(), create_record_layers());
         self.link_wires.extend(self.wires.last().cloned());
         [(first, initiator), (second, acceptor)]
     }
@@ -153,14 +129,14 @@ impl Network {
         &mut self,
         node: usize,
         neighbor: usize,
-        (socket, connection): (Socket, Connection),
+        (socket, records): (Socket, RecordLayer),
     ) {
         let now = self.get_node_time(node);
         let workers = &mut self.nodes[node].workers;
         let worker = self.link_wires.len() % workers.len();
         let key = workers[worker]
             .wake_engine(now)
-            .add_link(socket, connection, now);
+            .add_link(socket, records, now);
         self.links.insert((node, neighbor), (worker, key.unwrap()));
     }
 

@@ -6,8 +6,8 @@ use finchway_protocol::{
     cell::{Cell, CellSize},
     frame::{CircuitId, CircuitPurpose, CreateRequest, Demand, Frame, MAX_FRAME_SIZE},
     message::{
-        ControlMessage, Message, OpenRequest, PayloadWriter, ResumePoint, StreamId, StreamMessage,
-        StreamToken, Target,
+        ControlMessage, Message, MoveRequest, OpenRequest, PayloadWriter, ResumePoint, StreamId,
+        StreamMessage, StreamToken, Target,
     },
     onion::{CircuitToken, Onion, REPORT_SIZE, SealedReport},
     reason::{RefusalReason, ResetReason},
@@ -19,7 +19,7 @@ use super::{
     choices::Choices,
     network::{Network, PEER, create_extend_message, create_handshake, create_hop_keys},
 };
-use crate::link::TlsSession;
+use crate::{link::TlsSession, tls::PlaintextBuffer};
 
 /// One link of the peer. Identifiers take few values, so that operations meet on the same objects.
 pub(super) struct PeerLink {
@@ -33,10 +33,10 @@ pub(super) struct PeerLink {
 
 impl PeerLink {
     pub fn connect_to(network: &mut Network, node: usize) -> Self {
-        let [(socket, connection), acceptor] = network.create_link_ends();
+        let [(socket, records), acceptor] = network.create_link_ends();
         network.add_link(node, PEER, acceptor);
         Self {
-            session: TlsSession::new(socket, connection).unwrap(),
+            session: TlsSession::new(socket, records),
             input: Vec::new(),
             output: Vec::new(),
             next_circuit_id: 1,
@@ -49,11 +49,12 @@ impl PeerLink {
         let mut ciphertext = vec![0; self.session.socket.count_unread_bytes()];
         // The node may have closed the link.
         let _ = self.session.socket.read(&mut ciphertext);
-        let mut plaintext = mem::take(&mut self.input);
-        self.session
-            .decrypt_into(&ciphertext, &mut plaintext)
+        let mut plaintext = PlaintextBuffer::default();
+        plaintext.replace_contents(&self.input);
+        (self.session.records)
+            .open_records(&ciphertext, &mut plaintext)
             .unwrap();
-        let mut input = &plaintext[..];
+        let mut input = plaintext.as_slice();
         while let Some(frame) = Frame::decode(&mut input).expect("the node sends valid frames") {
             if let Frame::Create {
                 circuit_id,
@@ -68,7 +69,9 @@ impl PeerLink {
             }
         }
         self.input = input.to_vec();
-        let _ = self.session.write_plaintext(&mem::take(&mut self.output));
+        let _ = self
+            .session
+            .write_plaintext(&mem::take(&mut self.output), &mut Vec::new());
     }
 
     pub fn queue_frame(&mut self, frame: &Frame<'_>) {
@@ -250,10 +253,12 @@ fn choose_message(choices: &mut Choices<'_>) -> Message<'static> {
         }
         17 => return Message::Protect(CircuitToken([choices.choose_size(4) as u8; 16])),
         18 => {
-            return Message::MoveRequest {
+            return Message::MoveRequest(MoveRequest {
                 circuit: CircuitToken([choices.choose_size(4) as u8; 16]),
                 is_stalled: choices.choose_one_in(2),
-            };
+                received_bytes: choices.choose_size(16) as u64,
+                send_time_ms: choices.choose_value(&[0, i64::MIN, i64::MAX]),
+            });
         }
         10 => StreamMessage::Reset(choices.choose_value(&[
             ResetReason::Completed,
@@ -268,6 +273,7 @@ fn choose_message(choices: &mut Choices<'_>) -> Message<'static> {
                 .target
                 .filter(|_| !choices.choose_one_in(4)),
             round_trip_ms: choices.choose_size(32) as _,
+            previous_id: None,
             send_offset: choices.choose_value(&[0, 0, 0, 1, u64::MAX]),
             send_time_ms: choices.choose_value(&[0, 0, 0, -1, i64::MIN, i64::MAX]),
             ..create_open(resume_point)
@@ -286,5 +292,6 @@ pub(super) fn create_open(resume_point: ResumePoint) -> OpenRequest {
         send_offset: 0,
         send_time_ms: 0,
         round_trip_ms: 100,
+        previous_id: None,
     }
 }

@@ -18,7 +18,7 @@ use super::{
     peer::PeerLink,
     tests::run_for,
 };
-use crate::{Command, StreamCommand};
+use crate::{CircuitHealth, Command, StreamCommand};
 
 /// The first circuit's relays. The second has them in the other order, and the third only the guard.
 const GUARD: usize = 1;
@@ -108,13 +108,139 @@ fn moved_download_stays_on_a_circuit_whose_first_receipt_is_delayed() {
 }
 
 #[test]
+fn moved_upload_delivers_new_data_before_its_confirmation() {
+    let mut case = open_idle_stream(EXIT, 3, (5_000_000, 200));
+    // A faster upload would use up its stream credit before the move.
+    let uplink = case.network.nodes[CLIENT].shared.get_uplink();
+    uplink.set_bandwidth_rate(Some(2_000_000), case.network.now);
+    get_application(&mut case).write_limit = usize::MAX;
+    case.run_until(|case| get_server(case).read_bytes > 500_000);
+    let primary = case.client.streams[0].circuit;
+    case.network.nodes[MIDDLE].is_paused = true;
+    while case.client.streams[0].circuit == primary {
+        run_in_steps(&mut case, Duration::from_millis(1));
+    }
+    let read_bytes = get_server(&mut case).read_bytes;
+    run_in_steps(&mut case, Duration::from_millis(2));
+    case.network.nodes[CLIENT].is_paused = true;
+    run_in_steps(&mut case, SECOND / 10);
+    assert!(get_server(&mut case).read_bytes > read_bytes);
+    finish_stream(&mut case);
+    case.check_outcomes();
+}
+
+#[test]
+fn upload_stays_after_a_fault_of_both_circuits_and_moves_at_the_next() {
+    let mut case = open_idle_stream(EXIT, 3, (5_000_000, 200));
+    let uplink = case.network.nodes[CLIENT].shared.get_uplink();
+    uplink.set_bandwidth_rate(Some(200_000), case.network.now);
+    get_application(&mut case).write_limit = usize::MAX;
+    let primary = case.client.streams[0].circuit;
+    for (node, expects_move) in [(GUARD, false), (MIDDLE, true)] {
+        run_in_steps(&mut case, 5 * SECOND);
+        case.network.nodes[node].is_paused = true;
+        run_in_steps(&mut case, SECOND * 3 / 4);
+        case.network.nodes[node].is_paused = false;
+        run_in_steps(&mut case, SECOND / 10);
+        assert_eq!(case.client.streams[0].circuit != primary, expects_move);
+    }
+}
+
+#[test]
+fn download_keeps_moving_on_a_slow_circuit_to_which_it_moves_or_returns() {
+    for (earlier_move_count, move_count) in [(1, 1), (0, 2)] {
+        let mut case = start_download_with_slow_first_circuit(earlier_move_count);
+        case.network.nodes[GUARD].is_paused = true;
+        run_in_steps(&mut case, SECOND / 10);
+        (0..move_count).for_each(|_| move_stream(&mut case));
+        case.network.nodes[GUARD].is_paused = false;
+        for _ in 0..8 {
+            let read_bytes = get_application(&mut case).read_bytes;
+            run_in_steps(&mut case, SECOND);
+            assert!(
+                get_application(&mut case).read_bytes > read_bytes,
+                "{move_count} moves"
+            );
+        }
+        finish_stream(&mut case);
+        case.check_outcomes();
+    }
+}
+
+#[test]
+fn moved_download_takes_one_cell_from_its_earlier_circuit() {
+    let mut case = start_download_with_slow_first_circuit(0);
+    run_in_steps(&mut case, 5 * SECOND);
+    case.network.nodes[EXIT].is_paused = true;
+    move_stream(&mut case);
+    let read_bytes = get_application(&mut case).read_bytes;
+    run_in_steps(&mut case, SECOND);
+    let byte_count = get_application(&mut case).read_bytes - read_bytes;
+    assert!((1..=2048).contains(&byte_count), "{byte_count}");
+}
+
+#[test]
+fn circuit_is_stalled_while_it_delivers_stale_cells() {
+    let mut case = start_download_with_slow_first_circuit(0);
+    run_in_steps(&mut case, SECOND);
+    move_stream(&mut case);
+    for (seconds, expected) in [(2, CircuitHealth::Stalled), (20, CircuitHealth::Responsive)] {
+        run_in_steps(&mut case, seconds * SECOND);
+        assert_eq!(case.client.circuits[0].health, expected);
+    }
+}
+
+#[test]
+fn short_pause_does_not_tear_down_a_circuit_with_seconds_of_queue() {
+    let mut case = start_download_with_slow_first_circuit(0);
+    let uplink = case.network.nodes[MIDDLE].shared.get_uplink();
+    uplink.set_bandwidth_rate(Some(3_000), case.network.now);
+    let circuit = case.client.streams[0].circuit;
+    for (is_paused, duration) in [
+        (false, SECOND),
+        (true, SECOND * 3 / 2),
+        (false, 15 * SECOND),
+    ] {
+        case.network.nodes[GUARD].is_paused = is_paused;
+        run_in_steps(&mut case, duration);
+    }
+    assert_eq!(case.client.streams[0].circuit, circuit);
+}
+
+fn start_download_with_slow_first_circuit(earlier_move_count: usize) -> Case {
+    let mut case = open_idle_stream(EXIT, 3, (200, 300_000));
+    let uplink = case.network.nodes[MIDDLE].shared.get_uplink();
+    uplink.set_bandwidth_rate(Some(8_000), case.network.now);
+    case.client.ignores_health = true;
+    (0..earlier_move_count).for_each(|_| move_stream(&mut case));
+    run_in_steps(&mut case, SECOND);
+    get_server(&mut case).write_limit = usize::MAX;
+    case.run_until(|case| get_application(case).read_bytes > 100);
+    case
+}
+
+fn move_stream(case: &mut Case) {
+    case.client.streams[0].needs_circuit = true;
+    run_in_steps(case, SECOND / 500);
+}
+
+#[test]
 fn both_ends_tear_down_within_five_seconds_of_a_chain_of_pauses() {
     for (observer, chain) in [
         (CLIENT, [EXIT, MIDDLE, GUARD]),
         (ENDPOINT, [GUARD, MIDDLE, EXIT]),
+        (CLIENT, [ENDPOINT, EXIT, MIDDLE]),
+        (ENDPOINT, [CLIENT, GUARD, MIDDLE]),
     ] {
-        for interval_ms in (100..=2500).step_by(150) {
+        for (interval_ms, earlier_pause_count) in (100..=2500)
+            .step_by(150)
+            .flat_map(|interval_ms| [(interval_ms, 0), (interval_ms, 3)])
+        {
             let mut case = open_idle_stream(ENDPOINT, 1, (200, 200));
+            for is_paused in [true, false].repeat(earlier_pause_count) {
+                case.network.nodes[chain[0]].is_paused = is_paused;
+                run_in_steps(&mut case, SECOND * 6 / 5);
+            }
             let (interval, circuit) = (
                 Duration::from_millis(interval_ms),
                 case.client.circuits[0].address,
@@ -135,9 +261,22 @@ fn both_ends_tear_down_within_five_seconds_of_a_chain_of_pauses() {
                     .any(|other| other.address == circuit),
                 _ => count_channels(&case, observer) > 0,
             };
-            assert!(!is_open, "node {observer}, with pauses {interval:?} apart");
+            assert!(
+                !is_open,
+                "node {observer}, with pauses {interval:?} apart after {earlier_pause_count} others"
+            );
         }
     }
+}
+
+#[test]
+fn far_end_tears_a_standby_down_within_five_seconds_of_a_chain_of_pauses() {
+    let mut case = open_idle_stream(ENDPOINT, 2, (200, 200));
+    for node in [MIDDLE, EXIT] {
+        case.network.nodes[node].is_paused = true;
+        run_in_steps(&mut case, SECOND * 5 / 2);
+    }
+    assert_eq!(count_channels(&case, ENDPOINT), 0);
 }
 
 #[test]
@@ -269,6 +408,38 @@ fn far_end_releases_a_finished_stream_whose_last_acknowledgement_is_lost() {
             case.network.nodes[ENDPOINT].shared.get_load().stream_count,
             expected_stream_count
         );
+    }
+}
+
+#[test]
+fn endpoint_keeps_a_complete_reply_for_an_absent_client() {
+    let mut case = open_idle_stream(ENDPOINT, 1, (100, 200));
+    let endpoint = case.network.nodes[ENDPOINT].shared.clone();
+    endpoint.set_resume_timeout(DEFAULT_RESUME_TIMEOUT);
+    get_application(&mut case).write_limit = usize::MAX;
+    run_for(&mut case, SECOND);
+    case.network.nodes[CLIENT].is_paused = true;
+    get_server(&mut case).write_limit = usize::MAX;
+    run_for(&mut case, 120 * SECOND);
+    assert_eq!(endpoint.get_load().stream_count, 1);
+}
+
+#[test]
+fn far_end_keeps_a_silent_stream_for_long_only_if_the_client_saw_it_open() {
+    for (open_duration, expected_stream_count) in [(Duration::ZERO, 0), (SECOND / 10, 1)] {
+        let mut case = Case::new(&mut Choices(&[]));
+        let exit = case.network.nodes[EXIT].shared.clone();
+        exit.set_resume_timeout(DEFAULT_RESUME_TIMEOUT);
+        case.client.open_stream(&mut case.network, EXIT, (100, 100));
+        (
+            case.network.server_write_limit,
+            get_application(&mut case).write_limit,
+        ) = (0, 0);
+        case.run_until(|case| !case.network.servers.is_empty());
+        run_in_steps(&mut case, open_duration);
+        case.network.nodes[CLIENT].is_paused = true;
+        run_for(&mut case, 70 * SECOND);
+        assert_eq!(exit.get_load().stream_count, expected_stream_count);
     }
 }
 

@@ -10,6 +10,7 @@ use super::{
     choices::Choices,
     network::{CLIENT, EXIT},
 };
+use crate::{Command, LinkCommand, StreamEvent};
 
 const ROUND_DURATION: Duration = Duration::from_millis(1);
 
@@ -44,6 +45,40 @@ fn frequent_small_messages_share_cells() {
 }
 
 #[test]
+fn download_of_three_large_cells_a_second_uses_large_cells() {
+    let mut case = Case::new(&mut Choices(&[]));
+    let uplink = case.network.nodes[EXIT].shared.get_uplink();
+    uplink.set_bandwidth_rate(Some(6200), case.network.now);
+    case.client
+        .open_stream(&mut case.network, EXIT, (1, 1 << 20));
+    let [before, after] = [(); 2].map(|()| {
+        run_rounds(&mut case, 12_000);
+        let statistics = case.network.nodes[EXIT].shared.sum_statistics();
+        (
+            get_application(&mut case).read_bytes,
+            statistics.relayed_bytes,
+        )
+    });
+    let payload_share = (after.0 - before.0) as f64 / (after.1 - before.1) as f64;
+    assert!(payload_share > 0.93, "{payload_share}");
+}
+
+#[test]
+fn only_a_relay_limits_its_wake_ups() {
+    let mut case = Case::new(&mut Choices(&[]));
+    case.client.open_stream(&mut case.network, EXIT, (1, 1000));
+    run_rounds(&mut case, 500);
+    let tick_micros = [CLIENT, EXIT - 1].map(|node| {
+        let engine = &mut case.network.nodes[node].workers[0].engine;
+        let time = (0..100).fold(case.network.now, |time, _| {
+            engine.finish_iteration(time).max(time)
+        });
+        (engine.finish_iteration(time) - time).as_micros()
+    });
+    assert_eq!(tick_micros, [0, 700]);
+}
+
+#[test]
 fn a_reset_does_not_wait_for_the_unsent_part_of_a_slow_download() {
     let mut case = Case::new(&mut Choices(&[]));
     let uplink = case.network.nodes[EXIT].shared.get_uplink();
@@ -54,4 +89,96 @@ fn a_reset_does_not_wait_for_the_unsent_part_of_a_slow_download() {
     case.network.servers[0].1.reset_connection();
     run_rounds(&mut case, 1000);
     assert_eq!(get_application(&mut case).outcome, Some(Outcome::Reset));
+}
+
+#[test]
+fn silent_stream_is_reported_behind_the_queue_of_a_new_transfer() {
+    const MIDDLE: usize = 2;
+
+    for sizes in [(1, 1 << 20), (1 << 20, 1)] {
+        let mut case = Case::new(&mut Choices(&[]));
+        let uplink = case.network.nodes[MIDDLE].shared.get_uplink();
+        uplink.set_bandwidth_rate(Some(40_000), case.network.now);
+        case.client.open_stream(&mut case.network, EXIT, (1, 1));
+        get_application(&mut case).write_limit = 0;
+        run_rounds(&mut case, 2000);
+        case.client.open_stream(&mut case.network, EXIT, sizes);
+        run_rounds(&mut case, 1200);
+        assert_eq!(
+            [0, 1].map(|index| case.client.streams[index].last_event),
+            [StreamEvent::Blocked, StreamEvent::Opened].map(Some)
+        );
+    }
+}
+
+#[test]
+fn short_reply_on_a_slow_circuit_precedes_its_reset() {
+    const REPLY_BYTES: usize = 50_000;
+
+    let mut case = Case::new(&mut Choices(&[]));
+    let uplink = case.network.nodes[EXIT].shared.get_uplink();
+    uplink.set_bandwidth_rate(Some(14_000), case.network.now);
+    case.network.server_write_limit = REPLY_BYTES;
+    case.client
+        .open_stream(&mut case.network, EXIT, (1, 1 << 20));
+    run_rounds(&mut case, 3000);
+    case.network.servers[0].1.reset_connection();
+    case.finish_streams();
+    let application = get_application(&mut case);
+    assert_eq!(
+        (application.read_bytes, application.outcome),
+        (REPLY_BYTES, Some(Outcome::Reset))
+    );
+}
+
+#[test]
+fn new_transfer_advances_in_small_cells_behind_a_crowded_hop() {
+    const GUARD: usize = 1;
+
+    let mut case = Case::new(&mut Choices(&[]));
+    let uplink = case.network.nodes[GUARD].shared.get_uplink();
+    uplink.set_bandwidth_rate(Some(3000), case.network.now);
+    case.client
+        .open_stream(&mut case.network, EXIT, (1, 1 << 20));
+    run_rounds(&mut case, 4000);
+    let mut offsets = Vec::from_iter((0..400).map(|_| {
+        run_rounds(&mut case, 10);
+        get_application(&mut case).read_bytes
+    }));
+    offsets.dedup();
+    // A large cell carries about 2,000 bytes.
+    let small_steps = offsets.windows(2).filter(|pair| pair[1] - pair[0] < 1500);
+    assert!(2 * small_steps.count() > offsets.len(), "{offsets:?}");
+}
+
+#[test]
+fn padding_pauses_after_a_low_rate_cell_has_waited() {
+    const MIDDLE: usize = 2;
+
+    let mut case = Case::new(&mut Choices(&[]));
+    let shared = case.network.nodes[MIDDLE].shared.clone();
+    let uplink = shared.get_uplink();
+    uplink.set_bandwidth_rate(Some(10_000), case.network.now);
+    case.client
+        .open_stream(&mut case.network, EXIT, (12_000, 12_000));
+    assert!((0..10_000).any(|_| {
+        run_rounds(&mut case, 1);
+        shared.sum_statistics().interactive_delay.sum_seconds > 1.0
+    }));
+    uplink.set_bandwidth_rate(Some(200_000), case.network.now);
+    let has_padded = [(); 2].map(|()| {
+        let get_sent_bytes = |case: &Case| {
+            case.network.nodes[MIDDLE]
+                .shared
+                .sum_statistics()
+                .sent_bytes
+        };
+        let (sent_bytes, (worker, link)) =
+            (get_sent_bytes(&case), case.network.links[&(MIDDLE, EXIT)]);
+        let command = LinkCommand::SendPadding(1500 * ROUND_DURATION);
+        case.network.nodes[MIDDLE].post_command(worker, Command::Link(link, command));
+        run_rounds(&mut case, 1500);
+        get_sent_bytes(&case) - sent_bytes > 40_000
+    });
+    assert_eq!(has_padded, [false, true]);
 }

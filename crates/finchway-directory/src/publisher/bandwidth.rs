@@ -52,9 +52,13 @@ impl ObservedBandwidth {
             .unsaturated_claim
             .lock()
             .get_maximum(Instant::now().into_std());
-        self.uplink
-            .get_capacity()
+        let capacity = self.uplink.get_capacity();
+        // A relay sends only what it receives. Peers can lower that estimate, but not the peak rate.
+        let downlink_rate = self.uplink.get_downlink_rate().unwrap_or(u64::MAX);
+        let max_claim = downlink_rate.max((claim / CLAIM_PER_PEAK_RATE) as u64);
+        capacity
             .unwrap_or(DEFAULT_CAPACITY.max(claim as u64))
+            .min(max_claim)
     }
 }
 

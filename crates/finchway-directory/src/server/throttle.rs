@@ -25,6 +25,11 @@ pub trait Uplink: Send + Sync {
     /// Returns the capacity in bytes per second, or `None` until one is measured or configured.
     fn get_capacity(&self) -> Option<u64>;
 
+    /// Returns the rate of the same line's other direction, if that has been saturated.
+    fn get_downlink_rate(&self) -> Option<u64> {
+        None
+    }
+
     /// Returns the bytes sent since the start. The default suits an emulated relay.
     fn get_sent_bytes(&self) -> u64 {
         0

@@ -8,6 +8,9 @@ use std::time::{Duration, Instant};
 /// With a probe timeout, this exceeds the 250 ms between two cells of a relay's progress floor.
 const MIN_TOLERATED_GAP: Duration = Duration::from_millis(105);
 const MAX_TOLERATED_GAP: Duration = Duration::from_millis(1200);
+/// The limit for a circuit that has once been below it. Otherwise a relay whose rate collapses would
+/// raise the tolerance with its gaps. With a probe timeout and a move, the gap stays below one second.
+const DEGRADED_TOLERATED_GAP: Duration = Duration::from_millis(550);
 const TOLERANCE_FACTOR: u32 = 3;
 
 const INITIAL_MEAN_GAP: Duration = Duration::from_millis(800);
@@ -21,6 +24,7 @@ pub(super) struct BulkGaps {
     mean_gap: Duration,
     /// Not yet in the mean: after a one-way cut, a loss probe of TCP can still deliver one late cell.
     last_gap: Duration,
+    max_tolerated_gap: Duration,
     /// In either direction.
     last_bulk_at: Option<Instant>,
 }
@@ -30,6 +34,7 @@ impl Default for BulkGaps {
         Self {
             mean_gap: INITIAL_MEAN_GAP,
             last_gap: Duration::ZERO,
+            max_tolerated_gap: MAX_TOLERATED_GAP,
             last_bulk_at: None,
         }
     }
@@ -45,6 +50,9 @@ impl BulkGaps {
             let gap = std::mem::replace(&mut self.last_gap, gap);
             let weight = gap.div_duration_f32(TIME_CONSTANT).min(1.0);
             self.mean_gap = self.mean_gap.mul_f32(1.0 - weight) + gap.mul_f32(weight);
+            if self.compute_tolerated_gap() < DEGRADED_TOLERATED_GAP {
+                self.max_tolerated_gap = DEGRADED_TOLERATED_GAP;
+            }
         }
     }
 
@@ -58,7 +66,7 @@ impl BulkGaps {
     }
 
     pub fn compute_tolerated_gap(&self) -> Duration {
-        (TOLERANCE_FACTOR * self.mean_gap).clamp(MIN_TOLERATED_GAP, MAX_TOLERATED_GAP)
+        (TOLERANCE_FACTOR * self.mean_gap).clamp(MIN_TOLERATED_GAP, self.max_tolerated_gap)
     }
 
     /// Returns from when a wait that began at `started_at` counts toward a stall.

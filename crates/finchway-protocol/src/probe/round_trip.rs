@@ -32,6 +32,10 @@ impl RoundTrip {
         self.mean
     }
 
+    pub fn get_measured_mean(&self) -> Option<Duration> {
+        self.has_sample.then_some(self.mean)
+    }
+
     /// A move costs up to a round trip, so a longer path waits longer for it.
     pub fn compute_timeout(&self) -> Duration {
         self.mean + MIN_MARGIN.max(self.mean / 2).max(4 * self.deviation)

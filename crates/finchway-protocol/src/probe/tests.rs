@@ -152,6 +152,19 @@ fn download_that_starts_fast_and_then_crawls_is_no_stall() {
 }
 
 #[test]
+fn steady_download_whose_gaps_grow_stalls_before_they_reach_a_second() {
+    let mut path = Path::new();
+    let mut gaps_ms = [20; 300].into_iter().chain((100..1000).step_by(50));
+    let stalling_gap_ms = gaps_ms.find(|&gap_ms| {
+        path.delay_ms = Some(if gap_ms == 20 { 40 } else { 0 });
+        path.send_cell(0, Some(true));
+        path.delay_ms = path.delay_ms.filter(|_| gap_ms == 20);
+        path.find_stall(gap_ms).is_some()
+    });
+    assert_eq!(stalling_gap_ms, Some(750));
+}
+
+#[test]
 fn probe_behind_the_queue_of_a_slow_upload_is_no_stall() {
     let mut path = Path::new();
     for index in 0..20 {
@@ -172,6 +185,29 @@ fn timeout_adapts_to_a_slower_path_but_not_to_one_pause() {
     });
     assert_eq!(stalls[..2], [Some((0, 155)); 2]);
     assert_eq!(stalls[3..], [None; 5]);
+}
+
+#[test]
+fn separate_pauses_do_not_lengthen_the_timeout() {
+    let mut path = Path::new();
+    for _ in 0..5 {
+        path.delay_ms = Some(2000);
+        path.send_cell(0, Some(false));
+        path.delay_ms = Some(40);
+        assert_eq!(path.find_stall(5000), Some((0, 155)));
+    }
+}
+
+#[test]
+fn late_receipts_that_are_no_stall_do_not_repeat_a_probe_without_end() {
+    let mut path = Path::new();
+    for _ in 0..2 {
+        path.delay_ms = Some(2000);
+        path.send_cell(0, Some(false));
+        path.delay_ms = Some(70);
+        path.find_stall(5000);
+    }
+    assert_eq!(path.cell_count, 6);
 }
 
 #[test]
@@ -199,4 +235,32 @@ fn one_late_sample_starts_probes_and_a_second_is_reported() {
         actions,
         [None, None, Some(Probe), Some(Probe), Some(report), None]
     );
+}
+
+#[test]
+fn slow_circuit_is_probed_until_eight_samples_in_a_row_are_timely() {
+    let start = Instant::now();
+    let mut detector = SlowdownDetector::new(start);
+    for sample_ms in [80, 200, 200] {
+        detector.record_sample(Duration::from_millis(sample_ms), start);
+    }
+    detector.mark_slow(Duration::from_millis(120), Duration::from_millis(200));
+    let check_times_ms = [0, 7, 0, 8].map(|timely_count| {
+        let now = detector.poll_timeout().unwrap();
+        assert!(detector.handle_timeout(now));
+        for index in 0..timely_count {
+            let action = detector.record_sample(Duration::from_millis(130), now);
+            assert_eq!(action, (index < 7).then_some(SlowdownAction::Probe));
+        }
+        if timely_count < 8 {
+            assert_eq!(
+                detector.record_sample(Duration::from_millis(200), now),
+                None
+            );
+        }
+        assert_eq!(detector.is_slow(), timely_count < 8);
+        (now - start).as_millis()
+    });
+    assert_eq!(check_times_ms, [250, 750, 1750, 3750]);
+    assert_eq!(detector.poll_timeout(), None);
 }

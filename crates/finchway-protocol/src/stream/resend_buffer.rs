@@ -39,8 +39,11 @@ impl ResendBuffer {
 
     /// Returns at least one byte from `offset` on, which must be in the buffer.
     pub fn get_data(&self, offset: u64) -> &[u8] {
-        let index = self.chunks.partition_point(|&(start, _)| start <= offset) - 1;
-        let (start, chunk) = &self.chunks[index];
+        let is_not_later = |(start, _): &(u64, _)| *start <= offset;
+        // Except after a move, the unsent bytes are those of the latest read.
+        let mut latest_chunks = self.chunks.iter().rev().take(16);
+        let (start, chunk) = (latest_chunks.find(|chunk| is_not_later(chunk)))
+            .unwrap_or_else(|| &self.chunks[self.chunks.partition_point(is_not_later) - 1]);
         &chunk[(offset - start) as usize..]
     }
 

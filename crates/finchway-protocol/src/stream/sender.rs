@@ -210,7 +210,8 @@ impl StreamSender {
         self.is_ended && !self.is_end_held && self.next_offset == self.buffer.get_end_offset()
     }
 
-    fn skip_to(&mut self, offset: u64) {
+    /// The peer must reach `offset` before it gets any later message.
+    pub fn skip_to(&mut self, offset: u64) {
         self.needs_seek |= offset > self.next_offset;
         self.next_offset = self.next_offset.max(offset);
     }

@@ -127,7 +127,7 @@ prop_compose! {
         host_length in proptest::option::of(prop_oneof![0..MAX_HOST_LENGTH, Just(MAX_HOST_LENGTH)]),
     ) -> OpenRequest {
         let target = host_length.map(|length| Target::new("a".repeat(length), port));
-        OpenRequest { token: StreamToken(token), epoch, resume_point, send_offset, target, send_time_ms, round_trip_ms: port }
+        OpenRequest { token: StreamToken(token), epoch, resume_point, send_offset, target, send_time_ms, round_trip_ms: port, previous_id: epoch.checked_sub(1).map(StreamId) }
     }
 }
 
@@ -186,6 +186,16 @@ proptest! {
         }
         prop_assert_eq!(start, bytes.len());
         prop_assert_eq!(decoded_frames, frames);
+    }
+
+    #[test]
+    fn cell_header_and_contents_are_the_frame(frame in generate_frame()) {
+        if let Frame::Cell { circuit_id, demand, cell } = frame {
+            let mut output = [0; MAX_FRAME_SIZE];
+            let range = Frame::encode_cell_header(circuit_id, demand, cell.len(), &mut output);
+            output[range.clone()].copy_from_slice(cell);
+            prop_assert_eq!(&output[..range.end], encode_frame(&frame));
+        }
     }
 
     /// Otherwise a peer could make a link buffer input without limit.

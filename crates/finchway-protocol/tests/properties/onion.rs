@@ -236,3 +236,17 @@ proptest! {
         prop_assert_eq!(circuit.0[0].open_report(kind, report), expected);
     }
 }
+
+#[test]
+fn sealing_into_another_buffer_equals_sealing_in_place() {
+    let [first, second] = [(); 2].map(|()| Circuit::new(MAX_HOP_COUNT));
+    let cell = first.create_cell(CellSize::Small, 7);
+    for (mut first, mut second) in first.0.into_iter().zip(second.0) {
+        let (mut expected, mut output) = (cell.clone(), vec![1; cell.len()]);
+        first.seal_cell(&mut expected).unwrap();
+        second.seal_cell_into(&cell, &mut output).unwrap();
+        assert_eq!(output, expected);
+        // The tag is now where zero padding must be.
+        second.seal_cell_into(&expected, &mut output).unwrap_err();
+    }
+}

@@ -8,8 +8,8 @@ use finchway_protocol::{
     frame::{CircuitId, CircuitPurpose, CreateRequest, Demand, Frame},
     identity::Identity,
     message::{
-        ControlMessage, HopAddress, Message, OpenRequest, PayloadWriter, ResumePoint, StreamId,
-        StreamMessage, StreamToken, Target,
+        ControlMessage, HopAddress, Message, MoveRequest, OpenRequest, PayloadWriter, ResumePoint,
+        StreamId, StreamMessage, StreamToken, Target,
     },
     onion::{CircuitToken, ReportKind, SealedReport},
     reason::{ExtendFailure, RefusalReason, ResetReason, TeardownReason},
@@ -184,6 +184,7 @@ fn stream_messages_match_their_vectors() {
         send_offset: 5,
         send_time_ms: -5,
         round_trip_ms: 80,
+        previous_id: None,
     };
     for (message, vector) in [
         (StreamMessage::Data(b"abc"), "02 07 00 03 616263"),
@@ -205,7 +206,7 @@ fn stream_messages_match_their_vectors() {
         (StreamMessage::Seek(offset), "02 07 07 80*5 01"),
         (
             StreamMessage::Open(request),
-            "02 07 04 cd*16 03 80*5 01 808004 05 01 03 612e62 bb03 00 09 50",
+            "02 07 04 cd*16 03 80*5 01 808004 05 01 03 612e62 bb03 00 09 50 00",
         ),
         (
             StreamMessage::Opened(resume_point),
@@ -230,11 +231,13 @@ fn failover_messages_match_their_vectors() {
     );
     check_message(Message::Protect(circuit), "05 cd*16");
     check_message(
-        Message::MoveRequest {
+        Message::MoveRequest(MoveRequest {
             circuit,
             is_stalled: true,
-        },
-        "06 cd*16 01",
+            received_bytes: 300,
+            send_time_ms: 5,
+        }),
+        "06 cd*16 01 ac02 0a",
     );
 }
 
@@ -250,7 +253,8 @@ fn reasons_keep_their_codes() {
     assert_eq!(
         join_names(RefusalReason::VARIANTS),
         "max_circuits bandwidth interactive_load memory descriptors handshake_backlog \
-         event_loop_lag peer_share quota shutting_down role handshake connection_rate streams"
+         event_loop_lag peer_share quota shutting_down role handshake connection_rate streams \
+         interactive_burst"
     );
     assert_eq!(
         join_names(TeardownReason::VARIANTS),

@@ -104,10 +104,13 @@ impl Pool {
 
     /// Returns the units that tenths use, rounded up.
     pub fn get_fractional_count(&self) -> usize {
+        self.0.lock().count_tenths().div_ceil(UNIT_WEIGHT)
+    }
+
+    /// Returns the number of leases of a whole unit.
+    pub fn get_whole_count(&self) -> usize {
         let usage = self.0.lock();
-        let tenth_count =
-            (usage.lease_count * UNIT_WEIGHT - usage.total_weight) / (UNIT_WEIGHT - 1);
-        tenth_count.div_ceil(UNIT_WEIGHT)
+        usage.lease_count - usage.count_tenths()
     }
 
     pub fn get_lease_count(&self) -> usize {
@@ -133,6 +136,10 @@ impl Pool {
 }
 
 impl Usage {
+    fn count_tenths(&self) -> usize {
+        (self.lease_count * UNIT_WEIGHT - self.total_weight) / (UNIT_WEIGHT - 1)
+    }
+
     fn add_weight(
         &mut self,
         holder: Option<Holder>,
@@ -168,6 +175,10 @@ impl Usage {
 }
 
 impl Lease {
+    pub fn is_whole(&self) -> bool {
+        self.weight == UNIT_WEIGHT
+    }
+
     /// Makes a tenth a whole unit, under the rules for a new lease.
     pub fn grow_to_unit(&mut self, capacity: usize) -> Result<(), Shortage> {
         self.usage

@@ -78,15 +78,20 @@ impl Resources {
         let Load {
             event_loop_lag,
             interactive_rate,
+            sustained_interactive_rate,
             uplink_capacity,
             ..
         } = self.load;
+        let max_rate =
+            uplink_capacity.map_or(u64::MAX, |rate| rate / 100 * MAX_INTERACTIVE_PERCENT);
         if self.descriptor_count >= self.max_descriptors {
             Some(RefusalReason::Descriptors)
         } else if event_loop_lag > MAX_EVENT_LOOP_LAG {
             Some(RefusalReason::EventLoopLag)
-        } else if interactive_rate > uplink_capacity? / 100 * MAX_INTERACTIVE_PERCENT {
+        } else if interactive_rate.min(sustained_interactive_rate) > max_rate {
             Some(RefusalReason::InteractiveLoad)
+        } else if interactive_rate > max_rate {
+            Some(RefusalReason::InteractiveBurst)
         } else {
             None
         }
@@ -150,6 +155,7 @@ mod tests {
             max_queue_memory: 512 << 20,
             event_loop_lag: Duration::ZERO,
             interactive_rate: 0,
+            sustained_interactive_rate: 0,
             uplink_capacity: None,
             stream_count: 0,
         },
@@ -202,13 +208,15 @@ mod tests {
     }
 
     #[test]
-    fn interactive_load_counts_only_against_a_known_capacity() {
+    fn interactive_load_counts_against_a_known_capacity_and_is_momentary_unless_sustained() {
         let mut resources = IDLE;
         resources.load.interactive_rate = 1_000_000;
         assert_eq!(resources.find_overload(), None);
         resources.load.uplink_capacity = Some(2_000_000);
         assert_eq!(resources.find_overload(), None);
         resources.load.uplink_capacity = Some(1_250_000);
+        assert!(resources.find_overload().unwrap().is_momentary());
+        resources.load.sustained_interactive_rate = 900_000;
         assert_eq!(
             resources.find_overload(),
             Some(RefusalReason::InteractiveLoad)

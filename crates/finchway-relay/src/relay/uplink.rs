@@ -39,6 +39,10 @@ impl finchway_directory::Uplink for SharedUplink {
         self.data_path.get_uplink().get_capacity()
     }
 
+    fn get_downlink_rate(&self) -> Option<u64> {
+        self.data_path.get_downlink().get_measured_rate()
+    }
+
     fn get_sent_bytes(&self) -> u64 {
         self.data_path.get_status().sent_bytes
     }

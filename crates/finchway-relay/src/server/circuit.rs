@@ -87,7 +87,14 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
         let hop = self.hop.upgrade().ok_or(RefusalReason::ShuttingDown)?;
         hop.authorize_circuit(&self.peer, &request)?;
         let server = hop.get_server();
-        let leases = match server.admission.admit_circuit(&request, self.peer.holder) {
+        let result = server.admission.admit_circuit(&request, self.peer.holder);
+        if matches!(
+            result,
+            Err(RefusalReason::Bandwidth | RefusalReason::Streams)
+        ) {
+            server.uplink_exhausted.notify_waiters();
+        }
+        let leases = match result {
             Err(reason)
                 if request.purpose == CircuitPurpose::Resume
                     && request.position >= position::EXIT =>
@@ -107,14 +114,11 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
             }
             result => result?,
         };
-        let permit: Permit = match request.purpose {
-            CircuitPurpose::Standby => Box::new(StandbyPermit {
-                hop: self.hop.clone(),
-                lease: leases.circuit,
-                position: request.position,
-            }),
-            _ => Box::new(leases.circuit),
-        };
+        let permit = Box::new(CircuitPermit {
+            hop: self.hop.clone(),
+            lease: leases.circuit,
+            position: request.position,
+        });
         let mut queue = server.pending_handshakes.lock();
         let starts_batch = queue.len().is_multiple_of(MAX_BATCH_SIZE);
         queue.push_back(PendingHandshake {
@@ -133,18 +137,31 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
     }
 }
 
-struct StandbyPermit<H> {
+struct CircuitPermit<H> {
     hop: Weak<H>,
     lease: Lease,
     position: u8,
 }
 
-impl<H: Hop> Reservation for StandbyPermit<H> {
+impl<H: Hop> Reservation for CircuitPermit<H> {
     fn activate(&mut self) -> Result<(), RefusalReason> {
+        if self.lease.is_whole() {
+            return Ok(());
+        }
         let hop = self.hop.upgrade().ok_or(RefusalReason::ShuttingDown)?;
         hop.get_server()
             .admission
             .activate_standby(&mut self.lease, self.position)
+    }
+
+    /// A client whose own link has closed has probably exited.
+    fn record_link_failure(&self, is_next_link: bool) {
+        if (is_next_link || self.position != position::GUARD)
+            && self.lease.is_whole()
+            && let Some(hop) = self.hop.upgrade()
+        {
+            hop.get_server().admission.record_lost_circuit();
+        }
     }
 }
 

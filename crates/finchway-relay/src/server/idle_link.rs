@@ -20,7 +20,7 @@ const SCARCITY_CHECK_INTERVAL: Duration = Duration::from_mins(1);
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_mins(2);
 
 pub fn enable_keepalive(stream: &TlsStream) -> io::Result<()> {
-    let socket = stream.get_ref().0;
+    let socket = stream.get_socket();
     set_tcp_keepidle(socket, KEEPALIVE_IDLE_TIME)?;
     Ok(set_socket_keepalive(socket, true)?)
 }

@@ -69,17 +69,27 @@ async fn max_circuits_is_a_ceiling() {
 }
 
 #[tokio::test]
-async fn a_full_middle_has_a_reserve_for_standbys_and_moving_streams() {
+async fn moving_streams_may_exceed_the_uplinks_capacity_but_not_max_circuits() {
+    check_reserves(
+        |settings| settings.data_path.bandwidth_rate = Some(10 * 3584),
+        4,
+    )
+    .await;
+    check_reserves(|settings| settings.max_circuits = Some(10), 0).await;
+}
+
+/// `limit` must give the middle a capacity of 10 circuits.
+async fn check_reserves(limit: fn(&mut RelaySettings), expected_resume_count: usize) {
     use CircuitPurpose::{Normal, Resume, Standby};
 
     let mut network = Network::start().await;
-    network.relays[1].reload_with(|settings| settings.max_circuits = Some(10));
+    network.relays[1].reload_with(limit);
     let (middle, mut circuits) = (network.relays[1].get_record(), Vec::new());
     for (purpose, request_count, expected_count) in [
         (Standby, 5, 5),
         (Normal, 12, 10),
         (Standby, 7, 5),
-        (Resume, 6, 4),
+        (Resume, 6, expected_resume_count),
     ] {
         let mut admitted_count = 0;
         for _ in 0..request_count {

@@ -38,10 +38,13 @@ pub(super) struct Flow<T> {
     pub decayed_count: DecayedCount,
     /// The socket's virtual time at which the flow's last bulk service ended.
     pub virtual_finish: u64,
+    pub first_served_at: Option<Micros>,
     pub served_at: Option<Micros>,
+    pub bulk_served_at: Option<Micros>,
     pub last_service_bytes: usize,
     /// The bytes that still rank with the floor.
     pub setup_bytes: usize,
+    pub has_refusal: bool,
     /// The bulk bytes that cost no virtual time.
     pub surplus_bytes: usize,
     /// When the leaky bucket of expedited drains will be empty.
@@ -71,9 +74,12 @@ impl<T> Flow<T> {
             usage: FlowUsage::default(),
             decayed_count: DecayedCount::default(),
             virtual_finish: 0,
+            first_served_at: None,
             served_at: None,
+            bulk_served_at: None,
             last_service_bytes: 0,
             setup_bytes: usize::from(class == FlowClass::Circuit) * SETUP_BYTES,
+            has_refusal: false,
             surplus_bytes: 0,
             expedite_drain_time: 0,
             entry: None,

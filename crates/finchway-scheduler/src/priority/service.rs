@@ -11,6 +11,10 @@ use super::{
 };
 use crate::SchedulerKind;
 
+/// A flow that leads the floor from the start is escalated only after this wait. Otherwise its first
+/// cell would get a write of its own, and its message one segment more.
+const MIN_DISPLACED_WAIT: Micros = 3000;
+
 impl<T: Copy> Scheduler<T> {
     /// Charges the flow for `byte_count` bytes.
     pub fn record_service(
@@ -23,12 +27,17 @@ impl<T: Copy> Scheduler<T> {
         let (scaled_bytes, time) = (self.scale_bytes(id, byte_count), self.to_micros(now));
         let flow = &mut self.flows[id.0];
         let (socket, entry) = (flow.socket, flow.entry);
+        flow.first_served_at.get_or_insert(time);
+        if flow.activity.is_backlogged(time) || entry.is_some_and(|entry| entry.weight > 0) {
+            flow.bulk_served_at = Some(time);
+        }
         flow.usage.advance_time(flow.activity.is_queued(), time);
         flow.usage
             .record_service(scaled_bytes, entry.is_some_and(|entry| entry.weight > 0));
         flow.activity
             .record_service(scaled_bytes, backlog == Backlog::Empty, time);
         flow.setup_bytes = flow.setup_bytes.saturating_sub(byte_count);
+        flow.has_refusal = false;
         match (self.kind, entry) {
             (SchedulerKind::Paced, Some(entry)) => self.charge_shares(id, entry, byte_count, now),
             (SchedulerKind::Kist, _) => flow.decayed_count.add_bytes(byte_count, time),
@@ -106,6 +115,8 @@ impl<T: Copy> Scheduler<T> {
         self.escalation_credit
             .record_low_rate_service(low_rate_bytes);
         while let Some((promoted_at, id)) = self.sockets.find_displaced_flow(socket)
+            && (self.flows[id.0].entry)
+                .is_some_and(|entry| entry.waiting_since + MIN_DISPLACED_WAIT <= time)
             && self.escalation_credit.take_escalation(
                 time.saturating_sub(promoted_at),
                 self.flows[id.0].last_service_bytes,

@@ -1,93 +1,49 @@
-//! The response to a standing queue: a lower rate, and an interval at half of it that empties the queue.
+//! The interval after a measurement in which the queue's bytes are withheld.
 
-use super::{delay_filter::Rates, queue_detector::QueueDetector, search::Search};
+use super::{history::Point, queue_model::Fit};
 
-/// The share of the rate that is sent during a drain.
-pub(super) const DRAIN_GAIN: f64 = 0.5;
-
-/// Jitter grows with the packet rate. On a path that has some, only a longer queue ends a cold start.
-const MIN_FIRST_QUEUE_DELAY: f64 = 0.01;
+const MAX_DURATION: f64 = 1.0;
+/// The short queue of a pulse raises the rate, and that of a single link lowers it, by at most this.
+pub(super) const MAX_UNCERTAIN_RATIO: f64 = 1.3;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Drain {
-    /// Counts the consecutive drains of one queue from 1.
-    pub number: u32,
-    /// The search before the first of them.
-    pub initial_search: Search,
     pub started_at: f64,
-    pub ends_at: f64,
-    /// From the latest samples that were written before `started_at`.
-    pub rates: Rates,
-    /// The search and the pacer's total at `started_at`.
-    search: Search,
-    charged_bytes: f64,
-    /// The predicted delay at `started_at`, all of which the drain withholds.
-    withheld_delay: f64,
+    pub previous_rate: f64,
+    pub was_probing: bool,
+    pub fit: Fit,
+    /// The fit at `started_at`, before later samples refined it.
+    pub first_fit: Fit,
+    /// Delay that has lasted for seconds. Only on a line without a capacity is it withheld too.
+    pub foreign_delay: f64,
+    pub has_capacity: bool,
 }
 
 impl Drain {
-    pub fn new(
-        previous: Option<Self>,
-        search: Search,
-        rates: Rates,
-        charged_bytes: u64,
-        now: f64,
-    ) -> Self {
-        Self {
-            number: previous.map_or(1, |drain| drain.number + 1),
-            initial_search: previous.map_or(search, |drain| drain.initial_search),
-            started_at: now,
-            ends_at: now,
-            rates,
-            search,
-            charged_bytes: charged_bytes as f64,
-            withheld_delay: 0.0,
-        }
+    /// Returns whether `point` was written before the queue was empty.
+    pub fn includes_write(&self, point: Point) -> bool {
+        let Fit { last, rate, .. } = self.fit;
+        let empty_at = last.get_departure()
+            - f64::from(self.has_capacity) * self.foreign_delay.min(self.fit.base_delay)
+            + crate::TICK.as_secs_f64()
+            + (point.charged_bytes - last.charged_bytes) / rate.min(self.previous_rate);
+        point.sent_at <= empty_at.clamp(self.started_at, self.started_at + MAX_DURATION)
     }
 
-    /// Fits the drain's length to its `rates`, and returns the search that is to follow it.
-    pub fn apply_rates(&mut self, queue: &QueueDetector, loop_delay: f64, now: f64) -> Search {
-        let (
-            search,
-            Rates {
-                sent,
-                delivered,
-                last,
-                ..
-            },
-        ) = (self.search, self.rates);
-        let queue_delay = (last.delay - queue.base_delay).max(0.0);
-        // A slower line would have built a longer queue by now, unless that queue is full.
-        let max_excess = f64::from(self.number.pow(2)) * queue_delay
-            / loop_delay.max(queue.compute_min_queue_duration());
-        let estimate = delivered.clamp(search.rate / (1.0 + max_excess), search.rate);
-
-        // The samples are a round trip old, and the queue has grown since.
-        let unseen_delay =
-            (self.charged_bytes - last.charged_bytes) / estimate - (self.started_at - last.sent_at);
-        let delay = last.delay.max(queue.delay) + unseen_delay.max(0.0) + queue.threshold;
-        if now <= self.ends_at || delay > self.withheld_delay + 2.0 * queue.threshold {
-            self.withhold_delay(delay, now);
-        }
-
-        let margin = if search.estimate == 0.0 {
-            MIN_FIRST_QUEUE_DELAY.min(10.0 * queue.base_delay)
-        } else {
-            0.0
-        };
-        if !search.expects_queue() && queue_delay < queue.threshold.max(margin) {
-            // A short queue far from the estimate is a burst or noise.
-            search
-        } else if last.limited_share == 0.0 && sent < search.rate / 2.0 {
-            // Light traffic says little about the line.
-            search.lower_rate(estimate)
-        } else {
-            search.restart_search(estimate)
-        }
+    /// Returns whether the drain ended at `next` because the queue was empty.
+    pub fn is_complete(&self, next: Point) -> bool {
+        next.sent_at < self.started_at + MAX_DURATION
     }
 
-    pub fn withhold_delay(&mut self, delay: f64, now: f64) {
-        let extension = (delay - self.withheld_delay) / (1.0 - DRAIN_GAIN);
-        (self.ends_at, self.withheld_delay) = ((self.ends_at.max(now) + extension).max(now), delay);
+    /// Only a pulse exceeds the rate.
+    pub fn get_measured_rate(&self) -> f64 {
+        (self.fit.rate).min(
+            self.previous_rate
+                * if self.was_probing {
+                    MAX_UNCERTAIN_RATIO
+                } else {
+                    1.0
+                },
+        )
     }
 }

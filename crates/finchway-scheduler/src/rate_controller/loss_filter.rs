@@ -1,72 +1,71 @@
-//! Detects a policer, or a queue that overflows before it delays.
+//! Detects a policer, or a queue that drops packets before it delays them much.
 
-use std::time::{Duration, Instant};
+use super::history::Point;
 
-use crate::{MovingAverage, RateMeter};
-
-/// The recent loss ratio may exceed twice the long-term ratio by this much.
-const MAX_LOSS_RATIO: f64 = 0.01;
+/// Without a delay, the loss ratio may exceed twice the path's own by this much.
+const MAX_LOSS_RATIO: f64 = 0.02;
 /// A few packets may be chance.
-const TOLERATED_BYTES: f64 = 6000.0;
+const TOLERATED_BYTES: f64 = 4000.0;
 /// More loss than this is never taken for the path's own.
-const MAX_USUAL_RATIO: f64 = 0.05;
-const RECENT_TIME_CONSTANT: Duration = Duration::from_millis(200);
-const USUAL_TIME_CONSTANT: Duration = Duration::from_secs(2);
+const MAX_PATH_RATIO: f64 = 0.05;
 
-#[derive(Debug)]
+/// Counts losses in intervals of equal bytes, so that pauses in the traffic do not distort the ratio.
+#[derive(Debug, Default)]
 pub(super) struct LossFilter {
-    charged_bytes: u64,
+    /// The pacer's totals at the start of the interval.
+    start: Point,
     lost_bytes: u64,
-    ignored_until: Instant,
-    sent: RateMeter,
-    lost: RateMeter,
-    usual_ratio: MovingAverage,
+    /// The mean loss ratio, in which loss that outlasts a decrease of the rate weighs most.
+    path_ratio: f64,
+    was_excessive: bool,
 }
 
 impl LossFilter {
-    pub fn new(now: Instant) -> Self {
-        Self {
-            charged_bytes: 0,
-            lost_bytes: 0,
-            ignored_until: now,
-            sent: RateMeter::new(RECENT_TIME_CONSTANT, now),
-            lost: RateMeter::new(RECENT_TIME_CONSTANT, now),
-            usual_ratio: MovingAverage::new(0.0, USUAL_TIME_CONSTANT, now),
-        }
-    }
-
-    /// Forgets the recent losses, and those before `time`, because a decrease of the rate has answered them.
-    pub fn ignore_losses_until(&mut self, time: Instant) {
-        (self.ignored_until, self.lost) = (time, RateMeter::new(RECENT_TIME_CONSTANT, time));
-    }
-
-    /// Takes the pacer's totals, and returns the recent loss ratio if it is excessive. Only loss at a
-    /// rate that `is_below_estimate` counts as the path's own.
+    /// Takes the pacer's totals. After each `interval_bytes` with excessive loss, returns the rate
+    /// that they delivered.
     pub fn detect_excess(
         &mut self,
-        charged_bytes: u64,
-        lost_bytes: u64,
-        is_below_estimate: bool,
-        now: Instant,
+        pacer: Point,
+        total_lost_bytes: u64,
+        interval_bytes: f64,
+        has_delay: bool,
     ) -> Option<f64> {
-        let amounts = (
-            charged_bytes - self.charged_bytes,
-            lost_bytes - self.lost_bytes,
-        );
-        (self.charged_bytes, self.lost_bytes) = (charged_bytes, lost_bytes);
-        if now < self.ignored_until {
+        let lost_bytes = (total_lost_bytes - self.lost_bytes) as f64;
+        let sent_bytes = pacer.charged_bytes - self.start.charged_bytes + lost_bytes;
+        if sent_bytes < interval_bytes {
             return None;
         }
-        self.sent.record_amount((amounts.0 + amounts.1) as f64, now);
-        self.lost.record_amount(amounts.1 as f64, now);
-        let (sent_bytes, lost_bytes) = (self.sent.get_sum(now).max(1.0), self.lost.get_sum(now));
-        let usual_ratio = if is_below_estimate {
-            (lost_bytes / sent_bytes).min(MAX_USUAL_RATIO)
-        } else {
-            self.usual_ratio.get_average()
+        let duration = pacer.sent_at - self.start.sent_at;
+        (self.start, self.lost_bytes) = (pacer, total_lost_bytes);
+        let ratio = (lost_bytes / sent_bytes).min(MAX_PATH_RATIO);
+        self.path_ratio += (ratio - self.path_ratio) * if self.was_excessive { 0.5 } else { 0.03 };
+        let max_bytes = TOLERATED_BYTES.max(f64::from(!has_delay) * MAX_LOSS_RATIO * sent_bytes);
+        self.was_excessive = lost_bytes > max_bytes + 2.0 * self.path_ratio * sent_bytes;
+        (self.was_excessive).then_some((sent_bytes - lost_bytes) / duration)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns which of ten intervals that each lose 1% are excessive.
+    fn find_excessive_intervals(has_delay: bool) -> Vec<u64> {
+        let mut filter = LossFilter::default();
+        let is_excessive = |&index: &u64| {
+            let pacer = Point {
+                sent_at: index as f64,
+                charged_bytes: index as f64 * 990_000.0,
+                ..Point::default()
+            };
+            filter.detect_excess(pacer, index * 10_000, 1e6, has_delay) == Some(990_000.0)
         };
-        self.usual_ratio.record_sample(usual_ratio, now);
-        let max_ratio = MAX_LOSS_RATIO + 2.0 * self.usual_ratio.get_average();
-        (lost_bytes > TOLERATED_BYTES + max_ratio * sent_bytes).then(|| lost_bytes / sent_bytes)
+        (1..=10).filter(is_excessive).collect()
+    }
+
+    #[test]
+    fn light_loss_counts_only_with_a_delay_and_until_a_decrease_has_failed() {
+        assert_eq!(find_excessive_intervals(false), []);
+        assert_eq!(find_excessive_intervals(true), [1]);
     }
 }

@@ -1,113 +1,103 @@
-//! The curve that the rate follows between two queues: slow near the estimate, and fast far from it.
+//! The estimate of the line's rate, and the curve that the rate follows between two queues.
 
-/// The rate of a node that has measured nothing: 4 Mbit/s.
-const INITIAL_RATE: f64 = 500_000.0;
-pub(super) const MIN_RATE: f64 = 32_000.0;
-/// The share of the estimate at which the rate restarts.
-pub(super) const RESTART_GAIN: f64 = 0.96;
-/// The relative increase per second on the plateau, from the reference rate of 100 Mbit/s. A slower
-/// sender grows faster, so that two relays on one line converge to equal shares.
-const PLATEAU_GROWTH: f64 = 0.03;
-const REFERENCE_RATE: f64 = 12.5e6;
-/// The increase is this much faster while the estimate is unconfirmed.
-const UNCONFIRMED_GAIN: f64 = 2.5;
-/// Outside the plateau, the distance to it changes e-fold in this many feedback delays.
-const ACCELERATION_LOOP_COUNT: f64 = 3.0;
-/// The fastest increase queues this many seconds, plus this share of the feedback delay, before
-/// its feedback arrives.
-const MAX_OVERSHOOT: f64 = 0.005;
-const MAX_OVERSHOOT_SHARE: f64 = 0.08;
-/// The end of the plateau is at most this multiple of the estimate. On the way there, the rate
-/// spends a shaper's burst of 100 ms without building a queue.
-const MAX_PLATEAU_GAIN: f64 = 1.1;
+use super::{INITIAL_RATE, RESTART_GAIN};
 
-#[derive(Clone, Copy, Debug)]
+/// The estimate is the median of this many measurements. A much lower one replaces it only if this
+/// many queues in a row keep the rate from returning: foreign delay makes measurements err low.
+const MEASUREMENT_COUNT: usize = 3;
+/// Rates that differ by less than this share agree.
+pub(super) const TOLERANCE: f64 = 0.05;
+/// The relative increase per second on a quiet line, and the noise that halves it. Under noise a
+/// queue is found late, so it must grow slowly.
+const GROWTH: f64 = 0.04;
+const GROWTH_NOISE: f64 = 0.002;
+/// The further increase in each feedback delay, for each unit by which the measurements differ.
+/// A missing measurement counts as the largest difference.
+const SPREAD_GAIN: f64 = 0.025;
+const MAX_DIFFERENCE: f64 = 0.2;
+/// The time in which the rate's distance beyond the estimate grows e-fold.
+const ACCELERATION_TIME: f64 = 0.25;
+/// The feedback delays in which its distance below the estimate shrinks e-fold.
+const RETURN_LOOP_COUNT: f64 = 3.0;
+
+#[derive(Debug, Default)]
 pub(super) struct Search {
-    /// The pacing rate outside drains.
-    pub rate: f64,
-    /// The rate at which the latest queue delivered, or zero before the first.
+    /// Zero before the first measurement.
     pub estimate: f64,
-    /// Whether the previous estimate agreed.
-    pub is_confirmed: bool,
-    /// The rates between which the line's rate is expected.
-    plateau: (f64, f64),
-}
-
-impl Default for Search {
-    fn default() -> Self {
-        Self {
-            rate: INITIAL_RATE,
-            estimate: 0.0,
-            is_confirmed: false,
-            plateau: (INITIAL_RATE, 0.0),
-        }
-    }
+    measurements: Vec<f64>,
+    latest_measurement: f64,
+    total_count: usize,
+    low_count: usize,
+    /// The rate returns here quickly, with or without load.
+    target_rate: f64,
 }
 
 impl Search {
-    /// Raises the rate after `duration` without a queue, `limited_share` of it at the full rate.
-    pub fn increase_rate(&mut self, duration: f64, limited_share: f64, loop_delay: f64) {
-        if limited_share == 0.0 && self.is_confirmed {
-            // A shaper's bucket fills while the line is idle.
-            self.plateau.1 = self.plateau.1.max(MAX_PLATEAU_GAIN * self.estimate);
-        } else if limited_share == 0.0 {
-            // Light traffic would never correct a passing delay's low estimate.
-            self.plateau.0 = self.plateau.0.max(INITIAL_RATE);
+    /// Returns whether the estimate rests on a single measurement, or on none.
+    pub fn is_new(&self) -> bool {
+        self.measurements.len() <= 1
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.total_count >= 2 * MEASUREMENT_COUNT
+    }
+
+    /// Takes the rate at which a queue delivered while the sender had `previous_rate`. Returns the
+    /// logarithm of its ratio to the previous measurement.
+    pub fn record_measurement(&mut self, rate: f64, previous_rate: f64, is_first: bool) -> f64 {
+        let change = (rate / std::mem::replace(&mut self.latest_measurement, rate)).ln();
+        let is_low =
+            rate < (1.0 - TOLERANCE) * previous_rate.max(self.target_rate).min(self.estimate);
+        self.total_count += 1;
+        self.low_count = if is_low { self.low_count + 1 } else { 0 };
+        if is_low && self.low_count < MEASUREMENT_COUNT {
+            let max_rate = (1.0 + TOLERANCE) * self.estimate;
+            self.target_rate = self.target_rate.max(previous_rate.min(max_rate));
+            return change;
         }
-        let distance = (self.plateau.0 / self.rate)
-            .max(self.rate / self.plateau.1)
-            .max(1.0)
-            .ln();
-        let max_growth =
-            (2.0 * (MAX_OVERSHOOT / loop_delay + MAX_OVERSHOOT_SHARE)).min(1.0) / loop_delay;
-        let uncertainty = if self.is_confirmed {
-            1.0
+        self.low_count = usize::from(is_low);
+        let kept_count = if is_low || is_first {
+            0
         } else {
-            UNCONFIRMED_GAIN
+            MEASUREMENT_COUNT - 1
         };
-        let min_growth =
-            PLATEAU_GROWTH * (REFERENCE_RATE / self.rate).sqrt().clamp(1.0, 2.0) * uncertainty;
-        let growth = max_growth.min(min_growth + distance / (ACCELERATION_LOOP_COUNT * loop_delay));
-        // The way back to the plateau needs no load.
-        let restored_rate = self.plateau.0.min(self.rate * (1.0 + growth * duration));
-        self.rate = restored_rate.max(self.rate * (1.0 + growth * duration * limited_share));
+        self.measurements.truncate(kept_count);
+        self.measurements.insert(0, rate);
+        let mut rates = self.measurements.clone();
+        rates.sort_by(f64::total_cmp);
+        self.estimate = rates[rates.len() / 2];
+        self.target_rate = RESTART_GAIN * self.estimate;
+        change
     }
 
-    /// Returns whether the rate has just passed the estimate.
-    pub fn expects_queue(&self) -> bool {
-        (self.estimate..MAX_PLATEAU_GAIN * self.plateau.1).contains(&self.rate)
-    }
-
-    /// Continues from `rate`, with a fast return to the plateau.
-    pub fn lower_rate(self, rate: f64) -> Self {
-        Self {
-            rate: rate.clamp(MIN_RATE, self.rate),
-            plateau: (self.plateau.0.max(RESTART_GAIN * self.rate), self.plateau.1),
-            ..self
+    /// Records that the line has carried `rate` for a while without a queue.
+    pub fn confirm_rate(&mut self, rate: f64) {
+        if rate >= self.target_rate {
+            self.low_count = 0;
         }
     }
 
-    /// Returns the search after a queue that delivered `estimate`.
-    pub fn restart_search(self, estimate: f64) -> Self {
-        let estimate = estimate.min(self.rate);
-        let is_confirmed = (estimate / self.estimate - 1.0).abs() < 1.0 - RESTART_GAIN;
-        // One low estimate may be noise, and the estimate lags behind a fast increase.
-        let expected_rate = if is_confirmed {
-            estimate
+    /// Returns `rate` after `loop_count` feedback delays of its way back to the estimate.
+    pub fn restore_rate(&self, rate: f64, loop_count: f64, is_loaded: bool) -> f64 {
+        // Light traffic would never correct a passing delay's low estimate.
+        let target_rate = if self.total_count < MEASUREMENT_COUNT && !is_loaded {
+            self.target_rate.max(INITIAL_RATE)
         } else {
-            (self.plateau.0 / RESTART_GAIN)
-                .min(self.rate.max(self.estimate))
-                .max((estimate * self.rate).sqrt())
+            self.target_rate
         };
-        let max_gain = if is_confirmed { MAX_PLATEAU_GAIN } else { 1.0 };
-        Self {
-            rate: (RESTART_GAIN * estimate).max(MIN_RATE),
-            estimate,
-            is_confirmed,
-            plateau: (
-                RESTART_GAIN * expected_rate,
-                self.rate.clamp(expected_rate, max_gain * expected_rate),
-            ),
-        }
+        let distance = (target_rate / rate).ln().clamp(1.0 - RESTART_GAIN, 0.5);
+        (rate * (1.0 + distance * loop_count / RETURN_LOOP_COUNT)).min(target_rate.max(rate))
+    }
+
+    /// Returns the relative increase of `rate` per second of full load.
+    pub fn compute_growth(&self, rate: f64, noise: f64, loop_delay: f64) -> f64 {
+        let compute_difference = |index| {
+            let rate: f64 = self.measurements.get(index).copied().unwrap_or_default();
+            (rate / self.estimate).ln().abs().min(MAX_DIFFERENCE)
+        };
+        let spread: f64 = (0..MEASUREMENT_COUNT).map(compute_difference).sum();
+        GROWTH / (1.0 + noise / GROWTH_NOISE)
+            + SPREAD_GAIN * spread / loop_delay
+            + (RESTART_GAIN * rate / self.estimate).ln().max(0.0) / ACCELERATION_TIME
     }
 }

@@ -46,6 +46,23 @@ fn the_floor_promotes_a_download_and_no_padding() {
 }
 
 #[test]
+fn the_first_cell_of_a_transfer_leads_the_floor_even_after_a_receipt() {
+    let mut now = Instant::now();
+    let mut scheduler = Scheduler::new(SchedulerKind::Paced, now);
+    let ids = [0, 1].map(|socket| scheduler.add_flow(socket, FlowClass::Destination, ()));
+    for (id, demand) in [(ids[0], Demand::MAX), (ids[1], Demand::Low)] {
+        now += Duration::from_millis(600);
+        scheduler.record_arrival(id, CELL_SIZE, Source::Declared(demand), now);
+        scheduler.mark_ready(id, now);
+        scheduler.record_service(id, CELL_SIZE, Backlog::Empty, now);
+        scheduler.record_arrival(id, CELL_SIZE, Source::Declared(Demand::MAX), now);
+        scheduler.mark_ready(id, now);
+    }
+    scheduler.promote_overdue_flows(625_000, now);
+    assert_eq!(scheduler.select_socket(), Some((1, Urgency::Floor)));
+}
+
+#[test]
 fn a_resumed_backlog_overtakes_resumed_downloads() {
     let mut uplink = Uplink::new(SchedulerKind::Paced, 1_250_000, 3);
     for index in 1..=12 {
@@ -122,6 +139,28 @@ fn control_frames_turn_bulk_only_above_a_tenth_of_the_uplink() {
 }
 
 #[test]
+fn a_refusal_passes_waiting_low_rate_flows_once() {
+    let start_time = Instant::now();
+    let mut scheduler = Scheduler::new(SchedulerKind::Paced, start_time);
+    let request = scheduler.add_flow(0, FlowClass::Destination, ());
+    scheduler.record_arrival(request, CELL_SIZE, Source::Local, start_time);
+    scheduler.mark_ready(request, start_time);
+
+    let now = start_time + Duration::from_millis(100);
+    let control = scheduler.add_flow(1, FlowClass::Control, ());
+    scheduler.promote_overdue_flows(1_250_000, now);
+    scheduler.record_refusal(control, 6, now);
+    for expected_socket in [1, 0] {
+        scheduler.mark_ready(control, now);
+        assert_eq!(
+            scheduler.select_socket(),
+            Some((expected_socket, Urgency::Interactive))
+        );
+        scheduler.record_service(control, 6, Backlog::Empty, now);
+    }
+}
+
+#[test]
 fn refusals_on_many_links_are_interactive_for_a_quarter_of_the_uplink() {
     const WIRE_BYTES: u64 = 134;
     const REFUSAL_RATE: u64 = 10_000;
@@ -158,4 +197,57 @@ fn a_deferred_flow_is_queued_at_its_timeout() {
     assert_eq!(scheduler.select_socket(), None);
     scheduler.promote_overdue_flows(1_000_000, scheduler.get_next_timeout().unwrap());
     assert_eq!(scheduler.select_socket(), Some((0, Urgency::Interactive)));
+}
+
+#[test]
+fn a_download_passes_low_rate_flows_with_only_one_cell() {
+    const RATE: u64 = 1_250_000;
+
+    let mut now = Instant::now();
+    let mut scheduler = Scheduler::new(SchedulerKind::Paced, now);
+    let [_, chat] = [("download", Demand::MAX), ("chat", Demand::Low)].map(|(name, demand)| {
+        let id = scheduler.add_flow(0, FlowClass::Destination, name);
+        scheduler.record_arrival(id, CELL_SIZE, Source::Declared(demand), now);
+        scheduler.mark_ready(id, now);
+        id
+    });
+    now += Duration::from_secs(1);
+    scheduler.promote_overdue_flows(RATE, now);
+    scheduler.record_service(chat, CELL_SIZE, Backlog::Ready, now);
+    assert_eq!(
+        scheduler.select_flow(0, Urgency::Interactive, RATE),
+        Some(("download", 1))
+    );
+}
+
+#[test]
+fn the_first_request_on_a_circuit_that_was_built_in_advance_precedes_new_circuits() {
+    let mut now = Instant::now();
+    let mut scheduler = Scheduler::new(SchedulerKind::Paced, now);
+    let ids = [0, 1].map(|socket| scheduler.add_flow(socket, FlowClass::Circuit, ()));
+    scheduler.record_service(ids[1], 2 * CELL_SIZE, Backlog::Empty, now);
+    now += Duration::from_secs(3);
+    scheduler.mark_ready(ids[0], now);
+    scheduler.mark_ready(ids[1], now + Duration::from_millis(100));
+    assert_eq!(scheduler.select_socket(), Some((1, Urgency::Floor)));
+}
+
+#[test]
+fn a_first_answer_passes_low_rate_flows_only_after_a_wait() {
+    for (wait_ms, expected_socket) in [(1, 1), (5, 0)] {
+        let mut now = Instant::now();
+        let mut scheduler = Scheduler::new(SchedulerKind::Paced, now);
+        let circuit = scheduler.add_flow(0, FlowClass::Circuit, ());
+        let chat = scheduler.add_flow(1, FlowClass::Destination, ());
+        scheduler.mark_ready(circuit, now);
+        scheduler.record_service(circuit, 512, Backlog::Empty, now);
+        now += Duration::from_secs(10);
+        for id in [circuit, chat] {
+            scheduler.record_arrival(id, 2 * CELL_SIZE, Source::Declared(Demand::Low), now);
+            scheduler.mark_ready(id, now);
+        }
+        now += Duration::from_millis(wait_ms);
+        scheduler.record_service(chat, CELL_SIZE, Backlog::Ready, now);
+        assert_eq!(scheduler.select_socket().unwrap().0, expected_socket);
+    }
 }

@@ -40,6 +40,51 @@ fn delay_spike_under_light_load_does_not_lower_a_measured_rate() {
 }
 
 #[test]
+fn passing_queue_of_another_sender_lowers_neither_rate_nor_capacity() {
+    for mut line in create_lines(50.0) {
+        line.run_until_settled();
+        for _ in 0..5 {
+            let queue = (0..100).chain((0..100).rev()).chain([0; 200]);
+            for delay_ms in queue.clone().chain(queue) {
+                line.extra_delay_seconds = f64::from(delay_ms) / 1000.0;
+                line.run_steps(1);
+            }
+            line.run_for(1);
+            assert!(get_rate_mbit(&line) > 47.0, "{}", get_rate_mbit(&line));
+        }
+        assert!(line.get_capacity().unwrap() > 47.0 * MBIT);
+    }
+}
+
+#[test]
+fn short_bursts_correct_an_early_low_estimate() {
+    for mut line in create_lines(10.0) {
+        line.run_steps(600);
+        line.link_rate = 100.0 * MBIT;
+        for (offered_rate, duration_ms) in [(0.1 * MBIT, 450), (f64::INFINITY, 50)].repeat(10) {
+            line.senders[0].offered_rate = offered_rate;
+            line.run_steps(duration_ms);
+        }
+        assert!(get_rate_mbit(&line) > 50.0, "{}", get_rate_mbit(&line));
+    }
+}
+
+#[test]
+fn delays_of_seconds_pause_the_pacer_for_at_most_half_a_second() {
+    for mut line in create_lines(100.0) {
+        (line.jitter_seconds, line.senders[0].offered_rate) = (3.0, 0.5 * MBIT);
+        line.run_for(5);
+        let mut paused_ms = 0;
+        for _ in 0..10_000 {
+            line.run_steps(1);
+            let is_paused = line.senders[0].pacing_rate < 0.1 * get_rate_mbit(&line) * MBIT;
+            paused_ms = if is_paused { paused_ms + 1 } else { 0 };
+            assert!(paused_ms <= 501);
+        }
+    }
+}
+
+#[test]
 fn queue_of_one_link_among_several_is_no_capacity() {
     for mut line in create_lines(10.0) {
         line.has_single_queued_link = true;
@@ -71,11 +116,13 @@ fn preempted_worker_may_report_an_earlier_time() {
         link: 0,
         sent_at,
         charged_bytes: 0,
+        byte_count: 0,
         is_pacer_limited: true,
         delay: Duration::ZERO,
     };
     for now in [sent_at; 7].into_iter().chain([start]) {
         controller.handle_sample(sample, now);
     }
-    assert!(controller.update_pacing_rate(100_000, 100_000, sent_at) < 500_000);
+    controller.update_pacing_rate(100_000, 100_000, sent_at);
+    assert!(controller.get_rate() < 500_000);
 }

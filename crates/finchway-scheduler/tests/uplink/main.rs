@@ -1,9 +1,10 @@
 //! The rate controller in closed loop with a simulated line, over many seeds.
 //!
-//! Ignored tests hold the bounds that the controller misses; `journal/rate-controller.md` has the figures.
+//! Ignored tests hold the bounds that the controller misses; `journal/queue-model.md` has the figures.
 
 mod capacity;
 mod checks;
+mod flow_queues;
 mod simulation;
 
 use std::time::Duration;
@@ -63,6 +64,15 @@ fn queues_per_flow_stay_short_also_after_the_link_slows() {
 }
 
 #[test]
+fn own_queue_on_a_line_far_below_the_initial_rate_is_no_competitor() {
+    check_all_seeds(&[(1.6, 5)], |line| {
+        (line.has_flow_queues, line.fifo_seconds, line.jitter_seconds) = (true, 0.9, 0.005);
+        line.run_for(20);
+        vec![(line.run_for(20), 0.9, 50.0)]
+    });
+}
+
+#[test]
 fn jitter_costs_little_throughput() {
     for (jitter_seconds, min_share, max_delay_ms) in [(0.01, 0.95, 20.0), (0.03, 0.9, 70.0)] {
         check_all_seeds(&PATHS, |line| {
@@ -95,6 +105,30 @@ fn slow_link_with_mixed_rtts_and_jitter_starts_without_overflow_and_stays_full()
     });
 }
 
+#[test]
+fn stable_slow_link_with_jitter_is_rarely_overfilled() {
+    check_median_seed(&[(5.0, 10), (5.0, 150)], |line| {
+        (line.rtt_spread, line.burst_bytes) = (Duration::from_millis(150), 3000.0);
+        (line.ordered_jitter, line.jitter_seconds) = (Duration::from_millis(10), 0.005);
+        line.run_until_settled();
+        vec![(line.run_for(60), 0.95, 12.0)]
+    });
+}
+
+#[test]
+fn bursts_of_a_sender_that_its_input_limits_do_not_inflate_the_rate() {
+    for jitter_ms in [0, 10] {
+        check_median_seed(&PATHS[..4], |line| {
+            (line.pause_rate, line.burst_bytes) = (Some(0.1 * line.link_rate), 3000.0);
+            line.ordered_jitter = Duration::from_millis(jitter_ms);
+            line.run_until_settled();
+            let bursty_outcome = line.run_for(30);
+            (line.pause_rate, line.senders[0].offered_rate) = (None, f64::INFINITY);
+            vec![(bursty_outcome, 0.48, 10.0), (line.run_for(2), 0.88, 20.0)]
+        });
+    }
+}
+
 /// An idle 80 Mbit/s relay with hundreds of links starts to write one small cell to each.
 #[track_caller]
 fn check_opening_burst(run_case: impl Fn(&mut Simulation) -> Vec<Check>) {
@@ -105,15 +139,22 @@ fn check_opening_burst(run_case: impl Fn(&mut Simulation) -> Vec<Check>) {
 }
 
 #[test]
-#[ignore = "known miss: with a mean RTT of 155 ms, the rate needs 2 to 3 s to reach 80 Mbit/s"]
 fn cold_start_grows_despite_a_foreign_delay() {
-    for (extra_delay_seconds, varying_delay_ms) in [(0.0, 0), (0.01, 0), (0.03, 0), (0.0, 50)] {
+    for extra_delay_seconds in [0.0, 0.01, 0.03] {
         check_opening_burst(|line| {
             line.extra_delay_seconds = extra_delay_seconds;
-            line.max_varying_delay = Duration::from_millis(varying_delay_ms);
             vec![(line.run_for(2), 0.25, 50.0)]
         });
     }
+}
+
+#[test]
+#[ignore = "known miss: the share is 0.18"]
+fn cold_start_grows_despite_a_widely_varying_delay() {
+    check_opening_burst(|line| {
+        line.max_varying_delay = Duration::from_millis(50);
+        vec![(line.run_for(2), 0.25, 50.0)]
+    });
 }
 
 fn run_scattered_delays(line: &mut Simulation, scatter_seconds: f64, min_share: f64) -> Vec<Check> {
@@ -132,7 +173,6 @@ fn scattered_delays_neither_lower_a_cold_rate_nor_stop_its_growth() {
 }
 
 #[test]
-#[ignore = "known miss: the shares are 0.07 and 0.04"]
 fn widely_scattered_delays_do_not_slow_a_cold_start() {
     for (scatter_seconds, min_share) in [(0.3, 0.1), (1.0, 0.05)] {
         check_opening_burst(|line| run_scattered_delays(line, scatter_seconds, min_share));
@@ -172,39 +212,31 @@ fn shaper_with_a_burst_keeps_a_short_queue_and_the_rate_still_follows_the_link()
     }
 }
 
-fn run_varying_delay(line: &mut Simulation, min_share: f64, max_delay_ms: f64) -> Vec<Check> {
-    line.run_until_settled();
-    line.max_varying_delay = Duration::from_millis(20);
-    vec![(line.run_for(30), min_share, max_delay_ms)]
-}
-
 #[test]
-fn varying_foreign_delay_leaves_most_of_the_rate() {
-    check_median_seed(&PATHS, |line| run_varying_delay(line, 0.6, 50.0));
-}
-
-#[test]
-#[ignore = "known miss: on short paths the p99 is about 40 ms"]
 fn varying_foreign_delay_keeps_a_short_queue() {
-    check_median_seed(&PATHS, |line| run_varying_delay(line, 0.65, 25.0));
+    check_median_seed(&PATHS, |line| {
+        line.run_until_settled();
+        line.max_varying_delay = Duration::from_millis(20);
+        vec![(line.run_for(30), 0.65, 25.0)]
+    });
 }
 
 #[test]
 fn stalls_of_a_busy_host_do_not_lower_the_rate() {
-    check_stalls(&PATHS[..3]);
-}
-
-#[test]
-#[ignore = "known miss: the share is just under 0.9"]
-fn stalls_of_a_busy_host_do_not_affect_a_fast_link_or_a_long_path() {
-    check_stalls(&PATHS[3..]);
-}
-
-fn check_stalls(paths: &[(f64, u64)]) {
-    check_median_seed(paths, |line| {
+    check_median_seed(&PATHS, |line| {
         line.run_until_settled();
         (line.jitter_seconds, line.max_stall) = (0.005, Duration::from_millis(60));
         vec![(line.run_for(60), 0.9, 25.0)]
+    });
+}
+
+#[test]
+fn burst_of_another_program_is_drained_within_half_a_second() {
+    check_median_seed(&PATHS[..3], |line| {
+        line.run_until_settled();
+        line.queued_bytes += 0.06 * line.link_rate;
+        line.run_steps(500);
+        vec![(line.run_for(2), 0.9, 20.0)]
     });
 }
 
@@ -262,6 +294,15 @@ fn greedy_flow_that_started_first_does_not_starve_the_sender() {
 }
 
 #[test]
+fn greedy_flow_that_started_first_in_a_short_fifo_does_not_starve_the_sender() {
+    check_median_seed(&PATHS[..3], |line| {
+        (line.fifo_seconds, line.greedy_window_bytes) = (0.045, Some(line.link_rate * 0.04));
+        line.run_for(10);
+        vec![(line.run_for(60), 0.35, ANY_DELAY)]
+    });
+}
+
+#[test]
 fn changing_delay_of_acks_does_not_make_the_sender_overflow_its_uplink() {
     check_median_seed(&[(3.0, 20)], |line| {
         line.fifo_seconds = 0.3;
@@ -291,7 +332,7 @@ fn senders_share_a_link_with_a_short_queue() {
 }
 
 #[test]
-#[ignore = "known miss: a late second sender gets 0.38 of 50 Mbit/s, and 0.08 of 1 Gbit/s"]
+#[ignore = "known miss: a late second sender's median share is 0.38 at 100 ms, and 0.10 at 200 ms"]
 fn second_sender_soon_gets_an_equal_share() {
     check_all_seeds(&PATHS[..3], |line| run_senders(line, 2, 0.41));
     check_all_seeds(&PATHS[3..], |line| run_senders(line, 2, 0.35));

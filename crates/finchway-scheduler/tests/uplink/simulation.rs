@@ -8,6 +8,8 @@ use std::{
 use finchway_scheduler::{DelaySample, RateController};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
+use crate::flow_queues::{FlowQueues, LINK_COUNT};
+
 pub const MBIT: f64 = 125_000.0;
 const STEP: Duration = Duration::from_millis(1);
 const MIN_BULK_WRITE_BYTES: f64 = 2200.0;
@@ -41,10 +43,12 @@ pub struct Simulation {
     pub max_varying_delay: Duration,
     /// Upper bound of an independent delay of each ACK, log-uniform over two decades.
     pub scatter_seconds: f64,
-    /// Whether the backlog is in a few flows at a time, as behind fq_codel. The mean delay is the same.
+    /// Whether the line serves a queue per link, as fq_codel does. Links are written in turns of 7 ms.
     pub has_flow_queues: bool,
     /// Whether the queue is a slow peer's, and the few writes to other peers meet none.
     pub has_single_queued_link: bool,
+    /// If set, the first sender alternates between a backlog and this rate, ten times a second on average.
+    pub pause_rate: Option<f64>,
     /// The bytes that the link's token bucket passes at once.
     pub burst_bytes: f64,
     /// The size of a write. Each carries at most one probe.
@@ -53,12 +57,11 @@ pub struct Simulation {
     pub greedy_window_bytes: Option<f64>,
     pub senders: Vec<Sender>,
     pub rtt: Duration,
-    /// The delay of the flow that is being written, as a multiple of the mean.
-    flow_delay_ratio: f64,
+    flow_queues: FlowQueues,
     varying_delay: Duration,
     stalled_until: Instant,
     /// Negative while the token bucket has tokens.
-    queued_bytes: f64,
+    pub queued_bytes: f64,
     greedy_recovery_end: Instant,
     pub now: Instant,
     rng: StdRng,
@@ -86,9 +89,10 @@ impl Simulation {
             max_varying_delay: Duration::ZERO,
             scatter_seconds: 0.0,
             burst_bytes: 0.0,
+            pause_rate: None,
             has_flow_queues: false,
             has_single_queued_link: false,
-            flow_delay_ratio: 1.0,
+            flow_queues: FlowQueues::default(),
             write_bytes: MIN_BULK_WRITE_BYTES,
             varying_delay: Duration::ZERO,
             stalled_until: now,
@@ -130,7 +134,7 @@ impl Simulation {
         self.run_steps(step_count);
     }
 
-    fn run_steps(&mut self, step_count: u32) -> Outcome {
+    pub fn run_steps(&mut self, step_count: u32) -> Outcome {
         let link_bytes = self.link_rate * (step_count * STEP).as_secs_f64();
         let mut shares = vec![0.0; self.senders.len()];
         let initial_lost_bytes = self.senders[0].lost_bytes;
@@ -140,7 +144,7 @@ impl Simulation {
             let delay_seconds = self.queued_bytes.max(0.0) / self.link_rate;
             delays.push(delay_seconds);
             self.draw_stalls();
-            self.send_probes(delay_seconds * self.flow_delay_ratio);
+            self.send_probes(delay_seconds);
             for (share, accepted_bytes) in shares.iter_mut().zip(self.advance_queue(delay_seconds))
             {
                 *share += accepted_bytes / link_bytes;
@@ -158,8 +162,18 @@ impl Simulation {
     }
 
     fn draw_stalls(&mut self) {
+        if let Some(pause_rate) = self.pause_rate
+            && self.rng.random_bool(0.02)
+        {
+            let rate = &mut self.senders[0].offered_rate;
+            *rate = if rate.is_finite() {
+                f64::INFINITY
+            } else {
+                pause_rate
+            };
+        }
         if self.has_flow_queues && self.rng.random_bool(0.15) {
-            self.flow_delay_ratio = 4.0 * self.rng.random::<f64>().powi(3);
+            self.flow_queues.link = self.rng.random_range(0..LINK_COUNT);
         }
         if !self.max_stall.is_zero() && self.rng.random_bool(0.01) {
             let stall = self.max_stall.mul_f64(self.rng.random());
@@ -183,6 +197,7 @@ impl Simulation {
             if sender.charged_bytes < sender.next_probe_bytes {
                 continue;
             }
+            let byte_count = sender.charged_bytes - sender.next_probe_bytes + self.write_bytes;
             sender.next_probe_bytes = sender.charged_bytes + self.write_bytes;
             let min_rtt = self.rtt + self.rtt_spread.mul_f64(self.rng.random());
             let mut scatter_seconds = self.scatter_seconds;
@@ -197,7 +212,7 @@ impl Simulation {
                         + self.jitter_seconds * self.rng.random::<f64>(),
                 );
             let poll_error = STEP.mul_f64(self.rng.random());
-            let link = sender.charged_bytes as usize % 7;
+            let link = sender.charged_bytes as usize % LINK_COUNT;
             let is_queued = !self.has_single_queued_link || link > 0;
             let sample = DelaySample {
                 link: if self.has_single_queued_link {
@@ -207,14 +222,15 @@ impl Simulation {
                 },
                 sent_at: self.now,
                 charged_bytes: sender.charged_bytes as u64,
+                byte_count: byte_count as u64,
                 is_pacer_limited: sender.offered_rate >= sender.pacing_rate,
                 delay: delay.saturating_sub(poll_error) * u32::from(is_queued),
             };
-            let arrives_at = self.now + min_rtt + delay;
-            let index = sender
-                .pending_samples
-                .partition_point(|(time, _)| *time <= arrives_at);
-            sender.pending_samples.insert(index, (arrives_at, sample));
+            if self.has_flow_queues {
+                self.flow_queues.push_sample(sample, min_rtt);
+            } else {
+                sender.schedule_ack(sample, min_rtt);
+            }
         }
     }
 
@@ -234,6 +250,14 @@ impl Simulation {
         .max(-self.burst_bytes);
         self.queued_bytes = backlog_bytes.min(self.fifo_seconds * self.link_rate);
         let loss_ratio = (backlog_bytes - self.queued_bytes) / arriving_bytes;
+        if self.has_flow_queues {
+            let served_bytes = self.link_rate * STEP.as_secs_f64();
+            self.flow_queues
+                .advance_queues(arriving_bytes * (1.0 - loss_ratio), served_bytes);
+            while let Some((sample, min_rtt)) = self.flow_queues.pop_departed_sample(self.now) {
+                self.senders[0].schedule_ack(sample, min_rtt);
+            }
+        }
         if let Some(window_bytes) = &mut self.greedy_window_bytes {
             *window_bytes += *window_bytes * 0.05 * STEP.as_secs_f64();
             if loss_ratio > 0.0 && self.now > self.greedy_recovery_end {
@@ -252,6 +276,12 @@ impl Simulation {
 }
 
 impl Sender {
+    fn schedule_ack(&mut self, sample: DelaySample, min_rtt: Duration) {
+        let arrives_at = sample.sent_at + min_rtt + sample.delay;
+        let index = (self.pending_samples).partition_point(|(time, _)| *time <= arrives_at);
+        self.pending_samples.insert(index, (arrives_at, sample));
+    }
+
     fn compute_step_bytes(&self) -> f64 {
         self.offered_rate.min(self.pacing_rate) * STEP.as_secs_f64()
     }

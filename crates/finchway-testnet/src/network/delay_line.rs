@@ -162,8 +162,7 @@ impl Routes {
             let node_index = get_node_index(addresses[1]);
             match &self.tunnel {
                 Some(tunnel) if tunnel.is_remote(node_index) => {
-                    let result = tunnel.send_frame(frame, node_index, due_time);
-                    queue.records.drop_count += u64::from(result.is_err());
+                    tunnel.queue_frame(frame, node_index, due_time);
                 }
                 _ => queue.push_frame(frame, due_time),
             }
@@ -248,6 +247,9 @@ fn forward_frames(
             read_frame(socket, &mut frame_buffer, &mut control_buffer)
                 .map(|(frame, arrival_time)| routes.delay_frame(&mut queue, frame, arrival_time))
         });
+        if let Some(tunnel) = &routes.tunnel {
+            tunnel.send_due_batches();
+        }
         // The socket can have overflowed only if it holds more frames than one iteration reads.
         if read_result.is_ok() {
             queue.records.drop_count += u64::from(getsockopt(socket, PacketStatistics)?.tp_drops);

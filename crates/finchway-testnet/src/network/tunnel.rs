@@ -1,17 +1,16 @@
-//! Carries the emulated network's frames between machines, one in each UDP datagram.
+//! Carries the emulated network's frames between machines, in UDP datagrams.
 //!
-//! Unlike a kernel tunnel, it needs no privilege and leaves nothing behind. A frame leaves at once
-//! with its due time, and spends its emulated delay on the receiving machine. The real network's
-//! jitter therefore reaches the daemons only where it exceeds that delay.
+//! Unlike a kernel tunnel, it needs no privilege and leaves nothing behind. A frame leaves early with
+//! its due time, and spends most of its emulated delay on the receiving machine. The real network's
+//! jitter therefore reaches the daemons only where it exceeds that part.
 
 mod arrivals;
+mod datagram;
 
-use std::io::{self, ErrorKind, IoSlice};
+use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, UdpSocket};
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
-use bytes::Buf;
 use parking_lot::Mutex;
 use socket2::SockRef;
 
@@ -21,6 +20,7 @@ use crate::experiment::Placement;
 use crate::records::TunnelRecords;
 use crate::timeline::Clock;
 use arrivals::Arrivals;
+use datagram::{Batch, TunneledFrame, decode_frames};
 
 const MAX_READS_PER_ITERATION: usize = 64;
 /// A delivery runs the router's and the host's network stack, which one thread cannot do for a whole machine.
@@ -28,16 +28,13 @@ pub(super) const DELIVERY_THREAD_COUNT: usize = 3;
 
 pub struct Tunnel {
     socket: UdpSocket,
-    peers: Vec<Peer>,
+    addresses: Vec<SocketAddr>,
+    /// By machine index.
+    batches: Mutex<Vec<Batch>>,
     pub(super) own_index: usize,
     receiver: Mutex<Receiver>,
     /// The frames for a node are all in one queue, so they stay in order.
     queues: [Mutex<DelayQueue>; DELIVERY_THREAD_COUNT],
-}
-
-struct Peer {
-    address: SocketAddr,
-    sent_count: AtomicU64,
 }
 
 struct Receiver {
@@ -56,10 +53,6 @@ impl Tunnel {
         socket.set_nonblocking(true)?;
         SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
         SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
-        let create_peer = |address| Peer {
-            address,
-            sent_count: AtomicU64::new(0),
-        };
         Ok(Self {
             socket,
             receiver: Mutex::new(Receiver {
@@ -67,7 +60,8 @@ impl Tunnel {
                 buffer: vec![0; MAX_FRAME_BYTES],
             }),
             queues: std::array::from_fn(|_| DelayQueue::new(0, Default::default()).into()),
-            peers: addresses.into_iter().map(create_peer).collect(),
+            batches: Mutex::new(vec![Batch::default(); addresses.len()]),
+            addresses,
             own_index,
         })
     }
@@ -76,23 +70,31 @@ impl Tunnel {
         self.get_machine_index(node_index) != self.own_index
     }
 
-    /// Sends `frame` to the machine of the node at `node_index`. `due_time` is a Unix time.
-    pub(super) fn send_frame(
-        &self,
-        frame: &[u8],
-        node_index: usize,
-        due_time: Duration,
-    ) -> io::Result<usize> {
-        let peer = &self.peers[self.get_machine_index(node_index)];
-        let header = [
-            peer.sent_count.fetch_add(1, Ordering::Relaxed),
-            get_unix_time().as_micros() as u64,
-            due_time.as_micros() as u64,
-        ];
-        SockRef::from(&self.socket).send_to_vectored(
-            &[header.map(u64::to_be_bytes).as_flattened(), frame].map(IoSlice::new),
-            &peer.address.into(),
-        )
+    /// Adds `frame` to the batch for the machine of the node at `node_index`. `due_time` is a Unix time.
+    pub(super) fn queue_frame(&self, frame: &[u8], node_index: usize, due_time: Duration) {
+        let machine_index = self.get_machine_index(node_index);
+        let batch = &mut self.batches.lock()[machine_index];
+        batch.push_frame(frame, due_time, get_unix_time());
+        if batch.is_full() {
+            self.send_batch(batch, machine_index);
+        }
+    }
+
+    pub(super) fn send_due_batches(&self) {
+        let now = get_unix_time();
+        for (machine_index, batch) in self.batches.lock().iter_mut().enumerate() {
+            if batch.is_due(now) {
+                self.send_batch(batch, machine_index);
+            }
+        }
+    }
+
+    /// The receiver counts the frames of a failed send as drops, from their sequence numbers.
+    fn send_batch(&self, batch: &mut Batch, machine_index: usize) {
+        let datagram = batch.take_datagram(get_unix_time());
+        let _ = self
+            .socket
+            .send_to(&datagram, self.addresses[machine_index]);
     }
 
     /// Reads some datagrams, and passes the due frames of queue `queue_index` to `deliver_frame`,
@@ -118,7 +120,9 @@ impl Tunnel {
         receiver.senders[self.own_index].record_activity(get_unix_time());
         let read_result = (0..MAX_READS_PER_ITERATION).try_for_each(|_| {
             let (length, sender) = self.socket.recv_from(&mut receiver.buffer)?;
-            self.queue_datagram(receiver, length, sender);
+            for frame in decode_frames(&receiver.buffer[..length]) {
+                self.accept_frame(&mut receiver.senders, &frame, sender);
+            }
             io::Result::Ok(())
         });
         match read_result {
@@ -144,32 +148,25 @@ impl Tunnel {
         records
     }
 
-    /// Ignores a datagram that is not a frame from its source node's machine.
-    fn queue_datagram(
-        &self,
-        receiver: &mut Receiver,
-        length: usize,
-        sender: SocketAddr,
-    ) -> Option<()> {
-        let mut datagram = &receiver.buffer[..length];
-        let sequence_number = datagram.try_get_u64().ok()?;
-        let sent_time = Duration::from_micros(datagram.try_get_u64().ok()?);
-        let due_time = Duration::from_micros(datagram.try_get_u64().ok()?);
-        let [source, destination] = frame::read_addresses(datagram)?;
-        let machine_index = self.get_machine_index(frame::get_node_index(source));
-        (self.peers[machine_index].address == sender).then(|| {
-            let arrivals = &mut receiver.senders[machine_index];
-            arrivals.record_datagram(sequence_number, sent_time, get_unix_time());
-            self.queues
-                [frame::get_node_index(destination) / self.peers.len() % DELIVERY_THREAD_COUNT]
+    /// Ignores a frame whose `sender` is not its source node's machine.
+    fn accept_frame(&self, senders: &mut [Arrivals], frame: &TunneledFrame, sender: SocketAddr) {
+        let Some(addresses) = frame::read_addresses(frame.bytes) else {
+            return;
+        };
+        let [source_index, destination_index] = addresses.map(frame::get_node_index);
+        let machine_index = self.get_machine_index(source_index);
+        if self.addresses[machine_index] == sender {
+            let arrivals = &mut senders[machine_index];
+            arrivals.record_frame(frame.sequence_number, frame.sent_time, get_unix_time());
+            self.queues[destination_index / self.addresses.len() % DELIVERY_THREAD_COUNT]
                 .lock()
-                .push_frame(datagram, arrivals.convert_time(due_time));
-        })
+                .push_frame(frame.bytes, arrivals.convert_time(frame.due_time));
+        }
     }
 
     fn get_machine_index(&self, node_index: usize) -> usize {
         Placement {
-            machine_count: self.peers.len(),
+            machine_count: self.addresses.len(),
         }
         .get_machine_index(node_index)
     }
@@ -198,9 +195,10 @@ mod tests {
         let frame = [&[0; 36][..], &[10, 0, 0, 4, 10, 0, 0, 6]].concat();
         let start_time = get_unix_time();
         let due_time = start_time + Duration::from_millis(50);
-        tunnels[1].send_frame(&frame, 5, start_time).unwrap();
-        tunnels[0].send_frame(&frame[..9], 5, start_time).unwrap();
-        tunnels[0].send_frame(&frame, 5, due_time).unwrap();
+        tunnels[1].queue_frame(&frame, 5, start_time);
+        tunnels[0].queue_frame(&frame[..9], 5, start_time);
+        tunnels[0].queue_frame(&frame, 5, due_time);
+        tunnels.iter().rev().for_each(Tunnel::send_due_batches);
         let mut delivered_frames = Vec::new();
         while delivered_frames.is_empty() {
             let store_frame = |frame: &[u8]| {

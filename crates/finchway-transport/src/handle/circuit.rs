@@ -52,7 +52,7 @@ pub struct Circuit {
 struct CircuitState {
     draining_position: Option<u8>,
     health: CircuitHealth,
-    min_round_trip: Option<Duration>,
+    round_trip: Option<Duration>,
     teardown: Option<Report>,
 }
 
@@ -209,12 +209,12 @@ impl Circuit {
             .await
     }
 
-    /// Returns the shortest round trip to the far end once it is below `limit`.
-    pub async fn wait_for_round_trip(&self, limit: Duration) -> Duration {
+    /// Returns the round trip to the far end once it differs from `previous`.
+    pub async fn wait_for_round_trip(&self, previous: Duration) -> Duration {
         self.wait_for_state(|state| {
             state
-                .min_round_trip
-                .filter(|round_trip| *round_trip < limit)
+                .round_trip
+                .filter(|round_trip| *round_trip != previous)
         })
         .await
     }
@@ -289,7 +289,7 @@ impl CircuitNotifier {
 
     pub fn report_round_trip(&self, round_trip: Duration) {
         self.state
-            .send_modify(|state| state.min_round_trip = Some(round_trip));
+            .send_modify(|state| state.round_trip = Some(round_trip));
     }
 
     pub fn report_health(&self, health: CircuitHealth) {

@@ -105,22 +105,13 @@ impl DataPath {
         stream: TlsStream,
         acceptor: Option<Box<dyn CircuitAcceptor>>,
     ) -> io::Result<Link> {
-        let (socket, connection) = match stream {
-            TlsStream::Client(stream) => {
-                let (socket, connection) = stream.into_inner();
-                (socket.into_std()?, connection.into())
-            }
-            TlsStream::Server(stream) => {
-                let (socket, connection) = stream.into_inner();
-                (socket.into_std()?, connection.into())
-            }
-        };
+        let (socket, records) = stream.into_parts();
         let inboxes = &self.0.inboxes;
         let link_index = self.0.assigned_link_count.fetch_add(1, Ordering::Relaxed);
         let (reply, link) = oneshot::channel();
         let request = Request::AddLink {
-            socket: Arc::new(LinuxSocket(socket)),
-            connection: Box::new(connection),
+            socket: Arc::new(LinuxSocket(socket.into_std()?)),
+            records: Box::new(records),
             acceptor,
             reply,
         };

@@ -82,7 +82,7 @@ pub async fn stall_link(network: &Network, stall: LinkStall, circuit_count: u32)
     let mut duration = Duration::from_secs(15);
     if stall == LinkStall::BlackHole {
         const RETURN_ZERO: SockFilter = SockFilter::new(0x06, 0, 0, 0);
-        SockRef::from(link.stream.get_ref().0).attach_filter(&[RETURN_ZERO])?;
+        SockRef::from(link.stream.get_socket()).attach_filter(&[RETURN_ZERO])?;
         duration = Duration::from_millis(2500);
     }
     tokio::select! {
@@ -96,7 +96,7 @@ pub async fn stall_link(network: &Network, stall: LinkStall, circuit_count: u32)
         guard_metrics.sum_samples("finchway_kernel_unsent_bytes")
     );
     if stall == LinkStall::BlackHole {
-        SockRef::from(link.stream.get_ref().0).detach_filter()?;
+        SockRef::from(link.stream.get_socket()).detach_filter()?;
     }
     let ended_at = Instant::now();
     receive_cells(&mut link).await?;
@@ -195,6 +195,7 @@ fn queue_download(
         send_offset: 0,
         send_time_ms: 0,
         round_trip_ms: 100,
+        previous_id: None,
     });
     let request = encode_download_request(0);
     let messages =

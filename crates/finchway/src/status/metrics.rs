@@ -64,7 +64,7 @@ impl Collector for DaemonMetrics {
             StatusDetails::Relay(relay) => Some(relay.publisher.weight.unwrap_or(0)),
             _ => None,
         };
-        let descriptor_count = fs::read_dir("/proc/self/fd").map(|entries| entries.count() as u64);
+        let descriptor_count = count_open_descriptors();
         for (name, help, value) in [
             (
                 "finchway_weight_bytes_per_second",
@@ -106,6 +106,16 @@ impl fmt::Debug for DaemonMetrics {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str("DaemonMetrics")
     }
+}
+
+/// From Linux 6.2, the directory's size is the count. Listing 7,000 entries takes 12 ms.
+fn count_open_descriptors() -> std::io::Result<u64> {
+    const DIRECTORY: &str = "/proc/self/fd";
+
+    Ok(match fs::metadata(DIRECTORY)?.len() {
+        0 => fs::read_dir(DIRECTORY)?.count() as u64,
+        count => count,
+    })
 }
 
 fn read_resident_bytes() -> Option<u64> {

@@ -79,11 +79,11 @@ fn sustained_bulk_moves_to_its_own_circuit_and_resumes_on_one() {
     let [interactive, bulk] = [(); 2].map(|()| testnet.open_stream(server));
     wait_until("the streams are separated", || {
         assert_echoes(&bulk, &PAYLOAD[..1 << 20]);
-        let is_moving = testnet
+        let has_bulk_circuit = testnet
             .list_used_circuits()
             .iter()
-            .any(|circuit| circuit.state == CircuitState::Retired);
-        !is_moving && list_stream_counts(&testnet) == [1, 1]
+            .any(|circuit| circuit.state == CircuitState::Bulk);
+        has_bulk_circuit && list_stream_counts(&testnet) == [1, 1]
     });
     let mut circuits = testnet.list_used_circuits();
     circuits.sort_by_key(|circuit| circuit.state == CircuitState::Bulk);
@@ -188,7 +188,8 @@ fn circuit_in_the_move_reserve_of_a_middle_is_retired() {
     let (testnet, server) = (Testnet::start_minimal(), start_echo_server());
     let streams = [0, 1, 2].map(|username| open_stream_as(&testnet, username, server));
     let middle = testnet.get_node("middle0");
-    edit_config(middle, "max_circuits = 2");
+    // This uplink has room for two circuits.
+    edit_config(middle, "bandwidth_rate = '8 kB/s'");
     send_signal(middle.pid, Signal::KILL);
     wait_until("the middle exits", || !is_running(middle.pid));
     let _process = BackgroundProcess::start_daemon("relay", &middle.config);

@@ -8,7 +8,12 @@ use super::{
     network::{START_TIME, create_records, create_view, get_identity, parse_policy},
     simulation::{ENDPOINT, FULL, STOPPED, Simulation},
 };
-use crate::{error::StreamError, pool::event::Event, settings::PathSettings};
+use crate::{
+    error::StreamError,
+    pool::event::{CircuitEvent, Event},
+    settings::PathSettings,
+    status::CircuitState,
+};
 
 #[track_caller]
 fn assert_fails(simulation: &mut Simulation, index: usize, seconds: f64, expected: StreamError) {
@@ -41,6 +46,48 @@ fn request_fails_within_a_second_when_a_position_is_full() {
             "{role:?} {relay_count}"
         );
     }
+}
+
+#[test]
+fn slow_request_survives_one_refusal() {
+    let mut simulation = Simulation::start([1, 1, 1]);
+    let link = (get_identity(Role::Guard, 0), get_identity(Role::Middle, 0));
+    simulation
+        .link_delays
+        .insert(link, std::time::Duration::from_secs(2));
+    // The first two take the spares.
+    let [.., index] = [0, 1, 2].map(|user_index| simulation.request_stream(user_index, 443));
+    simulation.advance_time(1.0);
+    simulation.send_batch(|simulation| {
+        for id in simulation.list_builds() {
+            let event = CircuitEvent::HopFailed {
+                position: 0,
+                failure: FULL,
+            };
+            simulation.send_event(Event::Circuit(id, event));
+        }
+    });
+    simulation.advance_time(4.0);
+    assert!(simulation.streams[index].is_open);
+}
+
+#[test]
+fn admitted_build_survives_the_refusal_of_its_racing_builds() {
+    let mut simulation = Simulation::start([1, 2, 1]);
+    let guard = get_identity(Role::Guard, 0);
+    for index in 0..2 {
+        let link = (guard, get_identity(Role::Middle, index));
+        simulation
+            .link_delays
+            .insert(link, std::time::Duration::from_secs(3));
+    }
+    // The first two take the spares.
+    let [.., index] = [0, 1, 2].map(|user_index| simulation.request_stream(user_index, 443));
+    simulation.advance_time(0.1);
+    simulation.faults.insert(guard, FULL);
+    simulation.advance_time(4.0);
+    assert_eq!(simulation.streams[index].result, None);
+    assert!(simulation.streams[index].is_open);
 }
 
 #[test]
@@ -211,6 +258,24 @@ fn refusal_closes_the_unused_circuits_at_that_relay() {
     }
     let circuits = simulation.pool.list_circuits(simulation.now);
     assert_eq!(circuits.len(), 2 * 14);
+}
+
+#[test]
+fn refusal_of_a_spare_closes_all_but_the_latest_idle_circuits() {
+    let mut simulation = Simulation::start([1, 1, 1]);
+    for user_index in 0..10 {
+        let index = simulation.open_stream(user_index);
+        simulation.send_stream_event(index, StreamEvent::Closed(Ok(())));
+    }
+    simulation.faults.insert(get_identity(Role::Guard, 0), FULL);
+    simulation.open_stream(10);
+    let circuits = simulation.pool.list_circuits(simulation.now).into_iter();
+    assert_eq!(
+        circuits
+            .filter(|circuit| circuit.state == CircuitState::Idle)
+            .count(),
+        2
+    );
 }
 
 #[test]

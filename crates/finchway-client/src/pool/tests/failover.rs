@@ -106,6 +106,20 @@ fn move_to_an_unmeasured_circuit_times_out_by_the_previous_round_trip() {
 }
 
 #[test]
+fn open_timeout_grows_behind_seconds_of_queue() {
+    for (round_trip_ms, expected) in [(80, Some(Err(StreamError::Timeout))), (4000, None)] {
+        let mut simulation = Simulation::start([2, 3, 1]);
+        let first_index = simulation.open_stream(0);
+        simulation.answers_opens = false;
+        let index = simulation.request_stream(0, 443);
+        let round_trip = Duration::from_millis(round_trip_ms);
+        simulation.send_circuit_event(first_index, CircuitEvent::RoundTrip(round_trip));
+        simulation.advance_time(60.0);
+        assert_eq!(simulation.streams[index].result, expected);
+    }
+}
+
+#[test]
 fn forced_rebuilds_are_rate_limited() {
     let mut simulation = Simulation::start([2, 3, 1]);
     let index = simulation.open_stream(0);
@@ -197,6 +211,64 @@ fn path_leaves_a_slow_circuit_twice_in_ten_minutes() {
         simulation.streams[index].circuit_id != Some(id)
     });
     assert_eq!(moves, [true, true, false, true]);
+}
+
+#[test]
+fn stream_returns_to_a_recovered_shorter_circuit_if_it_could_leave_again() {
+    let mut simulation = Simulation::start([2, 3, 1]);
+    let index = simulation.open_stream(0);
+    let short_id = simulation.streams[index].circuit_id.unwrap();
+    let create_round_trip = |ms| CircuitEvent::RoundTrip(std::time::Duration::from_millis(ms));
+    simulation.send_circuit_event(index, create_round_trip(60));
+    let returns = [(); 2].map(|()| {
+        simulation.send_circuit_event(index, CircuitEvent::Health(CircuitHealth::Slow));
+        simulation.send_circuit_event(index, create_round_trip(160));
+        simulation.advance_time(5.0);
+        assert_ne!(simulation.streams[index].circuit_id, Some(short_id));
+        let event = CircuitEvent::Health(CircuitHealth::Responsive);
+        simulation.send_event(Event::Circuit(short_id, event));
+        simulation.advance_time(5.0);
+        simulation.streams[index].circuit_id == Some(short_id)
+    });
+    assert_eq!(returns, [true, false]);
+}
+
+/// Stalls the shorter circuit of stream 0 twice for `seconds`, which uses up the move limit.
+fn stall_shorter_circuit_twice(seconds: f64) -> (Simulation, crate::pool::event::CircuitId) {
+    let mut simulation = Simulation::start([1, 3, 1]);
+    let index = simulation.open_stream(0);
+    let short_id = simulation.streams[index].circuit_id.unwrap();
+    let create_round_trip = |ms| CircuitEvent::RoundTrip(std::time::Duration::from_millis(ms));
+    simulation.send_circuit_event(index, create_round_trip(60));
+    for _ in 0..2 {
+        simulation.send_circuit_event(index, CircuitEvent::Health(CircuitHealth::Stalled));
+        assert_ne!(simulation.streams[index].circuit_id, Some(short_id));
+        simulation.send_circuit_event(index, create_round_trip(160));
+        simulation.advance_time(seconds);
+        let event = CircuitEvent::Health(CircuitHealth::Responsive);
+        simulation.send_event(Event::Circuit(short_id, event));
+    }
+    (simulation, short_id)
+}
+
+#[test]
+fn return_after_a_brief_stall_does_not_wait_for_the_move_limit() {
+    let (simulation, short_id) = stall_shorter_circuit_twice(0.1);
+    assert_eq!(simulation.streams[0].circuit_id, Some(short_id));
+}
+
+#[test]
+fn new_circuit_does_not_replace_a_shorter_one_that_awaits_its_streams() {
+    let ((mut simulation, short_id), index) = (stall_shorter_circuit_twice(0.45), 0);
+    assert_ne!(simulation.streams[index].circuit_id, Some(short_id));
+    let route_count = simulation.routes.len();
+    for health in [CircuitHealth::Stalled, CircuitHealth::Responsive] {
+        simulation.send_circuit_event(index, CircuitEvent::Health(health));
+        simulation.advance_time(0.5);
+    }
+    assert!(simulation.routes.len() > route_count);
+    simulation.advance_time(5.0);
+    assert_eq!(simulation.streams[index].circuit_id, Some(short_id));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::{collections::HashSet, time::Duration};
 
 use finchway_directory::Role;
+use finchway_protocol::reason::ExtendFailure;
 use finchway_transport::StreamEvent;
 
 use super::{
@@ -144,13 +145,44 @@ fn failure_of_many_middles_gives_no_guard_a_warning() {
     (0..100).for_each(|user_index| _ = simulation.open_stream(user_index));
     (0..40).for_each(|index| simulation.fail_node(get_identity(Role::Middle, index), STOPPED));
     simulation.advance_time(5.0);
-    assert!(
-        simulation
-            .pool
-            .list_guards()
-            .iter()
-            .all(|guard| guard.warning.is_none())
-    );
+    assert!(!has_warning(&simulation));
+}
+
+#[test]
+fn short_outage_of_a_guards_links_gives_no_warning() {
+    let mut simulation = Simulation::start([2, 60, 5]);
+    let guard = get_identity(Role::Guard, 0);
+    let links = (0..60).map(|index| (guard, get_identity(Role::Middle, index)));
+    simulation.broken_links.extend(links);
+    (0..20).for_each(|user_index| _ = simulation.open_stream(user_index));
+    assert!(!has_warning(&simulation));
+    (20..50).for_each(|user_index| _ = simulation.open_stream(user_index));
+    assert!(has_warning(&simulation));
+}
+
+#[test]
+fn guard_may_lack_only_newly_listed_middles() {
+    // The relays were first listed at time 0.
+    for (time, expects_warning) in [(60, false), (START_TIME, true)] {
+        let mut simulation = Simulation::new(PathSettings::default(), Default::default());
+        simulation.set_view(&create_records([1, 20, 5]), time);
+        for index in 0..12 {
+            simulation.fail_node(
+                get_identity(Role::Middle, index),
+                ExtendFailure::NotPermitted,
+            );
+        }
+        for user_index in 0..100 {
+            simulation.request_stream(user_index, 443);
+            simulation.advance_time(1.0);
+        }
+        assert_eq!(has_warning(&simulation), expects_warning, "time {time}");
+    }
+}
+
+fn has_warning(simulation: &Simulation) -> bool {
+    let guards = simulation.pool.list_guards();
+    guards.iter().any(|guard| guard.warning.is_some())
 }
 
 #[test]
@@ -184,7 +216,7 @@ fn overdue_handshakes_cause_a_warning_only_if_they_fail() {
                 .link_delays
                 .insert(link, Duration::from_secs(delay_seconds));
         }
-        for user_index in 0..100 {
+        for user_index in 0..150 {
             let index = simulation.request_stream(user_index, 443);
             simulation.advance_time(0.7);
             simulation.send_stream_event(index, StreamEvent::Closed(Ok(())));

@@ -7,7 +7,7 @@ use finchway_transport::StreamEvent;
 
 use super::{
     network::{START_TIME, create_records, get_identity, parse_policy},
-    simulation::Simulation,
+    simulation::{FULL, Simulation},
 };
 use crate::{
     pool::event::{CircuitEvent, Event},
@@ -100,6 +100,54 @@ fn bulk_and_low_rate_streams_leave_a_shared_circuit() {
 }
 
 #[test]
+fn blocked_and_new_streams_leave_a_congested_circuit_to_its_transfers() {
+    let mut simulation = Simulation::start([1, 1, 1]);
+    let [download, late_download, chat] =
+        [0; 3].map(|user_index| simulation.open_stream(user_index));
+    let congested_id = simulation.streams[download].circuit_id;
+    simulation.send_stream_event(chat, StreamEvent::Blocked);
+    simulation.send_stream_event(late_download, StreamEvent::Blocked);
+    simulation.send_stream_event(late_download, StreamEvent::Backlogged);
+    simulation.advance_time(0.5);
+    let page = simulation.open_stream(0);
+    let get_id = |index: usize| simulation.streams[index].circuit_id;
+    assert_eq!([download, late_download].map(get_id), [congested_id; 2]);
+    assert_ne!(get_id(chat), congested_id);
+    assert_eq!(get_id(page), get_id(chat));
+}
+
+#[test]
+fn congested_circuit_takes_new_streams_while_relays_refuse_another() {
+    let mut simulation = Simulation::start([1, 1, 1]);
+    let [_, chat] = [0; 2].map(|user_index| simulation.open_stream(user_index));
+    simulation
+        .faults
+        .insert(get_identity(Role::Middle, 0), FULL);
+    simulation.send_stream_event(chat, StreamEvent::Blocked);
+    let page = simulation.open_stream(0);
+    assert_eq!(
+        simulation.streams[page].circuit_id,
+        simulation.streams[chat].circuit_id
+    );
+}
+
+#[test]
+fn low_rate_stream_keeps_its_relays_on_its_new_circuit() {
+    for event in [StreamEvent::LowRate, StreamEvent::Blocked] {
+        let mut simulation = Simulation::start([2, 3, 1]);
+        let [_, chat] = [0; 2].map(|user_index| simulation.open_stream(user_index));
+        let (id, relays) = (
+            simulation.streams[chat].circuit_id,
+            simulation.get_relays(chat),
+        );
+        simulation.send_stream_event(chat, event);
+        simulation.advance_time(1.0);
+        assert_ne!(simulation.streams[chat].circuit_id, id);
+        assert_eq!(simulation.get_relays(chat), relays);
+    }
+}
+
+#[test]
 fn download_that_is_alone_keeps_its_circuit_to_itself() {
     let mut simulation = Simulation::start([1, 1, 1]);
     let download = simulation.open_stream(0);
@@ -121,6 +169,11 @@ fn only_spares_remain_after_all_streams_have_closed() {
     let mut simulation = Simulation::start([3, 3, 3]);
     open_paths(&mut simulation, 100);
     (0..100).for_each(|index| simulation.send_stream_event(index, StreamEvent::Closed(Ok(()))));
+    let circuits = simulation.pool.list_circuits(simulation.now);
+    let standbys = circuits
+        .iter()
+        .filter(|circuit| circuit.state == CircuitState::Standby);
+    assert_eq!(standbys.count(), 2);
     simulation.advance_time(40.0);
     assert_eq!(simulation.circuits.len(), 2 + 2 * 2);
     simulation.advance_time(600.0);

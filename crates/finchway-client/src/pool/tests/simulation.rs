@@ -176,6 +176,14 @@ impl Simulation {
             .map(|relay| relay.identity)
     }
 
+    pub fn list_builds(&self) -> Vec<CircuitId> {
+        let builds = self
+            .circuits
+            .iter()
+            .filter(|(_, circuit)| !circuit.is_built());
+        builds.map(|(id, _)| *id).collect()
+    }
+
     /// Returns the relays that builds have used at `position`.
     pub fn collect_hops(&self, position: usize) -> HashSet<Identity> {
         self.routes

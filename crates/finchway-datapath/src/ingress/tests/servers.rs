@@ -1,3 +1,5 @@
+//! Servers that fill each window one round trip after it opens, behind a downlink of a known rate.
+
 use std::{
     collections::VecDeque,
     io::IoSlice,
@@ -5,90 +7,186 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_scheduler::SchedulerKind;
+use finchway_scheduler::TcpSample;
 
 use crate::{
-    Socket, Uplink,
-    ingress::{Downlink, Ingress, StreamInput},
+    Socket,
+    ingress::{
+        Downlink, ReadKind, StreamInput, downlink::Budget, receive_buffer::SEGMENT_BYTES,
+        server_windows::ServerWindows, to_wire_bytes,
+    },
     table::{StreamKey, StreamKind, Table},
     testing::memory_socket::{Wire, WireSettings},
 };
 
-const STEP: Duration = Duration::from_millis(1);
+/// The limit in bytes per second. The line is 5% faster.
+const RATE: f64 = 2_500_000.0;
+
+const ENDLESS: usize = usize::MAX;
 
 struct Stream {
     input: StreamInput,
     wire: Wire,
     socket: Socket,
     server: Socket,
+    round_trip: Duration,
+
+    answer_bytes: usize,
+    /// When segments reach the downlink.
+    flights: VecDeque<(Instant, usize)>,
+    sent_bytes: usize,
+    received_bytes: usize,
+    unsent_bytes: usize,
 }
 
-/// An exit that has measured nothing yet.
+impl Stream {
+    fn fill_window(&mut self, now: Instant) {
+        let window_end = self.received_bytes + self.input.buffer.predict_window();
+        while let length @ 1.. = (window_end.saturating_sub(self.sent_bytes))
+            .min(self.answer_bytes - self.sent_bytes)
+            .min(SEGMENT_BYTES)
+        {
+            self.sent_bytes += length;
+            self.flights.push_back((now + self.round_trip, length));
+        }
+    }
+}
+
 struct Exit {
-    ingress: Ingress,
-    uplink: Uplink,
+    servers: ServerWindows,
+    downlink: Arc<Downlink>,
     streams: Table<StreamKind, Stream>,
-    answer_times: VecDeque<(Instant, StreamKey)>,
+    /// What each circuit takes per millisecond.
+    circuit_rate: usize,
+    /// The segment size of new streams.
+    segment_bytes: usize,
+    /// When each segment in the downlink's queue will have arrived.
+    queue: VecDeque<(Instant, StreamKey, usize)>,
     now: Instant,
 }
 
 impl Exit {
     fn new() -> Self {
         let now = Instant::now();
-        let downlink = Arc::new(Downlink::new(1, now));
+        let (mut servers, downlink) = (ServerWindows::new(now), Downlink::new(1, now));
+        let budget = Budget {
+            arrival_rate: RATE,
+            ..downlink.get_budget()
+        };
+        servers.set_rate(RATE, &budget, now);
         Self {
-            ingress: Ingress::new(0, downlink, SchedulerKind::Paced, now),
-            uplink: Uplink::new(SchedulerKind::Paced, None, now),
+            servers,
+            downlink: Arc::new(downlink),
             streams: Table::new(),
-            answer_times: VecDeque::new(),
+            circuit_rate: ENDLESS,
+            segment_bytes: SEGMENT_BYTES,
+            queue: VecDeque::new(),
             now,
         }
     }
 
-    fn add_stream(&mut self) -> StreamKey {
-        let (wire, [socket, server]) = Wire::create_pair(0, WireSettings::default());
-        let mut input = StreamInput::new(&*socket, self.now);
-        (self.ingress).add_stream(self.streams.peek_next_key(), &mut input, &*socket);
+    /// Sends a request on a new stream with a window of three segments.
+    fn send_request(&mut self, round_trip_milliseconds: u64, answer_bytes: usize) -> StreamKey {
+        let settings = WireSettings {
+            capacity: 6 * SEGMENT_BYTES,
+            ..WireSettings::default()
+        };
+        let sample = TcpSample {
+            mss: self.segment_bytes,
+            min_rtt: Duration::from_millis(round_trip_milliseconds),
+            ..TcpSample::default()
+        };
+        let (wire, [socket, server]) = Wire::create_pair(0, settings);
+        let (mut input, key) = (StreamInput::new(&*socket), self.streams.peek_next_key());
+        input.buffer.take_control(&*socket).unwrap();
+        wire.set_capacity(ENDLESS);
+        let window = self.downlink.reserve_bytes(input.buffer.get_size());
+        input.pacing = Some(self.servers.add_stream(key, window, &sample, self.now));
+        self.servers.handle_request(&mut input, self.now);
         self.streams.insert(Stream {
             input,
             wire,
             socket,
             server,
+            round_trip: sample.min_rtt,
+            answer_bytes,
+            flights: VecDeque::new(),
+            sent_bytes: 0,
+            received_bytes: 0,
+            unsent_bytes: 0,
         })
     }
 
-    fn send_request(&mut self, key: StreamKey) {
-        (self.ingress).handle_request(key, &mut self.streams[key].input, self.now);
+    /// Returns the downlink's longest queue in milliseconds.
+    fn run_for(&mut self, milliseconds: usize) -> f64 {
+        (0..milliseconds).fold(0.0, |max_queue, _| {
+            self.now += Duration::from_millis(1);
+
+            self.run_iteration();
+            let queue = self
+                .queue
+                .back()
+                .map_or(Duration::ZERO, |segment| segment.0 - self.now);
+            (1000.0 * queue.as_secs_f64()).max(max_queue)
+        })
     }
 
-    /// Each released request is answered after a round trip with `answer`, unless that is empty.
-    fn run_step(&mut self, answer: &[u8]) {
-        self.now += STEP;
-        let (ingress, now) = (&mut self.ingress, self.now);
-        ingress.update_rates(&self.uplink, now);
-        while let Some(key) = ingress.pop_request(now) {
-            ingress.release_request(&mut self.streams[key].input, now);
-            (self.answer_times).push_back((now + WireSettings::default().round_trip, key));
-        }
-        while let Some((_, key)) = self.answer_times.pop_front_if(|(time, _)| *time <= now) {
+    fn run_iteration(&mut self) {
+        let (servers, now) = (&mut self.servers, self.now);
+        let keys = self.streams.collect_key_slice(0, 1);
+        for &key in &keys {
             let stream = &mut self.streams[key];
-            stream.server.write(&[IoSlice::new(answer)]).unwrap();
-            if stream.wire.deliver_bytes(1, usize::MAX) {
-                let byte_count = stream.input.count_arrivals(&*stream.socket, 0);
-                ingress.record_stream_input(&mut stream.input, byte_count, now);
-                ingress.schedule_stream(&stream.input, 0, now);
+            stream.unsent_bytes = stream.unsent_bytes.saturating_sub(self.circuit_rate);
+            while let Some((time, length)) = stream.flights.pop_front_if(|(time, _)| *time <= now) {
+                let start_time = self
+                    .queue
+                    .back()
+                    .map_or(time, |segment| segment.0.max(time));
+                let duration = Duration::from_secs_f64(to_wire_bytes(length) / (1.05 * RATE));
+                self.queue.push_back((start_time + duration, key, length));
             }
         }
-        while let Some((key, quantum)) = ingress.select_turn(now) {
-            let Stream { input, socket, .. } = &mut self.streams[key];
-            let limits = ingress.compute_limits(input, quantum, now);
-            let turn = input
-                .start_turn(&**socket, limits, usize::MAX, now)
-                .unwrap();
-            let mut buffer = vec![0; turn.read_bytes];
-            input.read_bytes(&**socket, &mut buffer, false).unwrap();
-            ingress.finish_turn(input, turn, now);
+        while let Some((_, key, length)) = self.queue.pop_front_if(|segment| segment.0 <= now) {
+            let stream = &mut self.streams[key];
+            (stream.server.write(&[IoSlice::new(&vec![0; length])])).unwrap();
+            stream.wire.deliver_bytes(1, length);
+            stream.received_bytes += stream.input.count_arrivals(&*stream.socket, 0);
+            servers.record_arrival(&mut stream.input, length, stream.unsent_bytes, now);
+            stream.fill_window(now);
         }
+        while let Some(key) = servers.pop_request(now) {
+            servers.release_request(&mut self.streams[key].input, now);
+            self.streams[key].fill_window(now);
+        }
+        while let Some((key, quantum)) = servers.select_turn(now) {
+            let stream = &mut self.streams[key];
+            servers.grant_turn(&mut stream.input, quantum, stream.unsent_bytes, now);
+        }
+        for key in keys {
+            let stream = &mut self.streams[key];
+            let (input, socket) = (&mut stream.input, &*stream.socket);
+            if let Some(kind) =
+                (servers.poll_read(input, socket, stream.unsent_bytes, now)).unwrap()
+                && input.buffer.get_unread_bytes() > 0
+            {
+                let mut buffer = vec![0; input.compute_read_length(ENDLESS)];
+                let data = input.read_bytes(socket, &mut buffer, kind == ReadKind::Peek);
+                stream.unsent_bytes += data.unwrap().unwrap().len();
+                stream.fill_window(now);
+            }
+        }
+    }
+
+    /// Returns the fraction of the downlink that is used in the next second, and the longest queue.
+    fn measure_second(&mut self) -> (f64, f64) {
+        let count_bytes = |exit: &Self| -> usize {
+            (exit.streams.iter())
+                .map(|(_, stream)| stream.received_bytes)
+                .sum()
+        };
+        let (previous_bytes, max_queue) = (count_bytes(self), self.run_for(1000));
+        let wire_bytes = to_wire_bytes(count_bytes(self) - previous_bytes);
+        (wire_bytes / RATE, max_queue)
     }
 
     fn is_request_held(&self, key: StreamKey) -> bool {
@@ -99,45 +197,185 @@ impl Exit {
 #[test]
 fn requests_to_a_server_that_never_answers_delay_no_later_request() {
     let mut exit = Exit::new();
-    let [later_key, keys @ ..] = [(); 101].map(|()| exit.add_stream());
-    keys.iter().for_each(|&key| exit.send_request(key));
-    (0..20).for_each(|_| exit.run_step(&[]));
-    exit.send_request(later_key);
-    (0..20).for_each(|_| exit.run_step(&[]));
-    assert!(!exit.is_request_held(later_key) && exit.is_request_held(keys[0]));
-    (0..660).for_each(|_| exit.run_step(&[]));
+    let keys = [(); 600].map(|()| exit.send_request(10, 0));
+    exit.run_for(20);
+    let later_key = exit.send_request(10, 0);
+    exit.run_for(3);
+    assert!(!exit.is_request_held(later_key));
+    exit.run_for(670);
+    assert!(exit.is_request_held(keys[0]));
+    exit.run_for(10);
     assert!(!exit.is_request_held(keys[0]));
 }
 
 #[test]
 fn small_answers_let_more_requests_pass() {
     let mut exit = Exit::new();
-    let keys = [(); 1000].map(|()| exit.add_stream());
-    for key in keys {
-        exit.send_request(key);
-        (0..4).for_each(|_| exit.run_step(&[0; 200]));
-    }
+    let keys = [(); 500].map(|()| exit.send_request(10, 200));
+    exit.run_for(200);
     assert!(!keys.iter().any(|&key| exit.is_request_held(key)));
 }
 
 #[test]
 fn a_window_that_closed_long_ago_waits_for_the_pacer() {
     let mut exit = Exit::new();
-    let key = exit.add_stream();
-    let (ingress, stream) = (&mut exit.ingress, &mut exit.streams[key]);
-    let data = vec![0; stream.input.buffer.get_size()];
-    stream.server.write(&[IoSlice::new(&data)]).unwrap();
-    stream.wire.deliver_bytes(1, usize::MAX);
-    let byte_count = stream.input.count_arrivals(&*stream.socket, 0);
-    ingress.record_stream_input(&mut stream.input, byte_count, exit.now);
+    exit.circuit_rate = 0;
+    (0..50).for_each(|_| _ = exit.send_request(10, ENDLESS));
+    exit.run_for(5000);
+    exit.circuit_rate = ENDLESS;
+    let (utilization, max_queue) = exit.measure_second();
+    assert!(
+        utilization > 0.95 && max_queue < 10.0,
+        "{utilization} {max_queue}"
+    );
+}
 
-    ingress.add_link(0, exit.now);
-    for _ in 0..500 {
-        exit.now += 10 * STEP;
-        ingress.update_rates(&exit.uplink, exit.now);
-        ingress.record_link_input(0, 9000, exit.now);
+#[test]
+fn turns_of_low_rate_streams_let_no_overdue_turn_pass_the_pacer() {
+    let mut exit = Exit::new();
+    let keys = [(); 300].map(|()| exit.send_request(10, ENDLESS));
+    for _ in 0..20 {
+        exit.send_request(10, 3000);
+        let max_queue = exit.run_for(50);
+        assert!(max_queue < 15.0, "{max_queue}");
     }
-    ingress.schedule_stream(&stream.input, 0, exit.now);
-    assert_eq!(ingress.select_turn(exit.now), None);
-    assert!(ingress.select_turn(exit.now + 10 * STEP).is_some());
+    assert!(keys.iter().all(|&key| exit.streams[key].received_bytes > 0));
+}
+
+#[test]
+fn a_near_server_waits_for_the_bytes_that_a_distant_one_is_about_to_send() {
+    let mut exit = Exit::new();
+    (0..8).for_each(|_| _ = exit.send_request(150, ENDLESS));
+    exit.run_for(4000);
+
+    let near_key = exit.send_request(1, ENDLESS);
+    let (utilization, max_queue) = exit.measure_second();
+    assert!(
+        utilization > 0.95 && max_queue < 8.0,
+        "{utilization} {max_queue}"
+    );
+    assert!(
+        exit.streams[near_key].received_bytes > 200_000,
+        "{}",
+        exit.streams[near_key].received_bytes
+    );
+}
+
+#[test]
+fn a_distant_window_fills_the_line_and_shrinks_with_its_circuit() {
+    let mut exit = Exit::new();
+    let key = exit.send_request(50, ENDLESS);
+    exit.run_for(1000);
+    let (utilization, _) = exit.measure_second();
+    assert!(utilization > 0.95, "{utilization}");
+    exit.circuit_rate = 100;
+    exit.run_for(5000);
+    let stream = &exit.streams[key];
+    assert!(stream.unsent_bytes + stream.input.buffer.get_size() < 25_000);
+    assert!(exit.measure_second().0 > 0.038);
+}
+
+#[test]
+fn the_least_window_admits_a_full_segment_of_the_server() {
+    let mut exit = Exit::new();
+    exit.segment_bytes = 1448;
+    let keys = [(); 1000].map(|()| exit.send_request(10, ENDLESS));
+    exit.run_for(5000);
+    let sizes = keys.map(|key| exit.streams[key].input.buffer.get_size());
+    assert_eq!(sizes.into_iter().min(), Some(1536));
+}
+
+#[test]
+fn a_server_that_paces_its_first_window_shows_its_backlog() {
+    let mut exit = Exit::new();
+    let key = exit.send_request(40, ENDLESS);
+    exit.run_for(1);
+    for (index, (time, _)) in (0..).zip(&mut exit.streams[key].flights) {
+        *time += index * Duration::from_millis(10);
+    }
+    exit.run_for(70);
+    assert!(exit.servers.get_meter().compute_claim(exit.now).is_some());
+}
+
+#[test]
+fn after_a_lost_window_update_a_stalled_stream_reopens_before_the_first_probe() {
+    for (delay, expected_growth) in [(0, false), (200, true)] {
+        let mut exit = Exit::new();
+        let key = exit.send_request(10, ENDLESS);
+        exit.circuit_rate = 0;
+        exit.run_for(15);
+        for (time, _) in &mut exit.streams[key].flights {
+            *time += Duration::from_millis(delay);
+        }
+        let [early_bytes, later_bytes, final_bytes] = [300, 200, 10_000].map(|milliseconds| {
+            exit.run_for(milliseconds);
+            exit.streams[key].received_bytes
+        });
+        assert_eq!(later_bytes > early_bytes, expected_growth);
+        assert!(final_bytes < 50_000, "{final_bytes}");
+    }
+}
+
+#[test]
+fn turns_leave_a_gap_for_an_answer_like_the_previous_ones() {
+    const ANSWER_BYTES: usize = 4000;
+    let mut exit = Exit::new();
+    let keys = [(); 20].map(|()| exit.send_request(100, ANSWER_BYTES));
+    (0..80).for_each(|_| _ = exit.send_request(100, ENDLESS));
+    let max_queues = [(); 12].map(|()| {
+        exit.run_for(500);
+        for key in keys {
+            let stream = &mut exit.streams[key];
+            exit.servers.handle_request(&mut stream.input, exit.now);
+            stream.answer_bytes += ANSWER_BYTES;
+            stream.fill_window(exit.now);
+            exit.run_for(3);
+        }
+        exit.run_for(150)
+    });
+    assert!(max_queues[11] < 10.0, "{max_queues:?}");
+}
+
+#[test]
+fn a_server_that_paces_itself_accumulates_little_window() {
+    let mut exit = Exit::new();
+    let key = exit.send_request(50, 0);
+    for _ in 0..1000 {
+        exit.run_for(2);
+        exit.streams[key].answer_bytes += SEGMENT_BYTES;
+        exit.streams[key].fill_window(exit.now);
+    }
+    let (flight_bytes, size) = (
+        25 * SEGMENT_BYTES,
+        exit.streams[key].input.buffer.get_size(),
+    );
+    assert!((flight_bytes..2 * flight_bytes).contains(&size), "{size}");
+}
+
+#[test]
+fn a_window_that_shrank_during_one_answer_admits_three_segments_of_the_next() {
+    let mut exit = Exit::new();
+    (0..600).for_each(|_| _ = exit.send_request(10, ENDLESS));
+    let key = exit.send_request(10, 9000);
+    exit.run_for(4000);
+    assert!(exit.streams[key].input.buffer.get_size() < 3 * SEGMENT_BYTES);
+    (exit.servers).handle_request(&mut exit.streams[key].input, exit.now);
+    exit.run_for(1);
+    assert_eq!(exit.streams[key].input.buffer.get_size(), 3 * SEGMENT_BYTES);
+}
+
+#[test]
+fn windows_that_short_answers_leave_unused_do_not_use_up_the_rate() {
+    let mut exit = Exit::new();
+    let keys = [(); 600].map(|()| {
+        let budget = exit.downlink.get_budget();
+        exit.servers.set_rate(RATE, &budget, exit.now);
+        exit.run_for(5);
+        exit.send_request(10, 5000)
+    });
+    assert!(
+        keys[..590]
+            .iter()
+            .all(|&key| exit.streams[key].input.buffer.get_unread_bytes() == 0)
+    );
 }

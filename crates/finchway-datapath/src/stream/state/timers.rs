@@ -56,7 +56,7 @@ impl StreamState {
 
     /// A client's control plane times its own streams, since only it knows whether it is online.
     pub fn has_expired(&self, get_resume_timeout: impl FnOnce() -> Duration, now: Instant) -> bool {
-        let (Side::Far(_), Some(since)) = (&self.side, self.detached_since) else {
+        let (Side::Far(far_end), Some(since)) = (&self.side, self.detached_since) else {
             return self.has_failed() && self.is_expendable(now);
         };
         let is_exit = self
@@ -65,14 +65,19 @@ impl StreamState {
             .is_some_and(|connection| connection.pacing == Pacing::Paced);
         let held_bytes = self.sender.get_buffered_bytes() + self.receiver.get_undelivered_bytes();
         let is_transfer = is_exit && held_bytes as u64 >= ACKNOWLEDGEMENT_THRESHOLD;
-        // The client has probably finished too, and only its last acknowledgement is lost.
-        let is_over = self.receiver.is_ended()
+        // The client has probably finished too, and only its last acknowledgement is lost. An
+        // endpoint cannot assume that of unacknowledged data, which it promises to an absent client.
+        let is_over = (is_exit || held_bytes == 0)
+            && self.receiver.is_ended()
             && self
                 .connection
                 .as_ref()
                 .is_some_and(|connection| connection.is_read_finished());
+        // A client that has sent data repeats the open only here.
+        let is_abandoned = !far_end.is_open_at_client && self.receiver.get_received_offset() == 0;
         now - since >= get_resume_timeout()
-            || ((is_transfer || is_over || self.has_failed()) && self.is_expendable(now))
+            || ((is_transfer || is_over || is_abandoned || self.has_failed())
+                && self.is_expendable(now))
     }
 
     /// A far end keeps firewalls open and notices a lost server. An application may be suspended, so
@@ -129,7 +134,8 @@ impl StreamState {
                 (Failure::Aborted, _) => true,
                 // The server's reset has discarded what it had not sent, so the rest is incomplete.
                 (Failure::Local, Side::Far(_))
-                    if self.traffic.is_long_transfer() && self.sender.has_messages() =>
+                    if self.traffic.is_long_transfer(self.sender.get_sent_offset())
+                        && self.sender.has_messages() =>
                 {
                     now - failed_at >= TRANSFER_FLUSH_TIMEOUT
                 }
@@ -174,7 +180,7 @@ mod tests {
             let mut client = ClientEnd::new(token, token, Target::new("a", 1), Vec::new(), now);
             client.handle_confirmation(0);
             let (_wire, [socket, _peer]) = Wire::create_pair(0, WireSettings::default());
-            let mut connection = Connection::new(socket, Pacing::Paced, now);
+            let mut connection = Connection::new(socket, Pacing::Paced);
             connection.failure = Some((Failure::Local, now));
             let mut stream = StreamState::new(token, Side::Client(Box::new(client)), now);
             stream.connection = Some(connection);

@@ -333,6 +333,7 @@ pub fn create_open(destination: SocketAddr) -> Message<'static> {
         send_offset: 0,
         send_time_ms: 0,
         round_trip_ms: 100,
+        previous_id: None,
     };
     Message::Stream(STREAM_ID, StreamMessage::Open(request))
 }

@@ -111,15 +111,12 @@ impl Channel {
 
 impl<'a> PeerLink<'a> {
     pub fn new(
-        mut stream: TlsStream,
+        stream: TlsStream,
         commands: mpsc::UnboundedReceiver<Command>,
         clock: Clock,
         teardowns: &'a Mutex<TeardownRecords>,
     ) -> Result<Self> {
-        if let TlsStream::Client(stream) = &mut stream {
-            stream.get_mut().1.set_buffer_limit(None);
-        }
-        let socket = stream.get_ref().0.as_fd().try_clone_to_owned()?;
+        let socket = stream.get_socket().as_fd().try_clone_to_owned()?;
         Ok(Self {
             round_trip: read_tcp_info(&socket)?.min_rtt + CREDIT_LOOP_DELAY,
             stream,
@@ -266,7 +263,7 @@ impl<'a> PeerLink<'a> {
 
     fn handle_frame(&mut self, frame: Frame<'_>) -> Result<()> {
         if frame == Frame::AckRequest {
-            send_pending_ack(self.stream.get_ref().0);
+            send_pending_ack(self.stream.get_socket());
         }
         if let Frame::Rate {
             bytes_per_second,

@@ -22,12 +22,12 @@ pub struct Arrivals {
     offset_seconds: f64,
     /// The sequence numbers since the last silence, and how many of them have arrived.
     sequence_numbers: Option<Range<u64>>,
-    datagram_count: u64,
+    frame_count: u64,
     drop_count: u64,
 }
 
 impl Arrivals {
-    pub fn record_datagram(&mut self, sequence_number: u64, sent_time: Duration, now: Duration) {
+    pub fn record_frame(&mut self, sequence_number: u64, sent_time: Duration, now: Duration) {
         let drift_seconds = MAX_CLOCK_DRIFT * self.record_activity(now).as_secs_f64();
         let min_seconds = (self.min_transit_seconds.unwrap_or(f64::MAX) + drift_seconds)
             .min(now.as_secs_f64() - sent_time.as_secs_f64());
@@ -39,7 +39,7 @@ impl Arrivals {
             .sequence_numbers
             .get_or_insert(sequence_number..sequence_number);
         *range = range.start.min(sequence_number)..range.end.max(sequence_number.saturating_add(1));
-        self.datagram_count += 1;
+        self.frame_count += 1;
     }
 
     /// Returns the time since the previous activity. What a silence loses is not counted as drops.
@@ -78,8 +78,8 @@ impl Arrivals {
 
     fn count_drops(&mut self) {
         let range = self.sequence_numbers.take().unwrap_or_default();
-        let datagram_count = std::mem::take(&mut self.datagram_count);
-        self.drop_count += (range.end - range.start).saturating_sub(datagram_count);
+        let frame_count = std::mem::take(&mut self.frame_count);
+        self.drop_count += (range.end - range.start).saturating_sub(frame_count);
     }
 }
 
@@ -87,12 +87,12 @@ impl Arrivals {
 mod tests {
     use super::*;
 
-    /// Each datagram has a sequence number, and the times in milliseconds at both ends.
-    fn record_datagrams(datagrams: impl IntoIterator<Item = (u64, u64, u64)>) -> Arrivals {
+    /// Each frame has a sequence number, and the times in milliseconds at both ends.
+    fn record_frames(frames: impl IntoIterator<Item = (u64, u64, u64)>) -> Arrivals {
         let mut arrivals = Arrivals::default();
-        for (sequence_number, sent_ms, received_ms) in datagrams {
+        for (sequence_number, sent_ms, received_ms) in frames {
             let [sent_time, now] = [sent_ms, received_ms].map(Duration::from_millis);
-            arrivals.record_datagram(sequence_number, sent_time, now);
+            arrivals.record_frame(sequence_number, sent_time, now);
         }
         arrivals
     }
@@ -100,8 +100,11 @@ mod tests {
     #[test]
     fn drops_exclude_reordering_and_silences() {
         let mut records = TunnelRecords::default();
-        record_datagrams([(11, 0, 1000), (10, 0, 1500), (14, 0, 2000), (90, 0, 7000)])
-            .move_records(&mut records, 3, Duration::from_secs(1));
+        record_frames([(11, 0, 1000), (10, 0, 1500), (14, 0, 2000), (90, 0, 7000)]).move_records(
+            &mut records,
+            3,
+            Duration::from_secs(1),
+        );
         assert_eq!(records.frames.drop_count, 2);
         let expected = Silence {
             machine_index: 3,
@@ -113,7 +116,7 @@ mod tests {
     #[test]
     fn conversion_follows_the_fastest_datagram_and_a_drifting_clock() {
         // The sender's clock starts 9 s ahead and loses 1 ms every 20 s. Odd datagrams are late.
-        let arrivals = record_datagrams((0..=201).map(|second| {
+        let arrivals = record_frames((0..=201).map(|second| {
             let sent_ms = 9000 + 1000 * second - second / 20;
             (second, sent_ms, 1000 * second + 30 * (second % 2))
         }));

@@ -1,0 +1,68 @@
+//! Holds the requests of new and idle streams, whose windows are open already.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use super::downlink::REPORT_INTERVAL;
+use crate::table::StreamKey;
+
+/// A request is held no longer, so that its answer can begin within a second.
+const MAX_DELAY: Duration = Duration::from_millis(700);
+
+/// The mean covers about this many answers. Its inverse is the least fraction that is expected, which
+/// bounds the queue to as many round trips if downloads suddenly follow small answers.
+const ANSWER_COUNT: f64 = 8.0;
+
+/// Spacing follows a rate and never an answer, so a server that does not answer holds nothing.
+pub(super) struct RequestQueue {
+    /// Oldest first.
+    requests: VecDeque<(Instant, StreamKey)>,
+    /// The fraction of their windows that recent answers have used.
+    mean_fraction: f64,
+}
+
+impl RequestQueue {
+    pub fn new() -> Self {
+        Self {
+            requests: VecDeque::new(),
+            mean_fraction: 1.0,
+        }
+    }
+
+    /// Returns whether a request has waited for longer than a turn takes.
+    pub fn has_backlog(&self, now: Instant) -> bool {
+        (self.requests.front()).is_some_and(|(held_at, _)| now - *held_at >= REPORT_INTERVAL)
+    }
+
+    pub fn push_request(&mut self, key: StreamKey, now: Instant) {
+        self.requests.push_back((now, key));
+    }
+
+    /// Returns a stream whose request is due, given that the downlink has room from `ready_at` on. The
+    /// newest goes first, so that a burst of requests does not delay later ones.
+    pub fn pop_request(&mut self, ready_at: Instant, now: Instant) -> Option<StreamKey> {
+        let request = if ready_at <= now {
+            self.requests.pop_back()
+        } else {
+            (self.requests).pop_front_if(|(held_at, _)| now - *held_at >= MAX_DELAY)
+        };
+        Some(request?.1)
+    }
+
+    /// Returns the bytes of the likely answer to a request.
+    pub fn predict_answer(&self, window_bytes: usize) -> usize {
+        (self.mean_fraction.clamp(1.0 / ANSWER_COUNT, 1.0) * window_bytes as f64) as usize
+    }
+
+    /// Records an arrival that uses `fraction` of the window, and `is_first` of its answer or not.
+    pub fn record_answer_part(&mut self, fraction: f64, is_first: bool) {
+        self.mean_fraction += (fraction - f64::from(is_first) * self.mean_fraction) / ANSWER_COUNT;
+    }
+
+    pub fn get_next_timeout(&self, ready_at: Instant) -> Option<Instant> {
+        let (held_at, _) = self.requests.front()?;
+        Some(ready_at.min(*held_at + MAX_DELAY))
+    }
+}

@@ -1,0 +1,93 @@
+//! `max_circuits` at a guard or middle, which cannot verify that a circuit serves moving streams.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use finchway_protocol::reason::RefusalReason;
+
+/// After a refused move, free slots are kept for moves this long. A client retries within 300 ms.
+const MOVE_PRIORITY_DURATION: Duration = Duration::from_secs(1);
+/// A low-rate stream takes seconds to activate its standby.
+const LOST_SLOT_DURATION: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub struct Ceiling {
+    pub max_circuits: Option<usize>,
+    move_priority_until: Option<Instant>,
+    /// Until when the slot of each lost circuit is kept for a move, earliest first.
+    lost_slot_expiries: VecDeque<Instant>,
+}
+
+impl Ceiling {
+    /// Decides on one more circuit beside `active_count` that are no standbys.
+    pub fn admit_circuit(
+        &mut self,
+        active_count: usize,
+        is_move: bool,
+        now: Instant,
+    ) -> Result<(), RefusalReason> {
+        let max_circuits = self.max_circuits.unwrap_or(usize::MAX);
+        while self
+            .lost_slot_expiries
+            .pop_front_if(|time| *time <= now)
+            .is_some()
+        {}
+        let is_admitted = if !is_move {
+            active_count + self.lost_slot_expiries.len() < max_circuits
+                && Some(now) >= self.move_priority_until
+        } else if active_count < max_circuits {
+            self.lost_slot_expiries.pop_front();
+            true
+        } else {
+            self.move_priority_until = Some(now + MOVE_PRIORITY_DURATION);
+            false
+        };
+        is_admitted.then_some(()).ok_or(RefusalReason::MaxCircuits)
+    }
+
+    pub fn record_lost_circuit(&mut self, now: Instant) {
+        if Some(self.lost_slot_expiries.len()) < self.max_circuits {
+            self.lost_slot_expiries.push_back(now + LOST_SLOT_DURATION);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_moves_get_the_slots_of_lost_circuits() {
+        let (mut ceiling, now) = (Ceiling::default(), Instant::now());
+        ceiling.max_circuits = Some(10);
+        (0..2).for_each(|_| ceiling.record_lost_circuit(now));
+        assert!(ceiling.admit_circuit(8, false, now).is_err());
+        assert!(ceiling.admit_circuit(8, true, now).is_ok());
+        assert!(ceiling.admit_circuit(8, false, now).is_ok());
+        assert!(ceiling.admit_circuit(9, false, now).is_err());
+        assert!(
+            ceiling
+                .admit_circuit(9, false, now + LOST_SLOT_DURATION)
+                .is_ok()
+        );
+    }
+
+    #[test]
+    fn a_refused_move_gets_the_next_free_slot() {
+        let (mut ceiling, now) = (Ceiling::default(), Instant::now());
+        ceiling.max_circuits = Some(10);
+        for (active_count, is_move, time, is_admitted) in [
+            (10, false, now, false),
+            (9, false, now, true),
+            (10, true, now, false),
+            (9, false, now, false),
+            (9, true, now, true),
+            (9, false, now + MOVE_PRIORITY_DURATION, true),
+        ] {
+            let result = ceiling.admit_circuit(active_count, is_move, time);
+            assert_eq!(result.is_ok(), is_admitted);
+        }
+    }
+}

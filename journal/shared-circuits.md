@@ -1,0 +1,38 @@
+# Streams behind another stream's queue
+
+## Problem
+
+Relays cannot reorder a circuit's cells, and a young download queues 32 KiB or more at each hop. Most programs send no proxy credentials, so
+their streams share a circuit. The [promise check](promise-check-failover.md) saw chats wait up to 6 s beside new downloads on cold 5 Mbit/s relays, and
+11 s after a fault. A download left the circuit only after 3 s, and its stale cells stayed. `shared-cold-start.toml` reproduces this.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| An end-to-end window on shared circuits, sized by the delivered rate | Not built. The queue forms in the first round trip, before any rate is known: a 5 Mbit/s exit sends 80 kB in it, which is 2 s at a download's share. A smaller first flight would cost every page round trips on fast paths |
+| Separate transfers sooner | Not built. Each object of a page would build a circuit, and still leave stale cells |
+| Give the other streams the standby | Not built. It saves a build, but new circuits would then come from the relays' reserve for moves |
+| **The transfers keep the circuit, and the other streams leave** | Chosen. They have almost nothing in flight, so nothing is resent |
+
+While bulk shares a circuit, the client probes it at most every 200 ms. If a receipt is overdue, each stream without a backlog moves to another
+circuit of the same kind, which new streams then prefer. They still take the congested one while no other exists, because relays may be full.
+
+The client cannot see the far end's backlog, and after 200 ms a download has received no more than a chat. But a backlogged stream's data ends where its
+cell does, and a finished message rarely does. That needs no protocol change. A stream that proves backlogged during the build stays.
+
+## Result
+
+The slowest exchange in ms, median (worst) of three seeds, in virtual time on Linux 6.12, with this change alone:
+
+| Case | Chat | Push | New fetch |
+|---|---|---|---|
+| No fault, before | 1,268 (1,430) | 930 (967) | 1,955 (2,007) |
+| After | 382 (386) | 58 (63) | 483 (515) |
+| A guard is killed after 3 s, before | 2,890 (3,410) | 2,347 (5,386) | 2,248 (2,617) |
+| After | 364 (508) | 55 (59) | 489 (492) |
+| The same to an endpoint, before | 2,530 (2,692) | 1,091 (2,053) | 1,557 (3,819) |
+| After | 470 (509) | 53 (72) | 579 (608) |
+
+What remains is the probe timeout, one build and the move. `shared-credentials` and `browsers-8` did not change in two seeds. `page-load` took
+1,279 and 1,331 ms against 1,261 in one run before.
