@@ -177,11 +177,12 @@ pub(crate) enum StreamAction {
         circuit: Address,
         id: StreamId,
         request: OpenRequest,
+        previous_id: Option<StreamId>,
     },
 }
 
 /// What a stream does once it has reached the engine of its new channel.
 pub(crate) enum Arrival {
     SendOpen,
-    ConfirmOpen(StreamId, Box<OpenRequest>),
+    ConfirmOpen(StreamId, Box<OpenRequest>, Option<StreamId>),
 }

@@ -57,7 +57,7 @@ impl Service {
     /// The suffix is the version of the service's wire format.
     fn as_protocol_name(self) -> &'static [u8] {
         match self {
-            Self::Link => b"finchway-link/2",
+            Self::Link => b"finchway-link/3",
             Self::Directory => b"finchway-directory/2",
         }
     }

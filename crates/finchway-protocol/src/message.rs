@@ -122,15 +122,17 @@ impl CellContent {
     }
 
     pub fn record_message(&mut self, message: &Message<'_>) {
-        use StreamMessage::{Data, End, Open, Opened, Reset};
+        use StreamMessage::{Data, End, Open, Opened, Reopen, Reset};
 
         if let Message::Stream(_, Data(data)) = message {
             self.data_length += data.len();
         }
         self.needs_receipt |= matches!(
             message,
-            Message::Stream(_, Data(_) | End | Open(_) | Opened(_) | Reset(_))
-                | Message::Protect(_)
+            Message::Stream(
+                _,
+                Data(_) | End | Open(_) | Reopen(..) | Opened(_) | Reset(_)
+            ) | Message::Protect(_)
         );
         self.may_be_answered |= !matches!(message, Message::Receipt { .. });
     }
@@ -179,6 +181,9 @@ pub enum StreamMessage<'a> {
     Reset(ResetReason),
     /// Skips to this offset, which the receiver has reached through another circuit.
     Seek(u64),
+    /// Like [`Self::Open`], for a stream that returns to this circuit and has discarded none of its
+    /// data since it had that identifier. The far end may skip what it has sent here.
+    Reopen(OpenRequest, StreamId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -197,9 +202,6 @@ pub struct OpenRequest {
     pub send_time_ms: i64,
     /// The circuit's round trip as the client has measured it, for the far end's first probe timeout.
     pub round_trip_ms: u16,
-    /// Since this attachment, the client has discarded none of the stream's data on this circuit. The
-    /// far end may skip what it has sent here, since that arrives before the confirmation.
-    pub previous_id: Option<StreamId>,
 }
 
 /// Where a receiver expects its peer to continue on a new circuit.

@@ -245,15 +245,12 @@ impl Engine {
                 .try_into()
                 .unwrap_or(u16::MAX),
             target,
-            previous_id: multiplexer.find_departed_stream(key),
+        };
+        let message = match multiplexer.find_departed_stream(key) {
+            Some(previous_id) => StreamMessage::Reopen(request, previous_id),
+            None => StreamMessage::Open(request),
         };
         let id = multiplexer.allocate_stream_id();
-        self.attach_stream(
-            key,
-            channel,
-            id,
-            StreamMessage::Open(request),
-            resume_point.received_offset,
-        );
+        self.attach_stream(key, channel, id, message, resume_point.received_offset);
     }
 }

@@ -133,9 +133,10 @@ impl Engine {
                     circuit,
                     id,
                     request,
+                    previous_id,
                 },
                 key,
-            ) => self.resume_far_stream(key, circuit, id, &request),
+            ) => self.resume_far_stream(key, circuit, id, &request, previous_id),
             (StreamAction::Command(command), Ok(key)) => self.run_stream_command(key, command),
             (StreamAction::Command(_), Err(_)) => {}
         }

@@ -1,6 +1,6 @@
 //! The far end's side of opening and resuming a stream.
 
-use std::time::Instant;
+use std::time::Duration;
 
 use finchway_protocol::{
     ProtocolError,
@@ -42,16 +42,21 @@ impl Engine {
         }
     }
 
-    /// `sent_at` is `None` if the request's send time is out of range.
     pub(super) fn handle_open(
         &mut self,
         channel: ChannelKey,
         id: StreamId,
         request: OpenRequest,
-        sent_at: Option<Instant>,
+        previous_id: Option<StreamId>,
     ) -> Result<(), ProtocolError> {
+        let Some(multiplexer) = self.get_multiplexer(channel) else {
+            return Ok(());
+        };
+        multiplexer.check_vacancy(id)?;
+        let round_trip = Duration::from_millis(request.round_trip_ms.into());
+        multiplexer.monitor.prober.assume_round_trip(round_trip);
         if let Some(target) = &request.target
-            && let Some(sent_at) = sent_at
+            && let Some(sent_at) = multiplexer.decode_send_time(request.send_time_ms)
         {
             if target.host.len() > MAX_HOST_LENGTH {
                 return Err(ProtocolError::LimitExceeded {
@@ -80,6 +85,7 @@ impl Engine {
             circuit,
             id,
             request,
+            previous_id,
         };
         self.send_command(self.index, WorkerCommand::Stream(token, Box::new(action)));
         Ok(())
@@ -98,7 +104,7 @@ impl Engine {
         let key = self
             .insert_stream(stream)
             .expect("the stream has no socket to register");
-        self.confirm_attachment(key, channel, id, request);
+        self.confirm_attachment(key, channel, id, request, None);
         self.report_circuit(
             channel,
             CircuitUpdate::StreamRequested {
@@ -115,6 +121,7 @@ impl Engine {
         circuit: Address,
         id: StreamId,
         request: &OpenRequest,
+        previous_id: Option<StreamId>,
     ) {
         let reason = match key {
             Ok(key) if request.epoch > self.streams[key].epoch => {
@@ -127,7 +134,7 @@ impl Engine {
                 return self.transfer_stream(
                     key,
                     circuit,
-                    Arrival::ConfirmOpen(id, Box::new(request.clone())),
+                    Arrival::ConfirmOpen(id, Box::new(request.clone()), previous_id),
                 );
             }
             // The request was delayed on a circuit that the client has left.
@@ -153,6 +160,7 @@ impl Engine {
         channel: ChannelKey,
         id: StreamId,
         request: &OpenRequest,
+        previous_id: Option<StreamId>,
     ) {
         let Some(multiplexer) = self.get_multiplexer(channel) else {
             return;
@@ -163,7 +171,7 @@ impl Engine {
         if let Err(error) = vacancy.and_then(|()| stream.sender.rewind_to(request.resume_point)) {
             return self.reject_circuit_input(channel, error);
         }
-        if let (Side::Far(far_end), Some(id)) = (&stream.side, request.previous_id)
+        if let (Side::Far(far_end), Some(id)) = (&stream.side, previous_id)
             && let Some(offset) = far_end.find_sent_offset(self.channels[channel].name, id)
         {
             stream.sender.skip_to(offset);

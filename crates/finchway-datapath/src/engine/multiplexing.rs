@@ -1,7 +1,5 @@
 //! Passes the messages that the end of a circuit receives to its streams.
 
-use std::time::Duration;
-
 use finchway_protocol::{
     ProtocolError,
     cell::CellSize,
@@ -109,13 +107,10 @@ impl Engine {
                 return Err(ProtocolError::Unexpected("empty data"));
             }
             Message::Stream(id, StreamMessage::Open(request)) if !is_client => {
-                multiplexer.check_vacancy(id)?;
-                multiplexer
-                    .monitor
-                    .prober
-                    .assume_round_trip(Duration::from_millis(request.round_trip_ms.into()));
-                let sent_at = multiplexer.decode_send_time(request.send_time_ms);
-                self.handle_open(key, id, request, sent_at)?;
+                self.handle_open(key, id, request, None)?;
+            }
+            Message::Stream(id, StreamMessage::Reopen(request, previous_id)) if !is_client => {
+                self.handle_open(key, id, request, Some(previous_id))?;
             }
             Message::Stream(id, message) => {
                 if let Some(&stream) = multiplexer.streams.get(&id) {

@@ -127,8 +127,8 @@ impl Engine {
     ) {
         match arrival {
             Arrival::SendOpen => self.send_open(key, channel),
-            Arrival::ConfirmOpen(id, request) => {
-                self.confirm_attachment(key, channel, id, &request)
+            Arrival::ConfirmOpen(id, request, previous_id) => {
+                self.confirm_attachment(key, channel, id, &request, previous_id)
             }
         }
     }
@@ -259,7 +259,7 @@ impl Engine {
             } => stream
                 .receiver
                 .handle_returned_credit(credit_limit, byte_count)?,
-            StreamMessage::Open(_) => {
+            StreamMessage::Open(_) | StreamMessage::Reopen(..) => {
                 return Err(ProtocolError::Unexpected("an open from the far end"));
             }
             StreamMessage::Opened(resume_point) => self.handle_opened(key, resume_point)?,

@@ -273,7 +273,6 @@ fn choose_message(choices: &mut Choices<'_>) -> Message<'static> {
                 .target
                 .filter(|_| !choices.choose_one_in(4)),
             round_trip_ms: choices.choose_size(32) as _,
-            previous_id: None,
             send_offset: choices.choose_value(&[0, 0, 0, 1, u64::MAX]),
             send_time_ms: choices.choose_value(&[0, 0, 0, -1, i64::MIN, i64::MAX]),
             ..create_open(resume_point)
@@ -292,6 +291,5 @@ pub(super) fn create_open(resume_point: ResumePoint) -> OpenRequest {
         send_offset: 0,
         send_time_ms: 0,
         round_trip_ms: 100,
-        previous_id: None,
     }
 }

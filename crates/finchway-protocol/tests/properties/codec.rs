@@ -127,7 +127,7 @@ prop_compose! {
         host_length in proptest::option::of(prop_oneof![0..MAX_HOST_LENGTH, Just(MAX_HOST_LENGTH)]),
     ) -> OpenRequest {
         let target = host_length.map(|length| Target::new("a".repeat(length), port));
-        OpenRequest { token: StreamToken(token), epoch, resume_point, send_offset, target, send_time_ms, round_trip_ms: port, previous_id: epoch.checked_sub(1).map(StreamId) }
+        OpenRequest { token: StreamToken(token), epoch, resume_point, send_offset, target, send_time_ms, round_trip_ms: port }
     }
 }
 
@@ -145,6 +145,8 @@ fn generate_message() -> impl Strategy<Value = Message<'static>> {
         }),
         any::<u64>().prop_map(StreamMessage::Seek),
         generate_open_request().prop_map(StreamMessage::Open),
+        (generate_open_request(), any::<u32>())
+            .prop_map(|(request, id)| StreamMessage::Reopen(request, StreamId(id))),
         generate_resume_point().prop_map(StreamMessage::Opened),
         Just(StreamMessage::Reset(ResetReason::UnknownToken)),
     ];

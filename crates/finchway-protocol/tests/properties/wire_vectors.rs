@@ -1,4 +1,4 @@
-//! Pins version 2 of the wire format. A change here needs a new protocol version.
+//! Pins version 3 of the wire format. A change here needs a new protocol version.
 //!
 //! The expected bytes follow from `docs/protocol.md`, and the ciphertexts were computed with
 //! OpenSSL's AES-GCM; none is output of this crate.
@@ -184,7 +184,6 @@ fn stream_messages_match_their_vectors() {
         send_offset: 5,
         send_time_ms: -5,
         round_trip_ms: 80,
-        previous_id: None,
     };
     for (message, vector) in [
         (StreamMessage::Data(b"abc"), "02 07 00 03 616263"),
@@ -205,8 +204,12 @@ fn stream_messages_match_their_vectors() {
         ),
         (StreamMessage::Seek(offset), "02 07 07 80*5 01"),
         (
-            StreamMessage::Open(request),
-            "02 07 04 cd*16 03 80*5 01 808004 05 01 03 612e62 bb03 00 09 50 00",
+            StreamMessage::Open(request.clone()),
+            "02 07 04 cd*16 03 80*5 01 808004 05 01 03 612e62 bb03 00 09 50",
+        ),
+        (
+            StreamMessage::Reopen(request, StreamId(6)),
+            "02 07 08 cd*16 03 80*5 01 808004 05 01 03 612e62 bb03 00 09 50 06",
         ),
         (
             StreamMessage::Opened(resume_point),

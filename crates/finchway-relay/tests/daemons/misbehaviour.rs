@@ -90,7 +90,6 @@ fn create_open(network: &Network, id: u32, host: &str) -> Message<'static> {
         send_offset: 0,
         send_time_ms: 0,
         round_trip_ms: 100,
-        previous_id: None,
     };
     Message::Stream(StreamId(id), StreamMessage::Open(request))
 }

@@ -195,7 +195,6 @@ fn queue_download(
         send_offset: 0,
         send_time_ms: 0,
         round_trip_ms: 100,
-        previous_id: None,
     });
     let request = encode_download_request(0);
     let messages =

@@ -333,7 +333,6 @@ pub fn create_open(destination: SocketAddr) -> Message<'static> {
         send_offset: 0,
         send_time_ms: 0,
         round_trip_ms: 100,
-        previous_id: None,
     };
     Message::Stream(STREAM_ID, StreamMessage::Open(request))
 }
