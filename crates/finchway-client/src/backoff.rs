@@ -2,6 +2,10 @@
 
 use std::time::Duration;
 
+use rand::RngExt;
+
+use crate::random::create_rng;
+
 const MIN_BACKOFF: Duration = Duration::from_millis(40);
 /// Bounds how long a relay that has returned, or has room again, stays unused by waiting streams.
 const MAX_BACKOFF: Duration = Duration::from_millis(300);
@@ -13,7 +17,7 @@ pub fn compute_backoff(retry_count: u32) -> Duration {
 }
 
 pub fn add_jitter(delay: Duration) -> Duration {
-    delay.mul_f64(rand::random_range(0.5..1.5))
+    delay.mul_f64(create_rng().random_range(0.5..1.5))
 }
 
 /// Estimates when one hop's handshake is overdue, as RFC 6298 does for a TCP segment.

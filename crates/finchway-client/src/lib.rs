@@ -13,6 +13,7 @@ mod guard_file;
 mod policy;
 mod pool;
 pub mod proxy;
+mod random;
 mod route;
 mod services;
 mod settings;

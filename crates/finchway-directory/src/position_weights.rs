@@ -5,6 +5,7 @@
 //! which they exceed half of the remainder.
 
 use rand::{
+    Rng,
     distr::{Distribution, weighted::WeightedIndex},
     seq::IndexedRandom,
 };
@@ -61,14 +62,17 @@ impl PositionWeights {
     }
 
     /// Draws by weight among the indexes that have `role` and satisfy `is_eligible`.
-    pub fn choose_index(&self, role: Role, is_eligible: impl Fn(usize) -> bool) -> Option<usize> {
+    pub fn choose_index(
+        &self,
+        role: Role,
+        is_eligible: impl Fn(usize) -> bool,
+        rng: &mut impl Rng,
+    ) -> Option<usize> {
         let Candidates {
             weights,
             distribution,
         } = self.0[role as usize].as_ref()?;
-        let draws = distribution
-            .sample_iter(rand::rng())
-            .take(MAX_REJECTED_DRAWS);
+        let draws = distribution.sample_iter(&mut *rng).take(MAX_REJECTED_DRAWS);
         draws
             .map(|draw| weights[draw].0)
             .find(|index| is_eligible(*index))
@@ -77,9 +81,7 @@ impl PositionWeights {
                     .iter()
                     .filter(|(index, _)| is_eligible(*index))
                     .collect();
-                let (index, _) = eligible
-                    .choose_weighted(&mut rand::rng(), |(_, weight)| *weight)
-                    .ok()?;
+                let (index, _) = eligible.choose_weighted(rng, |(_, weight)| *weight).ok()?;
                 Some(*index)
             })
     }

@@ -9,6 +9,7 @@ use std::sync::{
 };
 
 use finchway_protocol::identity::Identity;
+use rand::Rng;
 
 use self::{guards::GuardThresholds, votes::combine_lists};
 use crate::{
@@ -146,9 +147,20 @@ impl NetworkView {
         role: Role,
         is_eligible: impl Fn(&RelayRecord) -> bool,
     ) -> Option<&Arc<RelayRecord>> {
-        let index = self
-            .position_weights
-            .choose_index(role, |index| is_eligible(&self.entries[index].record))?;
+        self.choose_relay_with_rng(role, is_eligible, &mut rand::rng())
+    }
+
+    pub fn choose_relay_with_rng(
+        &self,
+        role: Role,
+        is_eligible: impl Fn(&RelayRecord) -> bool,
+        rng: &mut impl Rng,
+    ) -> Option<&Arc<RelayRecord>> {
+        let index = self.position_weights.choose_index(
+            role,
+            |index| is_eligible(&self.entries[index].record),
+            rng,
+        )?;
         Some(&self.entries[index].record)
     }
 

@@ -7,9 +7,11 @@ use std::ops::Range;
 
 use finchway_directory::{RelayRecord, Role};
 use finchway_protocol::identity::Identity;
+use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::relays::Relays;
+use crate::random::create_rng;
 
 pub const PRIMARY_COUNT: usize = 2;
 const LISTED_COUNT: usize = 12;
@@ -130,7 +132,7 @@ impl GuardSample {
         }
         self.guards.push(Member {
             identity: relay.identity,
-            expires_at: now + rand::random_range(LIFETIME_SECONDS),
+            expires_at: now + create_rng().random_range(LIFETIME_SECONDS),
             is_primary: false,
             unlisted_since: None,
         });
@@ -169,7 +171,7 @@ impl GuardSample {
             let Some(index) = index else { break };
             let member = &mut self.guards[index];
             member.is_primary = true;
-            member.expires_at = now + rand::random_range(LIFETIME_SECONDS);
+            member.expires_at = now + create_rng().random_range(LIFETIME_SECONDS);
             primaries.push(member.identity);
         }
         self.guards.sort_by_key(|member| !member.is_primary);

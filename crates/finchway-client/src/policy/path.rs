@@ -13,6 +13,7 @@ use rand::seq::IteratorRandom;
 use super::{health::Health, relays::Relays};
 use crate::{
     error::StreamError,
+    random::create_rng,
     route::{EXIT_POSITION, ExitTarget, MIDDLE_POSITION, Relay, Step},
 };
 
@@ -324,7 +325,7 @@ impl RecentMiddles {
                 let record = context.relays.get_relay(identity, Role::Middle);
                 record.is_some_and(|middle| is_suitable(middle))
             });
-            let middle = recent.choose(&mut rand::rng());
+            let middle = recent.choose(&mut create_rng());
             if middle.is_some() || !is_needed {
                 return middle;
             }

@@ -6,7 +6,7 @@ use finchway_directory::{NetworkView, RelayRecord, Role};
 use finchway_protocol::identity::Identity;
 use rand::seq::IteratorRandom;
 
-use crate::{route::Relay, settings::PathSettings};
+use crate::{random::create_rng, route::Relay, settings::PathSettings};
 
 pub struct Relays {
     pub view: Arc<NetworkView>,
@@ -36,12 +36,14 @@ impl Relays {
             !self.settings.excluded_relays.contains(&relay.identity) && is_suitable(relay)
         };
         match self.get_restriction(role) {
-            [] => self.view.choose_relay(role, is_allowed),
+            [] => self
+                .view
+                .choose_relay_with_rng(role, is_allowed, &mut create_rng()),
             identities => identities
                 .iter()
                 .filter_map(|identity| self.view.get_relay(identity))
                 .filter(|relay| relay.roles.contains(role) && is_allowed(relay))
-                .choose(&mut rand::rng()),
+                .choose(&mut create_rng()),
         }
     }
 

@@ -27,6 +27,7 @@ use super::{
 };
 use crate::{
     error::StreamError,
+    random::create_rng,
     route::{
         EXIT_POSITION, ExitTarget, FarEnd, GUARD_POSITION, MIDDLE_POSITION, Relay, Route, Step,
     },
@@ -70,7 +71,7 @@ impl Policy {
 
     pub fn set_settings(&mut self, mut settings: PathSettings) {
         // The first guard serves the directory, and many clients may have the same configuration.
-        settings.guards.shuffle(&mut rand::rng());
+        settings.guards.shuffle(&mut create_rng());
         self.relays.settings = settings;
     }
 

@@ -1,6 +1,6 @@
 //! Keeps the links to guards in step with the policy's choice of guards.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 
 use finchway_protocol::{identity::Identity, reason::ExtendFailure};
 
@@ -18,7 +18,7 @@ use crate::{
 #[derive(Default)]
 pub struct GuardLinks {
     /// The guards that have a link or a connection attempt.
-    records: HashMap<Identity, Relay>,
+    records: BTreeMap<Identity, Relay>,
     active_guards: Vec<Identity>,
     outage: Option<Outage>,
     caches: Vec<Identity>,

@@ -1,7 +1,7 @@
 //! The pool's state, and the operations that keep its tables consistent.
 
 use std::{
-    collections::{BTreeSet, HashMap, HashSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -31,7 +31,8 @@ pub struct Tables {
     pub effects: VecDeque<Effect>,
     pub timers: Timers<Timer>,
 
-    pub streams: HashMap<StreamId, Stream>,
+    /// The maps whose order affects effects are sorted, so that a seed determines a run.
+    pub streams: BTreeMap<StreamId, Stream>,
     /// When the machine last returned from a suspend.
     pub suspend_end_time: Option<Instant>,
 
@@ -42,7 +43,7 @@ pub struct Tables {
     pub path_expiries: VecDeque<(Instant, IsolationKey)>,
     pub path_demand: RateMeter,
 
-    pub groups: HashMap<GroupId, Group>,
+    pub groups: BTreeMap<GroupId, Group>,
     /// Oldest first.
     pub spare_groups: Vec<GroupId>,
     /// The groups that have had streams and have none now, and since when, in that order.
@@ -105,13 +106,13 @@ impl Tables {
             policy,
             effects: VecDeque::new(),
             timers: Timers::new(),
-            streams: HashMap::new(),
+            streams: BTreeMap::new(),
             suspend_end_time: None,
             paths: HashMap::new(),
             path_ids: HashMap::new(),
             path_expiries: VecDeque::new(),
             path_demand: RateMeter::new(PATH_DEMAND_TIME_CONSTANT, now),
-            groups: HashMap::new(),
+            groups: BTreeMap::new(),
             spare_groups: Vec::new(),
             idle_groups: Vec::new(),
             circuit_groups: HashMap::new(),

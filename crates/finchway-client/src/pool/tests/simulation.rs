@@ -64,7 +64,7 @@ pub struct Simulation {
     is_offline: bool,
     is_batching: bool,
     /// Whether each dialed guard is up, or `None` before the first result.
-    links: HashMap<Identity, Option<bool>>,
+    links: BTreeMap<Identity, Option<bool>>,
     outage_deadline: Option<Instant>,
 }
 
@@ -119,7 +119,7 @@ impl Simulation {
             saved_sample: sample,
             is_offline: false,
             is_batching: false,
-            links: HashMap::new(),
+            links: BTreeMap::new(),
             outage_deadline: None,
         }
     }
