@@ -38,7 +38,7 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
     let Some(&group_id) = tables.circuit_groups.get(&id) else {
         return handle_diagnostic_event(tables, id, event);
     };
-    let now = tables.now;
+    let (now, path_id) = (tables.now, tables.groups[&group_id].path_id);
     let route = tables.groups[&group_id].get_route(id);
     let route = route
         .expect("a group has the circuits that it owns")
@@ -46,7 +46,7 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
     match event {
         CircuitEvent::HopAdded { position, duration } => {
             tables.stall_timer.record_sample(duration);
-            tables.diagnostics.record_admission(position);
+            tables.diagnostics.record_admission(path_id, position);
             if let Some(build) = tables.get_group_mut(group_id).find_build(id) {
                 build.hop_count = position + 1;
             }
@@ -85,7 +85,9 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
                         has_waiting_streams,
                     );
                     if has_waiting_streams {
-                        tables.diagnostics.record_refusal(&route, position, now);
+                        tables
+                            .diagnostics
+                            .record_refusal(path_id, &route, position, now);
                     }
                 }
                 _ => {}

@@ -7,7 +7,7 @@ use std::{
 
 use finchway_protocol::identity::Identity;
 
-use super::event::CircuitId;
+use super::{event::CircuitId, group::PathId};
 use crate::route::{EXIT_POSITION, MIDDLE_POSITION, Route, Step};
 
 /// Limits the running diagnostic builds, and thus the relays in one capacity query.
@@ -18,8 +18,9 @@ const MIN_QUERY_INTERVAL: Duration = Duration::from_secs(2);
 pub struct Diagnostics {
     /// The route of each build, and the position at which it ends.
     builds: HashMap<CircuitId, (Route, usize)>,
-    /// The relay that refused last at each position, if none has admitted a circuit there since.
-    full_relays: HashMap<usize, Identity>,
+    /// The relay that refused last at each position, and the path that it refused, until that path
+    /// is admitted there.
+    full_relays: HashMap<usize, (Identity, PathId)>,
     pending_query: Option<(Route, usize)>,
     next_query_time: Option<Instant>,
 }
@@ -48,16 +49,25 @@ impl Diagnostics {
         MAX_BUILD_COUNT - self.builds.len()
     }
 
-    pub fn record_admission(&mut self, position: usize) {
-        self.full_relays.remove(&position);
+    /// The admission of one path says nothing of the relays that another one has yet to try.
+    pub fn record_admission(&mut self, path_id: PathId, position: usize) {
+        self.full_relays.retain(|other_position, (_, other_id)| {
+            (*other_position, *other_id) != (position, path_id)
+        });
     }
 
     /// Consecutive refusals by two middles or two exits request a capacity query of the others.
-    pub fn record_refusal(&mut self, route: &Route, position: usize, now: Instant) {
+    pub fn record_refusal(
+        &mut self,
+        path_id: PathId,
+        route: &Route,
+        position: usize,
+        now: Instant,
+    ) {
         let Step { to, .. } = route.get_step(position);
-        let previous_relay = self.full_relays.insert(position, to);
+        let previous_relay = self.full_relays.insert(position, (to, path_id));
         if matches!(position, MIDDLE_POSITION | EXIT_POSITION)
-            && previous_relay.is_some_and(|relay| relay != to)
+            && previous_relay.is_some_and(|(relay, _)| relay != to)
             && self.next_query_time <= Some(now)
         {
             self.pending_query = Some((route.clone(), position));

@@ -292,6 +292,25 @@ fn request_finds_the_only_relay_with_capacity_within_a_second() {
 }
 
 #[test]
+fn admissions_of_another_path_do_not_delay_the_search_for_capacity() {
+    for _ in 0..10 {
+        let mut simulation = Simulation::start([2, 3, 30]);
+        let first_index = simulation.open_stream(0);
+        let exit = simulation.get_relays(first_index)[2];
+        let exits = (0..30).map(|index| (get_identity(Role::Exit, index), FULL));
+        simulation.faults = exits.filter(|(other, _)| *other != exit).collect();
+        let transfers = [(); 19].map(|()| simulation.request_stream(0, 443));
+        // The first two take the spares.
+        let [.., index] = [1, 2, 3].map(|user_index| simulation.request_stream(user_index, 443));
+        for transfer in transfers {
+            simulation.advance_time(0.05);
+            simulation.send_stream_event(transfer, StreamEvent::SustainedBulk);
+        }
+        assert!(simulation.streams[index].is_open);
+    }
+}
+
+#[test]
 fn position_is_not_full_while_one_relay_refuses_only_momentarily() {
     let lag = ExtendFailure::Refused(RefusalReason::EventLoopLag);
     for role in Role::ALL {
