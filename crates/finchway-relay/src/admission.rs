@@ -73,7 +73,14 @@ pub struct CircuitLeases {
     /// Outlives a circuit that closes while its handshake is still queued.
     pub handshake: Lease,
     /// Present if the node is full, and the circuit may only resume streams.
-    pub resume_attempt: Option<Lease>,
+    pub resume_attempt: Option<ResumeLeases>,
+}
+
+pub struct ResumeLeases {
+    /// Held until the circuit closes.
+    pub lasting: Lease,
+    /// Held while the circuit may be open without a stream, so that one peer cannot take every attempt.
+    pub peer_share: Lease,
 }
 
 pub struct StreamLeases {
@@ -110,6 +117,7 @@ pub struct Admission {
     circuits: Pool,
     handshakes: Pool,
     resume_attempts: Pool,
+    new_resume_attempts: Pool,
     descriptors: Pool,
     incoming_connections: Pool,
     streams: Pool,
@@ -137,6 +145,7 @@ impl Admission {
             circuits: Pool::default(),
             handshakes: Pool::default(),
             resume_attempts: Pool::default(),
+            new_resume_attempts: Pool::default(),
             descriptors: Pool::default(),
             incoming_connections: Pool::default(),
             streams: Pool::default(),
@@ -265,14 +274,19 @@ impl Admission {
 
     /// Admits a circuit to a full node for one of its streams, which have nowhere else to go. Other
     /// clients may have taken the slot of the lost circuit, so not even `max_circuits` applies.
-    pub fn admit_resume_attempt(&self) -> Option<CircuitLeases> {
+    pub fn admit_resume_attempt(&self, peer: Holder) -> Option<CircuitLeases> {
         let max_attempts = self.data_path.get_load().stream_count + SPARE_RESUME_ATTEMPTS;
         let acquire_from =
             |pool: &Pool, capacity| pool.acquire_lease(None, capacity, capacity).ok();
         Some(CircuitLeases {
             circuit: acquire_from(&self.circuits, usize::MAX)?,
             handshake: acquire_from(&self.handshakes, MAX_HANDSHAKE_BACKLOG)?,
-            resume_attempt: Some(acquire_from(&self.resume_attempts, max_attempts)?),
+            resume_attempt: Some(ResumeLeases {
+                lasting: acquire_from(&self.resume_attempts, max_attempts)?,
+                peer_share: (self.new_resume_attempts)
+                    .acquire_lease(Some(peer), max_attempts, max_attempts)
+                    .ok()?,
+            }),
         })
     }
 

@@ -259,6 +259,9 @@ impl Hop for EndpointState {
                         continue;
                     }
                 }
+            } else if Instant::now() >= deadline {
+                // `timeout_at` ignores the deadline while events are ready.
+                None
             } else {
                 timeout_at(deadline, circuit.receive_event())
                     .await

@@ -74,8 +74,13 @@ impl EarlyInput {
 }
 
 pub(crate) struct Multiplexer {
+    is_client: bool,
     /// The control plane no longer refers to the circuit.
     is_released: bool,
+    /// A far end has attached a stream that was connected already.
+    has_resumed_stream: bool,
+    /// When a far end first found the released circuit without streams.
+    emptied_at: Option<Instant>,
     pub streams: HashMap<StreamId, StreamKey>,
     arriving_streams: HashMap<StreamId, EarlyInput>,
     /// A client's streams that have moved away, each with the offset that this circuit has reached.
@@ -99,7 +104,10 @@ pub(crate) struct Multiplexer {
 impl Multiplexer {
     pub fn new(is_client: bool, now: Instant) -> Self {
         Self {
+            is_client,
             is_released: false,
+            has_resumed_stream: false,
+            emptied_at: None,
             streams: HashMap::default(),
             arriving_streams: HashMap::default(),
             departed_streams: BTreeMap::new(),
@@ -262,11 +270,32 @@ impl Multiplexer {
         self.is_released = true;
     }
 
-    pub fn is_abandoned(&self, now: Instant) -> bool {
-        let is_unused = self.far_end.is_some() && self.next_stream_id == 0;
+    pub fn is_released(&self) -> bool {
         self.is_released
+    }
+
+    pub fn record_resume(&mut self) {
+        self.has_resumed_stream = true;
+    }
+
+    pub fn is_unused_at_far_end(&self) -> bool {
+        !self.is_client
+            && !self.has_resumed_stream
             && self.streams.is_empty()
-            && (is_unused || now - self.last_used_at >= LINGER_DURATION)
+            && self.arriving_streams.is_empty()
+    }
+
+    /// Returns whether the circuit is to be closed. A far end ignores `has_backlog` and the cells that
+    /// it has sent, because its peer can cause both.
+    pub fn poll_abandonment(&mut self, has_backlog: bool, now: Instant) -> bool {
+        if !self.is_released || !self.streams.is_empty() {
+            return false;
+        }
+        if !self.is_client {
+            return now - *self.emptied_at.get_or_insert(now) >= LINGER_DURATION;
+        }
+        let is_unused = self.far_end.is_some() && self.next_stream_id == 0;
+        !has_backlog && (is_unused || now - self.last_used_at >= LINGER_DURATION)
     }
 
     /// Checks that a stream may be attached as `id`.
@@ -296,9 +325,20 @@ mod tests {
         let mut multiplexer = Multiplexer::new(true, now);
         multiplexer.add_hop(Identity([1; 32]), true, Duration::ZERO, now);
         multiplexer.mark_released();
-        assert!(multiplexer.is_abandoned(now));
+        assert!(multiplexer.poll_abandonment(false, now));
         multiplexer.allocate_stream_id();
-        assert!(!multiplexer.is_abandoned(now));
-        assert!(multiplexer.is_abandoned(now + LINGER_DURATION));
+        assert!(!multiplexer.poll_abandonment(false, now));
+        assert!(multiplexer.poll_abandonment(false, now + LINGER_DURATION));
+    }
+
+    #[test]
+    fn neither_receipts_nor_a_backlog_prolong_a_released_circuit_at_a_far_end() {
+        let now = Instant::now();
+        let mut multiplexer = Multiplexer::new(false, now);
+        multiplexer.record_resume();
+        multiplexer.mark_released();
+        assert!(!multiplexer.poll_abandonment(true, now));
+        multiplexer.last_used_at = now + LINGER_DURATION;
+        assert!(multiplexer.poll_abandonment(true, now + LINGER_DURATION));
     }
 }

@@ -183,17 +183,18 @@ impl Engine {
             return;
         };
         channel.onion.release_unused_ciphers();
-        if channel.get_backlog() != Backlog::Empty {
+        let has_backlog = channel.get_backlog() != Backlog::Empty;
+        if channel
+            .get_multiplexer()
+            .is_some_and(|end| end.poll_abandonment(has_backlog, self.now))
+        {
+            return self.tear_down_circuit(key, TeardownReason::Finished);
+        }
+        if has_backlog {
             return channel.update_charge(&mut self.memory, self.now);
         }
         channel.queue.release_capacity();
         channel.update_charge(&mut self.memory, self.now);
-        if channel
-            .get_multiplexer()
-            .is_some_and(|end| end.is_abandoned(self.now))
-        {
-            return self.tear_down_circuit(key, TeardownReason::Finished);
-        }
         if let Some(byte_count) = channel.take_idle_credit(self.now) {
             let (link, circuit_id) = (channel.link, channel.get_circuit_id());
             self.send_control_frame(
@@ -203,6 +204,16 @@ impl Engine {
                     byte_count,
                 },
             );
+        }
+    }
+
+    pub(super) fn release_circuit(&mut self, key: ChannelKey) {
+        let must_close = self.get_multiplexer(key).is_none_or(|multiplexer| {
+            multiplexer.mark_released();
+            multiplexer.is_unused_at_far_end()
+        });
+        if must_close {
+            self.tear_down_circuit(key, TeardownReason::Finished);
         }
     }
 

@@ -107,10 +107,7 @@ impl Engine {
             }
             CircuitCommand::SendMessage(message) => self.send_control_message(key, message),
             CircuitCommand::SetStandby(standby) => self.set_standby(key, standby),
-            CircuitCommand::Release => match self.get_multiplexer(key) {
-                Some(multiplexer) => multiplexer.mark_released(),
-                None => self.tear_down_circuit(key, TeardownReason::Finished),
-            },
+            CircuitCommand::Release => self.release_circuit(key),
             CircuitCommand::Close(reason) => self.tear_down_circuit(key, reason),
         }
     }
@@ -154,7 +151,7 @@ impl Engine {
                 permit,
             } => self.connect_far_stream(key, socket, pacing, permit),
             StreamCommand::Fail(reason) => self.fail_stream(key, reason),
-            StreamCommand::Close(reason) => self.close_stream(key, Err(reason)),
+            StreamCommand::Close(reason) => self.reject_stream(key, reason),
         }
     }
 }

@@ -64,12 +64,13 @@ impl Engine {
                     limit: MAX_HOST_LENGTH,
                 });
             }
-            if self
-                .shared
-                .streams
-                .lock()
-                .claim_token(request.token, self.index, sent_at, self.now)
-            {
+            let mut registry = self.shared.streams.lock();
+            let is_new = registry.claim_token(request.token, self.index, sent_at, self.now);
+            if request.epoch > 0 {
+                registry.record_repeated_open(request.token, self.channels[channel].name, self.now);
+            }
+            drop(registry);
+            if is_new {
                 self.create_far_stream(channel, id, &request, target.clone());
                 return Ok(());
             }
@@ -105,6 +106,12 @@ impl Engine {
             .insert_stream(stream)
             .expect("the stream has no socket to register");
         self.confirm_attachment(key, channel, id, request, None);
+        if self
+            .get_multiplexer(channel)
+            .is_some_and(|multiplexer| multiplexer.is_released())
+        {
+            return self.reject_stream(key, ResetReason::Overloaded);
+        }
         self.report_circuit(
             channel,
             CircuitUpdate::StreamRequested {
@@ -112,6 +119,16 @@ impl Engine {
                 target,
             },
         );
+    }
+
+    /// Closes the stream for the control plane, which may give an open failure as `reason`.
+    pub(super) fn reject_stream(&mut self, key: StreamKey, reason: ResetReason) {
+        let Some(stream) = self.streams.get(key) else {
+            return;
+        };
+        let reason =
+            (self.shared.streams.lock()).select_answer(stream.locator, stream.epoch, reason);
+        self.close_stream(key, Err(reason));
     }
 
     /// Runs on the stream's worker, which need not be that of `circuit`.
@@ -126,10 +143,10 @@ impl Engine {
         let reason = match key {
             Ok(key) if request.epoch > self.streams[key].epoch => {
                 let stream = &mut *self.streams[key];
-                stream.epoch = request.epoch;
                 if let Side::Far(far_end) = &mut stream.side {
-                    far_end.is_open_at_client |= request.target.is_none();
+                    far_end.record_resume(request, stream.epoch);
                 }
+                stream.epoch = request.epoch;
                 self.statistics.resume_count += 1;
                 return self.transfer_stream(
                     key,
@@ -141,7 +158,9 @@ impl Engine {
             Ok(_) => ResetReason::UnknownToken,
             // A first attempt has delivered nothing, so the client may try another circuit.
             Err(_) if request.epoch == 0 => ResetReason::Busy,
-            Err(reason) => reason,
+            Err(reason) => {
+                (self.shared.streams.lock()).select_answer(request.token, request.epoch, reason)
+            }
         };
         self.send_command(
             circuit.worker,
@@ -167,6 +186,11 @@ impl Engine {
         };
         let early_input = multiplexer.take_early_input(id);
         let vacancy = multiplexer.check_vacancy(id);
+        if self.streams[key].connection.is_some()
+            && let Some(multiplexer) = self.get_multiplexer(channel)
+        {
+            multiplexer.record_resume();
+        }
         let stream = &mut self.streams[key];
         if let Err(error) = vacancy.and_then(|()| stream.sender.rewind_to(request.resume_point)) {
             return self.reject_circuit_input(channel, error);

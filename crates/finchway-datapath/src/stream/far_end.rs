@@ -6,7 +6,7 @@ use std::{
 };
 
 use finchway_protocol::{
-    message::{StreamId, StreamMessage},
+    message::{OpenRequest, StreamId, StreamMessage},
     stream::StreamReceiver,
 };
 
@@ -36,6 +36,13 @@ impl FarEnd {
             has_delayed_open: epoch > 0,
             ..Self::default()
         }
+    }
+
+    /// Takes an open whose epoch is above `previous_epoch`.
+    pub fn record_resume(&mut self, request: &OpenRequest, previous_epoch: u32) {
+        // The opens in between may have a target.
+        self.has_delayed_open |= !self.is_open_at_client && request.epoch - previous_epoch > 1;
+        self.is_open_at_client |= request.target.is_none();
     }
 
     pub fn record_message(&mut self, message: &StreamMessage<'_>) {
@@ -68,7 +75,9 @@ impl FarEnd {
 
     pub fn get_retention(&self, receiver: &StreamReceiver) -> Retention {
         let may_repeat_data = !self.is_open_final && receiver.get_delivered_offset() > 0;
-        if may_repeat_data || self.has_delayed_open {
+        if self.permit.is_none() {
+            Retention::Unconnected
+        } else if may_repeat_data || self.has_delayed_open {
             Retention::Required
         } else {
             Retention::Optional

@@ -1,5 +1,7 @@
 //! Finds a stream by its token, and remembers closed tokens so that no request runs twice.
 
+mod repeated_opens;
+
 use std::{
     collections::{HashMap, VecDeque},
     time::{Duration, Instant},
@@ -7,7 +9,8 @@ use std::{
 
 use finchway_protocol::{message::StreamToken, reason::ResetReason, stream::RESUME_WINDOW};
 
-use crate::table::StreamKey;
+use self::repeated_opens::RepeatedOpens;
+use crate::{history::ChannelName, table::StreamKey};
 
 /// The limit for each kind of [`Retention`]. Beyond it, the oldest token is forgotten early.
 const MAX_CLOSED_TOKENS: usize = 50_000;
@@ -31,12 +34,15 @@ pub(crate) enum Retention {
     Required,
     /// The token only improves the answer to a late resume.
     Optional,
+    /// The stream had no connection. Such streams are cheap to create, so they displace no others.
+    Unconnected,
 }
 
 pub(crate) struct StreamRegistry {
     entries: HashMap<StreamToken, Result<Location, ResetReason>>,
     /// Closed tokens in order of expiry, by [`Retention`].
-    closed_tokens: [VecDeque<(Instant, StreamToken)>; 2],
+    closed_tokens: [VecDeque<(Instant, StreamToken)>; 3],
+    repeated_opens: RepeatedOpens,
     /// Every required token that closed after this time is still known, or has expired.
     complete_since: Instant,
 }
@@ -46,6 +52,7 @@ impl StreamRegistry {
         Self {
             entries: HashMap::new(),
             closed_tokens: Default::default(),
+            repeated_opens: RepeatedOpens::default(),
             complete_since: now,
         }
     }
@@ -69,11 +76,34 @@ impl StreamRegistry {
     ) -> bool {
         let is_unused = unused_before >= self.complete_since
             && now - unused_before < MAX_OPEN_AGE
-            && !self.entries.contains_key(&token);
+            && !self.entries.contains_key(&token)
+            && !self.repeated_opens.contains(token);
         if is_unused {
             self.record_transfer(token, worker);
         }
         is_unused
+    }
+
+    /// Records an open of an epoch above 0 that has a target, and has arrived on `channel`.
+    pub fn record_repeated_open(&mut self, token: StreamToken, channel: ChannelName, now: Instant) {
+        if self.entries.contains_key(&token) {
+            self.repeated_opens.insert(token, channel, now);
+        }
+    }
+
+    /// Returns the answer to the open of `epoch`. It is an open failure only if no delayed copy of
+    /// that open can connect.
+    pub fn select_answer(
+        &self,
+        token: StreamToken,
+        epoch: u32,
+        reason: ResetReason,
+    ) -> ResetReason {
+        if reason.is_open_failure() && epoch > 0 && !self.repeated_opens.contains(token) {
+            ResetReason::UnknownToken
+        } else {
+            reason
+        }
     }
 
     pub fn record_transfer(&mut self, token: StreamToken, worker: usize) {
@@ -120,6 +150,7 @@ impl StreamRegistry {
     }
 
     pub fn remove_expired_tokens(&mut self, now: Instant) {
+        self.repeated_opens.remove_expired_tokens(now);
         for closed_tokens in &mut self.closed_tokens {
             while let Some((_, token)) =
                 closed_tokens.pop_front_if(|(closed_at, _)| now - *closed_at >= TOKEN_LIFETIME)

@@ -1,7 +1,7 @@
 //! Takes a circuit from its request through admission and the handshake.
 
 use std::{
-    io, iter,
+    future, io, iter,
     sync::{Arc, Weak},
     thread,
     time::Duration,
@@ -16,14 +16,14 @@ use finchway_protocol::{
 use finchway_transport::{
     Circuit, CircuitAcceptor, CircuitEvent, Link, Permit, Reservation, tls::TlsStream,
 };
-use tokio::time::{Instant, timeout_at};
+use tokio::time::sleep;
 
 use super::{
     Hop,
     idle_link::{adjust_idle_timeout, enable_keepalive},
 };
 use crate::{
-    admission::{Holder, Lease, LinkLeases},
+    admission::{Holder, Lease, LinkLeases, ResumeLeases},
     position,
 };
 
@@ -99,7 +99,10 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
                 if request.purpose == CircuitPurpose::Resume
                     && request.position >= position::EXIT =>
             {
-                server.admission.admit_resume_attempt().ok_or(reason)?
+                server
+                    .admission
+                    .admit_resume_attempt(self.peer.holder)
+                    .ok_or(reason)?
             }
             Err(
                 reason @ (RefusalReason::Streams
@@ -168,7 +171,7 @@ impl<H: Hop> Reservation for CircuitPermit<H> {
 pub struct PendingHandshake {
     request: CreateRequest,
     circuit: Circuit,
-    resume_attempt: Option<Lease>,
+    resume_attempt: Option<ResumeLeases>,
     _backlog_lease: Lease,
 }
 
@@ -200,7 +203,7 @@ async fn complete_handshakes(hop: Arc<impl Hop>) {
         for (pending, _, keys) in answers {
             let (circuit, position) = (pending.circuit, pending.request.position);
             match pending.resume_attempt {
-                Some(lease) => tasks.spawn_control(serve_resume_attempt(circuit, lease)),
+                Some(leases) => tasks.spawn_control(serve_resume_attempt(circuit, leases)),
                 None => tasks.spawn_control(hop.clone().serve_circuit(
                     circuit,
                     position,
@@ -215,15 +218,28 @@ async fn complete_handshakes(hop: Arc<impl Hop>) {
     }
 }
 
-/// Rejects new work. The data path resumes streams by itself, and once the handle is dropped it
-/// closes the circuit unless a stream is attached.
-async fn serve_resume_attempt(circuit: Circuit, _lease: Lease) {
-    let deadline = Instant::now() + RESUME_ATTEMPT_TIMEOUT;
-    while let Ok(Ok(event)) = timeout_at(deadline, circuit.receive_event()).await {
-        match event {
-            CircuitEvent::StreamRequested(stream) => stream.reject(ResetReason::Overloaded),
-            CircuitEvent::Message(ControlMessage::Authenticate { .. }) => {}
-            CircuitEvent::Message(_) => circuit.close(),
+/// Rejects new work. The data path resumes streams by itself, and closes a released circuit unless a
+/// stream is attached.
+async fn serve_resume_attempt(circuit: Circuit, leases: ResumeLeases) {
+    let release_circuit = async {
+        sleep(RESUME_ATTEMPT_TIMEOUT).await;
+        circuit.release();
+        drop(leases.peer_share);
+        future::pending().await
+    };
+    let reject_requests = async {
+        while let Ok(event) = circuit.receive_event().await {
+            match event {
+                CircuitEvent::StreamRequested(stream) => stream.reject(ResetReason::Overloaded),
+                CircuitEvent::Message(ControlMessage::Authenticate { .. }) => {}
+                CircuitEvent::Message(_) => circuit.close(),
+            }
         }
+    };
+    tokio::select! {
+        biased;
+        () = release_circuit => {}
+        () = reject_requests => {}
     }
+    drop(leases.lasting);
 }

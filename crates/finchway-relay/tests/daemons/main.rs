@@ -2,6 +2,7 @@
 
 mod admission;
 mod endpoint;
+mod floods;
 mod life_cycle;
 mod misbehaviour;
 mod routing;

@@ -1,6 +1,7 @@
 mod client;
 mod interceptor;
 mod network;
+mod raw_circuit;
 mod raw_link;
 
 use std::time::Duration;
@@ -11,7 +12,8 @@ pub use self::{
     client::{TestClient, TestStream, extend_circuit, get_failure},
     interceptor::{CellFault, Direction},
     network::{LOOPBACK, Network, TestRelay, reserve_address},
-    raw_link::{CIRCUIT_ID, open_raw_link},
+    raw_circuit::{MAX_BATCH_SIZE, RawCircuit},
+    raw_link::{CIRCUIT_ID, open_raw_link, open_raw_link_for},
 };
 
 /// Reached only by a test that fails.

@@ -242,6 +242,11 @@ impl Circuit {
         self.post_command(CircuitCommand::Close(TeardownReason::Finished));
     }
 
+    /// Has the effect of dropping the handle, which still reports events and the teardown.
+    pub fn release(&self) {
+        self.post_command(CircuitCommand::Release);
+    }
+
     pub(crate) fn get_address(&self) -> Address {
         self.address
     }
@@ -261,7 +266,7 @@ impl Circuit {
 impl Drop for Circuit {
     fn drop(&mut self) {
         if !self.is_consumed && self.get_teardown().is_none() {
-            self.post_command(CircuitCommand::Release);
+            self.release();
         }
     }
 }

@@ -16,6 +16,14 @@ pub const CIRCUIT_ID: CircuitId = CircuitId(1);
 
 /// Creates [`CIRCUIT_ID`] at the relay at `position`, acting as the client and all earlier hops.
 pub async fn open_raw_link(network: &Network, position: u8) -> (FrameStream, Onion) {
+    open_raw_link_for(network, position, CircuitPurpose::Normal).await
+}
+
+pub async fn open_raw_link_for(
+    network: &Network,
+    position: u8,
+    purpose: CircuitPurpose,
+) -> (FrameStream, Onion) {
     let (earlier_relays, [relay, ..]) = network.relays.split_at(position.into()) else {
         panic!("no relay has position {position}");
     };
@@ -28,7 +36,7 @@ pub async fn open_raw_link(network: &Network, position: u8) -> (FrameStream, Oni
         Initiator::start(&record.identity, &record.onion_key, position).unwrap();
     let request = CreateRequest {
         position,
-        purpose: CircuitPurpose::Normal,
+        purpose,
         handshake,
     };
     link.queue_frame(&Frame::Create {
