@@ -284,10 +284,12 @@ impl Proxy {
             .drive_stream(&mut stream, key, destination)
             .await
         {
-            let reply = protocol.encode_failure(classify_error(error), self.record_error(error));
+            let cause = self.record_error(error);
+            let reply = protocol.encode_failure(classify_error(error), &cause);
             if let Some(socket) = stream.abort().await {
                 proxy::reject_request(socket, &reply).await;
             }
+            return Err(io::Error::other(cause));
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 mod http;
 mod lookup;
+mod outcomes;
 mod plain_http;
 mod router;
 mod server;
@@ -16,6 +17,7 @@ use std::{fmt::Display, io, net::Ipv4Addr, time::Duration};
 use finchway_protocol::message::Target;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 
+pub use self::outcomes::OUTCOME_COMMAND;
 pub(crate) use self::server::serve_proxy;
 
 /// The SOCKS5 username that selects [`Protocol::Socks5WithCause`].
@@ -51,6 +53,18 @@ pub enum Credentials {
     Http(Vec<u8>),
 }
 
+impl Credentials {
+    /// Returns the password by which `finchway connect` names its stream.
+    fn get_connect_password(&self) -> Option<&[u8]> {
+        match self {
+            Self::Socks5 { username, password } if username == CONNECT_USERNAME.as_bytes() => {
+                Some(password)
+            }
+            _ => None,
+        }
+    }
+}
+
 pub struct Request {
     pub protocol: Protocol,
     pub credentials: Credentials,
@@ -65,6 +79,8 @@ pub enum RequestError {
     Rejected { reply: Vec<u8> },
     #[error("the request is for an HTTP server, not for a stream")]
     PlainHttp { received: Vec<u8> },
+    #[error("the request is for the outcome of an earlier stream")]
+    OutcomeQuery { password: Vec<u8> },
     #[error("the proxy request is incomplete: {0}")]
     Io(#[from] io::Error),
 }
@@ -119,8 +135,7 @@ pub async fn read_request(
         Some(4) => (Protocol::Socks4, socks4::read_request(&mut socket).await?),
         _ => (Protocol::Socks5, socks5::read_request(&mut socket).await?),
     };
-    if matches!(&credentials, Credentials::Socks5 { username, .. } if username == CONNECT_USERNAME.as_bytes())
-    {
+    if credentials.get_connect_password().is_some() {
         protocol = Protocol::Socks5WithCause;
     }
     Ok(Request {

@@ -5,7 +5,9 @@ use std::{
     io::{self, IsTerminal},
     net::{IpAddr, Shutdown, TcpStream},
     os::fd::AsFd,
-    process, thread,
+    process,
+    sync::mpsc,
+    thread,
     time::Duration,
 };
 
@@ -13,16 +15,25 @@ use anyhow::{Context, Result, anyhow, bail};
 use fast_socks5::{
     AuthenticationMethod, Socks5Command,
     client::{Config, Socks5Stream},
+    consts::{
+        SOCKS5_REPLY_COMMAND_NOT_SUPPORTED, SOCKS5_REPLY_SUCCEEDED, SOCKS5_REPLY_TTL_EXPIRED,
+        SOCKS5_VERSION,
+    },
     util::target_addr::TargetAddr,
 };
-use finchway_client::proxy::CONNECT_USERNAME;
+use finchway_client::proxy::{CONNECT_USERNAME, OUTCOME_COMMAND};
 use finchway_config::Address;
+use finchway_transport::tcp_info::read_tcp_info;
 use rustix::{
     event::{PollFd, PollFlags, poll},
+    fs::fstat,
     io::{Errno, retry_on_intr},
     net::sockopt::set_socket_linger,
 };
-use tokio::{io::AsyncReadExt, time::timeout};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    time::{sleep, timeout},
+};
 
 use crate::config::DEFAULT_SOCKS_LISTEN;
 
@@ -30,6 +41,8 @@ const COPY_BUFFER_BYTES: usize = 256 << 10;
 
 const MAX_CAUSE_BYTES: u64 = 1024;
 const CAUSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+const OUTCOME_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Debug, clap::Args)]
 pub struct ConnectArguments {
@@ -42,41 +55,54 @@ pub struct ConnectArguments {
     port: u16,
 }
 
-/// Copies both directions until both have ended. A reset in either is an error.
+/// Copies both directions until both have ended and the upload has arrived. A reset is an error.
 pub fn run_connect(arguments: &ConnectArguments) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
-    let socket = runtime.block_on(open_stream(arguments))?;
+    // Unique credentials give this stream a circuit of its own.
+    let password = format!("{:032x}", rand::random::<u128>());
+    let socket = runtime.block_on(open_stream(arguments, &password))?;
     for descriptor in [io::stdin().as_fd(), io::stdout().as_fd()] {
         // A pipe's default 64 KiB makes a transfer take 1.4 to 1.7 times as long; see
         // journal/interfaces.md. For anything but a pipe the call fails and changes nothing.
         let _ = rustix::pipe::fcntl_setpipe_size(descriptor, COPY_BUFFER_BYTES);
     }
-    let upload_socket = socket.try_clone()?;
-    let upload = thread::spawn(move || upload_standard_input(&upload_socket));
+    let (upload_socket, (upload_sender, upload)) = (socket.try_clone()?, mpsc::channel());
+    thread::spawn(move || upload_standard_input(&upload_socket, &upload_sender));
 
     copy_until_end(&socket, io::stdout()).map_err(|error| match error {
         CopyError::Read(cause) => describe_stream_failure(cause),
         CopyError::Write(cause) => anyhow!("cannot write standard output: {cause}"),
     })?;
-    if io::stdin().is_terminal() && !upload.is_finished() {
-        // A user at a terminal expects the prompt back when the destination closes.
-        return Ok(set_socket_linger(&socket, None)?);
+    let upload_result = upload.try_recv().ok();
+    if upload_result.is_none() {
+        if io::stdin().is_terminal() {
+            // A user at a terminal expects the prompt back when the destination closes.
+            return Ok(set_socket_linger(&socket, None)?);
+        }
+        shut_down_bidirectional_socket()?;
     }
-    close_standard_output()?;
+    rustix::stdio::dup2_stdout(File::open("/dev/null")?)?;
 
     // The destination may have closed only its sending half. With no events requested, `poll`
     // returns once the upload has ended too, or at a reset while standard input is idle.
     wait_for_event(&socket, PollFlags::empty())?;
-    match socket.take_error()? {
-        Some(cause) => Err(describe_stream_failure(cause)),
-        None => upload.join().expect("the upload thread does not panic"),
+    if let Some(cause) = socket.take_error()? {
+        return Err(describe_stream_failure(cause));
+    }
+    match upload_result.map_or_else(|| upload.recv(), Ok)?? {
+        0 => Ok(()),
+        _ => runtime
+            .block_on(wait_for_outcome(&arguments.socks, &password))
+            .context("the upload may be incomplete"),
     }
 }
 
-async fn open_stream(arguments: &ConnectArguments) -> Result<TcpStream> {
-    let ConnectArguments { socks, host, port } = arguments;
+async fn start_handshake(
+    socks: &Address,
+    password: &str,
+) -> Result<Socks5Stream<tokio::net::TcpStream>> {
     let socket = tokio::net::TcpStream::connect(socks.0)
         .await
         .with_context(|| format!("cannot reach `finchway client` at {socks}"))?;
@@ -84,14 +110,40 @@ async fn open_stream(arguments: &ConnectArguments) -> Result<TcpStream> {
     // If this process dies first, even before the reply, the destination must not take a partial
     // upload for a whole one.
     socket.set_zero_linger()?;
-    // Unique credentials give this stream a circuit of its own.
     let credentials = AuthenticationMethod::Password {
         username: CONNECT_USERNAME.to_owned(),
-        password: format!("{:032x}", rand::random::<u128>()),
+        password: password.to_owned(),
     };
-    let mut stream = Socks5Stream::use_stream(socket, Some(credentials), Config::default())
+    Socks5Stream::use_stream(socket, Some(credentials), Config::default())
         .await
-        .with_context(|| format!("the SOCKS5 handshake with {socks} failed"))?;
+        .with_context(|| format!("the SOCKS5 handshake with {socks} failed"))
+}
+
+/// Waits until the destination has acknowledged the whole upload, part of which the client may hold.
+async fn wait_for_outcome(socks: &Address, password: &str) -> Result<()> {
+    loop {
+        let mut socket = start_handshake(socks, password).await?.get_socket();
+        // The address, 0.0.0.0:0, is unused.
+        let request = [SOCKS5_VERSION, OUTCOME_COMMAND, 0, 1, 0, 0, 0, 0, 0, 0];
+        socket.write_all(&request).await?;
+        let mut reply = [0; 10];
+        let result = socket.read_exact(&mut reply).await;
+        result.with_context(|| format!("`finchway client` at {socks} has stopped"))?;
+        match reply[1] {
+            // Another proxy reports no more than the stream's socket has.
+            SOCKS5_REPLY_SUCCEEDED | SOCKS5_REPLY_COMMAND_NOT_SUPPORTED => return Ok(()),
+            SOCKS5_REPLY_TTL_EXPIRED => sleep(OUTCOME_RETRY_DELAY).await,
+            _ => {
+                let cause = read_cause(socket).await.unwrap_or_default();
+                return Err(describe_stream_failure(io::Error::other(cause)));
+            }
+        }
+    }
+}
+
+async fn open_stream(arguments: &ConnectArguments, password: &str) -> Result<TcpStream> {
+    let ConnectArguments { socks, host, port } = arguments;
+    let mut stream = start_handshake(socks, password).await?;
     let destination = match host.trim_matches(['[', ']']).parse::<IpAddr>() {
         Ok(address) => TargetAddr::Ip((address, *port).into()),
         Err(_) => TargetAddr::Domain(host.clone(), *port),
@@ -122,27 +174,45 @@ fn describe_stream_failure(cause: impl Into<io::Error>) -> anyhow::Error {
     anyhow!("the stream was reset: {}", cause.into())
 }
 
-fn upload_standard_input(socket: &TcpStream) -> Result<()> {
+/// Sends `result` the uploaded byte count, before the destination can react to the end of file.
+fn upload_standard_input(socket: &TcpStream, result: &mpsc::Sender<Result<u64>>) {
     match copy_until_end(io::stdin(), socket) {
-        Ok(()) => {
-            set_socket_linger(socket, None)?;
-            socket
-                .shutdown(Shutdown::Write)
-                .map_err(describe_stream_failure)
+        Ok(byte_count) => {
+            let _ = result.send(Ok(byte_count));
+            // If either fails the stream has been reset, which the main thread reports.
+            let _ = set_socket_linger(socket, None);
+            let _ = socket.shutdown(Shutdown::Write);
         }
-        Err(CopyError::Write(cause)) => Err(describe_stream_failure(cause)),
+        Err(CopyError::Write(cause)) => {
+            let _ = result.send(Err(describe_stream_failure(cause)));
+            // A program that is blocked in a write would never read the data before the reset.
+            if let Ok(sink) = File::create("/dev/null") {
+                let _ = copy_until_end(io::stdin(), sink);
+            }
+        }
         // The main thread may be blocked in a read. Exiting also resets the stream.
         Err(CopyError::Read(cause)) => {
             eprintln!("error: cannot read standard input: {cause}");
+            while socket.peer_addr().is_ok()
+                && read_tcp_info(socket)
+                    .is_ok_and(|sample| sample.unsent_bytes + sample.unacked_segments > 0)
+            {
+                thread::sleep(Duration::from_millis(20));
+            }
             process::exit(1);
         }
     }
 }
 
-fn close_standard_output() -> io::Result<()> {
-    // A socket may be standard input too, so closing one descriptor would not signal the end.
-    let _ = rustix::net::shutdown(io::stdout(), rustix::net::Shutdown::Write);
-    Ok(rustix::stdio::dup2_stdout(File::open("/dev/null")?)?)
+/// Signals the end of the output if its socket must stay open as standard input. Any other is only
+/// closed, because a shutdown would also end the output of the processes that share it.
+fn shut_down_bidirectional_socket() -> io::Result<()> {
+    let (input, output) = (fstat(io::stdin())?, fstat(io::stdout())?);
+    if (input.st_dev, input.st_ino) == (output.st_dev, output.st_ino) {
+        // For anything but a socket the call fails and changes nothing.
+        let _ = rustix::net::shutdown(io::stdout(), rustix::net::Shutdown::Write);
+    }
+    Ok(())
 }
 
 enum CopyError {
@@ -152,16 +222,17 @@ enum CopyError {
 
 /// Unlike `io::copy`, this never uses `splice`, which holds a pipe's lock while it waits for a
 /// socket, and it accepts descriptors that the parent process has made non-blocking.
-fn copy_until_end(source: impl AsFd, sink: impl AsFd) -> Result<(), CopyError> {
-    let mut buffer = vec![0; COPY_BUFFER_BYTES];
+fn copy_until_end(source: impl AsFd, sink: impl AsFd) -> Result<u64, CopyError> {
+    let (mut buffer, mut byte_count) = (vec![0; COPY_BUFFER_BYTES], 0);
     loop {
         let length = block_on_operation(&source, PollFlags::IN, || {
             rustix::io::read(&source, &mut buffer[..])
         })
         .map_err(CopyError::Read)?;
         if length == 0 {
-            return Ok(());
+            return Ok(byte_count);
         }
+        byte_count += length as u64;
         let mut offset = 0;
         while offset < length {
             offset += block_on_operation(&sink, PollFlags::OUT, || {

@@ -10,13 +10,12 @@ use super::{Credentials, OpenError, RequestError, target::parse_target};
 
 pub const CONNECT_SUCCESS: &[u8] = b"HTTP/1.1 200 Connection established\r\n\r\n";
 
-const MAX_HEAD_BYTES: u64 = 64 * 1024;
-const MAX_HEADER_COUNT: usize = 100;
+pub const MAX_HEAD_BYTES: usize = 64 * 1024;
 
 pub async fn read_request(
     socket: &mut BufReader<impl AsyncRead + Unpin>,
 ) -> Result<(Credentials, Target), RequestError> {
-    let mut input = socket.take(MAX_HEAD_BYTES);
+    let mut input = socket.take(MAX_HEAD_BYTES as u64);
     let mut head = Vec::new();
     while !(head.ends_with(b"\n\r\n") || head.ends_with(b"\n\n")) {
         if input.read_until(b'\n', &mut head).await? == 0 {
@@ -32,7 +31,7 @@ pub async fn read_request(
 }
 
 fn parse_head(head: &[u8]) -> Result<(Credentials, Target), RequestError> {
-    let mut headers = [httparse::EMPTY_HEADER; MAX_HEADER_COUNT];
+    let mut headers = allocate_headers(head);
     let mut request = httparse::Request::new(&mut headers);
     if let Err(error) = request.parse(head) {
         return Err(reject_with(
@@ -50,14 +49,21 @@ fn parse_head(head: &[u8]) -> Result<(Credentials, Target), RequestError> {
             "the CONNECT target is not HOST:PORT",
         )
     })?;
-    let authorization = request
-        .headers
+    Ok((get_credentials(request.headers), target))
+}
+
+/// Returns room for as many headers as `head` has lines.
+pub fn allocate_headers(head: &[u8]) -> Vec<httparse::Header<'_>> {
+    vec![httparse::EMPTY_HEADER; head.split(|&byte| byte == b'\n').count()]
+}
+
+pub fn get_credentials(headers: &[httparse::Header]) -> Credentials {
+    let authorization = headers
         .iter()
         .find(|header| header.name.eq_ignore_ascii_case("proxy-authorization"));
-    let credentials = authorization.map_or(Credentials::None, |header| {
+    authorization.map_or(Credentials::None, |header| {
         Credentials::Http(header.value.to_vec())
-    });
-    Ok((credentials, target))
+    })
 }
 
 /// The port is mandatory, so an IPv6 address without brackets, as Python sends it, is unambiguous.
@@ -84,7 +90,7 @@ fn reject_with(status: StatusCode, message: &str) -> RequestError {
     }
 }
 
-fn encode_error(status: StatusCode, message: &str) -> Vec<u8> {
+pub fn encode_error(status: StatusCode, message: &str) -> Vec<u8> {
     let content_length = message.len() + 1;
     let headers = format!("Content-Type: text/plain\r\nContent-Length: {content_length}");
     format!("HTTP/1.1 {status}\r\n{headers}\r\nConnection: close\r\n\r\n{message}\n").into_bytes()

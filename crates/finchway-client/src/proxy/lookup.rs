@@ -23,10 +23,8 @@ pub async fn serve_lookup(router: &Arc<Router>, socket: TcpStream, mut request: 
     request.early_data.clear();
     let fetch_reply = async {
         let mut received = Vec::new();
-        let mut stream = router
-            .open_internal_stream(request)
-            .await?
-            .take(MAX_ANSWER_BYTES);
+        let (stream, _descriptors) = router.open_internal_stream(request).await?;
+        let mut stream = stream.take(MAX_ANSWER_BYTES);
         timeout(LOOKUP_TIMEOUT, stream.read_to_end(&mut received)).await??;
         let reply = match received.strip_prefix(&protocol.encode_success()[..]) {
             Some(lines) => encode_answer(protocol, kind, lines),

@@ -1,192 +1,176 @@
 //! Forwards HTTP requests with an absolute URL (RFC 9112, section 3.2.2).
 //!
 //! Each request on a connection may name another host, so each is parsed and routed by itself.
+//! Only heads are rewritten. Bodies, ends of file and resets pass as they would over plain TCP.
 
-use std::{
-    fmt::Display,
-    io::{self, Cursor},
-    sync::Arc,
-};
+mod body;
+mod connection;
+mod exchange;
+mod head;
 
-use finchway_protocol::message::{Target, TargetKind};
-use http::{
-    HeaderMap, HeaderValue, Method, Response, StatusCode, Version,
-    header::{
-        CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, HOST, PROXY_AUTHORIZATION, TRANSFER_ENCODING,
-    },
-    uri::Scheme,
-};
-use http_body_util::Either;
-use hyper::{
-    body::Incoming,
-    client::conn::http1::{self as client, SendRequest},
-    server::conn::http1 as server,
-    service::service_fn,
-};
-use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::{io::AsyncReadExt, net::TcpStream, sync::Mutex};
+use std::{io, sync::Arc};
 
+use http::StatusCode;
+use tokio::{net::TcpStream, sync::SemaphorePermit, time::sleep};
+
+use self::{
+    connection::Connection,
+    exchange::run_exchange,
+    head::{RequestHead, Route, parse_request, read_head},
+};
 use super::{
-    Credentials, Protocol, REQUEST_TIMEOUT, Request, router::Router, target::parse_target,
+    Protocol, REQUEST_TIMEOUT, Request,
+    http::{MAX_HEAD_BYTES, encode_error},
+    router::Router,
 };
 
-const HOP_BY_HOP_HEADERS: [&str; 7] = [
-    "connection",
-    "keep-alive",
-    "proxy-authenticate",
-    "proxy-authorization",
-    "proxy-connection",
-    "te",
-    "upgrade",
-];
-
-/// Bounds a message head, and the body bytes that wait in each of the two buffers.
-const MAX_BUFFER_BYTES: usize = 64 * 1024;
-
-type Body = Either<Incoming, String>;
-
-/// The stream of the previous request, which the next one reuses if its route is the same.
+/// The stream of a request, which the next one reuses if its route is the same.
 struct Upstream {
-    route: (Credentials, Target),
-    sender: SendRequest<Incoming>,
+    route: Route,
+    server: Connection,
+    _descriptor: SemaphorePermit<'static>,
+}
+
+struct Session {
+    router: Arc<Router>,
+    application: Connection,
+    /// Bytes that have been read from `application`, and not yet forwarded.
+    input: Vec<u8>,
+    upstream: Option<Upstream>,
 }
 
 /// `received` are the bytes that have already been read from `socket`.
 pub async fn serve_plain_http(
-    proxy: Arc<Router>,
-    mut socket: TcpStream,
+    router: Arc<Router>,
+    socket: TcpStream,
     received: Vec<u8>,
 ) -> io::Result<()> {
-    // Until the last response is complete, a close must not look like the end of its body.
-    socket.set_zero_linger()?;
-    let upstream = Mutex::new(None);
-    let service = service_fn(|request| async {
-        forward_request(&proxy, &mut *upstream.lock().await, request).await
-    });
-    let (reader, writer) = socket.split();
-    let stream = TokioIo::new(tokio::io::join(Cursor::new(received).chain(reader), writer));
-    let connection = server::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(REQUEST_TIMEOUT)
-        .max_buf_size(MAX_BUFFER_BYTES)
-        .half_close(true)
-        .preserve_header_case(true)
-        .title_case_headers(true)
-        .auto_date_header(false)
-        .serve_connection(stream, service);
-    match connection.await {
-        Err(error) if !error.is_timeout() => Err(io::Error::other(error)),
-        _ => socket2::SockRef::from(&socket).set_linger(None),
-    }
+    let mut session = Session {
+        router,
+        application: Connection::new(socket),
+        input: received,
+        upstream: None,
+    };
+    let result = session.serve_requests().await;
+    session.close_upstream(result.is_ok());
+    session.application.close(result.is_ok()).await;
+    result
 }
 
-/// An error closes the connection. That happens only to one that was kept alive, on which an
-/// application expects it and repeats its request.
-async fn forward_request(
-    proxy: &Arc<Router>,
-    upstream: &mut Option<Upstream>,
-    mut request: http::Request<Incoming>,
-) -> io::Result<Response<Body>> {
-    if request.method() == Method::CONNECT {
-        return Err(io::Error::other("CONNECT follows a plain request"));
-    }
-    let Some(route) = convert_request(&mut request) else {
-        let cause = "this is a proxy, which expects CONNECT or an absolute http:// URL";
-        return Ok(create_error_response(StatusCode::BAD_REQUEST, cause));
-    };
-    let mut previous = upstream.take().filter(|upstream| upstream.route == route);
-    if let Some(upstream) = &mut previous
-        && upstream.sender.ready().await.is_err()
-    {
-        previous = None;
-    }
-    let is_reused = previous.is_some();
-    let upstream = upstream.insert(match previous {
-        Some(upstream) => upstream,
-        None => match open_upstream(proxy, route).await {
-            Ok(upstream) => upstream,
-            Err(cause) => {
-                return Ok(create_error_response(
-                    StatusCode::SERVICE_UNAVAILABLE,
-                    cause,
-                ));
+impl Session {
+    /// After an error, both connections must be reset.
+    async fn serve_requests(&mut self) -> io::Result<()> {
+        loop {
+            let request = match self.read_request().await {
+                Ok(Some(request)) => request,
+                Ok(None) => return Ok(()),
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    let response = encode_error(StatusCode::BAD_REQUEST, &error.to_string());
+                    return self.application.write_all(&response).await;
+                }
+                Err(error) => return Err(error),
+            };
+            if !self.serve_request(request).await? {
+                return Ok(());
             }
-        },
-    });
-    match upstream.sender.send_request(request).await {
-        Ok(mut response) => {
-            remove_hop_by_hop_headers(response.headers_mut());
-            *response.version_mut() = Version::HTTP_11;
-            Ok(response.map(Either::Left))
         }
-        Err(cause) if is_reused => Err(io::Error::other(cause)),
-        Err(cause) => Ok(create_error_response(StatusCode::BAD_GATEWAY, cause)),
     }
-}
 
-/// Makes `request` what the application would send without a proxy, and returns where it goes.
-fn convert_request(request: &mut http::Request<Incoming>) -> Option<(Credentials, Target)> {
-    let uri = request.uri().clone();
-    let authority = uri
-        .authority()
-        .filter(|_| uri.scheme() == Some(&Scheme::HTTP))?;
-    let host_and_port = authority.as_str().rsplit('@').next()?;
-    let port = match host_and_port.strip_prefix(authority.host())? {
-        "" | ":" => 80,
-        _ => authority.port_u16()?,
-    };
-    let target = parse_target(authority.host().as_bytes(), port, TargetKind::Connect)?;
-    *request.uri_mut() = uri.path_and_query()?.to_string().parse().ok()?;
-    let headers = request.headers_mut();
-    let authorization = headers.get(PROXY_AUTHORIZATION);
-    let credentials = authorization.map_or(Credentials::None, |value| {
-        Credentials::Http(value.as_bytes().into())
-    });
-    remove_hop_by_hop_headers(headers);
-    headers.insert(HOST, HeaderValue::from_str(host_and_port).ok()?);
-    Some((credentials, target))
-}
-
-fn remove_hop_by_hop_headers(headers: &mut HeaderMap) {
-    let options = Vec::from_iter(headers.get_all(CONNECTION).iter().cloned());
-    let named_headers = options
-        .iter()
-        .flat_map(|value| value.to_str().unwrap_or_default().split(','));
-    for name in named_headers.chain(HOP_BY_HOP_HEADERS) {
-        headers.remove(name.trim());
+    /// Returns `None` if the application has finished, or has been idle for [`REQUEST_TIMEOUT`].
+    async fn read_request(&mut self) -> io::Result<Option<RequestHead>> {
+        loop {
+            let wait_for_upstream_end = async {
+                match &self.upstream {
+                    Some(upstream) => drop(upstream.server.read_more(&mut Vec::new()).await),
+                    None => std::future::pending().await,
+                }
+            };
+            // An application that has yet to read its previous response is not idle.
+            let wait_until_idle = async {
+                self.application.wait_until_flushed().await;
+                sleep(REQUEST_TIMEOUT).await;
+            };
+            tokio::select! {
+                biased;
+                () = wait_for_upstream_end => self.close_upstream(true),
+                head = read_head(&self.application, &mut self.input, MAX_HEAD_BYTES) => {
+                    // An application whose kept-alive connection closes repeats its request.
+                    let head = head?.filter(|head| !head.starts_with(b"CONNECT "));
+                    return head.map(|head| parse_request(&head)).transpose();
+                }
+                () = wait_until_idle => return Ok(None),
+            }
+        }
     }
-    if headers.contains_key(TRANSFER_ENCODING) {
-        headers.remove(CONTENT_LENGTH);
+
+    /// Returns whether the application's connection can carry another request.
+    async fn serve_request(&mut self, request: RequestHead) -> io::Result<bool> {
+        let Some(route) = &request.route else {
+            let cause = "this is a proxy, which expects CONNECT or an absolute http:// URL";
+            return self.reject(&request, StatusCode::BAD_REQUEST, cause).await;
+        };
+        if self.upstream.as_ref().map(|upstream| &upstream.route) != Some(route) {
+            self.close_upstream(true);
+        }
+        let upstream = match self.upstream.take() {
+            Some(upstream) => upstream,
+            None => match self.open_upstream(route.clone()).await {
+                Ok(upstream) => upstream,
+                Err(cause) => {
+                    let status = StatusCode::SERVICE_UNAVAILABLE;
+                    return self.reject(&request, status, &cause.to_string()).await;
+                }
+            },
+        };
+        let server = &self.upstream.insert(upstream).server;
+        // If this process ends during the response, that must not look like the end of its body.
+        self.application.set_reset_on_close(true);
+        let reuse = run_exchange(&self.application, &mut self.input, server, &request).await?;
+        self.application.set_reset_on_close(false);
+        if !reuse.is_server_reusable {
+            self.close_upstream(true);
+        }
+        Ok(reuse.is_application_reusable)
     }
-}
 
-/// Does not wait for the stream to open. If it fails, the proxy's error is the response.
-async fn open_upstream(proxy: &Arc<Router>, route: (Credentials, Target)) -> io::Result<Upstream> {
-    let (credentials, target) = route.clone();
-    let request = Request {
-        protocol: Protocol::PlainHttp,
-        credentials,
-        target,
-        early_data: Vec::new(),
-    };
-    let stream = TokioIo::new(proxy.open_internal_stream(request).await?);
-    let handshake = client::Builder::new()
-        .max_buf_size(MAX_BUFFER_BYTES)
-        .preserve_header_case(true)
-        .title_case_headers(true)
-        .allow_obsolete_multiline_headers_in_responses(true)
-        .handshake(stream);
-    let (sender, connection) = handshake.await.map_err(io::Error::other)?;
-    // The connection passes its errors to the response or to its body.
-    proxy.tasks.spawn_task(async { drop(connection.await) });
-    Ok(Upstream { route, sender })
-}
+    /// Returns whether the application's connection can carry another request.
+    async fn reject(
+        &self,
+        request: &RequestHead,
+        status: StatusCode,
+        cause: &str,
+    ) -> io::Result<bool> {
+        let (response, is_reusable) = request.encode_rejection(status, cause);
+        self.application.write_all(&response).await?;
+        Ok(is_reusable)
+    }
 
-fn create_error_response(status: StatusCode, cause: impl Display) -> Response<Body> {
-    let response = Response::builder()
-        .status(status)
-        .header(CONTENT_TYPE, "text/plain");
-    response
-        .body(Either::Right(format!("{cause}\n")))
-        .expect("the header is valid")
+    /// Does not wait for the stream to open. If it fails, the proxy's error is the response.
+    async fn open_upstream(&self, route: Route) -> io::Result<Upstream> {
+        let (credentials, target) = route.clone();
+        let request = Request {
+            protocol: Protocol::PlainHttp,
+            credentials,
+            target,
+            early_data: Vec::new(),
+        };
+        let (socket, descriptor) = self.router.open_internal_stream(request).await?;
+        let server = Connection::new(socket);
+        server.set_reset_on_close(true);
+        Ok(Upstream {
+            route,
+            server,
+            _descriptor: descriptor,
+        })
+    }
+
+    fn close_upstream(&mut self, is_complete: bool) {
+        if let Some(upstream) = self.upstream.take() {
+            self.router.tasks.spawn_task(async move {
+                let server = &upstream.server;
+                server.run_until_stalled(server.close(is_complete)).await;
+                drop(upstream);
+            });
+        }
+    }
 }

@@ -24,7 +24,8 @@ use crate::tasks::TaskGroup;
 /// A local application sends its request sooner, so at the descriptor limit an older connection goes.
 const MIN_EVICTION_AGE: Duration = Duration::from_millis(100);
 
-/// `serve_stream` answers a request on its socket, and returns once the stream has closed.
+/// `serve_stream` answers a request on its socket, and returns once the stream has closed. Its error
+/// is the cause of a reset.
 pub async fn serve_proxy<F: Future<Output = io::Result<()>> + Send + 'static>(
     listener: TcpListener,
     tasks: TaskGroup,
@@ -64,6 +65,9 @@ async fn serve_connection(
         Ok(request) => Box::pin(serve_lookup(&router, socket, request)).await,
         Err(RequestError::PlainHttp { received }) => {
             Box::pin(serve_plain_http(router, socket, received)).await?
+        }
+        Err(RequestError::OutcomeQuery { password }) => {
+            Box::pin(router.report_outcome(socket, &password)).await
         }
         Err(RequestError::Rejected { reply }) => reject_request(socket, &reply).await,
         Err(RequestError::Io(error)) => return Err(error),

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use finchway_protocol::message::{Target, TargetKind};
 use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use super::{Credentials, OpenError, RequestError, target::parse_target};
+use super::{Credentials, OUTCOME_COMMAND, OpenError, RequestError, target::parse_target};
 
 const VERSION: u8 = 5;
 const PASSWORD_VERSION: u8 = 1;
@@ -29,7 +29,7 @@ pub enum Reply {
     AddressTypeNotSupported = 8,
 }
 
-const UNSPECIFIED_HOST: &str = "0.0.0.0";
+pub const UNSPECIFIED_HOST: &str = "0.0.0.0";
 
 pub async fn read_request(
     socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
@@ -41,6 +41,10 @@ pub async fn read_request(
     let [VERSION, command, _reserved, address_type] = socket.read_u32().await?.to_be_bytes() else {
         return Err(reject_with(Reply::GeneralFailure));
     };
+    if let (OUTCOME_COMMAND, Some(password)) = (command, credentials.get_connect_password()) {
+        let password = password.to_vec();
+        return Err(RequestError::OutcomeQuery { password });
+    }
     let kind = parse_command(command).ok_or_else(|| reject_with(Reply::CommandNotSupported))?;
     let host = match address_type {
         ADDRESS_IPV4 => Ipv4Addr::from(socket.read_u32().await?).to_string().into(),

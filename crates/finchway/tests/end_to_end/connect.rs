@@ -5,7 +5,6 @@ use std::{
     net::Shutdown,
     os::fd::OwnedFd,
     process::{Child, Stdio},
-    sync::mpsc,
     thread,
     time::Duration,
 };
@@ -22,13 +21,12 @@ struct Connection {
 }
 
 fn open_connection(testnet: &Testnet) -> Connection {
-    let (sender, receiver) = mpsc::channel();
-    let port = start_tcp_server(move |stream| sender.send(stream).unwrap()).port();
+    let (server, receiver) = start_accepting_server();
     let (mut application, standard_io) = Socket::pair(Domain::UNIX, Type::STREAM, None).unwrap();
     // As rsync leaves the descriptors of its remote shell.
     standard_io.set_nonblocking(true).unwrap();
     let standard_io = OwnedFd::from(standard_io);
-    let mut command = testnet.create_connect_command("127.0.0.1", port);
+    let mut command = testnet.create_connect_command("127.0.0.1", server.port());
     command
         .stdin(standard_io.try_clone().unwrap())
         .stdout(standard_io);
@@ -114,5 +112,55 @@ fn failed_open_names_the_cause() {
                 .read_error(1),
             expected_cause,
         );
+    }
+}
+
+#[test]
+fn exit_status_0_waits_until_the_upload_has_arrived() {
+    /// More than the destination's socket takes, and less than the buffers on the way.
+    const UPLOAD_LENGTH: usize = 400_000;
+
+    let testnet = Testnet::start_minimal();
+    for is_reset in [false, true] {
+        let mut connection = open_connection(&testnet);
+        connection.destination.shutdown(Shutdown::Write).unwrap();
+        let upload = &PAYLOAD[..UPLOAD_LENGTH];
+        connection.application.write_all(upload).unwrap();
+        connection.application.shutdown(Shutdown::Write).unwrap();
+        // Only gives a faulty command time to exit.
+        thread::sleep(Duration::from_secs(1));
+        if !is_reset {
+            assert!(read_all(&connection.destination).unwrap() == upload);
+        }
+        // With unread bytes, this is a reset.
+        drop(connection.destination);
+        let status = connection.process.wait().unwrap();
+        assert_eq!(status.code(), Some(is_reset.into()));
+    }
+}
+
+#[test]
+fn shared_standard_output_stays_usable() {
+    let (server, testnet) = (start_echo_server(), Testnet::start_minimal());
+    let (proxy, port) = (testnet.get_proxy_address(), server.port());
+    let connect = format!("'{FINCHWAY}' connect --socks {proxy} 127.0.0.1 {port}");
+    // In the second script, the socket is standard input too.
+    for (first_command, input) in [
+        (format!("echo 1 | {connect}"), ""),
+        (connect.clone(), "1\n"),
+    ] {
+        let (mut parent, child) = Socket::pair(Domain::UNIX, Type::STREAM, None).unwrap();
+        parent.write_all(input.as_bytes()).unwrap();
+        parent.shutdown(Shutdown::Write).unwrap();
+        let child = OwnedFd::from(child);
+        create_command("sh")
+            .args([
+                "-ec",
+                &format!("{first_command}; echo 2 | {connect}; echo 3"),
+            ])
+            .stdin(child.try_clone().unwrap())
+            .stdout(child)
+            .read_output();
+        assert_eq!(read_all(&parent).unwrap(), b"1\n2\n3\n");
     }
 }

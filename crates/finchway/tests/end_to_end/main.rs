@@ -14,6 +14,7 @@ mod many_machines;
 mod membership;
 mod observability;
 mod operation;
+mod plain_http;
 mod proxies;
 mod signals;
 mod startup_errors;

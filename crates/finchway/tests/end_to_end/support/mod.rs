@@ -4,6 +4,7 @@ mod cut;
 mod namespace;
 mod process;
 mod servers;
+mod sockets;
 mod testnet;
 
 use std::{
@@ -16,7 +17,7 @@ use std::{
 pub use finchway_testnet::node::ReservedPort;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-pub use self::{cut::*, namespace::*, process::*, servers::*, testnet::*};
+pub use self::{cut::*, namespace::*, process::*, servers::*, sockets::*, testnet::*};
 
 /// Only bounds a failing test, so it is generous enough for an overloaded machine.
 pub const TIMEOUT: Duration = Duration::from_secs(90);
@@ -28,8 +29,17 @@ pub static PAYLOAD: LazyLock<Vec<u8>> = LazyLock::new(|| {
 });
 
 #[track_caller]
-pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + TIMEOUT;
+pub fn wait_until(description: &str, condition: impl FnMut() -> bool) {
+    wait_until_within(TIMEOUT, description, condition);
+}
+
+#[track_caller]
+pub fn wait_until_within(
+    timeout: Duration,
+    description: &str,
+    mut condition: impl FnMut() -> bool,
+) {
+    let deadline = Instant::now() + timeout;
     while !condition() {
         assert!(
             Instant::now() < deadline,

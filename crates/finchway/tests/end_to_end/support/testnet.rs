@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    io::{Read, Write},
+    io::Write,
     net::{SocketAddr, TcpStream},
     path::Path,
     process::Command,
@@ -13,7 +13,8 @@ use finchway_testnet::up::{Manifest, ManifestEntry};
 use tempfile::TempDir;
 
 use super::{
-    BackgroundProcess, CommandExt, FINCHWAY, TIMEOUT, assert_contains, create_command, wait_until,
+    BackgroundProcess, CommandExt, FINCHWAY, assert_contains, create_command, read_http_head,
+    set_timeouts, wait_until,
 };
 
 pub struct Testnet {
@@ -121,19 +122,15 @@ impl Testnet {
         command
     }
 
+    pub fn connect_to_proxy(&self) -> TcpStream {
+        set_timeouts(TcpStream::connect(self.get_proxy_address()).unwrap())
+    }
+
     /// Opens a stream with HTTP CONNECT.
     pub fn open_stream(&self, destination: impl std::fmt::Display) -> TcpStream {
-        let mut stream = TcpStream::connect(self.get_proxy_address()).unwrap();
-        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
-        stream.set_write_timeout(Some(TIMEOUT)).unwrap();
+        let mut stream = self.connect_to_proxy();
         write!(stream, "CONNECT {destination} HTTP/1.1\r\n\r\n").unwrap();
-        let mut response = String::new();
-        while !response.ends_with("\r\n\r\n") {
-            let mut byte = [0];
-            stream.read_exact(&mut byte).unwrap();
-            response.push(byte[0].into());
-        }
-        assert_contains(&response, " 200 ");
+        assert_contains(&read_http_head(&stream).unwrap(), " 200 ");
         stream
     }
 }

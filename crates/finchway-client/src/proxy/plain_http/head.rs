@@ -1,0 +1,270 @@
+//! Reads message heads, and rewrites them for the next hop.
+
+use std::io;
+
+use finchway_protocol::message::{Target, TargetKind};
+use http::{StatusCode, Uri, uri::Scheme};
+use httparse::{Header, ParserConfig};
+
+use super::{body::Framing, connection::Connection};
+use crate::proxy::{
+    Credentials,
+    http::{allocate_headers, get_credentials},
+    target::parse_target,
+};
+
+const HOP_BY_HOP_HEADERS: [&str; 6] = [
+    "connection",
+    "keep-alive",
+    "proxy-authenticate",
+    "proxy-authorization",
+    "proxy-connection",
+    "upgrade",
+];
+
+pub type Route = (Credentials, Target);
+
+pub struct RequestHead {
+    /// `None` if the request has no absolute `http://` URL.
+    pub route: Option<Route>,
+    /// What the application would send without a proxy.
+    pub bytes: Vec<u8>,
+    pub framing: Framing,
+    minor_version: u8,
+    is_head_method: bool,
+    is_persistent: bool,
+}
+
+pub struct ResponseHead {
+    pub bytes: Vec<u8>,
+    pub framing: Framing,
+    /// A 1xx response, which another one follows.
+    pub is_interim: bool,
+    pub reuse: Reuse,
+}
+
+/// Which connections can carry another request.
+#[derive(Clone, Copy, Default)]
+pub struct Reuse {
+    pub is_application_reusable: bool,
+    pub is_server_reusable: bool,
+}
+
+/// Takes a head from `buffer`, which it fills from `source`. Cancel-safe.
+///
+/// Returns `None` at an end of file before the head's first byte.
+pub async fn read_head(
+    source: &Connection,
+    buffer: &mut Vec<u8>,
+    max_bytes: usize,
+) -> io::Result<Option<Vec<u8>>> {
+    let mut offset = 0;
+    loop {
+        // Some programs send a line break after a body.
+        buffer.drain(..buffer.len() - buffer.trim_ascii_start().len());
+        while offset < buffer.len().min(max_bytes) {
+            offset += 1;
+            if buffer[..offset].ends_with(b"\n\r\n") || buffer[..offset].ends_with(b"\n\n") {
+                return Ok(Some(buffer.drain(..offset).collect()));
+            }
+        }
+        if offset == max_bytes || !source.read_more(buffer).await? {
+            let cause = format!("the head does not end within {max_bytes} bytes");
+            return match offset {
+                0 => Ok(None),
+                _ => Err(describe_malformed_message(cause)),
+            };
+        }
+    }
+}
+
+pub fn parse_request(head: &[u8]) -> io::Result<RequestHead> {
+    let mut headers = allocate_headers(head);
+    let mut request = httparse::Request::new(&mut headers);
+    request.parse(head).map_err(describe_malformed_message)?;
+    let (Some(method), Some(url), Some(minor_version)) =
+        (request.method, request.path, request.version)
+    else {
+        return Err(describe_malformed_message("the request line is incomplete"));
+    };
+    let headers = &*request.headers;
+    let framing = parse_framing(headers)?.unwrap_or(Framing::Length(0));
+    if framing == Framing::UntilClose {
+        let cause = "the last Transfer-Encoding is not chunked";
+        return Err(describe_malformed_message(cause));
+    }
+    let (mut route, mut bytes) = (None, Vec::new());
+    if let Some((target, host, path)) = split_url(url) {
+        route = Some((get_credentials(headers), target));
+        bytes = format!("{method} {path} HTTP/1.{minor_version}\r\nHost: {host}\r\n").into();
+        let is_kept = |header: &&Header| !header.name.eq_ignore_ascii_case("host");
+        append_headers(&mut bytes, list_end_to_end_headers(headers).filter(is_kept));
+        bytes.extend(b"\r\n");
+    }
+    Ok(RequestHead {
+        route,
+        bytes,
+        framing,
+        minor_version,
+        is_head_method: method == "HEAD",
+        is_persistent: is_persistent(minor_version, headers),
+    })
+}
+
+impl RequestHead {
+    pub fn parse_response(&self, head: &[u8]) -> io::Result<ResponseHead> {
+        let mut headers = allocate_headers(head);
+        let mut response = httparse::Response::new(&mut headers);
+        ParserConfig::default()
+            .allow_obsolete_multiline_headers_in_responses(true)
+            .allow_spaces_after_header_name_in_responses(true)
+            .allow_multiple_spaces_in_response_status_delimiters(true)
+            .ignore_invalid_headers_in_responses(true)
+            .parse_response(&mut response, head)
+            .map_err(describe_malformed_message)?;
+        let (Some(minor_version), Some(code), Some(reason)) =
+            (response.version, response.code, response.reason)
+        else {
+            return Err(describe_malformed_message("the status line is incomplete"));
+        };
+        let headers = &*response.headers;
+        let framing = match code {
+            // No request asks for another protocol.
+            101 => Framing::UntilClose,
+            100..200 | 204 | 304 => Framing::Length(0),
+            _ if self.is_head_method => Framing::Length(0),
+            _ => parse_framing(headers)?.unwrap_or(Framing::UntilClose),
+        };
+        let is_delimited = framing != Framing::UntilClose;
+        let is_interim = is_delimited && (100..200).contains(&code);
+        let reuse = Reuse {
+            is_application_reusable: is_delimited && self.is_persistent,
+            is_server_reusable: is_delimited
+                && self.minor_version == 1
+                && is_persistent(minor_version, headers),
+        };
+        let mut bytes = format!("HTTP/1.{} {code:03} {reason}\r\n", self.minor_version).into();
+        append_headers(&mut bytes, list_end_to_end_headers(headers));
+        if !is_interim {
+            bytes.extend(
+                self.encode_persistence(reuse.is_application_reusable)
+                    .bytes(),
+            );
+        }
+        bytes.extend(b"\r\n");
+        Ok(ResponseHead {
+            bytes,
+            framing,
+            is_interim,
+            reuse,
+        })
+    }
+
+    /// Returns the proxy's own response, and whether another request can follow it.
+    pub fn encode_rejection(&self, status: StatusCode, cause: &str) -> (Vec<u8>, bool) {
+        let is_reusable = self.is_persistent && self.framing == Framing::Length(0);
+        let (length, persistence) = (cause.len() + 1, self.encode_persistence(is_reusable));
+        let mut response = format!(
+            "HTTP/1.{} {status}\r\nContent-Type: text/plain\r\nContent-Length: {length}\r\n{persistence}\r\n",
+            self.minor_version
+        );
+        if !self.is_head_method {
+            response.extend([cause, "\n"]);
+        }
+        (response.into(), is_reusable)
+    }
+
+    fn encode_persistence(&self, is_persistent: bool) -> &'static str {
+        match (is_persistent, self.minor_version) {
+            (false, _) => "Connection: close\r\n",
+            (true, 0) => "Connection: keep-alive\r\n",
+            (true, _) => "",
+        }
+    }
+}
+
+/// Returns the target, the value of `Host`, and the path with its query, whose characters are the
+/// server's to judge.
+fn split_url(url: &str) -> Option<(Target, &str, String)> {
+    let url = url.split('#').next()?;
+    let (scheme, rest) = url.split_once("://")?;
+    let (authority, path) = rest.split_at(rest.find(['/', '?']).unwrap_or(rest.len()));
+    let uri: Uri = format!("{scheme}://{authority}").parse().ok()?;
+    let host = uri.host().filter(|_| uri.scheme() == Some(&Scheme::HTTP))?;
+    let host_and_port = authority.rsplit('@').next()?;
+    let port = match host_and_port.strip_prefix(host)? {
+        "" | ":" => 80,
+        _ => uri.port_u16()?,
+    };
+    let target = parse_target(host.as_bytes(), port, TargetKind::Connect)?;
+    let path = format!("/{}", path.strip_prefix('/').unwrap_or(path));
+    Some((target, host_and_port, path))
+}
+
+/// Returns `None` if no header describes a body.
+fn parse_framing(headers: &[Header]) -> io::Result<Option<Framing>> {
+    if let Some(coding) = list_values(headers, "transfer-encoding").last() {
+        return Ok(Some(if coding.eq_ignore_ascii_case(b"chunked") {
+            Framing::Chunked
+        } else {
+            Framing::UntilClose
+        }));
+    }
+    let mut lengths = list_values(headers, "content-length");
+    let Some(text) = lengths.next() else {
+        return Ok(None);
+    };
+    let is_valid = text.iter().all(u8::is_ascii_digit) && lengths.all(|other| other == text);
+    match String::from_utf8_lossy(text).parse() {
+        Ok(length) if is_valid => Ok(Some(Framing::Length(length))),
+        _ => Err(describe_malformed_message(
+            "Content-Length is not one number",
+        )),
+    }
+}
+
+fn is_persistent(minor_version: u8, headers: &[Header]) -> bool {
+    let has_option = |option: &[u8]| {
+        list_values(headers, "connection").any(|value| value.eq_ignore_ascii_case(option))
+    };
+    !has_option(b"close") && (minor_version == 1 || has_option(b"keep-alive"))
+}
+
+/// Lists the comma-separated values of all headers called `name`.
+fn list_values<'a>(headers: &'a [Header], name: &'a str) -> impl Iterator<Item = &'a [u8]> {
+    headers
+        .iter()
+        .filter(move |header| header.name.eq_ignore_ascii_case(name))
+        .flat_map(|header| header.value.split(|&byte| byte == b','))
+        .map(<[u8]>::trim_ascii)
+}
+
+/// Bodies keep their transfer coding and trailers, so the headers about those count as end-to-end.
+fn list_end_to_end_headers<'a>(headers: &'a [Header]) -> impl Iterator<Item = &'a Header<'a>> {
+    let has_coding = list_values(headers, "transfer-encoding").next().is_some();
+    let removed_names: std::collections::HashSet<_> = list_values(headers, "connection")
+        .chain(HOP_BY_HOP_HEADERS.map(str::as_bytes))
+        .map(<[u8]>::to_ascii_lowercase)
+        .collect();
+    headers.iter().filter(
+        move |header| match header.name.to_ascii_lowercase().as_str() {
+            "content-length" => !has_coding,
+            "transfer-encoding" | "te" => true,
+            name => !removed_names.contains(name.as_bytes()),
+        },
+    )
+}
+
+fn append_headers<'a>(head: &mut Vec<u8>, headers: impl Iterator<Item = &'a Header<'a>>) {
+    for header in headers {
+        head.extend(header.name.bytes().chain(*b": "));
+        // Unfolds a value of several lines.
+        head.extend(header.value.iter().filter(|byte| !b"\r\n".contains(byte)));
+        head.extend(b"\r\n");
+    }
+}
+
+fn describe_malformed_message(cause: impl std::fmt::Display) -> io::Error {
+    let message = format!("the HTTP message is malformed: {cause}");
+    io::Error::new(io::ErrorKind::InvalidData, message)
+}

@@ -1,0 +1,295 @@
+//! The plain HTTP proxy delivers what plain TCP would, and ends connections as it would.
+
+use std::{
+    fs,
+    io::{self, ErrorKind, Read, Write},
+    net::{Shutdown, TcpStream},
+    thread,
+    time::Duration,
+};
+
+use crate::support::*;
+
+/// A request whose head has reached its server.
+struct Exchange {
+    application: TcpStream,
+    server: TcpStream,
+    head: String,
+}
+
+/// `request` names the server as `SERVER`.
+fn start_exchange(testnet: &Testnet, request: &str) -> Exchange {
+    let (address, connections) = start_accepting_server();
+    let mut application = testnet.connect_to_proxy();
+    let request = request.replace("SERVER", &address.to_string());
+    application.write_all(request.as_bytes()).unwrap();
+    let server = connections.recv_timeout(TIMEOUT).unwrap();
+    let head = read_http_head(&server).unwrap();
+    Exchange {
+        application,
+        server,
+        head: head.replace(&address.to_string(), "SERVER"),
+    }
+}
+
+const GET: &str = "GET http://SERVER/ HTTP/1.1\r\n\r\n";
+
+fn format_put(length: usize) -> String {
+    format!("PUT http://SERVER/ HTTP/1.1\r\nContent-Length: {length}\r\n\r\n")
+}
+
+fn write_response(mut server: &TcpStream, declared_length: usize, body: &[u8]) {
+    let head = format!("HTTP/1.1 200 OK\r\nContent-Length: {declared_length}\r\n\r\n");
+    server.write_all(&[head.as_bytes(), body].concat()).unwrap();
+}
+
+#[track_caller]
+fn assert_receives(socket: &TcpStream, expected: &[u8], expected_end: Result<(), ErrorKind>) {
+    let (received, end) = read_until_end(socket);
+    assert_eq!((received.len(), end), (expected.len(), expected_end));
+    assert!(received == expected, "the bytes differ");
+}
+
+#[track_caller]
+fn assert_receives_text(mut socket: &TcpStream, expected: &str) {
+    let mut received = vec![0; expected.len()];
+    socket.read_exact(&mut received).unwrap();
+    assert_eq!(String::from_utf8_lossy(&received), expected);
+}
+
+/// More than the application's socket takes, so the rest waits in the proxy.
+const QUEUED_BODY_LENGTH: usize = 400_000;
+
+/// Only gives a faulty proxy time to discard data. A correct one passes with any value.
+const PAUSE: Duration = Duration::from_secs(1);
+
+#[test]
+fn reset_follows_the_body_that_a_paused_application_has_yet_to_read() {
+    let (testnet, body) = (Testnet::start_minimal(), &PAYLOAD[..QUEUED_BODY_LENGTH]);
+    let exchange = start_exchange(&testnet, GET);
+    write_response(&exchange.server, body.len() + 1, body);
+    reset_after_delivery(exchange.server);
+    thread::sleep(PAUSE);
+    read_http_head(&exchange.application).unwrap();
+    assert_receives(&exchange.application, body, Err(ErrorKind::ConnectionReset));
+}
+
+#[test]
+fn complete_response_arrives_although_the_next_pipelined_request_fails() {
+    let (testnet, body) = (Testnet::start_minimal(), &PAYLOAD[..QUEUED_BODY_LENGTH]);
+    let exchange = start_exchange(&testnet, &GET.repeat(2));
+    write_response(&exchange.server, body.len(), body);
+    read_http_head(&exchange.server).unwrap();
+    reset_after_delivery(exchange.server);
+    thread::sleep(PAUSE);
+    read_http_head(&exchange.application).unwrap();
+    assert_receives(&exchange.application, body, Err(ErrorKind::ConnectionReset));
+}
+
+/// Linux discards the unsent bytes of a closed socket whose peer pauses for minutes.
+#[test]
+fn socket_stays_open_while_it_holds_part_of_the_last_response() {
+    let (testnet, body) = (Testnet::start_minimal(), &PAYLOAD[..QUEUED_BODY_LENGTH]);
+    let exchange = start_exchange(&testnet, "GET http://SERVER/ HTTP/1.0\r\n\r\n");
+    write_response(&exchange.server, body.len(), body);
+    assert_receives(&exchange.server, b"", Ok(()));
+    thread::sleep(3 * PAUSE);
+    let ports = [TcpStream::peer_addr, TcpStream::local_addr].map(|get_address| {
+        format!(
+            ":{:04X}",
+            get_address(&exchange.application).unwrap().port()
+        )
+    });
+    // A read of the table can skip a row while other sockets come and go.
+    let mut inode = None;
+    wait_until("the proxy's socket is listed", || {
+        let table = fs::read_to_string("/proc/net/tcp").unwrap();
+        inode = table.lines().find_map(|line| {
+            let columns = Vec::from_iter(line.split_whitespace());
+            let is_match = columns[1].ends_with(&ports[0]) && columns[2].ends_with(&ports[1]);
+            is_match.then(|| columns[9].to_owned())
+        });
+        inode.is_some()
+    });
+    assert_ne!(inode.unwrap(), "0", "no process holds the socket");
+    read_http_head(&exchange.application).unwrap();
+    assert_receives(&exchange.application, body, Ok(()));
+}
+
+#[test]
+fn early_response_reaches_an_application_that_reads_after_its_upload() {
+    const RESPONSE: &str = "HTTP/1.1 413 Too Large\r\nContent-Length: 2\r\n\r\nno";
+
+    let testnet = Testnet::start_minimal();
+    for _ in 0..10 {
+        let mut exchange = start_exchange(&testnet, &format_put(PAYLOAD.len()));
+        thread::scope(|scope| {
+            scope.spawn(|| (&exchange.application).write_all(&PAYLOAD).unwrap());
+            exchange.server.read_exact(&mut [0; 100]).unwrap();
+            exchange.server.write_all(RESPONSE.as_bytes()).unwrap();
+            reset_after_delivery(exchange.server);
+        });
+        assert_receives_text(&exchange.application, RESPONSE);
+    }
+
+    let (closed_port, mut application) =
+        (ReservedPort::reserve().unwrap(), testnet.connect_to_proxy());
+    let head = format_put(PAYLOAD.len()).replace("SERVER", &closed_port.address.to_string());
+    application
+        .write_all(&[head.as_bytes(), &PAYLOAD].concat())
+        .unwrap();
+    assert_receives_text(&application, "HTTP/1.1 502 ");
+}
+
+#[test]
+fn upload_continues_after_a_complete_early_response() {
+    let testnet = Testnet::start_minimal();
+    let mut exchange = start_exchange(&testnet, &format_put(PAYLOAD.len()));
+    let response = b"HTTP/1.1 202 Accepted\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+    exchange.server.write_all(response).unwrap();
+    assert_contains(&read_http_head(&exchange.application).unwrap(), " 202 ");
+    thread::scope(|scope| {
+        scope.spawn(|| exchange.application.write_all(&PAYLOAD).unwrap());
+        assert_receives(&exchange.server, &PAYLOAD, Ok(()));
+    });
+}
+
+#[test]
+fn reset_upload_reaches_the_server_as_its_data_and_a_reset() {
+    let (testnet, body) = (Testnet::start_minimal(), &PAYLOAD[..5000]);
+    let mut exchange = start_exchange(&testnet, &format_put(body.len() + 1));
+    exchange.application.write_all(body).unwrap();
+    reset_after_delivery(exchange.application);
+    assert_receives(&exchange.server, body, Err(ErrorKind::ConnectionReset));
+}
+
+#[test]
+fn request_that_has_reached_its_server_gets_no_error_response() {
+    let testnet = Testnet::start_minimal();
+    let reset = Err(ErrorKind::ConnectionReset);
+    for (output, is_reset, expected_end) in [
+        ("", true, reset),
+        ("", false, Ok(())),
+        ("HTTP/1.1 200", false, reset),
+        ("SSH-2.0\r\n\r\n", false, reset),
+    ] {
+        let mut exchange = start_exchange(&testnet, &format_put(0));
+        exchange.server.write_all(output.as_bytes()).unwrap();
+        if is_reset {
+            reset_after_delivery(exchange.server);
+        } else {
+            drop(exchange.server);
+        }
+        assert_receives(&exchange.application, b"", expected_end);
+    }
+}
+
+#[test]
+fn silent_server_learns_that_the_application_has_left() {
+    let testnet = Testnet::start_minimal();
+    for has_response_begun in [false, true] {
+        for is_reset in [false, true] {
+            let exchange = start_exchange(&testnet, GET);
+            if has_response_begun {
+                write_response(&exchange.server, 1, b"");
+                read_http_head(&exchange.application).unwrap();
+            }
+            if is_reset {
+                reset_after_delivery(exchange.application);
+                assert_receives(&exchange.server, b"", Err(ErrorKind::ConnectionReset));
+            } else {
+                drop(exchange.application);
+                assert_receives(&exchange.server, b"", Ok(()));
+            }
+        }
+    }
+}
+
+/// The server ignores the end of file, so only a probe tells a close from a half-close.
+#[test]
+#[ignore = "slow: run by .ci/run"]
+fn abandoned_request_is_released_and_a_half_closed_one_is_answered() {
+    let testnet = Testnet::start_minimal();
+    let count_streams = || {
+        let circuits = testnet.list_used_circuits().into_iter();
+        circuits.map(|circuit| circuit.stream_count).sum::<usize>()
+    };
+    let half_closed = start_exchange(&testnet, GET);
+    half_closed.application.shutdown(Shutdown::Write).unwrap();
+    let _servers = [1, 2].map(|request_count| {
+        let exchange = start_exchange(&testnet, &GET.repeat(request_count));
+        exchange.server
+    });
+    assert_eq!(count_streams(), 3);
+    wait_until_within(4 * TIMEOUT, "the abandoned streams end", || {
+        count_streams() == 1
+    });
+    write_response(&half_closed.server, 2, b"ok");
+    read_http_head(&half_closed.application).unwrap();
+    assert_receives(&half_closed.application, b"ok", Ok(()));
+}
+
+#[test]
+fn unusual_messages_pass_unchanged() {
+    let testnet = Testnet::start_minimal();
+    let headers = String::from_iter((0..300).map(|index| format!("x-{index}: 1\r\n")));
+    let chunks = "Transfer-Encoding: chunked\r\n\r\n2;a=b\r\nhi\r\n0\r\nSum: 1\r\n\r\n";
+    let (target, rest) = ("/?q=\"<a>\"", format!("TE: trailers\r\n{headers}{chunks}"));
+    let request = format!("POST http://SERVER{target} HTTP/1.1\r\n{rest}");
+    let mut exchange = start_exchange(&testnet, &request);
+    let expected = format!("POST {target} HTTP/1.1\r\nHost: SERVER\r\n{rest}");
+    assert_receives_text(
+        &exchange.server,
+        expected.strip_prefix(&exchange.head).unwrap(),
+    );
+
+    let hints = "HTTP/1.1 103 Early Hints\r\nLink: </a>\r\n\r\n";
+    let response = format!("{hints}HTTP/1.1 200 Fine\r\n{headers}{chunks}");
+    exchange.server.write_all(response.as_bytes()).unwrap();
+    assert_receives_text(&exchange.application, &response);
+}
+
+#[test]
+fn response_says_whether_the_connection_stays_open() {
+    let testnet = Testnet::start_minimal();
+    let request = "GET http://SERVER/ HTTP/1.0\r\nConnection: keep-alive\r\n\r\n";
+    for (length, expected) in [("Content-Length: 2\r\n", "keep-alive"), ("", "close")] {
+        let mut exchange = start_exchange(&testnet, request);
+        write!(exchange.server, "HTTP/1.0 200 OK\r\n{length}\r\nok").unwrap();
+        drop(exchange.server);
+        let response = format!("HTTP/1.0 200 OK\r\n{length}Connection: {expected}\r\n\r\nok");
+        assert_receives_text(&exchange.application, &response);
+    }
+}
+
+#[test]
+fn responses_without_a_body_end_at_their_head() {
+    let testnet = Testnet::start_minimal();
+    for (method, status) in [("HEAD", 200), ("GET", 204), ("GET", 304)] {
+        let request = GET.replace("GET", method) + GET;
+        let mut exchange = start_exchange(&testnet, &request);
+        let response = format!("HTTP/1.1 {status} X\r\nContent-Length: 9\r\n\r\n");
+        exchange.server.write_all(response.as_bytes()).unwrap();
+        assert_receives_text(&exchange.application, &response);
+        assert_receives_text(&exchange.server, "GET / ");
+    }
+}
+
+#[test]
+fn request_without_a_definite_length_is_rejected() {
+    let testnet = Testnet::start_minimal();
+    for headers in [
+        "Content-Length: +1",
+        "Content-Length: 1\r\nContent-Length: 2",
+        "Transfer-Encoding: gzip",
+    ] {
+        let mut application = testnet.connect_to_proxy();
+        write!(
+            application,
+            "PUT http://127.0.0.1:1/ HTTP/1.1\r\n{headers}\r\n\r\n"
+        )
+        .unwrap();
+        let response = io::read_to_string(application).unwrap();
+        assert_contains(&response, "HTTP/1.1 400 ");
+    }
+}
