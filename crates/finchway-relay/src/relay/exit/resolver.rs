@@ -1,14 +1,18 @@
 //! A stub resolver with the sources and the failover of the C library. See `journal/exit-resolver.md`.
 
 mod cache;
+mod denial_check;
 mod exchange;
 mod name;
+mod negative_answers;
 mod system;
 #[cfg(test)]
 mod tests;
 
 use std::{
+    io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -17,13 +21,16 @@ use hickory_proto::rr::{Name, RData, RecordType};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
+    task::yield_now,
     time::{Instant, sleep, timeout},
 };
 
 use self::{
     cache::Cache,
+    denial_check::DenialCheck,
     exchange::{Answer, query_server},
     name::{parse_address, parse_name},
+    negative_answers::NegativeAnswers,
     system::SystemConfig,
 };
 use super::racing::race_attempts;
@@ -49,9 +56,10 @@ pub enum LookupError {
 pub struct Resolver {
     config: Mutex<Arc<SystemConfig>>,
     cache: Cache,
+    denial_check: DenialCheck,
     /// The name server to ask first, and until when.
     failover: Mutex<Option<(SocketAddr, Instant)>>,
-    lookup_failed: Notify,
+    health_check_due: Notify,
     outage: Mutex<Option<String>>,
 }
 
@@ -110,11 +118,11 @@ impl Resolver {
         self.outage.lock().clone()
     }
 
-    /// After a failed lookup, tells a broken domain from a broken name server by a query for the root.
+    /// After a failed or slow lookup, tells a broken domain from a broken name server by a query for the root.
     pub async fn check_health(&self) {
         loop {
             if self.get_outage().is_none() {
-                self.lookup_failed.notified().await;
+                self.health_check_due.notified().await;
             }
             if let Err(cause) = self.query_servers(&Name::root(), &[RecordType::NS]).await
                 && self.outage.lock().replace(cause.clone()).is_none()
@@ -139,18 +147,22 @@ impl Resolver {
     ) -> Result<Vec<RData>, LookupError> {
         // Boxed, so that the task of a stream to an address stays small.
         let query = Box::pin(async {
-            let duration = self.get_outage().map_or(Duration::MAX, |_| OUTAGE_TIMEOUT);
-            timeout(duration, self.query_servers(&name, types))
-                .await
-                .ok()?
-                .ok()
+            let mut query = pin!(self.query_servers(&name, types));
+            match timeout(OUTAGE_TIMEOUT, &mut query).await {
+                Ok(result) => result.ok(),
+                Err(_) if self.get_outage().is_some() => None,
+                Err(_) => {
+                    self.health_check_due.notify_one();
+                    query.await.ok()
+                }
+            }
         });
         let records = self
             .cache
             .get_or_query((name.clone(), types[0]), query)
             .await;
         records.ok_or_else(|| {
-            self.lookup_failed.notify_one();
+            self.health_check_due.notify_one();
             LookupError::NoAnswer
         })
     }
@@ -165,20 +177,59 @@ impl Resolver {
             servers.sort_by_key(|&server| server != preferred_server);
         }
         let (first_server, config) = (servers.first().copied(), &*config);
+        let negative_answers = &NegativeAnswers::new(&config.name_servers);
         let query = |server| async move {
-            match query_server(server, config, name, types).await {
-                Ok(answer) => Ok((server, answer)),
-                Err(cause) => Err(format!("{}: {cause}", server.ip())),
+            match self.query_checked_server(server, config, name, types).await {
+                Ok(answer) if !answer.records.is_empty() => return Ok((server, answer)),
+                Ok(_) => negative_answers.record_answer(server),
+                Err(cause) => {
+                    negative_answers.record_failure(server);
+                    return Err(format!("{}: {cause}", server.ip()));
+                }
             }
+            // Lets the `select!` below end the race before the next server is asked.
+            yield_now().await;
+            Err(String::new())
         };
-        let (server, answer) = race_attempts(servers, query)
-            .await
-            .map_err(|causes| causes.join("; "))?;
+        let wait_for_late_denial = async {
+            sleep(config.denial_delay).await;
+            negative_answers.wait_for_server(true).await
+        };
+        let (server, answer) = tokio::select! {
+            biased;
+            server = negative_answers.wait_for_server(false) => (server, Answer::default()),
+            server = wait_for_late_denial => (server, Answer::default()),
+            result = race_attempts(servers, query) => result.or_else(|causes| {
+                let server = negative_answers.find_server(true).ok_or_else(|| causes.join("; "))?;
+                Ok::<_, String>((server, Answer::default()))
+            })?,
+        };
         if Some(server) != first_server {
             *self.failover.lock() = Some((server, Instant::now() + FAILOVER_DURATION));
         }
         if self.outage.lock().take().is_some() {
             tracing::info!("the exit resolves host names again");
+        }
+        Ok(answer)
+    }
+
+    /// Fails if `server` denies `name` only because it denies every name.
+    async fn query_checked_server(
+        &self,
+        server: SocketAddr,
+        config: &SystemConfig,
+        name: &Name,
+        types: &[RecordType],
+    ) -> io::Result<Answer> {
+        let answer = query_server(server, config, name, types).await?;
+        if let Some(record) = answer.records.first() {
+            self.denial_check
+                .record_resolution(server, name, record.record_type());
+        } else if answer.is_name_denied && self.denial_check.denies_everything(server, config).await
+        {
+            return Err(io::Error::other(
+                "the server answers NXDOMAIN to every query",
+            ));
         }
         Ok(answer)
     }

@@ -94,8 +94,8 @@ mod tests {
             Instant::now(),
         );
         let mut answer = Some(Answer {
-            records: Vec::new(),
             ttl_seconds: Some(ttl_seconds),
+            ..Answer::default()
         });
         while cache
             .get_or_query(key.clone(), async { answer.take() })

@@ -35,6 +35,8 @@ pub struct Answer {
     pub records: Vec<RData>,
     /// `None` if the answer is empty or incomplete.
     pub ttl_seconds: Option<u32>,
+    /// A response had the code NXDOMAIN.
+    pub is_name_denied: bool,
 }
 
 #[derive(Default)]
@@ -149,7 +151,10 @@ impl Exchange {
         let is_referral =
             response.answers.is_empty() && !metadata.authoritative && !metadata.recursion_available;
         let cause = match metadata.response_code {
-            ResponseCode::NXDomain => return,
+            ResponseCode::NXDomain => {
+                self.answer.is_name_denied = true;
+                return;
+            }
             ResponseCode::NoError if is_referral => "the server does not recurse",
             ResponseCode::NoError => {
                 return self.add_records(query.queries[0].query_type, response);

@@ -14,8 +14,8 @@ use resolv_conf::ScopedIp;
 const PATHS: [&str; 2] = ["/etc/resolv.conf", "/etc/hosts"];
 const DNS_PORT: u16 = 53;
 
-/// Leaves a client the time to try other exits.
-const MAX_SERVER_TIMEOUT_SECONDS: u32 = 5;
+/// Leaves time for the connection, and leaves a client the time to try another exit.
+const MAX_SERVER_TIMEOUT_SECONDS: u32 = 15;
 
 /// A file's inode, size and modification time, if it exists.
 type FileVersion = Option<(u64, u64, SystemTime)>;
@@ -23,7 +23,10 @@ type FileVersion = Option<(u64, u64, SystemTime)>;
 #[derive(Default)]
 pub struct SystemConfig {
     pub name_servers: Vec<SocketAddr>,
+    /// Covers all of the C library's attempts, since it accepts a late answer to the first.
     pub server_timeout: Duration,
+    /// How long the C library waits for one server before it asks the next.
+    pub denial_delay: Duration,
     pub uses_tcp: bool,
     pub addresses_by_name: HashMap<String, Vec<IpAddr>>,
     pub names_by_address: HashMap<IpAddr, String>,
@@ -52,12 +55,12 @@ impl SystemConfig {
         if options.nameservers.is_empty() {
             options.nameservers.push(Ipv4Addr::LOCALHOST.into());
         }
-        let timeout_seconds = options.timeout.saturating_mul(options.attempts);
+        let to_timeout =
+            |seconds: u32| Duration::from_secs(seconds.clamp(1, MAX_SERVER_TIMEOUT_SECONDS).into());
         let mut config = Self {
             name_servers: options.nameservers.iter().map(convert_server).collect(),
-            server_timeout: Duration::from_secs(
-                timeout_seconds.clamp(1, MAX_SERVER_TIMEOUT_SECONDS).into(),
-            ),
+            server_timeout: to_timeout(options.timeout.saturating_mul(options.attempts)),
+            denial_delay: to_timeout(options.timeout),
             uses_tcp: options.use_vc,
             ..Self::default()
         };

@@ -23,6 +23,10 @@ const ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 7);
 enum Mode {
     Answering,
     Failing(ResponseCode),
+    /// Denies `filtered.test`.
+    Filtering,
+    /// Denies the root and `missing.test`, like a server with a fixed list of names.
+    Rootless,
     NotRecursive,
     Silent,
     SilentForIpv6,
@@ -32,6 +36,7 @@ enum Mode {
 struct NameServer {
     address: SocketAddr,
     mode: Mutex<Mode>,
+    udp_delay: Mutex<Duration>,
     query_count: AtomicUsize,
 }
 
@@ -46,6 +51,7 @@ impl NameServer {
         let server = Arc::new(Self {
             address: socket.local_addr().unwrap(),
             mode: Mutex::new(mode),
+            udp_delay: Mutex::default(),
             query_count: AtomicUsize::new(0),
         });
         tokio::spawn(server.clone().serve_queries(listener, socket));
@@ -53,12 +59,16 @@ impl NameServer {
     }
 
     async fn serve_queries(self: Arc<Self>, listener: TcpListener, socket: UdpSocket) {
-        let mut buffer = [0; 512];
+        let (socket, mut buffer) = (Arc::new(socket), [0; 512]);
         loop {
             tokio::select! {
                 Ok((length, peer)) = socket.recv_from(&mut buffer) => {
                     if let Some(response) = self.answer_query(&buffer[..length], true) {
-                        socket.send_to(&response, peer).await.unwrap();
+                        let (socket, delay) = (socket.clone(), *self.udp_delay.lock());
+                        tokio::spawn(async move {
+                            sleep(delay).await;
+                            socket.send_to(&response, peer).await.unwrap();
+                        });
                     }
                 }
                 Ok((mut stream, _)) = listener.accept() => {
@@ -86,7 +96,12 @@ impl NameServer {
             (Mode::Failing(code), ..) => metadata.response_code = code,
             (Mode::NotRecursive, ..) => metadata.recursion_available = false,
             (Mode::Truncating, ..) if is_udp => metadata.truncation = true,
-            (_, "missing.test.", _) => metadata.response_code = ResponseCode::NXDomain,
+            (_, "missing.test.", _) | (Mode::Rootless, ".", _) => {
+                metadata.response_code = ResponseCode::NXDomain
+            }
+            (Mode::Filtering, "filtered.test.", _) => {
+                metadata.response_code = ResponseCode::NXDomain
+            }
             (_, "broken.test.", _) => metadata.response_code = ResponseCode::ServFail,
             (.., RecordType::A) => response.answers.extend([
                 Record::from_rdata(query.name, 1, RData::CNAME(CNAME(alias.clone()))),
@@ -247,6 +262,92 @@ async fn only_a_broken_server_is_an_outage() {
         resolver.resolve_host("a.test").await.unwrap();
         assert_eq!(resolver.get_outage(), None);
     }
+}
+
+#[tokio::test]
+async fn a_later_server_denies_a_name_only_if_the_earlier_one_fails() {
+    let first_server = NameServer::start(Mode::Answering).await;
+    *first_server.udp_delay.lock() = Duration::from_millis(500);
+    for hosts in [&["filtered.test"][..], &["a.test", "filtered.test"]] {
+        let resolver =
+            create_resolver(&[&first_server, &*NameServer::start(Mode::Filtering).await]);
+        for host in hosts {
+            assert_eq!(
+                resolver.resolve_host(host).await,
+                Ok(vec![ADDRESS.into()]),
+                "{hosts:?}"
+            );
+        }
+    }
+    for mode in [Mode::Failing(ResponseCode::Refused), Mode::Silent] {
+        *first_server.mode.lock() = mode;
+        let resolver =
+            create_resolver(&[&first_server, &*NameServer::start(Mode::Filtering).await]);
+        let result = resolver.resolve_host("filtered.test").await;
+        assert_eq!(result, Err(LookupError::NotFound), "{mode:?}");
+    }
+}
+
+#[tokio::test]
+async fn the_first_servers_denial_is_final() {
+    let second_server = NameServer::start(Mode::Answering).await;
+    let resolver = create_resolver(&[&*NameServer::start(Mode::Filtering).await, &second_server]);
+    // A stall of the host lets the second server win a race, so one of several lookups must show it.
+    for _ in 0..20 {
+        *resolver.failover.lock() = None;
+        let previous_count = second_server.query_count.load(Relaxed);
+        assert_eq!(
+            resolver.resolve_host("missing.test").await,
+            Err(LookupError::NotFound)
+        );
+        sleep(Duration::from_millis(20)).await;
+        if second_server.query_count.load(Relaxed) == previous_count {
+            return;
+        }
+    }
+    panic!("every lookup has reached the second server");
+}
+
+#[tokio::test]
+async fn a_server_that_denies_every_name_is_an_outage() {
+    let server = NameServer::start(Mode::Rootless).await;
+    let resolver = create_resolver(&[&server]);
+    resolver.resolve_host("a.test").await.unwrap();
+    assert_eq!(
+        resolver.resolve_host("missing.test").await,
+        Err(LookupError::NotFound)
+    );
+
+    resolver.resolve_host("b.test").await.unwrap();
+    *server.mode.lock() = Mode::Failing(ResponseCode::NXDomain);
+    assert_eq!(
+        resolver.resolve_host("c.test").await,
+        Err(LookupError::NoAnswer)
+    );
+    let wait_for_outage = async {
+        while resolver.get_outage().is_none() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        () = resolver.check_health() => {}
+        result = timeout(Duration::from_secs(60), wait_for_outage) => result.unwrap(),
+    }
+    assert!(resolver.get_outage().unwrap().contains("NXDOMAIN"));
+
+    let resolver = create_resolver(&[&server, &*NameServer::start(Mode::Answering).await]);
+    assert_eq!(
+        resolver.resolve_host("c.test").await,
+        Ok(vec![ADDRESS.into()])
+    );
+}
+
+#[tokio::test]
+async fn an_answer_after_six_seconds_is_accepted() {
+    let server = NameServer::start(Mode::Answering).await;
+    *server.udp_delay.lock() = Duration::from_secs(6);
+    let result = create_resolver(&[&server]).resolve_host("a.test").await;
+    assert_eq!(result, Ok(vec![ADDRESS.into()]));
 }
 
 #[test]
