@@ -42,10 +42,12 @@ groups:
           summary: Over 1% of bulk cells wait for 5 s or more, so circuits barely make progress.
 
       - alert: FinchwayQueueMemoryExhausted
-        expr: increase(finchway_circuit_teardowns_total{reason="memory_limit"}[15m]) > 0
+        expr: >
+          increase(finchway_circuit_teardowns_total{reason="memory_limit"}[15m]) > 0
+          or increase(finchway_streams_evicted_total{reason="memory_limit"}[15m]) > 0
         labels: { severity: critical, promise: P4 }
         annotations:
-          summary: Admitted circuits were closed to stay within max_queue_memory.
+          summary: Admitted circuits or streams were closed to stay within max_queue_memory.
 
       - alert: FinchwayOverCapacity
         expr: >

@@ -291,6 +291,7 @@ impl Proxy {
             }
             return Err(io::Error::other(cause));
         }
+        stream.close_socket().await;
         Ok(())
     }
 

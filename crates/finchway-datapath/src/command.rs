@@ -81,6 +81,8 @@ pub enum StreamCommand {
     },
     /// Resets the stream once its socket has taken what was received.
     Fail(ResetReason),
+    /// Like `Fail`, and a client keeps the stream until its far end has confirmed the reset.
+    Abandon,
     /// Resets the stream at once.
     Close(ResetReason),
 }

@@ -44,6 +44,6 @@ pub use memory::{CIRCUIT_STATE_BYTES, LINK_STATE_BYTES, Permit, Reservation, STR
 pub use settings::EngineSettings;
 pub use shared::{DataPathStatus, Load, Shared};
 pub use socket::{Pacing, Readiness, Socket, SocketIo, SocketOption};
-pub use statistics::Statistics;
+pub use statistics::{EvictionReason, Statistics};
 pub use stream::client_end::{StreamEvent, StreamUpdate};
 pub use table::{Address, ChannelKey, LinkKey};

@@ -20,6 +20,10 @@ pub trait SocketIo: Debug + Send + Sync {
     /// Identifies the socket to the driver.
     fn get_descriptor(&self) -> i32;
     fn get_peer_address(&self) -> Option<SocketAddr>;
+    /// Returns false once the connection has been reset, has timed out or is fully closed.
+    fn is_connected(&self) -> bool {
+        self.get_peer_address().is_some()
+    }
     fn has_loopback_peer(&self) -> bool {
         self.get_peer_address()
             .is_some_and(|address| address.ip().to_canonical().is_loopback())
@@ -28,7 +32,6 @@ pub trait SocketIo: Debug + Send + Sync {
     fn peek(&self, buffer: &mut [u8]) -> io::Result<usize>;
     fn write(&self, slices: &[IoSlice<'_>]) -> io::Result<usize>;
     fn shut_down_writes(&self) -> io::Result<()>;
-    fn take_error(&self) -> Option<io::Error>;
     fn set_option(&self, option: SocketOption) -> io::Result<()>;
     fn read_tcp_info(&self) -> io::Result<TcpSample>;
     fn read_receive_buffer_size(&self) -> io::Result<usize>;

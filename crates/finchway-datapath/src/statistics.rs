@@ -3,12 +3,21 @@
 use std::time::Duration;
 
 use finchway_protocol::reason::{RefusalReason, TeardownReason};
-use strum::VariantArray;
+use strum::{IntoStaticStr, VariantArray};
 
 const DELAY_BUCKET_MICROSECONDS: [u64; 14] = [
     100, 250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000, 500_000,
     1_000_000, 5_000_000,
 ];
+
+/// Why this node has reset a stream and discarded its data.
+#[derive(Clone, Copy, IntoStaticStr, VariantArray)]
+#[strum(serialize_all = "snake_case")]
+pub enum EvictionReason {
+    MemoryLimit,
+    /// The sender was gone, and the receiver took no byte.
+    DrainTimeout,
+}
 
 #[derive(Clone, Default)]
 pub struct Statistics {
@@ -24,6 +33,7 @@ pub struct Statistics {
     pub resume_count: u64,
     pub refusal_counts: [u64; RefusalReason::VARIANTS.len()],
     pub teardown_counts: [u64; TeardownReason::VARIANTS.len()],
+    pub eviction_counts: [u64; EvictionReason::VARIANTS.len()],
     pub interactive_delay: DelayHistogram,
     pub bulk_delay: DelayHistogram,
     /// Bytes per second of interactive flows, over about a second.
@@ -58,6 +68,7 @@ impl Statistics {
         self.resume_count += other.resume_count;
         add_elements(&mut self.refusal_counts, &other.refusal_counts);
         add_elements(&mut self.teardown_counts, &other.teardown_counts);
+        add_elements(&mut self.eviction_counts, &other.eviction_counts);
         self.interactive_delay.add_counts(&other.interactive_delay);
         self.bulk_delay.add_counts(&other.bulk_delay);
     }

@@ -9,6 +9,8 @@ mod case;
 mod choices;
 mod client;
 #[cfg(test)]
+mod ending_tests;
+#[cfg(test)]
 mod flood_tests;
 pub(crate) mod memory_socket;
 #[cfg(test)]

@@ -122,7 +122,7 @@ impl CellContent {
     }
 
     pub fn record_message(&mut self, message: &Message<'_>) {
-        use StreamMessage::{Data, End, Open, Opened, Reopen, Reset};
+        use StreamMessage::{Data, End, Open, Opened, Reopen, Reset, StopSending};
 
         if let Message::Stream(_, Data(data)) = message {
             self.data_length += data.len();
@@ -131,7 +131,7 @@ impl CellContent {
             message,
             Message::Stream(
                 _,
-                Data(_) | End | Open(_) | Reopen(..) | Opened(_) | Reset(_)
+                Data(_) | End | Open(_) | Reopen(..) | Opened(_) | Reset(_) | StopSending
             ) | Message::Protect(_)
         );
         self.may_be_answered |= !matches!(message, Message::Receipt { .. });
@@ -184,6 +184,9 @@ pub enum StreamMessage<'a> {
     /// Like [`Self::Open`], for a stream that returns to this circuit and has discarded none of its
     /// data since it had that identifier. The far end may skip what it has sent here.
     Reopen(OpenRequest, StreamId),
+    /// The sender's socket has failed, so it discards the receiver's data. Its own remaining data
+    /// and a [`Self::Reset`] follow.
+    StopSending,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

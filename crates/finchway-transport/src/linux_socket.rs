@@ -53,10 +53,6 @@ impl<T: AsFd + Debug + Send + Sync> SocketIo for LinuxSocket<T> {
         SockRef::from(&self.0).shutdown(Shutdown::Write)
     }
 
-    fn take_error(&self) -> Option<io::Error> {
-        SockRef::from(&self.0).take_error().unwrap_or_else(Some)
-    }
-
     fn set_option(&self, option: SocketOption) -> io::Result<()> {
         let socket = SockRef::from(&self.0);
         let set_integer =

@@ -2,7 +2,7 @@
 
 use std::{fmt, sync::Arc};
 
-use finchway_datapath::Shared;
+use finchway_datapath::{EvictionReason, Shared};
 use finchway_protocol::reason::{RefusalReason, TeardownReason};
 use prometheus_client::{
     collector::Collector,
@@ -61,6 +61,12 @@ impl Collector for MetricsCollector {
             "circuit_teardowns",
             "Circuits torn down",
             &total.teardown_counts,
+        )?;
+        encode_by_reason::<EvictionReason>(
+            &mut encoder,
+            "streams_evicted",
+            "Streams that this node has reset while it held their data",
+            &total.eviction_counts,
         )?;
         let help = "Time from a cell's arrival to its write";
         let mut family =

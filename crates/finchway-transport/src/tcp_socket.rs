@@ -4,9 +4,10 @@ use std::{
     io,
     net::{IpAddr, SocketAddr},
     os::fd::AsFd,
+    time::Duration,
 };
 
-use finchway_datapath::InitialWindow;
+use finchway_datapath::{InitialWindow, SocketIo};
 use socket2::SockRef;
 use tokio::net::{TcpSocket, TcpStream};
 
@@ -60,6 +61,20 @@ async fn connect_from(
         socket.bind((source, 0).into())?;
     }
     socket.connect(address).await
+}
+
+/// Returns once the peer has acknowledged all that was written to `socket`, or is gone.
+///
+/// A reset discards unsent bytes at once, and Linux discards those of a closed socket after a few
+/// minutes of a zero window. No event reports an empty send queue.
+pub async fn wait_until_delivered(socket: &(impl AsFd + Sync)) {
+    const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+    let (socket, mut interval) = (LinuxSocket(socket.as_fd()), Duration::from_millis(1));
+    while socket.is_connected() && matches!(socket.count_unacknowledged_bytes(), Ok(1..)) {
+        tokio::time::sleep(interval).await;
+        interval = MAX_POLL_INTERVAL.min(2 * interval);
+    }
 }
 
 /// Sends the ACK that TCP is delaying, if there is one.

@@ -72,6 +72,7 @@ pub fn handle_event(tables: &mut Tables, id: StreamId, attach_count: u32, event:
         StreamEvent::SustainedBulk => separate_stream(tables, id, GroupKind::Bulk),
         StreamEvent::LowRate => separate_stream(tables, id, GroupKind::LowRate),
         StreamEvent::Blocked => leave_congested_group(tables, id),
+        StreamEvent::Released => {}
         StreamEvent::Backlogged => cancel_separation(tables, id),
     }
 }

@@ -10,8 +10,8 @@ use finchway_protocol::{ProtocolError, liveness::NOTICE_PROBE_INTERVAL, message:
 /// A receipt, two acknowledgements, credit and a probe.
 const ANSWERS_PER_CELL: u32 = 5;
 
-/// The confirmation, the end, a repeated acknowledgement, returned credit and two resets.
-const ANSWERS_PER_OPEN: u32 = 6;
+/// The confirmation, the end, a repeated acknowledgement, returned credit, `StopSending` and two resets.
+const ANSWERS_PER_OPEN: u32 = 7;
 
 /// A far end also probes after a stall notice, once per [`NOTICE_PROBE_INTERVAL`].
 const UNREQUESTED_PROBE_BURST: u64 = 4;

@@ -78,10 +78,30 @@ impl Engine {
 
     pub(super) fn reset_streams(&mut self) {
         for key in self.streams.collect_key_slice(0, 1) {
-            if let Some(connection) = &mut self.streams[key].connection {
-                connection.record_abort(self.now);
-            }
-            self.update_stream(key);
+            self.streams[key].start_shutdown(self.now);
+            self.maintain_stream(key);
+        }
+    }
+
+    /// Resets the stream once its application has taken what was received, and its far end at once.
+    pub(super) fn abandon_stream(&mut self, key: StreamKey) {
+        self.streams[key].record_abort(ResetReason::ConnectionReset, self.now);
+        self.deliver_stream_data(key);
+    }
+
+    /// Gives up the socket of a stream that remains only to carry its reset.
+    pub(super) fn release_application(&mut self, key: StreamKey) {
+        self.deregister_connection(key);
+        let stream = &mut *self.streams[key];
+        if let Side::Client(client) = &mut stream.side
+            && let Some(mut connection) = stream.connection.take()
+        {
+            let updates = [
+                client.confirm_possible_open(&mut connection),
+                Some(client.create_update(StreamEvent::Released)),
+            ];
+            self.effects
+                .extend(updates.into_iter().flatten().map(Effect::Stream));
         }
     }
 
@@ -162,11 +182,8 @@ impl Engine {
         resume_point: ResumePoint,
     ) -> Result<(), ProtocolError> {
         let stream = &mut *self.streams[key];
-        let (Side::Client(client), Some(attachment), Some(connection)) = (
-            &mut stream.side,
-            &mut stream.attachment,
-            &mut stream.connection,
-        ) else {
+        let (Side::Client(client), Some(attachment)) = (&mut stream.side, &stream.attachment)
+        else {
             return Err(ProtocolError::Unexpected("a confirmation from the client"));
         };
         let is_resume = stream.epoch > 0;
@@ -175,9 +192,10 @@ impl Engine {
         let mut earlier_attachments = client.take_earlier_attachments();
         // Before the first confirmation, one of them may have led to another exit.
         earlier_attachments.retain(|_| !client.has_opened());
-        if let Some(success_reply) = client.handle_confirmation(resume_point.received_offset) {
-            connection.write_reply(&success_reply, self.now);
-            stream.sender.hold_end(stream.sender.has_held_end());
+        if let Some(success_reply) = client.handle_confirmation(resume_point.received_offset)
+            && let Some(connection) = &mut stream.connection
+        {
+            connection.write_reply(&success_reply);
         }
         self.effects
             .push_back(Effect::Stream(client.create_update(StreamEvent::Opened)));
@@ -194,7 +212,7 @@ impl Engine {
     pub(super) fn send_open(&mut self, key: StreamKey, channel: ChannelKey) {
         let stream = &mut *self.streams[key];
         let has_failed = stream.has_failed();
-        stream.postpone_reset(self.now);
+        stream.postpone_reset();
         let Side::Client(client) = &mut stream.side else {
             return;
         };

@@ -151,6 +151,7 @@ impl Engine {
                 permit,
             } => self.connect_far_stream(key, socket, pacing, permit),
             StreamCommand::Fail(reason) => self.fail_stream(key, reason),
+            StreamCommand::Abandon => self.abandon_stream(key),
             StreamCommand::Close(reason) => self.reject_stream(key, reason),
         }
     }

@@ -3,13 +3,14 @@
 use std::{cmp::Reverse, time::Duration};
 
 use finchway_protocol::{
-    reason::{ResetReason, TeardownReason},
+    reason::TeardownReason,
     stream::{ACKNOWLEDGEMENT_DELAY, ACKNOWLEDGEMENT_THRESHOLD},
 };
 
 use super::Engine;
 use crate::{
     memory::{CIRCUIT_STATE_BYTES, LINK_STATE_BYTES, STREAM_STATE_BYTES},
+    statistics::EvictionReason,
     stream::state::Side,
     table::{ChannelKey, StreamKey},
 };
@@ -127,10 +128,9 @@ impl Engine {
             }
             match holder.owner {
                 Owner::Channel(key) => self.tear_down_circuit(key, TeardownReason::MemoryLimit),
-                Owner::ClientStream(key) => {
-                    self.close_stream(key, Err(ResetReason::ClientMemoryLimit))
+                Owner::ClientStream(key) | Owner::FarStream(key) => {
+                    self.evict_stream(key, EvictionReason::MemoryLimit)
                 }
-                Owner::FarStream(key) => self.close_stream(key, Err(ResetReason::MemoryLimit)),
             }
             excess_bytes = excess_bytes.saturating_sub(holder.used_bytes);
         }

@@ -15,6 +15,7 @@ use crate::{
     effect::CircuitUpdate,
     memory::Permit,
     socket::{Pacing, Socket},
+    statistics::EvictionReason,
     stream::{
         connection::Connection,
         far_end::FarEnd,
@@ -140,6 +141,8 @@ impl Engine {
         request: &OpenRequest,
         previous_id: Option<StreamId>,
     ) {
+        // A stream that has failed remains only to deliver what it has received.
+        let key = key.and_then(|key| self.streams[key].get_failure_reason().map_or(Ok(key), Err));
         let reason = match key {
             Ok(key) if request.epoch > self.streams[key].epoch => {
                 let stream = &mut *self.streams[key];
@@ -201,7 +204,7 @@ impl Engine {
             stream.sender.skip_to(offset);
         }
         stream.record_confirmation();
-        stream.postpone_reset(self.now);
+        stream.postpone_reset();
         let confirmation = StreamMessage::Opened(stream.receiver.take_resume_point());
         self.attach_stream(key, channel, id, confirmation, request.send_offset);
         for message in early_input.iter_messages() {
@@ -228,7 +231,9 @@ impl Engine {
 
     pub(super) fn close_expendable_streams(&mut self) {
         for key in self.streams.collect_key_slice(0, 1) {
-            if self.streams[key].is_expendable(self.now) {
+            if self.streams[key].is_drain_expendable(self.now) {
+                self.evict_stream(key, EvictionReason::DrainTimeout);
+            } else if self.streams[key].is_expendable(self.now) {
                 self.fail_stream(key, ResetReason::ResumeTimeout);
             }
         }

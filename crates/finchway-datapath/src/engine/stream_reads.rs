@@ -97,7 +97,7 @@ impl Engine {
             match servers.poll_read(input, socket, sender.get_unsent_bytes(), now) {
                 Ok(None) => return,
                 Ok(due_kind) => kind = due_kind,
-                Err(error) => return connection.record_error(&error, now),
+                Err(_) => return connection.record_failure(),
             }
         }
         while !connection.is_read_finished()
@@ -113,7 +113,7 @@ impl Engine {
                 &mut self.read_buffer[..length],
                 kind == Some(ReadKind::Peek),
             );
-            if length == 0 || !connection.read_into(sender, buffer, is_peek, now) || is_peek {
+            if length == 0 || !connection.read_into(sender, buffer, is_peek) || is_peek {
                 return;
             }
         }

@@ -76,7 +76,7 @@ impl Engine {
             .connection
             .as_mut()
             .expect("the socket is registered");
-        connection.handle_readiness(readiness, self.now);
+        connection.handle_readiness(readiness);
         self.deliver_stream_data(key);
     }
 

@@ -17,6 +17,7 @@ use crate::{
     effect::Effect,
     history::StreamChange,
     memory::{Charge, Permit},
+    statistics::EvictionReason,
     stream::{
         attachment::Attachment,
         client_end::StreamEvent,
@@ -27,15 +28,35 @@ use crate::{
 };
 
 impl Engine {
-    /// Gives the stream up. What it has acknowledged still reaches the local socket before the reset.
+    /// Gives the stream and its peer up. What was received still reaches the local socket before the reset.
     pub(super) fn fail_stream(&mut self, key: StreamKey, reason: ResetReason) {
-        if !self.streams[key].record_lost_peer(reason, self.now) {
-            return self.close_stream(key, Err(reason));
-        }
+        self.streams[key].record_lost_peer(reason, self.now);
         if let Some(attachment) = self.detach_stream(key) {
             self.send_reset(attachment.channel, attachment.id, reason);
         }
+        self.deliver_stream_data(key);
+    }
+
+    /// Discards the stream's data, and resets both ends. A client keeps the stream until the far end
+    /// has confirmed that, whereas a far end repeats its reset when the client resumes.
+    pub(super) fn discard_stream(&mut self, key: StreamKey, reason: ResetReason) {
+        let stream = &mut *self.streams[key];
+        if matches!(stream.side, Side::Far(_)) || !stream.needs_reset_confirmation() {
+            return self.close_stream(key, Err(reason));
+        }
+        stream.record_abort(reason, self.now);
+        self.release_application(key);
         self.update_stream(key);
+    }
+
+    pub(super) fn evict_stream(&mut self, key: StreamKey, reason: EvictionReason) {
+        self.statistics.eviction_counts[reason as usize] += 1;
+        let reason = match (reason, &self.streams[key].side) {
+            (EvictionReason::MemoryLimit, Side::Client(_)) => ResetReason::ClientMemoryLimit,
+            (EvictionReason::MemoryLimit, Side::Far(_)) => ResetReason::MemoryLimit,
+            (EvictionReason::DrainTimeout, _) => ResetReason::ConnectionReset,
+        };
+        self.discard_stream(key, reason);
     }
 
     /// Closes the stream. An error resets both the local socket and, if attached, the peer.
@@ -54,11 +75,8 @@ impl Engine {
         let stream = &mut *self.streams[key];
         if let (Side::Client(client), Some(connection)) = (&mut stream.side, &mut stream.connection)
         {
-            self.effects.extend(
-                client
-                    .confirm_possible_open(connection, self.now)
-                    .map(Effect::Stream),
-            );
+            self.effects
+                .extend(client.confirm_possible_open(connection).map(Effect::Stream));
         }
         stream.record_change(
             &mut self.history,
@@ -263,6 +281,7 @@ impl Engine {
                 return Err(ProtocolError::Unexpected("an open from the far end"));
             }
             StreamMessage::Opened(resume_point) => self.handle_opened(key, resume_point)?,
+            StreamMessage::StopSending => stream.stop_sending(self.now),
             StreamMessage::Reset(reason) => self.handle_reset(key, reason),
         }
         self.record_stream_input(key, byte_count, demand);
@@ -305,16 +324,22 @@ impl Engine {
         }
         self.read_stream_data(key);
         let stream = &mut *self.streams[key];
-        stream.release_held_end(self.now);
+        stream.release_held_end();
+        stream.discard_undeliverable_data();
         if stream.is_finished() {
             return self.close_stream(key, Ok(()));
         }
-        if let Some(reason) = stream.find_flushed_failure(self.now) {
-            if !stream.needs_reset_confirmation() {
+        if let Some(reason) = stream.find_due_reset() {
+            if stream.needs_reset_confirmation() {
+                stream.request_reset(reason);
+                if stream.get_failure_reason().is_some() && stream.is_output_flushed() {
+                    self.release_application(key);
+                }
+            } else if stream.is_output_flushed() {
                 return self.close_stream(key, Err(reason));
             }
-            stream.request_reset(reason, self.now);
         }
+        let stream = &mut *self.streams[key];
         stream.update_charge(&mut self.memory, self.now);
         if stream.has_messages()
             && let Some(attachment) = &mut stream.attachment
@@ -335,6 +360,13 @@ impl Engine {
         let (now, stream) = (self.now, &mut *self.streams[key]);
         if stream.has_expired(|| self.shared.get_resume_timeout(), now) {
             return self.fail_stream(key, ResetReason::ResumeTimeout);
+        }
+        stream.update_drain(&mut self.read_buffer, now);
+        if stream.has_drain_timed_out(now) {
+            return self.evict_stream(key, EvictionReason::DrainTimeout);
+        }
+        if stream.is_shutdown_due(now) {
+            return self.discard_stream(key, ResetReason::ConnectionReset);
         }
         stream.run_timers(now);
         self.report_blocking(key);

@@ -78,6 +78,14 @@ impl StreamInput {
         self.buffer.read_bytes(socket, buffer, is_peek)
     }
 
+    /// Forgets the unread bytes, for a caller that discards them and all that follow.
+    pub fn stop_counting(&mut self, socket: &dyn SocketIo) {
+        // Pacing may have left the window closed.
+        if std::mem::take(&mut self.buffer).get_size() > 0 {
+            let _ = socket.set_option(SocketOption::ReceiveBufferSize(KERNEL_BUFFER_BYTES / 2));
+        }
+    }
+
     /// Returns the length of a read or a peek that passes on up to `new_bytes`.
     pub fn compute_read_length(&self, new_bytes: usize) -> usize {
         self.buffer.get_unread_bytes() - self.get_pending_bytes().saturating_sub(new_bytes)

@@ -24,6 +24,7 @@ pub(crate) struct Attachment {
     pub initial_input_offset: u64,
     /// This end has sent its reset on this circuit.
     pub is_reset: bool,
+    pub has_sent_stop: bool,
     /// No data may follow on this circuit.
     pub is_reset_by_peer: bool,
     /// The stream is in its multiplexer's send queue.
@@ -47,8 +48,8 @@ impl Attachment {
             input_offset,
             initial_input_offset: input_offset,
             is_reset: false,
+            has_sent_stop: false,
             is_reset_by_peer: false,
-
             is_ready: false,
             marks: VecDeque::new(),
         }

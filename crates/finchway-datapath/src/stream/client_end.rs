@@ -33,6 +33,9 @@ pub enum StreamEvent {
     Blocked,
     /// Revokes [`Self::Blocked`]: the stream has a backlog of its own.
     Backlogged,
+    /// The data path no longer uses the application's socket. The stream remains only to carry its
+    /// reset to the far end: keep attaching it until it closes.
+    Released,
     /// The last event. After an error, dropping the handle resets the application's connection.
     Closed(Result<(), ResetReason>),
 }
@@ -166,14 +169,10 @@ impl ClientEnd {
 
     /// Reports a closing stream as opened if its data may have reached the destination. A failure
     /// reply would tell the application that it can safely repeat the request.
-    pub fn confirm_possible_open(
-        &mut self,
-        connection: &mut Connection,
-        now: Instant,
-    ) -> Option<StreamUpdate> {
+    pub fn confirm_possible_open(&mut self, connection: &mut Connection) -> Option<StreamUpdate> {
         self.first_sent_at?;
         let (_, success_reply) = self.request.take()?;
-        connection.write_reply(&success_reply, now);
+        connection.write_reply(&success_reply);
         Some(self.create_update(StreamEvent::Opened))
     }
 

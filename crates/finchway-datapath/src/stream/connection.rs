@@ -2,10 +2,10 @@
 
 use std::{
     io::{self, IoSlice},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
-use finchway_protocol::{reason::ResetReason, stream::StreamSender};
+use finchway_protocol::stream::StreamSender;
 use finchway_scheduler::priority::FlowId;
 
 use crate::{
@@ -15,6 +15,9 @@ use crate::{
 
 /// Below the 60 s after which some firewalls forget an idle connection.
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
+
+/// Bounds the CPU time that an endless writer to a broken stream takes.
+const MAX_DISCARDED_BYTES_PER_CALL: usize = 4 << 20;
 
 pub(crate) struct Connection {
     pub socket: Socket,
@@ -27,20 +30,11 @@ pub(crate) struct Connection {
     is_read_closed: bool,
     is_read_finished: bool,
     has_keepalive: bool,
-    pub(super) failure: Option<(Failure, Instant)>,
+    /// The socket takes no more data. Its unread bytes, and a FIN behind them, are still valid.
+    has_failed: bool,
+    /// A write has consumed the socket's error, so an end of file is an artefact of the failure.
+    is_input_truncated: bool,
     pub input: StreamInput,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Failure {
-    /// The socket failed. An end of file that a later read returns is an artefact of the failure.
-    Local,
-    /// The socket failed after its peer had closed it, so its unread bytes are complete.
-    LocalAfterEnd,
-    /// This node is shutting down, and discards unsent data.
-    Aborted,
-    /// The other end of the stream has failed, or cannot be reached.
-    Remote(ResetReason),
 }
 
 impl Connection {
@@ -55,12 +49,13 @@ impl Connection {
             is_read_closed: false,
             is_read_finished: false,
             has_keepalive: false,
-            failure: None,
+            has_failed: false,
+            is_input_truncated: false,
         }
     }
 
     pub fn has_failed(&self) -> bool {
-        self.failure.is_some()
+        self.has_failed
     }
 
     pub fn get_flow(&self) -> Option<FlowId> {
@@ -79,19 +74,31 @@ impl Connection {
     }
 
     /// Writes a few bytes to a socket whose send buffer is still empty.
-    pub fn write_reply(&mut self, reply: &[u8], now: Instant) {
-        if let Err(error) = self.socket.write(&[IoSlice::new(reply)]) {
-            self.record_error(&error, now);
-        }
+    pub fn write_reply(&mut self, reply: &[u8]) {
+        self.write_data((reply, &[]), usize::MAX);
     }
 
-    /// Returns whether the socket can still take the data that has been received.
-    pub fn record_remote_failure(&mut self, reason: ResetReason, now: Instant) -> bool {
+    /// Passes no more input on.
+    pub fn finish_reads(&mut self) {
         self.is_read_finished = true;
-        matches!(
-            self.failure.get_or_insert((Failure::Remote(reason), now)),
-            (Failure::Remote(_), _)
-        )
+    }
+
+    /// Drops input after [`Self::finish_reads`], because a peer that is blocked in a write may not
+    /// read what it is still owed. Returns the byte count.
+    pub fn discard_input(&mut self, buffer: &mut [u8]) -> usize {
+        self.input.stop_counting(&*self.socket);
+        let mut total_bytes = 0;
+        while total_bytes < MAX_DISCARDED_BYTES_PER_CALL {
+            match allow_would_block(self.socket.read(buffer)) {
+                Ok(Some(byte_count @ 1..)) => total_bytes += byte_count,
+                Ok(_) => break,
+                Err(_) => {
+                    self.record_failure();
+                    break;
+                }
+            }
+        }
+        total_bytes
     }
 
     pub fn enable_keepalive(&mut self) {
@@ -113,14 +120,14 @@ impl Connection {
             .set_option(SocketOption::UnsentLowWater(KERNEL_BUFFER_BYTES))
     }
 
-    pub fn handle_readiness(&mut self, readiness: Readiness, now: Instant) {
+    pub fn handle_readiness(&mut self, readiness: Readiness) {
         self.is_readable |= readiness.is_readable || readiness.is_read_closed;
         self.is_read_closed |= readiness.is_read_closed;
         self.is_writable |= readiness.is_writable;
-        if readiness.has_error
-            && let Some(error) = self.socket.take_error()
-        {
-            self.record_error(&error, now);
+        // The error stays in the socket. A read reports it only if no FIN preceded it, whereas its
+        // code does not show that once this end has sent a FIN too.
+        if readiness.has_error && !self.socket.is_connected() {
+            self.record_failure();
         }
     }
 
@@ -138,16 +145,14 @@ impl Connection {
     }
 
     pub fn accepts_data(&self) -> bool {
-        self.is_writable && !self.input.is_request_held()
+        self.is_writable && !self.has_failed && !self.input.is_request_held()
     }
 
     /// Writes up to `limit` bytes of `front` and then `back`, and returns their count.
-    pub fn write_data(
-        &mut self,
-        (front, back): (&[u8], &[u8]),
-        limit: usize,
-        now: Instant,
-    ) -> usize {
+    pub fn write_data(&mut self, (front, back): (&[u8], &[u8]), limit: usize) -> usize {
+        if self.has_failed {
+            return 0;
+        }
         let front = &front[..front.len().min(limit)];
         let back = &back[..back.len().min(limit - front.len())];
         match allow_would_block(
@@ -160,27 +165,16 @@ impl Connection {
                 byte_count
             }
             Err(error) => {
-                self.record_error(&error, now);
+                // Before this end's FIN, Linux reports a reset as EPIPE exactly if the peer's came first.
+                self.is_input_truncated = error.kind() != io::ErrorKind::BrokenPipe;
+                self.record_failure();
                 0
             }
         }
     }
 
-    pub fn record_abort(&mut self, now: Instant) {
-        self.failure = Some((Failure::Aborted, now));
-    }
-
-    pub fn record_error(&mut self, error: &io::Error, now: Instant) {
-        // Linux reports a reset as EPIPE exactly when the peer's FIN came first.
-        let failure = match error.kind() {
-            io::ErrorKind::BrokenPipe => Failure::LocalAfterEnd,
-            _ => Failure::Local,
-        };
-        self.failure
-            .take_if(|(failure, _)| matches!(failure, Failure::Remote(_)));
-        self.failure.get_or_insert((failure, now));
-        (self.is_readable, self.is_read_closed) = (true, true);
-        self.is_writable = false;
+    pub fn record_failure(&mut self) {
+        (self.has_failed, self.is_readable, self.is_read_closed) = (true, true, true);
     }
 
     /// Reads or peeks once, through `buffer` into `sender`. Returns whether the socket had data.
@@ -189,13 +183,12 @@ impl Connection {
         sender: &mut StreamSender,
         buffer: &mut [u8],
         is_peek: bool,
-        now: Instant,
     ) -> bool {
         match allow_would_block(self.input.read_bytes(&*self.socket, buffer, is_peek)) {
-            Ok(None) => {}
+            Ok(None) => self.is_read_finished = self.has_failed,
             Ok(Some(None)) => {
                 self.is_read_finished = true;
-                if !matches!(self.failure, Some((Failure::Local, _))) {
+                if !self.is_input_truncated {
                     sender.push_end();
                 }
             }
@@ -203,9 +196,9 @@ impl Connection {
                 sender.push_data(data);
                 return true;
             }
-            Err(error) => {
+            Err(_) => {
                 self.is_read_finished = true;
-                self.record_error(&error, now);
+                self.record_failure();
             }
         }
         false

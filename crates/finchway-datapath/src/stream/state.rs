@@ -1,5 +1,6 @@
 //! What a stream consists of, and which messages it has to send.
 
+mod ending;
 mod timers;
 
 use std::{mem, time::Instant};
@@ -12,6 +13,7 @@ use finchway_protocol::{
     stream::{DOWNLOAD_WINDOW, MAX_UNCONFIRMED_BYTES, StreamReceiver, StreamSender, UPLOAD_WINDOW},
 };
 
+use self::timers::Drain;
 use crate::{
     history::{Event, History, StreamChange, StreamOffsets, derive_stream_name},
     memory::{BufferAge, Charge, MemoryAccount},
@@ -30,13 +32,18 @@ pub(crate) struct StreamState {
     pub sender: StreamSender,
     pub receiver: StreamReceiver,
     pub traffic: StreamTraffic,
-    /// `None` while the far end is connecting.
+    /// `None` while the far end is connecting, and once a client has released the application.
     pub connection: Option<Connection>,
     pub attachment: Option<Attachment>,
-    /// Since when the stream has been without a confirmed attachment, or its reset unconfirmed.
+    /// Since when the stream has been without a confirmed attachment.
     detached_since: Option<Instant>,
     /// The other end has reset the stream, or cannot be reached any more.
-    has_lost_peer: bool,
+    lost_peer_reason: Option<ResetReason>,
+    /// This end has given the stream up, and its reset waits for no data.
+    abort_reason: Option<ResetReason>,
+    /// Present once the other end takes no more data.
+    drain: Option<Drain>,
+    shutdown_deadline: Option<Instant>,
     /// Sent on each attachment until the peer answers it.
     pending_reset: Option<ResetReason>,
     /// When a byte last left one of the buffers.
@@ -73,7 +80,10 @@ impl StreamState {
             connection: None,
             attachment: None,
             detached_since: Some(now),
-            has_lost_peer: false,
+            lost_peer_reason: None,
+            abort_reason: None,
+            drain: None,
+            shutdown_deadline: None,
             pending_reset: None,
             last_progress_at: now,
             last_acknowledged_at: now,
@@ -115,20 +125,35 @@ impl StreamState {
     }
 
     pub fn has_messages(&self) -> bool {
-        let (Some(attachment), Some(_)) = (&self.attachment, &self.connection) else {
+        let Some(attachment) = self.attachment.as_ref().filter(|_| !self.is_connecting()) else {
             return false;
         };
-        let has_acknowledgement = self.is_confirmed()
+        let has_acknowledgement = self.may_acknowledge()
             && (self.is_acknowledgement_due || self.receiver.is_acknowledgement_due());
         attachment.first_message.is_some()
             || (attachment.is_open()
                 && (has_acknowledgement
                     || self.sender.has_messages()
+                    || (self.needs_stop() && !attachment.has_sent_stop)
                     || self.pending_reset.is_some()))
     }
 
+    fn is_connecting(&self) -> bool {
+        self.connection.is_none() && matches!(self.side, Side::Far(_))
+    }
+
+    /// Neither end acknowledges what it can no longer deliver.
+    fn may_acknowledge(&self) -> bool {
+        self.is_confirmed() && !self.has_socket_failed()
+    }
+
+    fn needs_stop(&self) -> bool {
+        self.is_confirmed() && self.has_socket_failed()
+    }
+
     pub fn write_messages(&mut self, writer: &mut PayloadWriter<'_>, now: Instant) {
-        let (Some(attachment), Some(connection)) = (&mut self.attachment, &self.connection) else {
+        let (is_connecting, needs_stop) = (self.is_connecting(), self.needs_stop());
+        let Some(attachment) = self.attachment.as_mut().filter(|_| !is_connecting) else {
             return;
         };
         attachment.is_ready = false;
@@ -144,14 +169,17 @@ impl StreamState {
                 writer.append_message(&Message::Stream(id, StreamMessage::Reset(reason)));
             return;
         }
-        if self.is_confirmed()
+        if needs_stop && !attachment.has_sent_stop {
+            attachment.has_sent_stop =
+                writer.append_message(&Message::Stream(id, StreamMessage::StopSending));
+        }
+        if self.may_acknowledge()
+            && let Some(connection) = &self.connection
             && (mem::take(&mut self.is_acknowledgement_due)
                 || self.receiver.has_unreported_progress())
         {
-            // The far end acknowledges only what the destination's TCP has acknowledged, and the
-            // client nothing that it can no longer deliver.
+            // The far end acknowledges only what the destination's TCP has acknowledged.
             let unconfirmed_bytes = match self.side {
-                Side::Client(_) if connection.has_failed() => u64::MAX,
                 Side::Client(_) => 0,
                 Side::Far(_) => connection.read_unconfirmed_bytes(),
             };
@@ -187,68 +215,8 @@ impl StreamState {
         Some(attachment)
     }
 
-    /// Returns whether received data may still have to reach the socket before the reset.
-    pub fn record_lost_peer(&mut self, reason: ResetReason, now: Instant) -> bool {
-        self.has_lost_peer = true;
-        self.receiver.get_received_offset() > 0
-            && self
-                .connection
-                .as_mut()
-                .is_some_and(|connection| connection.record_remote_failure(reason, now))
-    }
-
     pub fn is_confirmed(&self) -> bool {
         !matches!(&self.side, Side::Client(client) if client.is_awaiting_confirmation())
-    }
-
-    /// Returns whether a fault could still lose the reset, or the data before it.
-    pub fn needs_reset_confirmation(&self) -> bool {
-        let has_ended = self.sender.is_finished() && self.receiver.is_ended();
-        let has_peer =
-            !matches!(&self.side, Side::Client(client) if client.get_far_end().is_none());
-        has_peer && !self.has_lost_peer && !has_ended
-    }
-
-    pub fn request_reset(&mut self, reason: ResetReason, now: Instant) {
-        self.pending_reset = Some(reason);
-        self.detached_since.get_or_insert(now);
-    }
-
-    /// After a rewind, the data that preceded a failure goes before the reset again.
-    pub fn postpone_reset(&mut self, now: Instant) {
-        (self.pending_reset, self.last_progress_at) = (None, now);
-        if let Some(Connection {
-            failure: Some((_, failed_at)),
-            ..
-        }) = &mut self.connection
-        {
-            *failed_at = now;
-        }
-    }
-
-    pub fn has_failed(&self) -> bool {
-        self.connection.as_ref().is_some_and(Connection::has_failed)
-    }
-
-    /// An end of file before the success reply may come from an application that was killed before
-    /// it could send its data. Its kernel then answers the reply with a reset.
-    pub fn release_held_end(&mut self, now: Instant) {
-        if self.sender.has_held_end()
-            && matches!(&self.side, Side::Client(client) if client.has_opened())
-            && let Some(connection) = &mut self.connection
-            && connection.read_unconfirmed_bytes() <= self.receiver.get_delivered_offset()
-        {
-            if let Some(error) = connection.socket.take_error() {
-                connection.record_error(&error, now);
-            }
-            self.sender.hold_end(connection.has_failed());
-        }
-    }
-
-    pub fn is_finished(&self) -> bool {
-        self.sender.is_finished()
-            && self.receiver.is_end_delivered()
-            && self.receiver.get_unacknowledged_bytes() == 0
     }
 
     /// Returns whether the stream has no credit, and more data than it has read.
@@ -294,7 +262,7 @@ impl StreamState {
         };
         let mut byte_count = 0;
         if can_deliver_data {
-            byte_count = connection.write_data(self.receiver.peek_data(), limit, now);
+            byte_count = connection.write_data(self.receiver.peek_data(), limit);
         }
         if byte_count > 0 {
             let spare_memory = memory.get_spare_window_bytes(self.charge);
@@ -302,10 +270,11 @@ impl StreamState {
                 .record_delivered(byte_count, spare_memory, now);
             self.last_progress_at = now;
         }
-        if self.receiver.take_end()
-            && let Err(error) = connection.socket.shut_down_writes()
+        if !connection.has_failed()
+            && self.receiver.take_end()
+            && connection.socket.shut_down_writes().is_err()
         {
-            connection.record_error(&error, now);
+            connection.record_failure();
         }
         byte_count
     }

@@ -2,10 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use finchway_protocol::{
-    frame::Demand,
-    stream::{DOWNLOAD_WINDOW, MAX_UNCONFIRMED_BYTES},
-};
+use finchway_protocol::{frame::Demand, stream::MAX_UNCONFIRMED_BYTES};
 use finchway_scheduler::priority::LOW_RATE_BYTES_PER_SECOND;
 
 use super::client_end::StreamEvent;
@@ -134,17 +131,6 @@ impl StreamTraffic {
     /// Returns whether the stream's latest data belonged to more than a low-rate burst.
     pub fn is_transfer(&self) -> bool {
         self.run.is_some_and(|run| run.byte_count > BURST_BYTES)
-    }
-
-    /// Returns whether the stream is still backlogged, and has been so for seconds. A short one must
-    /// have been so for longer than a fault can have delayed it.
-    pub fn is_long_transfer(&self, sent_bytes: u64) -> bool {
-        let age_seconds = if sent_bytes < DOWNLOAD_WINDOW.into() {
-            6
-        } else {
-            1
-        };
-        self.demand > Demand::Backlogged { age_seconds }
     }
 
     pub fn get_demand(&self) -> Demand {

@@ -19,8 +19,9 @@ pub(super) struct Application {
     pub written_bytes: usize,
     pub read_bytes: usize,
     has_sent_end: bool,
-    has_read_end: bool,
+    pub has_read_end: bool,
     pub is_reading: bool,
+    pub max_read_size: usize,
     /// The application writes up to this offset, where the end of its output takes one.
     pub write_limit: usize,
     pub outcome: Option<Outcome>,
@@ -43,6 +44,7 @@ impl Application {
             has_sent_end: false,
             has_read_end: false,
             is_reading: true,
+            max_read_size: usize::MAX,
             write_limit: usize::MAX,
             outcome: None,
         }
@@ -55,7 +57,7 @@ impl Application {
         };
         let initial_bytes = self.read_bytes + self.written_bytes;
         let result = self
-            .read_input(&socket, max_bytes)
+            .read_input(&socket, max_bytes.min(self.max_read_size))
             .and_then(|()| self.write_output(&socket, max_bytes));
         if result.is_err() {
             self.reset_connection();
@@ -70,6 +72,14 @@ impl Application {
             socket.set_option(SocketOption::ResetOnClose(true)).unwrap();
             self.outcome = Some(Outcome::Reset);
         }
+    }
+
+    /// Returns the written bytes, and the FIN, that the stream's socket has acknowledged.
+    #[cfg(test)]
+    pub fn count_acknowledged_bytes(&self) -> usize {
+        let socket = self.socket.as_ref().unwrap();
+        self.written_bytes + usize::from(self.has_sent_end)
+            - socket.count_unacknowledged_bytes().unwrap()
     }
 
     fn read_input(&mut self, socket: &Socket, max_bytes: usize) -> std::io::Result<()> {

@@ -173,7 +173,7 @@ impl End {
             return false;
         }
         self.has_event = true;
-        self.error = Some(if self.has_received_end {
+        self.error = Some(if self.has_received_end && !self.has_sent_end {
             ErrorKind::BrokenPipe
         } else {
             ErrorKind::ConnectionReset
@@ -242,7 +242,7 @@ impl SocketIo for MemorySocket {
 
     fn shut_down_writes(&self) -> io::Result<()> {
         self.access_end(|end, _| {
-            end.has_sent_end = true;
+            end.has_sent_end |= !end.is_reset;
             if end.is_reset {
                 Err(ErrorKind::NotConnected.into())
             } else {
@@ -251,8 +251,8 @@ impl SocketIo for MemorySocket {
         })
     }
 
-    fn take_error(&self) -> Option<io::Error> {
-        self.access_end(|end, _| end.error.take().map(io::Error::from))
+    fn is_connected(&self) -> bool {
+        self.access_end(|end, _| !end.is_reset)
     }
 
     fn set_option(&self, option: SocketOption) -> io::Result<()> {

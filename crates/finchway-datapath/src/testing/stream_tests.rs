@@ -21,22 +21,26 @@ use super::{
 use crate::{CircuitHealth, Command, StreamCommand};
 
 /// The first circuit's relays. The second has them in the other order, and the third only the guard.
-const GUARD: usize = 1;
-const MIDDLE: usize = 2;
+pub(super) const GUARD: usize = 1;
+pub(super) const MIDDLE: usize = 2;
 
-const SECOND: Duration = Duration::from_secs(1);
+pub(super) const SECOND: Duration = Duration::from_secs(1);
 
-fn get_application(case: &mut Case) -> &mut Application {
+pub(super) fn get_application(case: &mut Case) -> &mut Application {
     case.client.streams[0].application.as_mut().unwrap()
 }
 
-fn get_server(case: &mut Case) -> &mut Application {
+pub(super) fn get_server(case: &mut Case) -> &mut Application {
     &mut case.network.servers[0].1
 }
 
 /// Returns a case with one stream on the first of `circuit_count` circuits. Both its applications
 /// have written and read 100 bytes, and write no more until their `write_limit` is raised.
-fn open_idle_stream(far_end: usize, circuit_count: usize, sizes: (usize, usize)) -> Case {
+pub(super) fn open_idle_stream(
+    far_end: usize,
+    circuit_count: usize,
+    sizes: (usize, usize),
+) -> Case {
     let mut case = Case::new(&mut Choices(&[]));
     for _ in 0..circuit_count {
         case.client.build_circuit(&mut case.network, far_end);
@@ -56,13 +60,13 @@ fn open_idle_stream(far_end: usize, circuit_count: usize, sizes: (usize, usize))
 }
 
 /// Unlike [`run_for`], never advances the clock by enough for a probe timeout.
-fn run_in_steps(case: &mut Case, duration: Duration) {
+pub(super) fn run_in_steps(case: &mut Case, duration: Duration) {
     for _ in 0..duration.as_millis() {
         case.run_round(usize::MAX, Duration::from_millis(1));
     }
 }
 
-fn finish_stream(case: &mut Case) {
+pub(super) fn finish_stream(case: &mut Case) {
     get_application(case).write_limit = usize::MAX;
     get_server(case).write_limit = usize::MAX;
     case.finish_streams();
@@ -393,16 +397,16 @@ fn data_that_precedes_a_reset_survives_a_fault() {
 }
 
 #[test]
-fn far_end_releases_a_finished_stream_whose_last_acknowledgement_is_lost() {
+fn finished_stream_whose_last_acknowledgement_is_lost_lasts_for_the_resume_timeout() {
     let mut case = open_idle_stream(ENDPOINT, 1, (100, 100));
     case.network.nodes[ENDPOINT]
         .shared
-        .set_resume_timeout(DEFAULT_RESUME_TIMEOUT);
+        .set_resume_timeout(150 * SECOND);
     get_application(&mut case).write_limit = usize::MAX;
     run_for(&mut case, SECOND);
     finish_stream(&mut case);
     case.network.restart_node(MIDDLE);
-    for (duration, expected_stream_count) in [(10 * SECOND, 1), (60 * SECOND, 0)] {
+    for (duration, expected_stream_count) in [(140 * SECOND, 1), (20 * SECOND, 0)] {
         run_for(&mut case, duration);
         assert_eq!(
             case.network.nodes[ENDPOINT].shared.get_load().stream_count,

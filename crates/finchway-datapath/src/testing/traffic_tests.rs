@@ -79,19 +79,6 @@ fn only_a_relay_limits_its_wake_ups() {
 }
 
 #[test]
-fn a_reset_does_not_wait_for_the_unsent_part_of_a_slow_download() {
-    let mut case = Case::new(&mut Choices(&[]));
-    let uplink = case.network.nodes[EXIT].shared.get_uplink();
-    uplink.set_bandwidth_rate(Some(10_000), case.network.now);
-    case.client
-        .open_stream(&mut case.network, EXIT, (1, 1 << 20));
-    run_rounds(&mut case, 8000);
-    case.network.servers[0].1.reset_connection();
-    run_rounds(&mut case, 1000);
-    assert_eq!(get_application(&mut case).outcome, Some(Outcome::Reset));
-}
-
-#[test]
 fn silent_stream_is_reported_behind_the_queue_of_a_new_transfer() {
     const MIDDLE: usize = 2;
 

@@ -24,6 +24,8 @@ const ACKNOWLEDGEMENT_BYTES: u64 = 256 * 1024;
 pub struct StreamReceiver {
     /// Received bytes that are not yet delivered.
     buffer: VecDeque<u8>,
+    /// Received bytes that can never be delivered.
+    discarded_bytes: u64,
     received_offset: u64,
     delivered_offset: u64,
     acknowledged_offset: u64,
@@ -42,6 +44,7 @@ impl StreamReceiver {
     pub fn new(initial_window: u32, now: Instant) -> Self {
         Self {
             buffer: VecDeque::new(),
+            discarded_bytes: 0,
             received_offset: 0,
             delivered_offset: 0,
             acknowledged_offset: 0,
@@ -141,9 +144,14 @@ impl StreamReceiver {
         }
     }
 
+    /// Releases the undelivered bytes. They earn no credit, and nothing may be delivered after them.
+    pub fn discard_data(&mut self) {
+        self.discarded_bytes += std::mem::take(&mut self.buffer).len() as u64;
+    }
+
     /// Returns true once, when every byte is delivered and the end of the stream is next.
     pub fn take_end(&mut self) -> bool {
-        let is_next = self.buffer.is_empty() && self.delivered_offset < self.received_offset;
+        let is_next = self.is_ended && self.delivered_offset + 1 == self.received_offset;
         self.delivered_offset += u64::from(is_next);
         is_next
     }
@@ -246,7 +254,8 @@ impl StreamReceiver {
     }
 
     fn get_acknowledgeable_offset(&self) -> u64 {
-        self.delivered_offset + u64::from(self.acknowledges_on_receipt) * self.buffer.len() as u64
+        let undelivered_bytes = self.buffer.len() as u64 + self.discarded_bytes;
+        self.delivered_offset + u64::from(self.acknowledges_on_receipt) * undelivered_bytes
     }
 
     pub fn get_credit_limit(&self) -> u64 {

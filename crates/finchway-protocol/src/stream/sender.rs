@@ -18,6 +18,8 @@ pub struct StreamSender {
     sent_offset: u64,
     is_ended: bool,
     is_end_held: bool,
+    /// `buffer` has been released, and nothing more is sent.
+    is_discarded: bool,
     /// `next_offset` has jumped, and the peer does not know yet.
     needs_seek: bool,
     /// Bounds the data of a move until the peer confirms it.
@@ -37,6 +39,7 @@ impl StreamSender {
             sent_offset: 0,
             is_ended: false,
             is_end_held: false,
+            is_discarded: false,
             needs_seek: false,
             unconfirmed_limit: None,
             initial_window,
@@ -53,6 +56,12 @@ impl StreamSender {
 
     pub fn push_end(&mut self) {
         self.is_ended = true;
+    }
+
+    /// Releases all data, and sends nothing more. The peer's offsets are still checked.
+    pub fn discard_data(&mut self) {
+        self.buffer.release_before(u64::MAX);
+        self.is_discarded = true;
     }
 
     /// While `is_held`, the end of the stream is not sent.
@@ -157,9 +166,7 @@ impl StreamSender {
     }
 
     pub fn get_unsent_bytes(&self) -> usize {
-        self.buffer
-            .get_end_offset()
-            .saturating_sub(self.next_offset) as usize
+        self.count_bytes_from(self.next_offset)
     }
 
     /// Returns the unsent bytes that the credit covers.
@@ -167,17 +174,12 @@ impl StreamSender {
         let limit = self
             .credit_limit
             .min(self.unconfirmed_limit.unwrap_or(u64::MAX));
-        limit
-            .min(self.buffer.get_end_offset())
-            .saturating_sub(self.next_offset) as usize
+        self.get_unsent_bytes() - self.count_bytes_from(limit.max(self.next_offset))
     }
 
     /// Returns the bytes that are unsent or unacknowledged.
     pub fn get_buffered_bytes(&self) -> usize {
-        // The end of the stream takes one offset.
-        self.buffer
-            .get_end_offset()
-            .saturating_sub(self.acknowledged_offset) as usize
+        self.count_bytes_from(self.acknowledged_offset)
     }
 
     /// Returns how many bytes can be pushed if the buffer may grow by `spare_memory`.
@@ -206,8 +208,21 @@ impl StreamSender {
         self.acknowledged_offset > self.buffer.get_end_offset()
     }
 
+    /// Returns whether the end of the stream follows the data, and may be sent.
+    pub fn is_ended(&self) -> bool {
+        self.is_ended && !self.is_end_held && !self.is_discarded
+    }
+
+    fn count_bytes_from(&self, offset: u64) -> usize {
+        if self.is_discarded {
+            return 0;
+        }
+        // The end of the stream takes one offset.
+        self.buffer.get_end_offset().saturating_sub(offset) as usize
+    }
+
     fn is_end_due(&self) -> bool {
-        self.is_ended && !self.is_end_held && self.next_offset == self.buffer.get_end_offset()
+        self.is_ended() && self.next_offset == self.buffer.get_end_offset()
     }
 
     /// The peer must reach `offset` before it gets any later message.

@@ -12,20 +12,22 @@ use finchway_protocol::{
 use tokio::sync::mpsc;
 
 use super::Circuit;
-use crate::{inbox::Inboxes, linux_socket::LinuxSocket};
+use crate::{inbox::Inboxes, linux_socket::LinuxSocket, tcp_socket::wait_until_delivered};
 
 /// The client's end of a stream. Dropping the handle before [`StreamEvent::Closed`] resets the
-/// stream. The application's socket closes only once the handle is dropped.
+/// stream. The application's socket closes with the handle, or with [`StreamEvent::Released`].
 pub struct Stream {
     inboxes: Arc<Inboxes>,
     /// Finds the stream on whichever worker owns it. Never sent to a peer.
     locator: StreamToken,
-    socket: Arc<LinuxSocket>,
+    socket: Option<Arc<LinuxSocket>>,
     /// Each event carries the `attach_count` that it belongs to.
     events: mpsc::UnboundedReceiver<(u32, StreamEvent)>,
     attach_count: u32,
     result: Option<Result<(), ResetReason>>,
+    /// The application has seen the success reply.
     has_opened: bool,
+    is_released: bool,
 }
 
 impl Stream {
@@ -44,11 +46,12 @@ impl Stream {
         let stream = Self {
             inboxes: inboxes.clone(),
             locator,
-            socket: socket.clone(),
+            socket: Some(socket.clone()),
             events,
             attach_count: 0,
             result: None,
             has_opened: false,
+            is_released: false,
         };
         inboxes.add_stream_listener(locator, event_sender);
         let request = NewStream {
@@ -84,9 +87,14 @@ impl Stream {
             }
             let worker_stopped = (0, StreamEvent::Closed(Err(ResetReason::ConnectionReset)));
             let (attach_count, event) = self.events.recv().await.unwrap_or(worker_stopped);
-            self.has_opened |= event == StreamEvent::Opened;
+            self.has_opened |= event == StreamEvent::Opened && !self.is_released;
             match event {
                 StreamEvent::Closed(result) => self.result = Some(result),
+                StreamEvent::Released => {
+                    self.is_released = true;
+                    self.socket.take_if(|_| self.has_opened);
+                    return event;
+                }
                 _ if attach_count == self.attach_count => return event,
                 _ => {}
             }
@@ -103,15 +111,28 @@ impl Stream {
             StreamCommand::Fail(ResetReason::ConnectionReset),
         );
         while !matches!(self.receive_event().await, StreamEvent::Closed(_)) {}
-        if self.has_opened {
-            return None;
-        }
-        self.socket
-            .set_option(SocketOption::ResetOnClose(false))
-            .ok()?;
-        let socket = self.socket.clone();
-        drop(self);
+        self.take_unanswered_socket()
+    }
+
+    /// Like [`Self::abort`], but the stream remains until its far end has confirmed the reset.
+    /// [`StreamEvent::Released`] or [`StreamEvent::Closed`] follows once the application is done.
+    pub fn abandon(&self) {
+        self.inboxes
+            .post_to_stream(self.locator, StreamCommand::Abandon);
+    }
+
+    /// Returns the socket of a released or closed stream that never opened, for a failure reply.
+    pub fn take_unanswered_socket(&mut self) -> Option<tokio::net::TcpStream> {
+        let socket = self.socket.take_if(|_| !self.has_opened)?;
+        socket.set_option(SocketOption::ResetOnClose(false)).ok()?;
         tokio::net::TcpStream::from_std(Arc::into_inner(socket)?.0).ok()
+    }
+
+    /// Closes the socket of a finished stream, once the application's TCP has acknowledged all data.
+    pub async fn close_socket(self) {
+        if let Some(socket) = &self.socket {
+            wait_until_delivered(&socket.0).await;
+        }
     }
 }
 

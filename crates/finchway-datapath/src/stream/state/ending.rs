@@ -1,0 +1,122 @@
+//! How a stream ends.
+//!
+//! Each direction ends by itself. A failed socket ends the output, and its unread input still
+//! precedes the reset. A lost peer ends the input, and the received data still precedes the reset
+//! of the socket.
+
+use std::time::Instant;
+
+use finchway_protocol::reason::ResetReason;
+
+use super::{Drain, Side, StreamState};
+use crate::stream::connection::Connection;
+
+impl StreamState {
+    pub fn is_finished(&self) -> bool {
+        self.sender.is_finished()
+            && self.receiver.is_end_delivered()
+            && self.receiver.get_unacknowledged_bytes() == 0
+    }
+
+    pub fn has_socket_failed(&self) -> bool {
+        self.connection.as_ref().is_some_and(Connection::has_failed)
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.has_socket_failed() || self.get_failure_reason().is_some()
+    }
+
+    /// Returns the reason once this end has nothing more to send before the reset.
+    pub fn get_failure_reason(&self) -> Option<ResetReason> {
+        self.abort_reason.or(self.lost_peer_reason)
+    }
+
+    /// Discards the input, which the other end can no longer deliver.
+    pub fn stop_sending(&mut self, now: Instant) {
+        self.sender.discard_data();
+        self.drain.get_or_insert(Drain::new(now));
+        if let Some(connection) = &mut self.connection {
+            connection.finish_reads();
+        }
+    }
+
+    pub fn record_lost_peer(&mut self, reason: ResetReason, now: Instant) {
+        self.lost_peer_reason.get_or_insert(reason);
+        self.stop_sending(now);
+    }
+
+    /// Gives the stream up, although the other end may still have it.
+    pub fn record_abort(&mut self, reason: ResetReason, now: Instant) {
+        self.abort_reason = self.get_failure_reason().or(Some(reason));
+        self.stop_sending(now);
+    }
+
+    /// Releases received data that no socket will take.
+    pub fn discard_undeliverable_data(&mut self) {
+        if self.has_socket_failed() || (self.connection.is_none() && self.abort_reason.is_some()) {
+            self.receiver.discard_data();
+        }
+    }
+
+    /// Returns whether the socket's peer has acknowledged all that was received for it, or is gone.
+    pub fn is_output_flushed(&self) -> bool {
+        let Some(connection) = &self.connection else {
+            return true;
+        };
+        let received_offset = self.receiver.get_received_offset();
+        connection.has_failed()
+            || received_offset == 0
+            || (self.receiver.get_delivered_offset() == received_offset
+                && connection.read_unconfirmed_bytes() == 0)
+    }
+
+    /// Returns the reason if the stream has failed, and has sent the data that preceded the failure.
+    pub fn find_due_reset(&self) -> Option<ResetReason> {
+        if let Some(reason) = self.get_failure_reason() {
+            return Some(reason);
+        }
+        let connection = self.connection.as_ref()?;
+        let is_sent = || {
+            connection.is_read_finished()
+                && self.sender.get_unsent_bytes() == 0
+                && !self.sender.has_messages()
+        };
+        // An application that leaves before its reply expects nothing to be delivered.
+        (connection.has_failed() && (is_sent() || self.is_unopened()))
+            .then_some(ResetReason::ConnectionReset)
+    }
+
+    pub(super) fn is_unopened(&self) -> bool {
+        matches!(&self.side, Side::Client(client) if !client.has_opened())
+    }
+
+    /// Returns whether a fault could still lose the reset, or the data before it.
+    pub fn needs_reset_confirmation(&self) -> bool {
+        // The other end may then have finished, and would not answer.
+        let has_ended = self.sender.is_finished() && self.receiver.is_end_delivered();
+        let has_peer =
+            !matches!(&self.side, Side::Client(client) if client.get_far_end().is_none());
+        has_peer && self.lost_peer_reason.is_none() && !has_ended
+    }
+
+    pub fn request_reset(&mut self, reason: ResetReason) {
+        self.pending_reset = Some(reason);
+    }
+
+    /// After a rewind, the data that preceded a failure goes before the reset again.
+    pub fn postpone_reset(&mut self) {
+        self.pending_reset = None;
+    }
+
+    /// An end of file before the success reply may come from an application that was killed before
+    /// it could send its data. Its kernel then answers the reply with a reset, and never acknowledges it.
+    pub fn release_held_end(&mut self) {
+        if self.sender.has_held_end()
+            && !self.is_unopened()
+            && let Some(connection) = &self.connection
+            && connection.read_unconfirmed_bytes() <= self.receiver.get_delivered_offset()
+        {
+            self.sender.hold_end(false);
+        }
+    }
+}

@@ -1,0 +1,257 @@
+//! What a stream has accepted arrives before its end or reset, however long the receiver takes.
+
+use std::time::Duration;
+
+use finchway_protocol::{reason::ResetReason, stream::DEFAULT_RESUME_TIMEOUT};
+
+use super::{
+    application::{Application, Outcome},
+    case::Case,
+    network::{CLIENT, ENDPOINT, EXIT},
+    stream_tests::{MIDDLE, SECOND, get_application, get_server, open_idle_stream, run_in_steps},
+    tests::run_for,
+};
+use crate::{Command, StreamCommand, StreamEvent};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// More than all buffers on the way hold.
+const LARGE_SIZE: usize = 3_000_000;
+
+type Accessor = fn(&mut Case) -> &mut Application;
+
+/// The sender and the receiver of each direction.
+const DOWNLOAD: [Accessor; 2] = [get_server, get_application];
+const UPLOAD: [Accessor; 2] = [get_application, get_server];
+
+fn list_routes() -> impl Iterator<Item = (usize, [Accessor; 2])> {
+    [EXIT, ENDPOINT]
+        .into_iter()
+        .flat_map(|far_end| [(far_end, DOWNLOAD), (far_end, UPLOAD)])
+}
+
+fn open_stream(far_end: usize, size: usize) -> Case {
+    let case = open_idle_stream(far_end, 1, (size, size));
+    let shared = &case.network.nodes[far_end].shared;
+    shared.set_resume_timeout(DEFAULT_RESUME_TIMEOUT);
+    case
+}
+
+/// The sender writes what it can and resets. After its FIN, that is how an expired socket answers a
+/// keepalive probe. Returns the offset that the stream's socket has acknowledged.
+fn write_and_reset(case: &mut Case, get_sender: Accessor, write_limit: usize) -> usize {
+    get_sender(case).write_limit = write_limit;
+    run_for(case, 5 * SECOND);
+    let offset = get_sender(case).count_acknowledged_bytes();
+    get_sender(case).reset_connection();
+    offset
+}
+
+/// Returns the offset that the receiver reaches, where an end of file takes one.
+fn read_remainder(case: &mut Case, get_receiver: Accessor) -> usize {
+    get_receiver(case).is_reading = true;
+    case.run_until(|case| get_receiver(case).has_read_end || get_receiver(case).outcome.is_some());
+    get_receiver(case).read_bytes + usize::from(get_receiver(case).has_read_end)
+}
+
+fn count_streams(case: &Case) -> usize {
+    let workers = case.network.nodes.iter().flat_map(|node| &node.workers);
+    workers.map(|worker| worker.engine.count_entries()[1]).sum()
+}
+
+fn pause_node(case: &mut Case, node: usize, duration: Duration) {
+    case.network.nodes[node].is_paused = true;
+    run_for(case, duration);
+    case.network.nodes[node].is_paused = false;
+}
+
+#[test]
+fn paused_receiver_gets_all_that_a_departed_sender_has_written() {
+    for (far_end, [get_sender, get_receiver]) in list_routes() {
+        for size in [300_000, 550_000, 700_000, 900_000, LARGE_SIZE] {
+            let mut case = open_stream(far_end, size);
+            get_receiver(&mut case).is_reading = false;
+            let expected_offset = write_and_reset(&mut case, get_sender, usize::MAX);
+            run_for(&mut case, 3 * MINUTE);
+            let offset = read_remainder(&mut case, get_receiver);
+            assert_eq!(offset, expected_offset, "far_end {far_end}, size {size}");
+            run_for(&mut case, 2 * SECOND);
+            assert_eq!(count_streams(&case), 0);
+        }
+    }
+}
+
+#[test]
+fn application_may_pause_for_an_hour_after_its_server_has_left() {
+    let mut case = open_stream(EXIT, LARGE_SIZE);
+    get_application(&mut case).is_reading = false;
+    let expected_offset = write_and_reset(&mut case, get_server, usize::MAX);
+    case.network.now += 60 * MINUTE;
+    run_for(&mut case, 10 * SECOND);
+    assert_eq!(read_remainder(&mut case, get_application), expected_offset);
+}
+
+#[test]
+fn receiver_that_writes_before_it_reads_is_not_blocked() {
+    for (far_end, [get_sender, get_receiver]) in list_routes() {
+        for write_limit in [400_000, usize::MAX] {
+            let mut case = open_stream(far_end, LARGE_SIZE);
+            get_receiver(&mut case).is_reading = false;
+            let expected_offset = write_and_reset(&mut case, get_sender, write_limit);
+            get_receiver(&mut case).write_limit = LARGE_SIZE;
+            run_for(&mut case, 30 * SECOND);
+            assert_eq!(get_receiver(&mut case).written_bytes, LARGE_SIZE);
+            assert_eq!(read_remainder(&mut case, get_receiver), expected_offset);
+        }
+    }
+}
+
+#[test]
+fn stream_is_released_if_both_ends_leave_with_data_in_flight() {
+    let mut case = open_stream(EXIT, LARGE_SIZE);
+    for get_end in UPLOAD {
+        (
+            get_end(&mut case).is_reading,
+            get_end(&mut case).write_limit,
+        ) = (false, usize::MAX);
+    }
+    run_for(&mut case, 5 * SECOND);
+    for get_end in UPLOAD {
+        get_end(&mut case).reset_connection();
+    }
+    run_for(&mut case, 2 * SECOND);
+    assert_eq!(count_streams(&case), 0);
+}
+
+#[test]
+fn abandoned_upload_is_released_after_fifteen_minutes_without_progress() {
+    for write_limit in [400_000, usize::MAX] {
+        let mut case = open_stream(EXIT, LARGE_SIZE);
+        let server = get_server(&mut case);
+        (server.is_reading, server.max_read_size) = (false, 1000);
+        write_and_reset(&mut case, get_application, write_limit);
+        let mut run_minutes = |minute_count| {
+            (0..minute_count).for_each(|_| run_for(&mut case, MINUTE));
+            let stream_count = count_streams(&case);
+            let server = get_server(&mut case);
+            server.is_reading = true;
+            server.exchange_bytes(usize::MAX);
+            server.is_reading = false;
+            stream_count
+        };
+        assert_ne!(run_minutes(14), 0);
+        assert_ne!(run_minutes(14), 0);
+        assert_eq!(run_minutes(16), 0);
+    }
+}
+
+#[test]
+fn last_message_and_its_end_or_reset_survive_an_outage() {
+    for (far_end, [get_sender, get_receiver]) in list_routes() {
+        for (size, write_limit) in [(1000, usize::MAX), (1000, 1000), (150_000, usize::MAX)] {
+            let mut case = open_stream(far_end, size);
+            case.network.nodes[MIDDLE].is_paused = true;
+            let expected_offset = write_and_reset(&mut case, get_sender, write_limit);
+            pause_node(&mut case, MIDDLE, 3 * MINUTE);
+            assert_eq!(read_remainder(&mut case, get_receiver), expected_offset);
+        }
+    }
+}
+
+#[test]
+fn reply_to_a_half_closed_request_survives_an_outage() {
+    for (far_end, size) in [(EXIT, 1000), (EXIT, 100), (ENDPOINT, 100)] {
+        let mut case = open_stream(far_end, size);
+        get_application(&mut case).write_limit = usize::MAX;
+        run_for(&mut case, 15 * SECOND);
+        get_server(&mut case).write_limit = usize::MAX;
+        case.network.nodes[CLIENT].is_paused = true;
+        run_for(&mut case, 2 * MINUTE);
+        pause_node(&mut case, CLIENT, 3 * MINUTE);
+        assert_eq!(read_remainder(&mut case, get_application), size + 1);
+    }
+}
+
+#[test]
+fn reset_follows_the_backlog_of_a_slow_transfer() {
+    for (far_end, [get_sender, get_receiver]) in list_routes() {
+        let mut case = open_stream(far_end, LARGE_SIZE);
+        let uplink = case.network.nodes[MIDDLE].shared.get_uplink();
+        uplink.set_bandwidth_rate(Some(60_000), case.network.now);
+        get_sender(&mut case).write_limit = usize::MAX;
+        run_in_steps(&mut case, 8 * SECOND);
+        let expected_offset = get_sender(&mut case).count_acknowledged_bytes();
+        get_sender(&mut case).reset_connection();
+        assert_eq!(read_remainder(&mut case, get_receiver), expected_offset);
+    }
+}
+
+#[test]
+fn complete_reply_ends_cleanly_although_the_server_refuses_further_bytes() {
+    for write_limit in [200, usize::MAX] {
+        let mut case = open_stream(ENDPOINT, 800_000);
+        get_application(&mut case).is_reading = false;
+        (
+            get_server(&mut case).write_limit,
+            get_server(&mut case).is_reading,
+        ) = (usize::MAX, false);
+        run_for(&mut case, 5 * SECOND);
+        assert_eq!(get_server(&mut case).count_acknowledged_bytes(), 800_001);
+        get_application(&mut case).write_limit = write_limit;
+        run_for(&mut case, 5 * SECOND);
+        get_server(&mut case).reset_connection();
+        run_for(&mut case, 5 * SECOND);
+        assert_eq!(read_remainder(&mut case, get_application), 800_001);
+    }
+}
+
+#[test]
+fn reset_of_an_evicted_stream_survives_a_fault() {
+    let mut case = open_stream(EXIT, LARGE_SIZE);
+    case.network.nodes[MIDDLE].is_paused = true;
+    get_application(&mut case).write_limit = usize::MAX;
+    run_for(&mut case, SECOND);
+    let client = case.network.nodes[CLIENT].shared.clone();
+    client.set_memory_limit(1000);
+    run_for(&mut case, SECOND);
+    assert_eq!(get_application(&mut case).outcome, Some(Outcome::Reset));
+    client.set_memory_limit(1 << 20);
+    case.network.restart_node(MIDDLE);
+    run_for(&mut case, 10 * SECOND);
+    assert_eq!(get_server(&mut case).outcome, Some(Outcome::Reset));
+    let expected = StreamEvent::Closed(Err(ResetReason::ClientMemoryLimit));
+    assert_eq!(case.client.streams[0].last_event, Some(expected));
+    assert_eq!(client.sum_statistics().eviction_counts, [1, 0]);
+}
+
+#[test]
+fn abandoned_stream_delivers_its_data_and_resets_the_server_once_the_exit_returns() {
+    for reads_first in [true, false] {
+        let mut case = open_stream(EXIT, LARGE_SIZE);
+        get_application(&mut case).is_reading = false;
+        get_server(&mut case).write_limit = 600_000;
+        run_for(&mut case, 5 * SECOND);
+        case.network.nodes[EXIT].is_paused = true;
+        run_for(&mut case, MINUTE);
+        let locator = case.client.streams[0].locator;
+        case.network.nodes[CLIENT].post_to_stream(locator, StreamCommand::Abandon);
+        if reads_first {
+            assert_eq!(read_remainder(&mut case, get_application), 600_000);
+        }
+        pause_node(&mut case, EXIT, MINUTE);
+        run_for(&mut case, 10 * SECOND);
+        assert_eq!(get_server(&mut case).outcome, Some(Outcome::Reset));
+        assert_eq!(read_remainder(&mut case, get_application), 600_000);
+        run_for(&mut case, 2 * SECOND);
+        assert_eq!(count_streams(&case), 0);
+    }
+}
+
+#[test]
+fn client_that_shuts_down_sends_its_data_before_the_reset() {
+    let mut case = open_stream(EXIT, LARGE_SIZE);
+    get_application(&mut case).write_limit = 200_000;
+    run_in_steps(&mut case, SECOND / 500);
+    case.network.nodes[CLIENT].post_command(0, Command::ResetStreams);
+    assert_eq!(read_remainder(&mut case, get_server), 200_000);
+}
