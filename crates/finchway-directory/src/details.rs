@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     DirectoryError,
-    codec::{UnknownFields, deserialize_bounded},
+    codec::{UnknownFields, deserialize_bounded, deserialize_text},
 };
 
 const MAX_NICKNAME_LENGTH: usize = 32;
@@ -17,7 +17,9 @@ const LINK_CAPABILITY: u16 = 1;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RelayDetails {
     /// Neither unique nor verified. Empty if the operator has set none.
+    #[serde(deserialize_with = "deserialize_text::<_, MAX_NICKNAME_LENGTH>")]
     pub nickname: Box<str>,
+    #[serde(deserialize_with = "deserialize_text::<_, MAX_CONTACT_LENGTH>")]
     pub contact: Box<str>,
     #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_CAPABILITIES>")]
     pub capabilities: Vec<u16>,

@@ -5,7 +5,7 @@ use finchway_protocol::identity::Identity;
 use crate::{
     NetworkView,
     codec::decode_value,
-    list::{Body, Slot},
+    list::Body,
     message::{Request, Response},
 };
 
@@ -17,14 +17,14 @@ pub fn parse_message(bytes: &[u8]) {
     }
     if let Ok(Response::Lists { update, .. }) = decode_value(bytes) {
         let records = update.resolve_records(&[], &NetworkView::from_records([], true));
-        for record in &records {
+        for record in &records.records {
             record.may_exit_to(Some([192, 0, 2, 1].into()), 443);
         }
         update
             .diffs
             .iter()
-            .try_fold(Vec::<Slot>::new(), |base_slots, diff| {
-                Some(Body::new(diff.patch_slots(&base_slots, &records)?).slots)
+            .try_fold(Body::new(Vec::new()), |base, diff| {
+                diff.patch_body(Some(&base), &records)
             });
     }
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     RelayRecord,
-    codec::{UnknownFields, encode_value},
+    codec::{UnknownFields, compute_encoded_size, encode_value},
     signed::SignedBytes,
     time::{LIST_LIFETIME_SECONDS, MAX_CLOCK_SKEW_SECONDS, UnixTime},
 };
@@ -134,6 +134,14 @@ impl Body {
             hash,
             encoded_size,
         }
+    }
+
+    /// Returns `None`, before anything is hashed, if the encoded `slots` exceed `max_size` bytes.
+    pub fn with_max_size(slots: Vec<Slot>, max_size: usize) -> Option<Self> {
+        slots.iter().try_fold(max_size, |remaining_size, slot| {
+            remaining_size.checked_sub(compute_encoded_size(slot))
+        })?;
+        Some(Self::new(slots))
     }
 }
 

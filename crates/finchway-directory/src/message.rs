@@ -33,6 +33,7 @@ pub const MAX_SMALL_MESSAGE_SIZE: usize = 16 * 1024;
 /// The kind of error when a server refuses a connection for lack of capacity.
 pub const SERVER_FULL_KIND: io::ErrorKind = io::ErrorKind::QuotaExceeded;
 pub const REFERRAL_CACHE_COUNT: usize = 8;
+const MAX_REASON_LENGTH: usize = 300;
 /// Level 1 is 20% larger; level 9 saves 6% at five times the CPU (`journal/directory-format.md`).
 const COMPRESSION_LEVEL: i32 = 3;
 
@@ -114,8 +115,9 @@ impl Response {
             Self::Refused { reason } => io::Error::new(
                 io::ErrorKind::ResourceBusy,
                 format!(
-                    "refused: {:.300}",
-                    reason.escape_debug().to_string().replace("\\'", "'")
+                    "refused: {}",
+                    String::from_iter(reason.escape_debug().take(MAX_REASON_LENGTH))
+                        .replace("\\'", "'")
                 ),
             ),
             _ => io::Error::other("the response does not match the request"),

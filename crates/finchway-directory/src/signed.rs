@@ -2,7 +2,7 @@
 
 use std::io;
 
-use finchway_protocol::identity::{Identity, IdentityKey};
+use finchway_protocol::identity::{Identity, IdentityKey, Signature};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::codec::{decode_value, deserialize_bounded, encode_value};
@@ -13,6 +13,7 @@ const MAX_CONTENT_SIZE: usize = 16 * 1024;
 pub struct SignedBytes {
     #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_CONTENT_SIZE>")]
     content: Vec<u8>,
+    #[serde(deserialize_with = "deserialize_bounded::<_, _, { size_of::<Signature>() }>")]
     signature: Vec<u8>,
 }
 

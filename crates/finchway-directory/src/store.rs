@@ -7,7 +7,7 @@ mod status;
 mod version_1;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicU32, AtomicUsize, Ordering},
@@ -202,8 +202,12 @@ impl ListStore {
         let mut failures = Vec::new();
         self.modify_lists(now, |lists| {
             let records = update.resolve_records(lists, &self.get_view());
+            let mut authorities = BTreeSet::new();
             for diff in update.diffs {
-                let Some(header) = diff.decode_header() else {
+                // A further diff for one authority would only multiply the cost of a response.
+                let header = diff.decode_header();
+                let Some(header) = header.filter(|header| authorities.insert(header.authority))
+                else {
                     continue;
                 };
                 let is_trusted = settings.is_authority(&header.authority)

@@ -1,5 +1,6 @@
 //! Tests by topic. They are inside the crate, because a lying server needs the wire format.
 
+mod amplification;
 mod authority_rules;
 mod bandwidth;
 mod clocks;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use self::records::{TableBuilder, TableRecord};
 use crate::{
     NetworkView, RelayRecord,
-    codec::deserialize_bounded,
+    codec::{PackedSequence, compute_encoded_size, deserialize_bounded},
     list::{Body, Entry, Header, MAX_RELAYS, SIGNATURE_CONTEXT, SignedList, Slot, find_list},
     settings::MAX_AUTHORITIES,
     signed::SignedBytes,
@@ -23,6 +23,10 @@ use crate::{
 const MAX_LISTS: usize = 2 * MAX_AUTHORITIES;
 /// With fewer changes, indexing a reference list costs more than it saves.
 const MIN_CHANGES_FOR_REFERENCE: usize = 1024;
+/// The most that a slot's encoding adds to its entry: two absolute times and a tag.
+const MAX_SLOT_OVERHEAD: usize = 21;
+/// A small list in which an authority repeats a record is harmless, and still has one vote.
+const EXPANSION_SLACK: usize = 64 * 1024;
 
 /// The `signed_at` of each list that a node holds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -113,11 +117,7 @@ impl Update {
 
     /// Returns the table of records, sharing memory with those in `view`. It ends early if
     /// `held_lists` lack a record, and a diff that needs the remainder then fails.
-    pub fn resolve_records(
-        &self,
-        held_lists: &[SignedList],
-        view: &NetworkView,
-    ) -> Vec<Arc<RelayRecord>> {
+    pub fn resolve_records(&self, held_lists: &[SignedList], view: &NetworkView) -> RecordTable {
         let reference = self
             .reference_authority
             .and_then(|authority| find_list(held_lists, &authority));
@@ -126,22 +126,30 @@ impl Update {
             .records
             .iter()
             .map_while(|record| record.resolve_in(reference_slots));
-        records
-            .map(|record| {
-                view.get_relay(&record.identity)
-                    .filter(|shared| *shared == record)
-                    .unwrap_or(record)
-                    .clone()
-            })
-            .collect()
+        let records = records.map(|record| {
+            view.get_relay(&record.identity)
+                .filter(|shared| *shared == record)
+                .unwrap_or(record)
+                .clone()
+        });
+        RecordTable {
+            records: records.collect(),
+            source_size: compute_encoded_size(&self.records)
+                + reference.map_or(0, |list| list.body.encoded_size),
+        }
     }
+}
+
+pub struct RecordTable {
+    pub records: Vec<Arc<RelayRecord>>,
+    /// An upper bound on the encoded size of the records, if each is counted once.
+    source_size: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListDiff {
     signed_header: SignedBytes,
-    #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_RELAYS>")]
-    changes: Vec<SlotChange>,
+    changes: PackedSequence<SlotChange, MAX_RELAYS>,
 }
 
 /// The index and the time are relative, because small integers have short encodings.
@@ -195,10 +203,12 @@ impl ListDiff {
                 },
             },
         });
-        Some(Self {
+        let mut diff = Self {
             signed_header,
-            changes: changes.collect(),
-        })
+            changes: PackedSequence::default(),
+        };
+        diff.changes.extend(changes);
+        Some(diff)
     }
 
     /// Returns the header without verifying its signature.
@@ -210,7 +220,7 @@ impl ListDiff {
     pub fn apply_to(
         self,
         base: Option<&SignedList>,
-        records: &[Arc<RelayRecord>],
+        table: &RecordTable,
     ) -> Result<SignedList, DiffError> {
         let header = self
             .decode_header()
@@ -222,11 +232,8 @@ impl ListDiff {
         let body = match base {
             Some(base) if base.body.hash == header.slots_hash => base.body.clone(),
             _ => {
-                let base_slots = base.map(|base| &base.body.slots[..]).unwrap_or_default();
-                let slots = self
-                    .patch_slots(base_slots, records)
-                    .ok_or(DiffError::Mismatch)?;
-                Arc::new(Body::new(slots))
+                let body = self.patch_body(base.map(|base| &*base.body), table);
+                Arc::new(body.ok_or(DiffError::Mismatch)?)
             }
         };
         if body.hash != header.slots_hash || body.slots.len() != header.slot_count {
@@ -239,11 +246,19 @@ impl ListDiff {
         })
     }
 
-    pub fn patch_slots(
-        &self,
-        base_slots: &[Slot],
-        records: &[Arc<RelayRecord>],
-    ) -> Option<Vec<Slot>> {
+    /// A list has each record once, so it is no larger than its sources. A diff that refers to a
+    /// record repeatedly could otherwise expand to gigabytes.
+    pub fn patch_body(&self, base: Option<&Body>, table: &RecordTable) -> Option<Body> {
+        let slots = self.patch_slots(base.map_or(&[], |base| &base.slots), &table.records)?;
+        let max_size = base.map_or(0, |base| base.encoded_size)
+            + table.source_size
+            + compute_encoded_size(&self.changes)
+            + MAX_SLOT_OVERHEAD * slots.len()
+            + EXPANSION_SLACK;
+        Body::with_max_size(slots, max_size)
+    }
+
+    fn patch_slots(&self, base_slots: &[Slot], records: &[Arc<RelayRecord>]) -> Option<Vec<Slot>> {
         let header = self.decode_header()?;
         if header.slot_count > MAX_RELAYS {
             return None;
@@ -251,7 +266,7 @@ impl ListDiff {
         let copy_slot = |index| base_slots.get(index).cloned().unwrap_or_default();
         let mut slots: Vec<Slot> = (0..header.slot_count).map(copy_slot).collect();
         let mut remaining_slots = slots.iter_mut();
-        for change in &self.changes {
+        for change in self.changes.iter_elements() {
             let slot = remaining_slots.nth(change.skip_count as usize)?;
             slot.changed_at = header.signed_at.checked_sub(change.age_seconds)?;
             match &change.content {

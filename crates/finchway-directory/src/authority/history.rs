@@ -189,15 +189,16 @@ pub fn combine_reports(
     reports: Vec<Vec<RelayHistory>>,
     min_peer_count: usize,
 ) -> Vec<RelayHistory> {
-    let mut votes = HashMap::<_, Vec<_>>::new();
+    let mut votes = Vec::new();
     for mut report in reports {
         report.sort_unstable_by_key(|history| history.identity);
         report.dedup_by_key(|history| history.identity);
-        for history in report {
-            votes.entry(history.identity).or_default().push(history);
-        }
+        votes.append(&mut report);
     }
-    let histories = votes.into_iter().filter_map(|(identity, votes)| {
+    votes.sort_unstable_by_key(|history| history.identity);
+    let groups = votes.chunk_by(|first, second| first.identity == second.identity);
+    let histories = groups.filter_map(|votes| {
+        let identity = votes[0].identity;
         let hours = votes.iter().map(|vote| Reverse(vote.first_listed_hour));
         Some(RelayHistory {
             identity,
