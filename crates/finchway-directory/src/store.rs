@@ -107,6 +107,15 @@ impl ListStore {
         })
     }
 
+    /// Returns the time that a majority of the held lists has reached, valid or not, or 0.
+    pub fn get_signed_time(&self) -> UnixTime {
+        let (lists, settings) = (self.get_lists(), self.get_settings());
+        let lists = lists
+            .iter()
+            .filter(|list| settings.is_authority(&list.header.authority));
+        find_majority_time(lists, settings.get_majority()).unwrap_or(0)
+    }
+
     pub fn get_lists(&self) -> Arc<[SignedList]> {
         self.lists.lock().clone()
     }

@@ -1,5 +1,6 @@
 //! Keeps a node's view of the network current.
 
+mod clock;
 mod round;
 
 use std::{sync::Arc, time::Duration};
@@ -215,6 +216,7 @@ async fn follow_lists(state: Arc<SubscriberState>) {
                 .clamp(interval / MAX_RETRY_SPEEDUP, max_delay);
             add_jitter(retry_delay)
         };
+        let delay = delay.min(rounds.get_time_until_fallback().unwrap_or(delay));
         let min_delay = delay.min(interval / MAX_REFRESH_SPEEDUP);
         let refresh = async {
             sleep(min_delay).await;

@@ -7,6 +7,7 @@ mod clocks;
 mod compatibility;
 mod diffs;
 mod exit_policies;
+mod fallback;
 mod faults;
 mod fixture;
 mod guards;

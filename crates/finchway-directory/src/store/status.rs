@@ -106,7 +106,7 @@ impl ListStore {
     pub fn is_credible_cache_offset(&self, offset_seconds: i64) -> bool {
         offset_seconds.unsigned_abs() < MIN_REPORTED_CLOCK_OFFSET_SECONDS
             || offset_seconds < 0
-                && self.get_view().get_time() >= get_unix_time() + MIN_REPORTED_CLOCK_OFFSET_SECONDS
+                && self.get_signed_time() >= get_unix_time() + MIN_REPORTED_CLOCK_OFFSET_SECONDS
     }
 
     /// Warns if the local clock differs from the lists' time, and from that of every server in one

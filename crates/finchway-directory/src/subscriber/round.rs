@@ -1,9 +1,10 @@
 //! One round of downloads: which servers a node asks, and when it has asked enough.
 //!
 //! Clients outnumber authorities by thousands, so a client leaves the authorities to the relays for
-//! as long as a cache may still serve it.
+//! as long as a cache may still serve it. That also keeps its address from them.
 
 use std::{
+    collections::VecDeque,
     io,
     time::{Duration, Instant},
 };
@@ -11,15 +12,15 @@ use std::{
 use finchway_transport::tls::Connector;
 use rand::seq::SliceRandom;
 
-use super::SubscriberState;
+use super::{SubscriberState, clock::NetworkClock};
 use crate::{
     NetworkView,
     dialer::Dialer,
     list::MAX_RELAYS,
-    message::Connection,
+    message::{Connection, EXCHANGE_TIMEOUT, limit_time},
     settings::ServerAddress,
-    store::{Download, ListStore},
-    time::get_unix_time,
+    store::Download,
+    time::{MAX_CLOCK_SKEW_SECONDS, get_unix_time},
 };
 
 /// The kind of error of a round in which a server answered that it has not caught up.
@@ -40,8 +41,11 @@ pub struct Rounds<'a> {
     /// The latest referral, which applies while the view is empty.
     referred_caches: Vec<ServerAddress>,
     referred_relay_count: usize,
-    /// The start of the first round since the last complete one.
+    /// The start of the first round since the last one that gave current lists of a majority.
     incomplete_since: Option<Instant>,
+    clock: NetworkClock,
+    /// Set while an authority's own lists have expired on the local clock.
+    is_clock_error_confirmed: bool,
 }
 
 impl<'a> Rounds<'a> {
@@ -51,6 +55,8 @@ impl<'a> Rounds<'a> {
             referred_caches: Vec::new(),
             referred_relay_count: 0,
             incomplete_since: None,
+            clock: NetworkClock::default(),
+            is_clock_error_confirmed: false,
         }
     }
 
@@ -58,23 +64,47 @@ impl<'a> Rounds<'a> {
     pub async fn run_round(&mut self) -> io::Result<()> {
         let store = &self.state.store;
         let start_time = Instant::now();
-        let fallback_delay =
-            (FALLBACK_INTERVAL_COUNT * self.get_update_interval()).min(MAX_FALLBACK_DELAY);
-        let prefers_caches = self.state.relay_identity.is_none()
-            && start_time - *self.incomplete_since.get_or_insert(start_time) < fallback_delay;
+        let incomplete_since = *self.incomplete_since.get_or_insert(start_time);
+        let prefers_caches = self.get_time_until_fallback().is_some();
+        // A cache that sends slowly must not postpone the fallback.
+        let cache_deadline = if prefers_caches {
+            incomplete_since + MAX_FALLBACK_DELAY
+        } else {
+            start_time + EXCHANGE_TIMEOUT
+        };
         let mut accepts_referral = prefers_caches
             && store.get_view().get_relay_count() == 0
             && self.state.preferred_caches.lock().is_empty();
         let mut dialer = Dialer::new(&Connector::new(None), self.order_servers());
         let is_authority =
             |server: &ServerAddress| store.get_settings().is_authority(&server.identity);
+        // The dialer would otherwise try an authority beside a guard that is merely slow.
+        let mut fallback_servers = VecDeque::new();
+        let has_guards = !self.state.preferred_caches.lock().is_empty();
+        if self.state.relay_identity.is_none() && has_guards {
+            (fallback_servers, dialer.servers) = dialer.servers.drain(..).partition(is_authority);
+        }
         let (mut answer_count, mut clock_offsets, mut last_failure) = (0, Vec::new(), Ok(()));
-        while !dialer.is_exhausted() && !is_round_complete(store, answer_count) {
+        while !self.is_round_complete(answer_count) {
+            if dialer.is_exhausted() {
+                // Only a majority is worth an authority's learning the address.
+                if fallback_servers.is_empty() || answer_count > 0 && self.has_current_majority() {
+                    break;
+                }
+                dialer.servers.append(&mut fallback_servers);
+            }
             let download = async {
                 let mut connection = dialer.connect_next().await?;
-                let result = self.download_lists(&mut connection, accepts_referral).await;
-                if prefers_caches && !is_authority(&connection.server) && is_answer(&result) {
+                let is_cache = !is_authority(&connection.server);
+                let download = self.download_lists(&mut connection, accepts_referral);
+                let result = if is_cache {
+                    limit_time(cache_deadline - Instant::now(), download).await
+                } else {
+                    download.await
+                };
+                if prefers_caches && is_cache && is_answer(&result, has_guards) {
                     dialer.servers.retain(|server| !is_authority(server));
+                    fallback_servers.clear();
                 }
                 Ok((connection.server, result?))
             };
@@ -86,6 +116,7 @@ impl<'a> Rounds<'a> {
                     },
                 )) => {
                     answer_count += 1;
+                    self.record_server_time(clock_offset_seconds, is_authority(&server));
                     if is_authority(&server) || store.is_credible_cache_offset(clock_offset_seconds)
                     {
                         clock_offsets.push(clock_offset_seconds);
@@ -120,7 +151,7 @@ impl<'a> Rounds<'a> {
                 dialer.servers.retain(is_authority);
             }
         }
-        if is_round_complete(store, answer_count) {
+        if answer_count > 0 && self.has_current_majority() {
             self.incomplete_since = None;
         }
         store.check_clock(&clock_offsets);
@@ -131,7 +162,52 @@ impl<'a> Rounds<'a> {
         }
     }
 
-    /// Like [`ListStore::get_update_interval`], for a network that may have outgrown the view.
+    /// Returns how much longer a client whose last round was incomplete relies on its caches.
+    pub fn get_time_until_fallback(&self) -> Option<Duration> {
+        let fallback_delay =
+            (FALLBACK_INTERVAL_COUNT * self.get_update_interval()).min(MAX_FALLBACK_DELAY);
+        fallback_delay
+            .checked_sub(self.incomplete_since?.elapsed())
+            .filter(|_| self.state.relay_identity.is_none())
+    }
+
+    fn record_server_time(&mut self, clock_offset_seconds: i64, is_authority: bool) {
+        let server_time = get_unix_time().wrapping_sub(clock_offset_seconds as u64);
+        let view_time = self.state.store.get_view().get_time();
+        if is_authority {
+            self.clock.set_time(server_time);
+        }
+        self.clock.advance_to(server_time.max(view_time));
+        self.is_clock_error_confirmed =
+            view_time == 0 && (is_authority || self.is_clock_error_confirmed);
+    }
+
+    fn count_current_lists(&self) -> usize {
+        let time = self.clock.get_time(get_unix_time());
+        self.state.store.count_fresh_lists(time)
+    }
+
+    /// Returns whether an authority could supply nothing that the node needs.
+    ///
+    /// Lists from the future prove that the local clock is wrong. Expired ones may be a replay, until
+    /// an authority has sent no better.
+    fn has_current_majority(&self) -> bool {
+        let store = &self.state.store;
+        let is_usable = store.get_view().get_time() > 0 || self.is_clock_error_confirmed;
+        is_usable && self.count_current_lists() >= store.get_settings().get_majority()
+            || store.get_signed_time() > get_unix_time() + MAX_CLOCK_SKEW_SECONDS
+    }
+
+    /// A list that is missing or stale may have been withheld, so a second server is asked for it.
+    /// If that server lacks it too, its authority is probably down, and a majority suffices.
+    fn is_round_complete(&self, answer_count: usize) -> bool {
+        let authority_count = self.state.store.get_settings().get_identities().len();
+        answer_count > 0
+            && self.has_current_majority()
+            && (answer_count > 1 || self.count_current_lists() >= authority_count)
+    }
+
+    /// Like the store's update interval, for a network that may have outgrown the view.
     pub fn get_update_interval(&self) -> Duration {
         let store = &self.state.store;
         let timing = store.timing;
@@ -213,20 +289,10 @@ impl<'a> Rounds<'a> {
     }
 }
 
-fn is_answer(result: &io::Result<Download>) -> bool {
+/// Returns whether the cache is worth waiting for. A guard that is starting will soon have lists.
+fn is_answer(result: &io::Result<Download>, is_guard: bool) -> bool {
     match result {
-        Ok(download) => !matches!(download, Download::Starting),
+        Ok(download) => is_guard || !matches!(download, Download::Starting),
         Err(error) => error.kind() == io::ErrorKind::ResourceBusy,
     }
-}
-
-/// A list that is missing or stale may have been withheld, so a second server is asked for it. If
-/// that server lacks it too, its authority is probably down, and a majority suffices.
-fn is_round_complete(store: &ListStore, answer_count: usize) -> bool {
-    let required_list_count = match answer_count {
-        0 => return false,
-        1 => store.get_settings().get_identities().len(),
-        _ => store.get_settings().get_majority(),
-    };
-    store.count_fresh_lists(get_unix_time()) >= required_list_count
 }

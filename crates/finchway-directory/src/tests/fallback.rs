@@ -1,0 +1,168 @@
+//! When a client with a guard shows its address to the authorities.
+
+use std::{
+    net::TcpListener,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use finchway_transport::tls::Acceptor;
+use tokio::{task::JoinSet, time::sleep};
+
+use super::{
+    faults::serve_fixed_lists,
+    fixture::{Network, wait_for_relay_count, wait_until},
+    synthetic::{create_store, deliver_lists},
+};
+use crate::{
+    Subscriber,
+    list::SignedList,
+    message::{Request, Response, encode_message, read_request, write_bytes},
+    time::{DAY_SECONDS, HOUR_SECONDS, UnixTime, get_unix_time},
+    update::Update,
+};
+
+/// Rounds are at least 0.5 s apart, and the fallback starts after 3 s.
+const ROUNDS_BEYOND_FALLBACK: usize = 8;
+
+/// The first relay host, as a cache.
+#[derive(Clone, Copy)]
+struct Guard {
+    /// The network's time minus the client's.
+    clock_offset_seconds: i64,
+    /// The number of authorities that sign.
+    list_count: usize,
+    handshake_delay: Duration,
+}
+
+const HEALTHY_GUARD: Guard = Guard {
+    clock_offset_seconds: 0,
+    list_count: 3,
+    handshake_delay: Duration::ZERO,
+};
+
+impl Guard {
+    async fn serve_lists(self, network: Arc<Network>, round_count: Arc<AtomicUsize>) {
+        let host = &network.relay_hosts[0];
+        let listener = tokio::net::TcpListener::bind(host.address).await.unwrap();
+        loop {
+            let (socket, _) = listener.accept().await.unwrap();
+            sleep(self.handshake_delay).await;
+            let mut accepted = Acceptor::new(&host.key).accept(socket).await.unwrap();
+            while let Ok(Request::GetLists { known, .. }) = read_request(&mut accepted.stream).await
+            {
+                let server_time = get_unix_time().saturating_add_signed(self.clock_offset_seconds);
+                let lists = network.sign_lists(0, server_time);
+                let response = Response::Lists {
+                    update: Update::new(&lists[..self.list_count], &known),
+                    relay_count: 0,
+                    server_time,
+                };
+                let _ = write_bytes(&mut accepted.stream, &encode_message(&response)).await;
+            }
+            round_count.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    /// Runs a restarted client, and returns it and whether it connected to an authority.
+    async fn run_client(self, round_count: usize) -> (Subscriber, bool) {
+        let network = Arc::new(Network::new(3, 3));
+        let listeners = Vec::from_iter(network.authority_hosts.iter().map(|host| {
+            let listener = TcpListener::bind(host.address).unwrap();
+            listener.set_nonblocking(true).unwrap();
+            listener
+        }));
+        let served_count = Arc::new(AtomicUsize::new(0));
+        let _guard = JoinSet::from_iter([self.serve_lists(network.clone(), served_count.clone())]);
+        tokio::task::yield_now().await;
+        let saved_at = get_unix_time().saturating_add_signed(self.clock_offset_seconds - 100);
+        let client = start_client(&network, &network.sign_lists(0, saved_at));
+        let mut has_connected = false;
+        wait_until("the client has run its rounds", || {
+            has_connected |= listeners.iter().any(|listener| listener.accept().is_ok());
+            has_connected || served_count.load(Ordering::Relaxed) >= round_count
+        })
+        .await;
+        (client, has_connected)
+    }
+}
+
+fn start_client(network: &Network, saved_lists: &[SignedList]) -> Subscriber {
+    let store = create_store(&network.settings);
+    deliver_lists(&store, saved_lists, get_unix_time());
+    let client = Subscriber::start_with_store(store, None);
+    client.prefer_caches(vec![network.relay_hosts[0].key.get_identity()]);
+    client
+}
+
+#[tokio::test]
+async fn client_with_one_guard_avoids_the_authorities_while_one_is_down() {
+    let guard = Guard {
+        list_count: 2,
+        ..HEALTHY_GUARD
+    };
+    assert!(!guard.run_client(ROUNDS_BEYOND_FALLBACK).await.1);
+}
+
+#[tokio::test]
+async fn client_whose_clock_is_ahead_avoids_the_authorities() {
+    let guard = Guard {
+        clock_offset_seconds: -600,
+        ..HEALTHY_GUARD
+    };
+    assert!(!guard.run_client(ROUNDS_BEYOND_FALLBACK).await.1);
+}
+
+#[tokio::test]
+async fn client_whose_clock_is_hours_behind_warns_and_avoids_the_authorities() {
+    let guard = Guard {
+        clock_offset_seconds: 2 * HOUR_SECONDS as i64,
+        ..HEALTHY_GUARD
+    };
+    let (client, has_connected) = guard.run_client(ROUNDS_BEYOND_FALLBACK).await;
+    assert!(!has_connected);
+    let warning = client.get_status().clock_warning.unwrap();
+    assert!(warning.contains(" s behind "), "{warning}");
+}
+
+#[tokio::test]
+async fn client_waits_for_the_handshake_of_a_slow_guard() {
+    let guard = Guard {
+        handshake_delay: Duration::from_millis(1500),
+        ..HEALTHY_GUARD
+    };
+    assert!(!guard.run_client(1).await.1);
+}
+
+#[tokio::test]
+async fn client_asks_the_authorities_if_its_guard_replays_expired_lists() {
+    let guard = Guard {
+        clock_offset_seconds: -2 * DAY_SECONDS as i64,
+        ..HEALTHY_GUARD
+    };
+    assert!(guard.run_client(usize::MAX).await.1);
+}
+
+/// The guard serves lists of 10 minutes ago that lack a relay, and reports `guard_time`.
+async fn check_recovery(guard_time: UnixTime) {
+    let (network, now) = (Network::new(1, 3), get_unix_time());
+    let old_lists = network.sign_lists(0, now - 600);
+    let _guard = serve_fixed_lists(&network.relay_hosts[0], old_lists.clone(), guard_time).await;
+    let new_lists = network.sign_lists(1, now + 60);
+    let _authority = serve_fixed_lists(&network.authority_hosts[0], new_lists, now).await;
+    wait_for_relay_count(&start_client(&network, &old_lists), 4).await;
+}
+
+#[tokio::test]
+async fn client_recovers_from_a_withholding_guard_whatever_time_it_reports() {
+    let now = get_unix_time();
+    tokio::join!(
+        check_recovery(now),
+        check_recovery(now - 600),
+        check_recovery(0),
+        check_recovery(u64::MAX)
+    );
+}
