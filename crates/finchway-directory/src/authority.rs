@@ -1,6 +1,7 @@
 //! The directory authority daemon.
 
 mod catch_up;
+mod connectivity;
 pub mod history;
 mod listener;
 mod membership;
@@ -120,7 +121,11 @@ impl Authority {
             connector: Connector::new(Some(&identity_key)),
             identity_key,
             server: Server::for_authority(store.clone()),
-            table: Mutex::new(RelayTable::new(&store.get_settings(), settings.membership)),
+            table: Mutex::new(RelayTable::new(
+                &store.get_settings(),
+                identity,
+                settings.membership,
+            )),
             histories: Mutex::new(HistoryTable::load(&data_directory)),
             data_directory,
             store,

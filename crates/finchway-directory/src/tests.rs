@@ -14,6 +14,7 @@ mod guards;
 mod liars;
 mod majority;
 mod network;
+mod partitions;
 mod position_weights;
 mod restarts;
 mod scale;

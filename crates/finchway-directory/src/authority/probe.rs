@@ -62,7 +62,7 @@ async fn retest_relay(state: Arc<AuthorityState>, claim: Claim) {
     };
     if let Err(error) = result {
         tracing::debug!("relay {identity:.8} failed a reachability test: {error}");
-        table.record_failure(&identity, Instant::now());
+        table.record_failure(&identity, error.kind(), Instant::now());
     }
 }
 

@@ -1,11 +1,16 @@
 //! The relays that an authority has found reachable, and when each is tested next.
 
-use std::{collections::HashMap, io, net::IpAddr, time::Instant};
+use std::{
+    collections::HashMap,
+    io::{self, ErrorKind},
+    net::IpAddr,
+    time::{Duration, Instant},
+};
 
 use finchway_protocol::identity::Identity;
 use ipnet::IpNet;
 
-use super::{Membership, weights::Claim};
+use super::{Membership, connectivity::TestCounts, weights::Claim};
 use crate::{
     DirectorySettings, RelayRecord,
     address::{NetworkCounts, get_host_network, get_subnet},
@@ -14,6 +19,9 @@ use crate::{
 };
 
 const MAX_CONSECUTIVE_FAILURES: u32 = 3;
+/// While most relays are silent but some pass, the cause may be a partition or their outage. They
+/// stay listed for this long, so that a permanent outage does not stop all unlisting.
+const MAX_SHARED_OUTAGE: Duration = Duration::from_hours(1);
 const MAX_RELAYS_PER_HOST: usize = 8;
 const MAX_RELAYS_PER_SUBNET: usize = 1024;
 
@@ -23,8 +31,18 @@ pub struct RelayTable {
     relays: HashMap<Identity, ReachableRelay>,
     network_counts: NetworkCounts,
     membership: Membership,
-    /// The number of successful tests of all relays.
-    success_count: u64,
+    own_subnets: Vec<IpNet>,
+    /// Indexed by [`Scope`].
+    test_counts: [TestCounts; 2],
+}
+
+/// The relays whose tests show whether the authority can reach a given one.
+#[derive(Clone, Copy)]
+enum Scope {
+    /// For a relay in the authority's own subnet.
+    All,
+    /// For any other relay. Those in the authority's subnet pass without its uplink.
+    Remote,
 }
 
 struct ReachableRelay {
@@ -33,19 +51,25 @@ struct ReachableRelay {
     /// `None` while a test is in progress.
     next_test_time: Option<Instant>,
     failure_count: u32,
-    /// The table's `success_count` at the end of this relay's last test.
-    last_success_count: u64,
+    is_failing: bool,
+    /// The first failure of this series at which other relays passed.
+    isolated_since: Option<Instant>,
+    scope: Scope,
+    /// The counts of `scope` at the end of this relay's last test.
+    previous_counts: TestCounts,
 }
 
 impl RelayTable {
-    pub fn new(settings: &DirectorySettings, membership: Membership) -> Self {
+    pub fn new(settings: &DirectorySettings, identity: Identity, membership: Membership) -> Self {
+        let own_addresses = settings.find_addresses(identity);
         Self {
             timing: settings.get_timing(),
             testing_network: settings.testing_network,
             relays: HashMap::new(),
             network_counts: NetworkCounts::default(),
             membership,
-            success_count: 0,
+            own_subnets: Vec::from_iter(own_addresses.map(|own| get_subnet(own.address.ip()))),
+            test_counts: Default::default(),
         }
     }
 
@@ -121,14 +145,26 @@ impl RelayTable {
         for (network, _) in list_network_limits(&verified_addresses) {
             self.network_counts.increment_count(network);
         }
-        self.success_count += 1;
+        let is_local = |address: &IpAddr| self.own_subnets.contains(&get_subnet(*address));
+        let scope = if verified_addresses.iter().any(is_local) {
+            Scope::All
+        } else {
+            Scope::Remote
+        };
+        for counts in &mut self.test_counts[..=scope as usize] {
+            counts.passing_count += 1;
+            counts.success_total += 1;
+        }
         let test_interval = 2 * self.timing.get_update_interval(self.relays.len());
         let relay = ReachableRelay {
             claim,
             verified_addresses,
             next_test_time: Some(now + add_jitter(test_interval)),
             failure_count: 0,
-            last_success_count: self.success_count,
+            is_failing: false,
+            isolated_since: None,
+            scope,
+            previous_counts: self.test_counts[scope as usize],
         };
         self.relays.insert(identity, relay);
         Ok(())
@@ -153,14 +189,30 @@ impl RelayTable {
 
     /// Unlists the relay after `MAX_CONSECUTIVE_FAILURES`.
     ///
-    /// A failure counts only if another relay has passed since this relay's last test. Otherwise an
-    /// outage of the authority's own network would empty its list.
-    pub fn record_failure(&mut self, identity: &Identity, now: Instant) {
+    /// A failure counts only if another relay of its [`Scope`] has passed since this relay's last
+    /// test, and a silent one only if most of them pass. Otherwise an outage of the authority's own
+    /// network would empty its list.
+    pub fn record_failure(&mut self, identity: &Identity, kind: ErrorKind, now: Instant) {
         let Some(relay) = self.relays.get_mut(identity) else {
             return;
         };
-        relay.failure_count += u32::from(relay.last_success_count != self.success_count);
-        relay.last_success_count = self.success_count;
+        if !std::mem::replace(&mut relay.is_failing, true) {
+            for counts in &mut self.test_counts[..=relay.scope as usize] {
+                counts.passing_count -= 1;
+                counts.failing_count += 1;
+                counts.outage_total += 1;
+            }
+        }
+        let counts = self.test_counts[relay.scope as usize];
+        let previous_counts = std::mem::replace(&mut relay.previous_counts, counts);
+        if counts.has_success_since(&previous_counts) {
+            let duration = now - *relay.isolated_since.get_or_insert(now);
+            relay.failure_count += u32::from(
+                is_host_reachable(kind)
+                    || counts.is_majority_reachable(&previous_counts)
+                    || duration >= MAX_SHARED_OUTAGE,
+            );
+        }
         relay.next_test_time = Some(now + add_jitter(3 * self.timing.epoch));
         if relay.failure_count >= MAX_CONSECUTIVE_FAILURES {
             tracing::info!("relay {identity:.8} is unreachable and is no longer listed");
@@ -199,8 +251,23 @@ impl RelayTable {
         for (network, _) in list_network_limits(&relay.verified_addresses) {
             self.network_counts.decrement_count(network);
         }
+        for counts in &mut self.test_counts[..=relay.scope as usize] {
+            counts.failing_count -= usize::from(relay.is_failing);
+            counts.passing_count -= usize::from(!relay.is_failing);
+        }
         Some(relay.claim)
     }
+}
+
+/// Returns whether a test that failed with `kind` had an answer from the relay's host.
+fn is_host_reachable(kind: ErrorKind) -> bool {
+    matches!(
+        kind,
+        ErrorKind::ConnectionRefused
+            | ErrorKind::ResourceBusy
+            | ErrorKind::InvalidData
+            | ErrorKind::Other
+    )
 }
 
 fn list_network_limits(addresses: &[IpAddr]) -> impl Iterator<Item = (IpNet, usize)> {

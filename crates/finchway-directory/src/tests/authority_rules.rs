@@ -46,7 +46,12 @@ fn create_claim(bandwidth: u64, age_days: u64, family: Option<u8>) -> Claim {
 }
 
 fn create_table() -> RelayTable {
-    RelayTable::new(&create_signers(1).1, Default::default())
+    let settings = create_signers(1).1;
+    RelayTable::new(
+        &settings,
+        settings.authorities[0].identity,
+        Default::default(),
+    )
 }
 
 /// Each relay has its own IPv6 network first, and the same IPv4 address second.
@@ -97,7 +102,11 @@ fn outage_of_the_authority_unlists_nobody() {
     let mut table = create_table();
     (0..3).for_each(|index| pass_test(&mut table, index).unwrap());
     for index in (0..3).cycle().take(300) {
-        table.record_failure(&create_record(index).identity, Instant::now());
+        table.record_failure(
+            &create_record(index).identity,
+            io::ErrorKind::TimedOut,
+            Instant::now(),
+        );
     }
     assert_eq!(table.get_relay_count(), 3);
 }
@@ -108,7 +117,11 @@ fn relay_is_unlisted_after_three_failures() {
     pass_test(&mut table, 0).unwrap();
     for expected_count in [2, 2, 1] {
         pass_test(&mut table, 1).unwrap();
-        table.record_failure(&create_record(0).identity, Instant::now());
+        table.record_failure(
+            &create_record(0).identity,
+            io::ErrorKind::TimedOut,
+            Instant::now(),
+        );
         assert_eq!(table.get_relay_count(), expected_count);
     }
 }

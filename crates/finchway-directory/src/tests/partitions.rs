@@ -1,0 +1,104 @@
+//! Which relays an authority unlists when many fail at once.
+
+use std::{
+    io::ErrorKind,
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use super::synthetic::{create_record, create_signers};
+use crate::authority::{table::RelayTable, weights::Claim};
+
+struct Tester {
+    table: RelayTable,
+    now: Instant,
+    /// The relays with a lower index are on the authority's host.
+    local_count: usize,
+}
+
+impl Tester {
+    fn new(relay_count: usize, local_count: usize) -> Self {
+        let mut settings = create_signers(1).1;
+        settings.authorities[0].address = ([99, 0, 0, 1], 9030).into();
+        let identity = settings.authorities[0].identity;
+        let mut tester = Self {
+            table: RelayTable::new(&settings, identity, Default::default()),
+            now: Instant::now(),
+            local_count,
+        };
+        tester.pass_tests(0..relay_count);
+        tester
+    }
+
+    fn pass_tests(&mut self, indexes: Range<usize>) {
+        for index in indexes {
+            let record = create_record(index);
+            let address = if index < self.local_count {
+                [99, 0, 0, 1].into()
+            } else {
+                record.addresses[0].ip()
+            };
+            self.table
+                .record_success(Claim::new(record.into(), 1), vec![address], self.now)
+                .unwrap();
+        }
+    }
+
+    /// Tests the relays every 100 s, and returns how many are listed after `round_count` rounds.
+    fn run_rounds(
+        &mut self,
+        round_count: usize,
+        passing: Range<usize>,
+        failing: Range<usize>,
+        kind: ErrorKind,
+    ) -> usize {
+        for _ in 0..round_count {
+            self.now += Duration::from_secs(100);
+            self.pass_tests(passing.clone());
+            for index in failing.clone() {
+                self.table
+                    .record_failure(&create_record(index).identity, kind, self.now);
+            }
+        }
+        self.table.get_relay_count()
+    }
+}
+
+#[test]
+fn relays_on_the_host_of_an_authority_never_prove_its_connectivity() {
+    for kind in [ErrorKind::TimedOut, ErrorKind::ConnectionRefused] {
+        assert_eq!(Tester::new(10, 8).run_rounds(1000, 0..8, 8..10, kind), 10);
+    }
+}
+
+#[test]
+fn partition_with_a_minority_of_the_relays_unlists_nobody() {
+    let mut tester = Tester::new(10, 0);
+    assert_eq!(tester.run_rounds(30, 0..3, 3..10, ErrorKind::TimedOut), 10);
+    // One test was in progress when the partition ended.
+    assert_eq!(tester.run_rounds(1, 0..9, 9..10, ErrorKind::TimedOut), 10);
+}
+
+#[test]
+fn partition_unlists_nobody_while_most_relays_await_their_next_test() {
+    let mut tester = Tester::new(1000, 0);
+    for round in 1..20 {
+        let relay_count = tester.run_rounds(1, 0..1, 1..50 * round, ErrorKind::TimedOut);
+        assert_eq!(relay_count, 1000, "round {round}");
+    }
+}
+
+#[test]
+fn dead_relays_are_unlisted_after_three_failures() {
+    for (passing_count, kind) in [(5, ErrorKind::TimedOut), (1, ErrorKind::ConnectionRefused)] {
+        let mut tester = Tester::new(10, 0);
+        let relay_count = tester.run_rounds(3, 0..passing_count, passing_count..10, kind);
+        assert_eq!(relay_count, passing_count);
+    }
+}
+
+#[test]
+fn silent_majority_is_unlisted_after_an_hour() {
+    let mut tester = Tester::new(10, 0);
+    assert_eq!(tester.run_rounds(40, 0..3, 3..10, ErrorKind::TimedOut), 3);
+}
