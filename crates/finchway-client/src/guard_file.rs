@@ -1,5 +1,7 @@
 //! Reads and writes `guards.json`.
 
+use std::time::Duration;
+
 use finchway_storage::{DataDirectory, StorageError};
 
 use crate::policy::GuardSample;
@@ -13,16 +15,17 @@ pub fn load_guards(directory: &DataDirectory) -> Result<GuardSample, StorageErro
         Err(StorageError::UnsupportedVersion { version: 1, .. }) => {
             let sample = directory.load_state(FILE_NAME, 1)?.unwrap_or_default();
             save_guards(directory, &sample);
+            directory.flush_writes(Duration::MAX);
             Ok(sample)
         }
         result => Ok(result?.unwrap_or_default()),
     }
 }
 
-/// The data directory repeats a failed write until it succeeds.
+/// The data directory writes in the background, and repeats a failed write until it succeeds.
 pub fn save_guards(directory: &DataDirectory, sample: &GuardSample) {
     if let Err(error) = directory.save_state(FILE_NAME, VERSION, sample) {
-        tracing::warn!("{error}; retrying, because a restart would otherwise draw new guards");
+        tracing::warn!("{error}");
     }
 }
 

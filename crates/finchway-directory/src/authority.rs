@@ -116,7 +116,7 @@ impl Authority {
             Some(identity),
             Some(data_directory.clone()),
         )?;
-        store.metrics.register_in(registry);
+        store.register_metrics(registry);
         let state = Arc::new(AuthorityState {
             connector: Connector::new(Some(&identity_key)),
             identity_key,

@@ -70,7 +70,7 @@ pub enum DirectoryError {
     Storage(#[from] finchway_storage::StorageError),
 }
 
-/// Runs work that grows with the network's size, or writes to disk, off the async threads.
+/// Runs work that grows with the network's size off the async threads.
 async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(work).await {
         Ok(output) => output,

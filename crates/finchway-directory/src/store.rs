@@ -303,12 +303,6 @@ impl ListStore {
             self.view.send_replace(Arc::new(view));
         }
         self.get_view().set_time(time);
-        self.metrics
-            .relay_count
-            .set(self.get_view().get_relay_count() as i64);
-        self.metrics
-            .fresh_list_count
-            .set(self.count_fresh_lists(now) as i64);
     }
 
     /// Keeps one authority from inflating every download with relays that only it lists.

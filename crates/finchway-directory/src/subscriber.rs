@@ -149,7 +149,7 @@ impl Subscriber {
     }
 
     pub fn register_metrics(&self, registry: &mut Registry) {
-        self.state.store.metrics.register_in(registry);
+        self.state.store.register_metrics(registry);
     }
 }
 

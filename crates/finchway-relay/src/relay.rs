@@ -172,9 +172,13 @@ impl Relay {
         let state = &self.0;
         let shutdown_timeout = state.settings.read().shutdown_timeout;
         state.server.drain_circuits(shutdown_timeout).await;
-        state
+    }
+}
+
+impl Drop for Relay {
+    fn drop(&mut self) {
+        self.0
             .quota
-            .save_exact_usage(state.uplink.get_traffic_bytes())
-            .await;
+            .save_exact_usage(self.0.uplink.get_traffic_bytes());
     }
 }

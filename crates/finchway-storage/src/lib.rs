@@ -12,6 +12,7 @@ use std::{
     fs::{File, TryLockError},
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use finchway_protocol::identity::IdentityKey;
@@ -24,7 +25,8 @@ pub use crate::{
     identity_key::{load_identity_key, load_or_create_identity_key, load_or_store_identity_key},
 };
 
-/// A data directory that this process has locked. The methods block on disk I/O.
+/// A data directory that this process has locked. Reads block; writes happen in the background, so
+/// that a slow disk stops nothing else. Dropping it waits for them.
 #[derive(Debug)]
 pub struct DataDirectory {
     path: PathBuf,
@@ -77,13 +79,13 @@ impl DataDirectory {
         file_name: &str,
         version: u32,
     ) -> Result<Option<T>, StorageError> {
+        self.flush_writes(Duration::MAX);
         file::load_state(&self.path.join(file_name), version)
     }
 
     /// Writes `state` as JSON, together with the `version` of its format.
     ///
-    /// After an error, the write is repeated every second and when `self` is dropped, until it
-    /// succeeds or a later call supersedes it. The caller only has to log the error.
+    /// Fails only if `state` has no encoding. See [`Self::write_file`].
     pub fn save_state<T: Serialize>(
         &self,
         file_name: &str,
@@ -92,16 +94,27 @@ impl DataDirectory {
     ) -> Result<(), StorageError> {
         let path = self.path.join(file_name);
         let content = file::encode_state(&path, version, state)?;
-        self.state_writer.write_file(path, content)
+        self.state_writer.write_file(path, content);
+        Ok(())
     }
 
     /// Reads the file that [`Self::write_file`] wrote, or returns `None` if it is absent.
     pub fn read_file(&self, file_name: &str) -> Result<Option<Vec<u8>>, StorageError> {
+        self.flush_writes(Duration::MAX);
         file::read_file(&self.path.join(file_name))
     }
 
     /// Writes `content` in a binary format that carries its own version.
-    pub fn write_file(&self, file_name: &str, content: &[u8]) -> Result<(), StorageError> {
-        file::write_file(&self.path.join(file_name), content)
+    ///
+    /// A failed write is logged, and repeated every second until it succeeds or a later call
+    /// supersedes it.
+    pub fn write_file(&self, file_name: &str, content: Vec<u8>) {
+        self.state_writer
+            .write_file(self.path.join(file_name), content.into());
+    }
+
+    /// Waits at most `timeout` for an attempt at each unsaved file. Returns whether all are saved.
+    pub fn flush_writes(&self, timeout: Duration) -> bool {
+        self.state_writer.flush_writes(timeout)
     }
 }

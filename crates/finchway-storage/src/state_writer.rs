@@ -1,57 +1,91 @@
-//! Writes state files, and repeats a failed write until it succeeds or is superseded.
+//! Writes files in the background, and repeats a failed write until it succeeds or is superseded.
+//!
+//! Each file with unsaved content has its own thread, so a large or stalled write delays no other.
 
 use std::{
     collections::BTreeMap,
-    path::PathBuf,
-    sync::{Arc, Weak},
+    path::{Path, PathBuf},
+    sync::Arc,
     thread,
     time::Duration,
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use zeroize::Zeroizing;
 
-use crate::{StorageError, file};
+use crate::file;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The lock is held during each write, so that a retry cannot replace newer content.
+/// Dropping it waits for one last attempt at each unsaved file.
 #[derive(Default)]
-pub struct StateWriter(Arc<Mutex<FailedWrites>>);
+pub struct StateWriter(Arc<Queue>);
 
 #[derive(Default)]
-struct FailedWrites {
-    contents: BTreeMap<PathBuf, Zeroizing<Vec<u8>>>,
-    has_retry_thread: bool,
+struct Queue {
+    files: Mutex<BTreeMap<PathBuf, UnsavedFile>>,
+    change: Condvar,
+}
+
+#[derive(Default)]
+struct UnsavedFile {
+    content: Arc<Zeroizing<Vec<u8>>>,
+    /// Counts the requests for an attempt that starts after the request.
+    request_count: u64,
+    /// The `request_count` at the start of the last attempt that has ended.
+    attempted_count: u64,
+    has_thread: bool,
+    is_last_request: bool,
 }
 
 impl StateWriter {
-    pub fn write_file(
-        &self,
-        path: PathBuf,
-        content: Zeroizing<Vec<u8>>,
-    ) -> Result<(), StorageError> {
-        let mut failed_writes = self.0.lock();
-        failed_writes.contents.remove(&path);
-        let result = file::write_file(&path, &content);
-        if result.is_err() {
-            failed_writes.contents.insert(path, content);
-            if !failed_writes.has_retry_thread {
-                let weak = Arc::downgrade(&self.0);
-                let builder = thread::Builder::new().name("state-retry".to_owned());
-                failed_writes.has_retry_thread = builder.spawn(move || run_retries(&weak)).is_ok();
-            }
+    pub fn write_file(&self, path: PathBuf, content: Zeroizing<Vec<u8>>) {
+        let mut files = self.0.files.lock();
+        let file = files.entry(path.clone()).or_default();
+        file.content = Arc::new(content);
+        self.request_attempt(&path, file);
+    }
+
+    /// Waits at most `timeout` until the latest content of each file is saved or has failed once
+    /// more. Returns whether everything is saved.
+    pub fn flush_writes(&self, timeout: Duration) -> bool {
+        let mut files = self.0.files.lock();
+        for (path, file) in &mut *files {
+            self.request_attempt(path, file);
         }
-        result
+        let is_pending = |files: &mut BTreeMap<_, UnsavedFile>| {
+            files
+                .values()
+                .any(|file| file.has_thread && file.attempted_count < file.request_count)
+        };
+        self.0
+            .change
+            .wait_while_for(&mut files, is_pending, timeout);
+        files.is_empty()
+    }
+
+    fn request_attempt(&self, path: &Path, file: &mut UnsavedFile) {
+        file.request_count += 1;
+        self.0.change.notify_all();
+        if !file.has_thread {
+            let (queue, owned_path) = (self.0.clone(), path.to_owned());
+            file.has_thread = thread::Builder::new()
+                .name("state-writer".to_owned())
+                .spawn(move || queue.write_until_saved(&owned_path))
+                .inspect_err(|error| tracing::warn!("cannot start to write {path:?}: {error}"))
+                .is_ok();
+        }
     }
 }
 
 impl Drop for StateWriter {
     fn drop(&mut self) {
-        let mut failed_writes = self.0.lock();
-        failed_writes.retry_writes();
-        // The retry thread must not write after the data directory is unlocked.
-        failed_writes.contents.clear();
+        // No thread may write after the data directory is unlocked.
+        for file in self.0.files.lock().values_mut() {
+            file.is_last_request = true;
+            file.request_count += 1;
+        }
+        self.flush_writes(Duration::MAX);
     }
 }
 
@@ -61,27 +95,32 @@ impl std::fmt::Debug for StateWriter {
     }
 }
 
-impl FailedWrites {
-    fn retry_writes(&mut self) {
-        self.contents.retain(|path, content| {
-            file::write_file(path, content)
-                .inspect(|()| tracing::info!(?path, "saved a state file after a failed write"))
-                .is_err()
-        });
-    }
-}
-
-fn run_retries(failed_writes: &Weak<Mutex<FailedWrites>>) {
-    loop {
-        thread::sleep(RETRY_INTERVAL);
-        let Some(failed_writes) = failed_writes.upgrade() else {
-            return;
-        };
-        let mut failed_writes = failed_writes.lock();
-        failed_writes.retry_writes();
-        if failed_writes.contents.is_empty() {
-            failed_writes.has_retry_thread = false;
-            return;
+impl Queue {
+    fn write_until_saved(&self, path: &Path) {
+        let mut files = self.files.lock();
+        let mut has_failed = false;
+        loop {
+            let file = &files[path];
+            let (content, request_count) = (file.content.clone(), file.request_count);
+            let is_last_attempt = file.is_last_request;
+            let result = MutexGuard::unlocked(&mut files, || file::write_file(path, &content));
+            match (&result, has_failed) {
+                (Err(error), false) => tracing::warn!("{error}; retrying"),
+                (Ok(()), true) => tracing::info!(?path, "saved a file after a failed write"),
+                _ => {}
+            }
+            has_failed = result.is_err();
+            self.change.notify_all();
+            let file = files.get_mut(path).expect("only this thread removes it");
+            file.attempted_count = request_count;
+            if is_last_attempt || !has_failed && Arc::ptr_eq(&content, &file.content) {
+                files.remove(path);
+                return;
+            }
+            let is_idle =
+                |files: &mut BTreeMap<_, UnsavedFile>| files[path].request_count == request_count;
+            self.change
+                .wait_while_for(&mut files, is_idle, RETRY_INTERVAL);
         }
     }
 }

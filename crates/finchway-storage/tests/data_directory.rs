@@ -92,7 +92,7 @@ fn state_round_trips_and_reports_version_and_damage() {
         Err(StorageError::UnsupportedVersion { version: 1, .. })
     ));
 
-    directory.write_file("state.json", b"{\"vers").unwrap();
+    directory.write_file("state.json", b"{\"vers".into());
     assert!(matches!(
         load_state(1),
         Err(StorageError::DamagedState { .. })
@@ -105,7 +105,8 @@ fn fail_writes(directory: &DataDirectory, values: &[u8]) {
     _ = fs::remove_file(&path);
     fs::create_dir(&path).unwrap();
     for value in values {
-        directory.save_state("state.json", 1, value).unwrap_err();
+        directory.save_state("state.json", 1, value).unwrap();
+        assert!(!directory.flush_writes(Duration::MAX));
     }
     fs::remove_dir(&path).unwrap();
 }

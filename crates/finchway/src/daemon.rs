@@ -40,6 +40,9 @@ use crate::{
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 const SUMMARY_PERIOD: Duration = Duration::from_hours(1);
 const TESTING_SUMMARY_PERIOD: Duration = Duration::from_mins(1);
+/// How long an exit waits for the disk: after a complete shutdown, and after a signal to exit at once.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(15);
+const INTERRUPT_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 type Settings<D> = <<D as Daemon>::Config as KindConfig>::Settings;
 
@@ -104,7 +107,16 @@ fn run_life_cycle<D: Daemon>(config_path: &Path, start_daemon: impl Start<D>) ->
     if D::Config::KIND != NodeKind::Client {
         runtime.spawn(huge_pages::follow_load());
     }
-    runtime.block_on(handle_signals(config_path, config, settings, start_daemon))
+    let (data_directory, flush_timeout) =
+        runtime.block_on(handle_signals(config_path, config, settings, start_daemon))?;
+    // This drops the daemon, which saves its final state.
+    drop(runtime);
+    if !data_directory.flush_writes(flush_timeout) {
+        warn!("exiting with unsaved state, because the disk is full or does not respond");
+    }
+    // Dropping it would wait for a stalled disk without a limit.
+    std::mem::forget(data_directory);
+    Ok(())
 }
 
 /// The runtime does handshakes, DNS and directory work but never carries cells, so the main thread
@@ -121,18 +133,27 @@ fn create_runtime(worker_threads: usize) -> io::Result<Runtime> {
         .build()
 }
 
+/// Returns the data directory, and how long the exit may wait for its writes.
 async fn handle_signals<D: Daemon>(
     config_path: &Path,
     config: Config<D::Config>,
     settings: Settings<D>,
     start_daemon: impl Start<D>,
-) -> Result<()> {
+) -> Result<(Arc<DataDirectory>, Duration)> {
     // Before the daemon starts, because the default action of SIGHUP would end it.
     let mut hangups = signal(SignalKind::hangup())?;
     let mut terminations = signal(SignalKind::terminate())?;
     let mut interrupts = signal(SignalKind::interrupt())?;
-    let (service, _status_server) =
-        start_services(config_path, config, settings, start_daemon).await?;
+    // The lock comes first, so that a second daemon reports it rather than a port in use.
+    let data_directory = Arc::new(DataDirectory::open(&config.common.data_directory)?);
+    let (service, _status_server) = start_services(
+        config_path,
+        config,
+        settings,
+        data_directory.clone(),
+        start_daemon,
+    )
+    .await?;
     notify_service_manager(&[NotifyState::Ready]);
 
     loop {
@@ -141,29 +162,28 @@ async fn handle_signals<D: Daemon>(
                 let _ = service.reserve.lend_descriptors(|| service.reload_config());
             }
             _ = terminations.recv() => break,
-            _ = interrupts.recv() => return Ok(()),
+            _ = interrupts.recv() => return Ok((data_directory, INTERRUPT_FLUSH_TIMEOUT)),
         }
     }
 
     notify_service_manager(&[NotifyState::Stopping]);
     info!("shutting down; another signal exits at once");
-    tokio::select! {
-        () = service.daemon.shut_down() => {}
-        _ = terminations.recv() => {}
-        _ = interrupts.recv() => {}
-    }
-    Ok(())
+    let flush_timeout = tokio::select! {
+        () = service.daemon.shut_down() => FLUSH_TIMEOUT,
+        _ = terminations.recv() => INTERRUPT_FLUSH_TIMEOUT,
+        _ = interrupts.recv() => INTERRUPT_FLUSH_TIMEOUT,
+    };
+    Ok((data_directory, flush_timeout))
 }
 
 async fn start_services<D: Daemon>(
     config_path: &Path,
     config: Config<D::Config>,
     settings: Settings<D>,
+    data_directory: Arc<DataDirectory>,
     start_daemon: impl Start<D>,
 ) -> Result<(Arc<Service<D>>, StatusServer)> {
     let start_time = Instant::now();
-    // The lock comes first, so that a second daemon reports it rather than a port in use.
-    let data_directory = Arc::new(DataDirectory::open(&config.common.data_directory)?);
     let identity = data_directory.load_or_create_identity_key()?.get_identity();
     info!(
         "starting finchway {} {VERSION} with identity {identity}",

@@ -89,7 +89,7 @@ impl HistoryTable {
         if histories != self.saved_histories
             && let Err(error) = data_directory.save_state(FILE_NAME, FILE_VERSION, &histories)
         {
-            tracing::warn!("{error}; retrying");
+            tracing::warn!("{error}");
         }
         self.saved_histories = histories;
     }

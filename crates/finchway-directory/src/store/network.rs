@@ -101,7 +101,7 @@ impl Network {
         if let Some(directory) = &self.data_directory
             && let Err(error) = directory.save_state(FILE_NAME, FILE_VERSION, &*chain)
         {
-            tracing::warn!("{error}; retrying");
+            tracing::warn!("{error}");
         }
         let authority_count = settings.get_identities().len();
         tracing::info!(

@@ -69,7 +69,7 @@ impl ListFile {
     }
 
     pub fn save_if_due(&self, lists: &[SignedList], majority: usize) {
-        let mut hashes: Vec<_> = lists.iter().map(|list| list.body.hash).collect();
+        let hashes: Vec<_> = lists.iter().map(|list| list.body.hash).collect();
         let mut last_save = self.last_save.lock();
         let is_due = last_save.as_ref().is_none_or(|save| {
             let interval = if save.hashes == hashes {
@@ -88,13 +88,8 @@ impl ListFile {
             return;
         }
         let update = encode_value(&Update::new(lists, &KnownLists::default()));
-        if let Err(error) = self
-            .data_directory
-            .write_file(FILE_NAME, &[FILE_PREFIX, &update].concat())
-        {
-            tracing::warn!("{error}; continuing with the lists in memory");
-            hashes.clear();
-        }
+        self.data_directory
+            .write_file(FILE_NAME, [FILE_PREFIX, &update].concat());
         *last_save = Some(Save {
             time: Instant::now(),
             size: update.len(),

@@ -1,7 +1,14 @@
 //! What a node reports about its lists: status, metrics and the clock warning.
 
+use std::{
+    fmt,
+    sync::{Arc, Weak},
+};
+
 use prometheus_client::{
-    metrics::{counter::Counter, gauge::Gauge},
+    collector::Collector,
+    encoding::{DescriptorEncoder, EncodeMetric},
+    metrics::{counter::Counter, gauge::ConstGauge},
     registry::Registry,
 };
 use serde::{Deserialize, Serialize};
@@ -30,39 +37,54 @@ pub struct DirectoryStatus {
 
 #[derive(Default)]
 pub struct Metrics {
-    pub relay_count: Gauge,
-    pub fresh_list_count: Gauge,
     pub downloaded_bytes: Counter,
     pub served_bytes: Counter,
 }
 
-impl Metrics {
-    pub fn register_in(&self, registry: &mut Registry) {
-        let registry = registry.sub_registry_with_prefix("directory");
-        registry.register(
-            "relays",
-            "Relays that a majority of the authorities lists",
-            self.relay_count.clone(),
-        );
-        registry.register(
-            "fresh_lists",
-            "Authorities of which this node holds a current list",
-            self.fresh_list_count.clone(),
-        );
-        registry.register(
-            "downloaded_bytes",
-            "Bytes of lists and diffs received",
-            self.downloaded_bytes.clone(),
-        );
-        registry.register(
-            "served_bytes",
-            "Bytes of directory responses sent",
-            self.served_bytes.clone(),
-        );
+/// Reads the lists at each scrape, so that the gauges are true even if nothing updates the lists.
+#[derive(Debug)]
+struct ListCollector(Weak<ListStore>);
+
+impl Collector for ListCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let Some(status) = self.0.upgrade().map(|store| store.get_status()) else {
+            return Ok(());
+        };
+        for (name, help, count) in [
+            (
+                "relays",
+                "Relays that a majority of the authorities lists.",
+                status.relay_count,
+            ),
+            (
+                "fresh_lists",
+                "Authorities of which this node holds a current list.",
+                status.fresh_list_count,
+            ),
+        ] {
+            let gauge = ConstGauge::new(count as i64);
+            gauge.encode(encoder.encode_descriptor(name, help, None, gauge.metric_type())?)?;
+        }
+        Ok(())
     }
 }
 
 impl ListStore {
+    pub fn register_metrics(self: &Arc<Self>, registry: &mut Registry) {
+        let registry = registry.sub_registry_with_prefix("directory");
+        registry.register_collector(Box::new(ListCollector(Arc::downgrade(self))));
+        registry.register(
+            "downloaded_bytes",
+            "Bytes of lists and diffs received",
+            self.metrics.downloaded_bytes.clone(),
+        );
+        registry.register(
+            "served_bytes",
+            "Bytes of directory responses sent",
+            self.metrics.served_bytes.clone(),
+        );
+    }
+
     pub fn get_status(&self) -> DirectoryStatus {
         let now = get_unix_time();
         let problem = self.describe_problem();

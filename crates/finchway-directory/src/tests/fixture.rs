@@ -205,6 +205,7 @@ impl Network {
             Arc::strong_count(directory) == 1
         })
         .await;
+        assert!(directory.flush_writes(Duration::MAX));
         for name in ["relay-lists.bin", "relay-history.json"]
             .iter()
             .filter(|_| is_disk_lost)

@@ -27,8 +27,7 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Quota {
     ledger: Mutex<Ledger>,
     exhaustion: Notify,
-    /// Locked during a write, so that an older usage cannot replace a newer one.
-    data_directory: tokio::sync::Mutex<Arc<DataDirectory>>,
+    data_directory: Arc<DataDirectory>,
 }
 
 impl Quota {
@@ -44,7 +43,7 @@ impl Quota {
         let quota = Self {
             ledger: Mutex::new(ledger),
             exhaustion: Notify::new(),
-            data_directory: data_directory.into(),
+            data_directory,
         };
         quota.count_traffic(0);
         quota.set_limit(limit, start_day);
@@ -80,15 +79,14 @@ impl Quota {
     }
 
     /// `process_bytes` is all the traffic since the process started.
-    pub async fn record_traffic(&self, process_bytes: u64) {
+    pub fn record_traffic(&self, process_bytes: u64) {
         self.count_traffic(process_bytes);
-        self.save_usage(|ledger| ledger.take_reservation(Instant::now()))
-            .await;
+        self.save_usage(|ledger| ledger.take_reservation(Instant::now()));
     }
 
-    pub async fn save_exact_usage(&self, process_bytes: u64) {
+    pub fn save_exact_usage(&self, process_bytes: u64) {
         self.count_traffic(process_bytes);
-        self.save_usage(Ledger::take_exact_usage).await;
+        self.save_usage(Ledger::take_exact_usage);
     }
 
     fn count_traffic(&self, process_bytes: u64) {
@@ -117,17 +115,16 @@ impl Quota {
         }
     }
 
-    /// A full disk does not stop the relay; the count in memory still enforces the quota, and the
-    /// data directory retries the write.
-    async fn save_usage(&self, take_usage: fn(&mut Ledger) -> Option<Usage>) {
-        let write_guard = self.data_directory.lock().await;
-        let Some(usage) = take_usage(&mut self.ledger.lock()) else {
-            return;
-        };
-        let data_directory = write_guard.clone();
-        let save = move || data_directory.save_state(FILE_NAME, FILE_VERSION, &usage);
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(save).await {
-            tracing::warn!("cannot save the use of monthly_quota, retrying: {error}");
+    /// A full or slow disk does not stop the relay; the count in memory still enforces the quota.
+    fn save_usage(&self, take_usage: fn(&mut Ledger) -> Option<Usage>) {
+        // Held until the write is queued, so that an older usage cannot replace a newer one.
+        let mut ledger = self.ledger.lock();
+        if let Some(usage) = take_usage(&mut ledger)
+            && let Err(error) = self
+                .data_directory
+                .save_state(FILE_NAME, FILE_VERSION, &usage)
+        {
+            tracing::warn!("cannot save the use of monthly_quota: {error}");
         }
     }
 }

@@ -82,9 +82,7 @@ impl RelayState {
 
     pub async fn enforce_quota(self: Arc<Self>) {
         loop {
-            self.quota
-                .record_traffic(self.uplink.get_traffic_bytes())
-                .await;
+            self.quota.record_traffic(self.uplink.get_traffic_bytes());
             let level = self.quota.get_level();
             self.publisher.set_withdrawn(level != QuotaLevel::Available);
             if level == QuotaLevel::Draining {

@@ -17,6 +17,7 @@ mod operation;
 mod plain_http;
 mod proxies;
 mod signals;
+mod stalled_disk;
 mod startup_errors;
 mod stream_ends;
 mod support;

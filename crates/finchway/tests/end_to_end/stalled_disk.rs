@@ -1,0 +1,79 @@
+//! A disk that does not complete a write stops nothing but that write.
+
+use std::{fs, process::Command};
+
+use finchway_metrics::fetch_metrics;
+use finchway_testnet::up::ManifestEntry;
+use rustix::process::Signal;
+
+use crate::support::*;
+
+/// A daemon under `strace`, which would hold its stalled thread even after SIGKILL.
+struct TracedProcess(BackgroundProcess);
+
+impl Drop for TracedProcess {
+    fn drop(&mut self) {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.0.get_pid()));
+        let status = status.unwrap_or_default();
+        let tracer_pid = status
+            .lines()
+            .find_map(|line| line.strip_prefix("TracerPid:")?.trim().parse().ok());
+        if let Some(pid @ 1..) = tracer_pid {
+            send_signal(pid, Signal::KILL);
+        }
+    }
+}
+
+/// Restarts the node so that each `fsync` takes 1,000 s, and waits for the first.
+fn restart_on_stalled_disk(kind: &str, node: &ManifestEntry) -> TracedProcess {
+    let wrapper = "strace -D -f -qq --seccomp-bpf -e trace=fsync \
+                   -e inject=fsync:delay_enter=1000000000";
+    // Readiness is awaited separately, so that a failure there also ends the tracer.
+    kill_node(node);
+    let mut command = Command::new("env");
+    command.args(wrapper.split_whitespace());
+    command.args([FINCHWAY, kind, "--config"]).arg(&node.config);
+    let process = TracedProcess(BackgroundProcess::spawn(&mut command));
+    wait_until("the daemon is ready and has started a write", || {
+        process.0.assert_running();
+        finchway_metrics::is_ready(node.metrics_address) && process.0.read_log().contains("fsync(")
+    });
+    process
+}
+
+fn read_metric(node: &ManifestEntry, name: &str) -> f64 {
+    fetch_metrics(node.metrics_address)
+        .unwrap()
+        .sum_samples(name)
+}
+
+#[test]
+fn quota_is_enforced_on_a_stalled_disk() {
+    let (server, testnet) = (start_echo_server(), Testnet::start_minimal());
+    let middle = testnet.get_node("middle0");
+    edit_config(middle, "monthly_quota = '1 GB'");
+    let _process = restart_on_stalled_disk("relay", middle);
+    assert_echoes(&testnet.open_stream(server), &PAYLOAD[..1_000_000]);
+    wait_until("the quota has counted the echo", || {
+        read_metric(middle, "finchway_quota_used_bytes") > 4e6
+    });
+    reload_config(middle, "monthly_quota = '4 MB'", 0);
+    wait_until("the relay has withdrawn", || {
+        read_metric(testnet.get_node("authority0"), "finchway_directory_relays") == 2.0
+    });
+}
+
+#[test]
+fn lists_are_signed_and_downloaded_on_a_stalled_disk() {
+    let testnet = Testnet::start_minimal();
+    let nodes = [("directory", "authority0"), ("client", "client0")];
+    let [_authority_process, _client_process] =
+        nodes.map(|(kind, name)| restart_on_stalled_disk(kind, testnet.get_node(name)));
+    reload_config(testnet.get_node("middle0"), "nickname = 'renamed'", 0);
+    wait_until("the client has the new record", || {
+        let mut command = create_command(FINCHWAY);
+        command.args(["relays", "--config"]);
+        command.arg(&testnet.get_node("client0").config);
+        command.read_text().contains("renamed")
+    });
+}
