@@ -4,7 +4,6 @@ use std::{
     collections::HashMap,
     io,
     net::SocketAddr,
-    pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -37,9 +36,8 @@ use crate::{
 };
 
 /// How long a shutdown waits for the far ends to confirm the resets of open streams. A reset waits
-/// behind its circuit's queue at a slow relay, so the limit is longer while such a circuit is open.
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
-const LOADED_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
+/// behind its circuit's queue at a slow relay, or for the end of an outage.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -182,18 +180,11 @@ impl Client {
     /// Stops accepting connections, and resets the open streams at both ends.
     pub async fn shut_down(&self) {
         self.0.stop_accepting.cancel();
-        let start_time = Instant::now();
-        let mut resets = pin!(self.0.services.data_path.reset_streams());
-        while timeout(SHUTDOWN_TIMEOUT, &mut resets).await.is_err() {
-            let (circuits, duration) = (self.get_status().circuits, start_time.elapsed());
-            if duration >= LOADED_SHUTDOWN_TIMEOUT
-                || circuits.iter().all(|circuit| circuit.stream_count == 0)
-            {
-                tracing::warn!(
-                    "not all resets of open streams were confirmed within {duration:.0?}"
-                );
-                break;
-            }
+        let resets = self.0.services.data_path.reset_streams();
+        if timeout(SHUTDOWN_TIMEOUT, resets).await.is_err() {
+            tracing::warn!(
+                "not all resets of open streams were confirmed within {SHUTDOWN_TIMEOUT:?}"
+            );
         }
         self.0.tasks.cancel_tasks();
         self.0.tasks.wait_stopped().await;
