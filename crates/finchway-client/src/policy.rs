@@ -13,7 +13,7 @@ mod state;
 pub use self::{
     guard_sample::GuardSample,
     guards::{LinkState, Outage},
-    health::ExitService,
+    health::{Absence, ExitService},
     path::Path,
     routing::{RouteRequest, RouteSelection},
     state::Policy,

@@ -4,7 +4,7 @@
 //! a time probes it, so that a thousand waiting streams cost a struggling relay no more than one.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     time::{Duration, Instant},
 };
 
@@ -15,7 +15,7 @@ use finchway_protocol::{
 
 use crate::{
     backoff::compute_backoff,
-    route::{ENDPOINT_POSITION, ExitTarget, Step},
+    route::{ENDPOINT_POSITION, EXIT_POSITION, ExitTarget, Step},
 };
 
 /// A component is avoided for twice as long as it has been failing, within these bounds.
@@ -68,6 +68,16 @@ pub struct Health {
     failures: HashMap<Component, Failure>,
     /// When each service was last missing.
     missing_services: HashMap<(Identity, ExitService), Instant>,
+    /// The relay and the far end of each last link over which a handshake has succeeded.
+    verified_links: HashSet<(Identity, Identity)>,
+}
+
+/// Why a node does not exist, according to the relays before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Absence {
+    pub cause: ExtendFailure,
+    /// A reporter had reached the node before, so a firewall of its own is not the cause.
+    pub is_verified: bool,
 }
 
 struct Failure {
@@ -76,7 +86,9 @@ struct Failure {
     last_time: Instant,
     reports: Reports,
     /// The reports that the node does not exist, since it last answered.
-    absence: Option<(Reports, ExtendFailure)>,
+    absence: Option<(Reports, Absence)>,
+    /// The first relay that reported a failed handshake, and whether another one has since.
+    build_reporter: Option<(Option<Identity>, bool)>,
     probe_count: u32,
     next_probe_time: Instant,
     /// Circuits that the node has admitted since its last refusal.
@@ -117,19 +129,25 @@ impl Health {
         let [link, node] = list_components(step);
         let link = link.filter(|_| cause.get_refusal().is_none());
         let node = node.filter(|_| cause != Cause::InvalidReport);
+        let is_verified = step
+            .from
+            .is_some_and(|from| self.verified_links.contains(&(from, step.to)));
         for component in link.into_iter().chain(node) {
             let entry = self.failures.entry(component);
             let failure = entry.or_insert_with(|| Failure::new(step, cause, now));
             if now - failure.last_time > 2 * failure.get_avoidance() {
                 *failure = Failure::new(step, cause, now);
             }
-            failure.record_report(step, cause, now);
+            failure.record_report(step, cause, is_verified, now);
             failure.reports.is_confirmed |= link.is_none() || Some(component) == link;
         }
     }
 
     /// Returns whether a component of `step` had been failing.
     pub fn record_success(&mut self, step: Step) -> bool {
+        if let Some(from) = step.from.filter(|_| step.position >= EXIT_POSITION) {
+            self.verified_links.insert((from, step.to));
+        }
         let mut was_failing = false;
         for component in list_components(step).iter().flatten() {
             if let Some(failure) = self.failures.get_mut(component) {
@@ -213,17 +231,16 @@ impl Health {
     }
 
     /// Returns why the node does not exist, if that was confirmed at or after `time`.
-    pub fn get_absence(
-        &self,
-        position: usize,
-        node: Identity,
-        time: Instant,
-    ) -> Option<ExtendFailure> {
-        let (reports, cause) = self
+    pub fn get_absence(&self, position: usize, node: Identity, time: Instant) -> Option<Absence> {
+        let (reports, absence) = self
             .failures
             .get(&Component::Node(position, node))?
             .absence?;
-        (reports.is_confirmed && reports.last_time >= time).then_some(cause)
+        (reports.is_confirmed && reports.last_time >= time).then_some(absence)
+    }
+
+    pub fn retain_verified_links(&mut self, far_ends: &HashSet<Identity>) {
+        self.verified_links.retain(|(_, to)| far_ends.contains(to));
     }
 
     pub fn record_missing_service(&mut self, exit: Identity, service: ExitService, now: Instant) {
@@ -279,6 +296,7 @@ impl Failure {
             last_time: now,
             reports: Reports::new(step, now),
             absence: None,
+            build_reporter: None,
             probe_count: 0,
             next_probe_time: now,
             success_count: 0,
@@ -296,20 +314,32 @@ impl Failure {
             .is_some_and(RefusalReason::is_momentary)
     }
 
-    fn record_report(&mut self, step: Step, cause: Cause, now: Instant) {
+    fn record_report(&mut self, step: Step, cause: Cause, is_verified: bool, now: Instant) {
         use ExtendFailure::{NotPermitted, Refused, Unreachable};
 
-        self.reports = self.reports.add_report(step, now);
+        self.reports = self.reports.add_report(step, true, now);
+        if let Cause::Build(_) = cause {
+            let (first_reporter, has_other) = self.build_reporter.get_or_insert((step.from, false));
+            *has_other |= *first_reporter != step.from;
+        }
         match cause {
             Cause::Build(Refused(_)) => self.absence = None,
             Cause::Teardown | Cause::InvalidReport | Cause::Build(Unreachable) => {}
             // The previous relay's directory lacks the node.
             Cause::Build(NotPermitted) if step.position < ENDPOINT_POSITION => {}
             Cause::Build(failure) => {
-                let reports = self.absence.map(|(reports, _)| reports);
-                let reports = reports.filter(|reports| now - reports.last_time < CONFIRMATION_TIME);
-                let reports = reports.unwrap_or(Reports::new(step, now));
-                self.absence = Some((reports.add_report(step, now), failure));
+                let previous = self
+                    .absence
+                    .filter(|(reports, _)| now - reports.last_time < CONFIRMATION_TIME);
+                let reports = previous.map_or(Reports::new(step, now), |(reports, _)| reports);
+                // Timeouts at other relays contradict a single reporter.
+                let is_only_reporter = matches!(self.build_reporter, Some((_, false)));
+                let absence = Absence {
+                    cause: failure,
+                    is_verified: is_verified
+                        || previous.is_some_and(|(_, absence)| absence.is_verified),
+                };
+                self.absence = Some((reports.add_report(step, is_only_reporter, now), absence));
             }
         }
         (self.cause, self.last_time) = (cause, now);
@@ -335,12 +365,12 @@ impl Reports {
         }
     }
 
-    fn add_report(self, step: Step, now: Instant) -> Self {
+    fn add_report(self, step: Step, accepts_repetition: bool, now: Instant) -> Self {
         Self {
             last_time: now,
             is_confirmed: self.is_confirmed
                 || step.from != self.first_reporter
-                || now - self.first_time >= CONFIRMATION_TIME,
+                || (accepts_repetition && now - self.first_time >= CONFIRMATION_TIME),
             ..self
         }
     }

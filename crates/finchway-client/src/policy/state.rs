@@ -19,7 +19,7 @@ use super::{
     blame::attribute_teardown,
     guard_sample::GuardSample,
     guards::{Guards, LinkState, Outage},
-    health::{Cause, ExitService, Health},
+    health::{Absence, Cause, ExitService, Health},
     path::{Context, Path, RecentMiddles},
     path_bias::PathBias,
     relays::Relays,
@@ -320,9 +320,8 @@ impl Policy {
             || self.health.is_failing(EXIT_POSITION, exit, now)
     }
 
-    /// Returns why `far_end` does not exist, if that was confirmed at or after `time`. The streams
-    /// that it held at that time are lost.
-    pub fn get_absence(&self, far_end: &FarEnd, time: Instant) -> Option<ExtendFailure> {
+    /// Returns why `far_end` does not exist, if that was confirmed at or after `time`.
+    pub fn get_absence(&self, far_end: &FarEnd, time: Instant) -> Option<Absence> {
         let (position, identity) = far_end.get_node();
         self.health.get_absence(position, identity, time)
     }
@@ -332,7 +331,9 @@ impl Policy {
         self.refusal_period.as_ref()
     }
 
-    pub fn remove_expired(&mut self, now: Instant) {
+    /// `far_ends` are those that are still in use.
+    pub fn remove_expired(&mut self, far_ends: &HashSet<Identity>, now: Instant) {
+        self.health.retain_verified_links(far_ends);
         self.health.remove_expired(now);
         self.guards
             .restore_unavailable(|guard| !self.health.has_refused(GUARD_POSITION, guard));

@@ -216,7 +216,11 @@ impl Pool {
         tables
             .timers
             .set_deadline(Timer::Maintenance, Some(now + MAINTENANCE_INTERVAL));
-        tables.policy.remove_expired(now);
+        let far_ends = tables
+            .groups
+            .values()
+            .map(|group| group.far_end.get_node().1);
+        tables.policy.remove_expired(&far_ends.collect(), now);
         paths::remove_expired(tables);
         self.update_guards();
         for GuardStatus {

@@ -15,7 +15,10 @@ use super::{
     tables::{Stream, Tables, Timer},
 };
 use crate::{
-    backoff::compute_backoff, destination::Destination, error::StreamError, policy::ExitService,
+    backoff::compute_backoff,
+    destination::Destination,
+    error::StreamError,
+    policy::{Absence, ExitService},
     route::FarEnd,
 };
 
@@ -329,8 +332,9 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
 }
 
 /// Fails if the absence of its far end is final for `stream`.
-fn check_absence(stream: &Stream, absence: ExtendFailure) -> Result<(), StreamError> {
-    Err(match absence {
+fn check_absence(stream: &Stream, absence: Absence) -> Result<(), StreamError> {
+    Err(match absence.cause {
+        _ if stream.is_pinned && !absence.is_verified => return Ok(()),
         _ if !stream.destination.is_endpoint() && stream.is_pinned => StreamError::ExitStopped,
         _ if !stream.destination.is_endpoint() => return Ok(()),
         ExtendFailure::NotListening => StreamError::EndpointStopped,

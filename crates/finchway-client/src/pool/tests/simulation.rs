@@ -48,6 +48,8 @@ pub struct Simulation {
     pub faults: HashMap<Identity, ExtendFailure>,
     /// Links whose first node reports that the second is unreachable.
     pub broken_links: HashSet<(Identity, Identity)>,
+    /// Links whose first node has a firewall that answers with a TCP reset.
+    pub rejected_links: HashSet<(Identity, Identity)>,
     /// Links over which a handshake takes this long. It fails after 10 s.
     pub link_delays: HashMap<(Identity, Identity), Duration>,
     /// Whether a node with the fault [`FULL`] admits resumes.
@@ -108,6 +110,7 @@ impl Simulation {
             now,
             faults: HashMap::new(),
             broken_links: HashSet::new(),
+            rejected_links: HashSet::new(),
             link_delays: HashMap::new(),
             has_move_reserve: false,
             answers_opens: true,
@@ -379,7 +382,12 @@ impl Simulation {
             .from
             .and_then(|from| self.link_delays.get(&(from, step.to)));
         let mut fault = self.faults.get(&step.to);
-        if delay > Some(&duration) {
+        if step
+            .from
+            .is_some_and(|from| self.rejected_links.contains(&(from, step.to)))
+        {
+            fault = Some(&STOPPED);
+        } else if delay > Some(&duration) {
             fault = Some(&SILENT);
         } else if fault == Some(&FULL)
             && self.has_move_reserve

@@ -1,0 +1,80 @@
+//! Which reports prove that a far end has lost its streams.
+
+use finchway_directory::Role;
+
+use super::{
+    network::get_identity,
+    simulation::{ENDPOINT, SILENT, STOPPED, Simulation},
+};
+use crate::error::StreamError;
+
+#[test]
+fn exits_with_a_rejecting_firewall_do_not_reset_the_streams_of_a_paused_endpoint() {
+    for rejecting_count in [1, 2] {
+        let mut simulation = Simulation::start([2, 3, 3]);
+        let mut indexes = vec![simulation.request_endpoint_stream()];
+        simulation.advance_time(0.25);
+        let working_exit = simulation.get_relays(indexes[0])[2];
+        let exits = (0..3).map(|index| get_identity(Role::Exit, index));
+        let exits = exits.filter(|exit| *exit != working_exit);
+        simulation.rejected_links = exits
+            .take(rejecting_count)
+            .map(|exit| (exit, ENDPOINT))
+            .collect();
+        simulation.advance_time(5.0);
+        simulation.fail_node(ENDPOINT, SILENT);
+        // A request that has not opened takes the word of any two exits.
+        indexes.extend((rejecting_count == 1).then(|| simulation.request_endpoint_stream()));
+        simulation.advance_time(20.0);
+        simulation.faults.clear();
+        simulation.advance_time(2.0);
+        for index in indexes {
+            let stream = &simulation.streams[index];
+            assert!(stream.is_open, "{rejecting_count}: {:?}", stream.result);
+        }
+    }
+}
+
+#[test]
+fn one_of_several_middles_cannot_declare_a_paused_exit_stopped() {
+    let mut simulation = Simulation::start([2, 3, 1]);
+    let index = simulation.open_stream(0);
+    let [_, middle, exit] = simulation.get_relays(index);
+    simulation.rejected_links.insert((middle, exit));
+    simulation.fail_node(exit, SILENT);
+    simulation.advance_time(50.0);
+    simulation.faults.clear();
+    simulation.advance_time(2.0);
+    assert!(simulation.streams[index].is_open);
+}
+
+#[test]
+fn streams_of_a_killed_far_end_are_reset_promptly() {
+    for (relay_count, path_count, seconds) in
+        [(1, 1, 3.0), (2, 1, 1.0), (200, 1, 1.0), (200, 50, 1.5)]
+    {
+        for has_standby in [false, true] {
+            let mut simulation = Simulation::start([2, relay_count, 1]);
+            (0..path_count).for_each(|user_index| _ = simulation.request_stream(user_index, 443));
+            simulation.advance_time(if has_standby { 60.0 } else { 0.2 });
+            simulation.fail_node(get_identity(Role::Exit, 0), STOPPED);
+            simulation.advance_time(seconds);
+            for stream in &simulation.streams {
+                assert_eq!(
+                    stream.result,
+                    Some(Err(StreamError::ExitStopped)),
+                    "{relay_count} {path_count} {has_standby}"
+                );
+            }
+        }
+        let mut simulation = Simulation::start([2, 3, relay_count]);
+        let index = simulation.request_endpoint_stream();
+        simulation.advance_time(60.0);
+        simulation.fail_node(ENDPOINT, STOPPED);
+        simulation.advance_time(seconds);
+        assert_eq!(
+            simulation.streams[index].result,
+            Some(Err(StreamError::EndpointStopped))
+        );
+    }
+}
