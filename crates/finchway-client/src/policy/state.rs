@@ -116,10 +116,28 @@ impl Policy {
         })
     }
 
-    /// Returns whether the directory and the settings still allow each relay in its position.
+    /// Returns whether the directory and the settings still allow each relay in its position, and
+    /// the three together.
     pub fn allows_route(&self, route: &Route) -> bool {
         let mut hops = route.relays.iter().zip(Role::ALL);
         hops.all(|(relay, role)| self.relays.get_relay(&relay.identity, role).is_some())
+            && !self.has_conflict(route)
+    }
+
+    /// Returns whether the present records put two of the relays in one family or subnet.
+    pub fn has_conflict(&self, route: &Route) -> bool {
+        let view = &self.relays.view;
+        let [guard, middle, exit] = route
+            .relays
+            .each_ref()
+            .map(|relay| view.get_relay(&relay.identity).unwrap_or(relay));
+        [[guard, middle], [middle, exit], [guard, exit]]
+            .into_iter()
+            .any(|[first, second]| !view.are_independent(first, second))
+    }
+
+    pub fn is_excluded(&self, relay: &Identity) -> bool {
+        self.relays.settings.excluded_relays.contains(relay)
     }
 
     /// Returns whether an unused circuit to `exit` may serve `target`.
@@ -292,7 +310,7 @@ impl Policy {
     }
 
     pub fn list_caches(&self) -> Vec<Identity> {
-        self.guards.list_caches(&self.relays.settings.guards)
+        self.guards.list_caches(&self.relays.settings)
     }
 
     pub fn list_guard_statuses(&self) -> Vec<GuardStatus> {

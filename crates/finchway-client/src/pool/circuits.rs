@@ -96,15 +96,18 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
         CircuitEvent::Built { is_resume_only } => {
             tables.policy.record_circuit(&route);
             tables.running_builds.remove(&id);
-            if is_resume_only {
+            // The directory or the settings may have changed during the build.
+            if is_resume_only || !tables.policy.allows_route(&route) {
                 tables.retire_group(group_id);
                 streams::remove_unpinned_streams(tables, group_id);
                 if !tables.groups.contains_key(&group_id) {
                     return;
                 }
             }
+            let is_obsolete = tables.policy.has_conflict(&route);
             let group = tables.get_group_mut(group_id);
-            let circuit = group.finish_build(id, route, now);
+            let mut circuit = group.finish_build(id, route, now);
+            circuit.is_obsolete = is_obsolete;
             for build in std::mem::take(&mut group.builds) {
                 // Only the handshake's result distinguishes a slow guard from a selective one.
                 let is_diagnostic = build

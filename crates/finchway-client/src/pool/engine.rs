@@ -10,6 +10,7 @@ use finchway_protocol::identity::Identity;
 use super::{
     circuits,
     event::{CircuitEvent, Effect, Event},
+    group::Group,
     links::GuardLinks,
     paths, streams,
     tables::{Tables, Timer},
@@ -199,6 +200,15 @@ impl Pool {
                 .any(|circuit| !tables.policy.allows_route(&circuit.route))
             {
                 tables.retire_group(id);
+                let circuits = tables
+                    .groups
+                    .get(&id)
+                    .into_iter()
+                    .flat_map(Group::iter_circuits);
+                let conflicting =
+                    circuits.filter(|circuit| tables.policy.has_conflict(&circuit.route));
+                let ids = Vec::from_iter(conflicting.map(|circuit| circuit.id));
+                circuits::mark_obsolete(tables, id, |circuit| ids.contains(&circuit.id));
             }
         }
         tables.wake_blocked_groups();

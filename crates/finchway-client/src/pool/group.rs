@@ -100,7 +100,7 @@ pub struct Circuit {
     pub route: Route,
     pub health: CircuitHealth,
     pub round_trip: Option<Duration>,
-    /// A hop is shutting down, or the guard is no longer in use.
+    /// A hop is shutting down, the guard is no longer in use, or two hops are no longer independent.
     pub is_obsolete: bool,
     /// The streams have left the circuit as slow. Until it recovers, they return only during a stall.
     pub was_slow: bool,

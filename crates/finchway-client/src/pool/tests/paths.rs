@@ -337,3 +337,33 @@ fn only_a_spare_that_was_never_probed_is_extended_to_an_endpoint() {
         );
     }
 }
+
+#[test]
+fn streams_avoid_hops_that_have_since_declared_one_family() {
+    for (positions, is_building) in [[0, 1], [1, 2], [0, 2]]
+        .into_iter()
+        .flat_map(|pair| [(pair, false), (pair, true)])
+    {
+        let mut records = create_records([2, 3, 3]);
+        let mut simulation = Simulation::start_with(&records, PathSettings::default());
+        // The first two take the spares.
+        let [.., index] = [0, 1, 2].map(|user_index| simulation.request_stream(user_index, 443));
+        let route = simulation.routes.last().unwrap().clone();
+        let family = positions.map(|position| route.relays[position].identity);
+        simulation.advance_time(if is_building { 0.05 } else { 1.0 });
+        for record in records
+            .iter_mut()
+            .filter(|record| family.contains(&record.identity))
+        {
+            record.family = Some([1; 12]);
+        }
+        simulation.set_view(&records, START_TIME);
+        simulation.advance_time(1.0);
+        assert!(simulation.streams[index].is_open);
+        (0..10).for_each(|user_index| _ = simulation.open_stream(user_index));
+        for index in 0..simulation.streams.len() {
+            let relays = simulation.get_relays(index);
+            assert!(!family.iter().all(|relay| relays.contains(relay)));
+        }
+    }
+}
