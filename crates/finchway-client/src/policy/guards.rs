@@ -15,7 +15,7 @@ use super::{
     guard_sample::{GuardSample, PRIMARY_COUNT},
     relays::Relays,
 };
-use crate::{route::Relay, status::GuardState};
+use crate::{route::Relay, settings::PathSettings, status::GuardState};
 
 /// A network that blocks guards selectively gets at most one more of them per interval.
 const MAX_SUBSTITUTE_INTERVAL: Duration = Duration::from_secs(60);
@@ -194,12 +194,18 @@ impl Guards {
     }
 
     /// Returns the guards to download the directory from. They know the client's address anyway.
-    pub fn list_caches(&self, configured_guards: &[Identity]) -> Vec<Identity> {
-        let mut caches = configured_guards.to_vec();
+    pub fn list_caches(&self, settings: &PathSettings) -> Vec<Identity> {
+        let is_allowed = |guard: &Identity| !settings.excluded_relays.contains(guard);
+        let mut caches = Vec::from_iter(settings.guards.iter().copied().filter(is_allowed));
         if caches.is_empty() {
-            caches.extend(self.sample.iter_identities().take(PRIMARY_COUNT));
+            caches.extend(
+                self.sample
+                    .iter_identities()
+                    .filter(is_allowed)
+                    .take(PRIMARY_COUNT),
+            );
         }
-        caches.extend(&self.substitutes);
+        caches.extend(self.substitutes.iter().copied().filter(is_allowed));
         caches.sort_by_key(|guard| !self.is_working(guard));
         caches
     }

@@ -76,8 +76,11 @@ impl GuardLinks {
     pub fn update_guards(&mut self, tables: &mut Tables) {
         let (active_records, outage) = tables.policy.update_active_guards();
         for (guard, record) in self.records.clone() {
-            if !matches!(tables.policy.get_link_state(&guard), Some(LinkState::Down)) {
-                continue;
+            match tables.policy.get_link_state(&guard) {
+                Some(LinkState::Down) => {}
+                Some(LinkState::Connecting | LinkState::Reconnecting)
+                    if tables.policy.is_excluded(&guard) => {}
+                _ => continue,
             }
             let is_current =
                 |active: &Relay| active.identity == guard && active.addresses == record.addresses;

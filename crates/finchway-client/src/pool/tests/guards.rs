@@ -250,3 +250,31 @@ fn guard_is_usable_after_its_connection_is_cancelled_behind_an_endpoint_build() 
     let index = simulation.open_stream(1);
     assert_eq!(simulation.get_relays(index)[0], guard);
 }
+
+#[test]
+fn stored_guards_that_are_excluded_serve_as_no_cache_at_start() {
+    let records = create_records([20, 3, 3]);
+    let simulation = Simulation::start_with(&records, PathSettings::default());
+    let excluded_relays = simulation.pool.list_caches();
+    let settings = PathSettings {
+        excluded_relays: excluded_relays.clone(),
+        ..PathSettings::default()
+    };
+    let mut simulation = Simulation::new(settings, simulation.saved_sample);
+    let caches = simulation.pool.list_caches();
+    assert!(caches.iter().all(|cache| !excluded_relays.contains(cache)));
+    simulation.set_view(&records, START_TIME);
+    assert_eq!(simulation.dialed_guards, HashSet::from_iter(caches));
+}
+
+#[test]
+fn connection_attempt_ends_when_its_guard_is_excluded() {
+    let mut simulation = Simulation::new(PathSettings::default(), Default::default());
+    simulation.set_view(&create_records([20, 3, 3]), START_TIME);
+    let guard = simulation.pool.list_caches()[0];
+    simulation.send_event(Event::Reload(PathSettings {
+        excluded_relays: vec![guard],
+        ..PathSettings::default()
+    }));
+    assert!(!simulation.links.contains_key(&guard));
+}

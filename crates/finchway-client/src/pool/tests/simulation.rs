@@ -66,7 +66,7 @@ pub struct Simulation {
     is_offline: bool,
     is_batching: bool,
     /// Whether each dialed guard is up, or `None` before the first result.
-    links: BTreeMap<Identity, Option<bool>>,
+    pub links: BTreeMap<Identity, Option<bool>>,
     outage_deadline: Option<Instant>,
 }
 
