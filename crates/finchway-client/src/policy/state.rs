@@ -140,6 +140,10 @@ impl Policy {
         self.relays.settings.excluded_relays.contains(relay)
     }
 
+    pub fn get_exit(&self, exit: &Identity) -> Option<&Relay> {
+        self.relays.get_relay(exit, Role::Exit)
+    }
+
     /// Returns whether an unused circuit to `exit` may serve `target`.
     pub fn accepts_spare_exit(&self, exit: Identity, target: ExitTarget) -> bool {
         self.relays

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use finchway_protocol::{
+    identity::Identity,
     liveness::compute_delay_allowance,
     reason::{ExtendFailure, ResetReason},
 };
@@ -135,9 +136,9 @@ fn select_group(tables: &mut Tables, id: StreamId) -> Result<(), StreamError> {
         Destination::Endpoint(endpoint) => Ok(FarEnd::Endpoint(endpoint)),
         _ => select_exit(tables, id, path_id),
     };
-    match (far_end, tables.streams[&id].rejections.last()) {
+    match (far_end, select_rejection(&tables.streams[&id])) {
         (Ok(far_end), _) => join_group(tables, id, path_id, far_end, GroupKind::General),
-        (Err(_), Some(&(_, reason))) => return Err(StreamError::from_reset(reason, false)),
+        (Err(_), Some(reason)) => return Err(StreamError::from_reset(reason, false)),
         (Err(StreamError::ExitPolicy), None) => return Err(StreamError::ExitPolicy),
         (Err(obstacle), None) => {
             tables.get_stream_mut(id).obstacle = obstacle;
@@ -149,6 +150,10 @@ fn select_group(tables: &mut Tables, id: StreamId) -> Result<(), StreamError> {
 
 fn select_exit(tables: &mut Tables, id: StreamId, path_id: PathId) -> Result<FarEnd, StreamError> {
     let stream = &tables.streams[&id];
+    if let Some(exit) = find_exit_for_retry(stream) {
+        let record = tables.policy.get_exit(&exit).ok_or(StreamError::Timeout)?;
+        return Ok(FarEnd::Exit(record.clone()));
+    }
     let entry = tables.paths.get_mut(&path_id).expect("the path has a key");
     let has_circuit = |exit| {
         let mut groups = entry.groups.iter().map(|group_id| &tables.groups[group_id]);
@@ -327,6 +332,14 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
         false if !stream.has_opened && tables.suspend_end_time > Some(stream.start_time) => {
             Err(StreamError::Suspended)
         }
+        // A failure to reach the next exit does not replace what an earlier one found.
+        false
+            if !stream.is_pinned
+                && !stream.rejections.is_empty()
+                && stream.obstacle.is_from_destination() =>
+        {
+            Err(stream.obstacle)
+        }
         false => Err(error),
     }
 }
@@ -379,12 +392,13 @@ fn handle_open_failure(tables: &mut Tables, id: StreamId, reason: ResetReason) {
     let (_, far_end) = tables.groups[&group_id].far_end.get_node();
     let stream = tables.get_stream_mut(id);
     (stream.circuit_id, stream.is_pinned) = (None, false);
-    stream.obstacle = convert_reason(stream, reason);
     stream.rejections.retain(|(_, reason)| *reason != Busy);
     stream.rejections.push((far_end, reason));
+    stream.obstacle = convert_reason(stream, select_rejection(stream).unwrap_or(reason));
     let may_change_exit = (reason.is_exit_failure() || matches!(reason, NotPermitted | Overloaded))
         && !stream.destination.is_endpoint()
-        && stream.rejections.len() < MAX_TRIED_EXIT_COUNT;
+        && (stream.rejections.len() < MAX_TRIED_EXIT_COUNT
+            || find_exit_for_retry(stream).is_some());
     if now - stream.start_time >= OPEN_TIMEOUT || !(reason == Busy || may_change_exit) {
         let error = stream.obstacle;
         return finish_stream(tables, id, Err(error));
@@ -394,6 +408,30 @@ fn handle_open_failure(tables: &mut Tables, id: StreamId, reason: ResetReason) {
     tables
         .timers
         .set_deadline(Timer::Stream(id), Some(now + delay.unwrap_or_default()));
+}
+
+/// Returns the rejection that says most about the destination, and the latest of equal ones.
+fn select_rejection(stream: &Stream) -> Option<ResetReason> {
+    let reasons = stream.rejections.iter().map(|(_, reason)| *reason);
+    reasons.max_by_key(|reason| match reason {
+        ResetReason::ResolverFailed => 0,
+        ResetReason::NotPermitted => 1,
+        ResetReason::EgressFailed => 2,
+        ResetReason::Overloaded | ResetReason::Busy => 3,
+        ResetReason::EgressTimeout => 4,
+        ResetReason::HostNotFound => 5,
+        ResetReason::EgressRefused => 6,
+        _ => 7,
+    })
+}
+
+/// A destination that was silent for several exits may be slow. An exit waits longer when asked again.
+fn find_exit_for_retry(stream: &Stream) -> Option<Identity> {
+    let is_silent = stream.rejections.len() == MAX_TRIED_EXIT_COUNT
+        && select_rejection(stream) == Some(ResetReason::EgressTimeout);
+    let mut rejections = stream.rejections.iter().filter(|_| is_silent);
+    let (exit, _) = rejections.rfind(|(_, reason)| *reason == ResetReason::EgressTimeout)?;
+    Some(*exit)
 }
 
 /// The circuit's own event usually follows and moves the stream. If none does, the attachment was

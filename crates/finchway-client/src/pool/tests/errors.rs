@@ -342,3 +342,70 @@ fn momentary_refusal_does_not_confirm_that_a_later_hop_is_still_full() {
     simulation.advance_time(4.0);
     assert!(simulation.streams.iter().all(|stream| stream.is_open));
 }
+
+#[test]
+fn error_names_the_most_specific_answer_of_all_exits() {
+    use ResetReason::{
+        EgressFailed, EgressRefused, EgressTimeout, NotPermitted, Overloaded, ResolverFailed,
+    };
+
+    for (reasons, expected) in [
+        (
+            &[ResolverFailed, EgressRefused][..],
+            StreamError::ConnectionRefused,
+        ),
+        (
+            &[ResolverFailed, Overloaded, EgressRefused],
+            StreamError::ConnectionRefused,
+        ),
+        (
+            &[NotPermitted, EgressTimeout, EgressRefused],
+            StreamError::ConnectionRefused,
+        ),
+        (
+            &[ResolverFailed, EgressFailed, EgressTimeout],
+            StreamError::Timeout,
+        ),
+        (&[ResolverFailed, NotPermitted], StreamError::ExitPolicy),
+    ] {
+        let mut simulation = Simulation::start([2, 3, reasons.len() as u8]);
+        let exits = (0..).map(|index| get_identity(Role::Exit, index));
+        simulation.open_failures = exits.zip(reasons.iter().copied()).collect();
+        for user_index in 0..20 {
+            let index = simulation.request_stream(user_index, 443);
+            assert_fails(&mut simulation, index, 1.0, expected);
+        }
+    }
+}
+
+#[test]
+fn refusal_by_the_destination_is_reported_when_the_other_exit_is_full() {
+    let mut simulation = Simulation::start([2, 3, 2]);
+    simulation.fail_node(get_identity(Role::Exit, 0), FULL);
+    simulation.open_failures = [(get_identity(Role::Exit, 1), ResetReason::EgressRefused)].into();
+    let index = simulation.request_stream(0, 443);
+    assert_fails(&mut simulation, index, 2.0, StreamError::ConnectionRefused);
+}
+
+#[test]
+fn destination_that_is_silent_for_three_exits_is_tried_again_on_the_last_circuit() {
+    let mut simulation = Simulation::start([2, 3, 10]);
+    let exits = (0..10).map(|index| get_identity(Role::Exit, index));
+    simulation.open_failures = exits
+        .map(|exit| (exit, ResetReason::EgressTimeout))
+        .collect();
+    let index = simulation.request_stream(0, 443);
+    let mut ids = Vec::new();
+    while simulation.streams[index].result.is_none() {
+        ids.extend(simulation.streams[index].circuit_id);
+        simulation.advance_time(0.05);
+    }
+    assert_eq!(
+        simulation.streams[index].result,
+        Some(Err(StreamError::Timeout))
+    );
+    assert!(
+        ids.len() == 4 && ids[1] != ids[2] && ids[2] == ids[3],
+        "{ids:?}"
+    );
+}
