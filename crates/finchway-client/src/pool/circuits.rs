@@ -367,7 +367,14 @@ fn handle_health(tables: &mut Tables, group_id: GroupId, id: CircuitId, health: 
         circuit.was_slow |= health == CircuitHealth::Slow && !is_primary;
     }
     if health == CircuitHealth::Stalled {
-        group.priority = group.priority.min(Priority::Open);
+        // A relay that is draining or full admits only a resume.
+        let has_opened = group.streams.iter().any(|id| tables.streams[id].has_opened);
+        let priority = if has_opened {
+            Priority::Resume
+        } else {
+            Priority::Open
+        };
+        group.priority = group.priority.min(priority);
     }
     if let (Some(primary), Some(standby)) = (&mut group.primary, &mut group.standby)
         && primary.health == CircuitHealth::Slow

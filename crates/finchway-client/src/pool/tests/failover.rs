@@ -490,3 +490,17 @@ fn circuit_in_the_move_reserve_carries_only_displaced_streams() {
     assert!(chat.is_open && download.is_open);
     assert_eq!(chat.circuit_id, download.circuit_id);
 }
+
+#[test]
+fn stalled_stream_without_a_standby_resumes_at_a_relay_that_admits_only_resumes() {
+    let mut simulation = Simulation::start([2, 3, 1]);
+    simulation.has_move_reserve = true;
+    let index = simulation.request_stream(0, 443);
+    simulation.faults.insert(get_identity(Role::Exit, 0), FULL);
+    simulation.advance_time(2.0);
+    let id = simulation.streams[index].circuit_id;
+    simulation.send_circuit_event(index, CircuitEvent::Health(CircuitHealth::Stalled));
+    simulation.advance_time(0.3);
+    assert!(simulation.streams[index].is_open);
+    assert_ne!(simulation.streams[index].circuit_id, id);
+}
