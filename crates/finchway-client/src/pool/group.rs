@@ -20,7 +20,7 @@ pub type GroupId = u64;
 pub type PathId = u64;
 
 /// The far end may still count streams that have closed here.
-const MAX_STREAM_COUNT: usize = MAX_STREAMS_PER_CIRCUIT / 2;
+pub const MAX_STREAM_COUNT: usize = MAX_STREAMS_PER_CIRCUIT / 2;
 /// As many as two guards and three middles have links.
 const MAX_RACING_BUILD_COUNT: usize = 6;
 /// Two circuits over the same three relays fail together.

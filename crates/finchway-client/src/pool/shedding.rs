@@ -43,10 +43,5 @@ pub fn shed_circuits(tables: &mut Tables, node: Identity, is_waiting: bool) {
 /// Returns whether a stream that has left the group still waits on its primary for another circuit.
 fn has_departing_stream(tables: &Tables, id: GroupId) -> bool {
     let mut circuits = tables.groups[&id].iter_circuits();
-    circuits.any(|circuit| {
-        tables
-            .streams
-            .values()
-            .any(|stream| stream.circuit_id == Some(circuit.id))
-    })
+    circuits.any(|circuit| tables.count_attached_streams(circuit.id) > 0)
 }

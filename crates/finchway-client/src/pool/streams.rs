@@ -11,7 +11,7 @@ use finchway_transport::StreamEvent;
 
 use super::{
     event::{Effect, IsolationKey, StreamId},
-    group::{GroupId, GroupKind, PathId, Priority},
+    group::{GroupId, GroupKind, MAX_STREAM_COUNT, PathId, Priority},
     paths,
     tables::{Stream, Tables, Timer},
 };
@@ -204,7 +204,11 @@ fn join_group(
         .map(|group_id| (*group_id, &tables.groups[group_id]))
         .filter(|(group_id, group)| {
             let is_current = current_id == Some(*group_id) && group.kind == kind;
-            (is_current && group.far_end == far_end) || group.accepts_stream(&far_end, kind)
+            let has_room = group
+                .iter_circuits()
+                .all(|circuit| tables.count_attached_streams(circuit.id) < MAX_STREAM_COUNT);
+            (is_current && group.far_end == far_end)
+                || (has_room && group.accepts_stream(&far_end, kind))
         })
         .filter(|(_, group)| stream.circuit_id.is_none() || !group.is_congested(now))
         .min_by_key(|(_, group)| {
@@ -263,12 +267,14 @@ fn attach_stream(tables: &mut Tables, id: StreamId) {
         .group_id
         .and_then(|group_id| tables.groups[&group_id].primary.as_ref());
     if let Some(primary) = primary.filter(|primary| stream.circuit_id != Some(primary.id)) {
-        (stream.circuit_id, stream.is_pinned) = (Some(primary.id), true);
+        let circuit_id = primary.id;
+        stream.is_pinned = true;
         stream.attach_count += 1;
         if stream.attach_count == 1 || stream.waiting_since.is_none() {
             stream.waiting_since = Some(tables.now);
         }
-        tables.effects.push_back(Effect::Attach(id, primary.id));
+        tables.set_stream_circuit(id, Some(circuit_id));
+        tables.effects.push_back(Effect::Attach(id, circuit_id));
     }
 }
 
@@ -390,8 +396,9 @@ fn handle_open_failure(tables: &mut Tables, id: StreamId, reason: ResetReason) {
         return;
     };
     let (_, far_end) = tables.groups[&group_id].far_end.get_node();
+    tables.set_stream_circuit(id, None);
     let stream = tables.get_stream_mut(id);
-    (stream.circuit_id, stream.is_pinned) = (None, false);
+    stream.is_pinned = false;
     stream.rejections.retain(|(_, reason)| *reason != Busy);
     stream.rejections.push((far_end, reason));
     stream.obstacle = convert_reason(stream, select_rejection(stream).unwrap_or(reason));
@@ -438,8 +445,9 @@ fn find_exit_for_retry(stream: &Stream) -> Option<Identity> {
 /// not possible, and the timer repeats it.
 fn handle_detachment(tables: &mut Tables, id: StreamId, is_pinned: bool, is_idle: bool) {
     let now = tables.now;
+    tables.set_stream_circuit(id, None);
     let stream = tables.get_stream_mut(id);
-    (stream.circuit_id, stream.is_pinned) = (None, is_pinned);
+    stream.is_pinned = is_pinned;
     stream.waiting_since.get_or_insert(now);
     let retry_time = now + compute_backoff(stream.attach_count);
     let Some(group_id) = stream.group_id else {
@@ -523,6 +531,7 @@ fn change_group(tables: &mut Tables, id: StreamId, previous_id: GroupId, kind: G
 
 fn finish_stream(tables: &mut Tables, id: StreamId, result: Result<(), StreamError>) {
     set_group(tables, id, None);
+    tables.set_stream_circuit(id, None);
     tables.streams.remove(&id);
     tables.timers.set_deadline(Timer::Stream(id), None);
     tables.effects.push_back(Effect::FinishStream(id, result));

@@ -1,7 +1,7 @@
 //! The pool's state, and the operations that keep its tables consistent.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque, hash_map::Entry},
     time::{Duration, Instant},
 };
 
@@ -51,6 +51,8 @@ pub struct Tables {
 
     /// The owner of each circuit and build.
     pub circuit_groups: HashMap<CircuitId, GroupId>,
+    /// The streams on each circuit, with those that wait there for their new group's circuit.
+    attached_counts: HashMap<CircuitId, usize>,
     /// The builds that count toward the concurrency limit, which overdue ones do not.
     pub running_builds: HashSet<CircuitId>,
     /// May hold groups whose need has since changed.
@@ -116,6 +118,7 @@ impl Tables {
             spare_groups: Vec::new(),
             idle_groups: Vec::new(),
             circuit_groups: HashMap::new(),
+            attached_counts: HashMap::new(),
             running_builds: HashSet::new(),
             build_queue: BTreeSet::new(),
             blocked_groups: BTreeSet::new(),
@@ -142,6 +145,25 @@ impl Tables {
         self.streams
             .get_mut(&id)
             .expect("a finished stream has no group and no timer")
+    }
+
+    pub fn set_stream_circuit(&mut self, id: StreamId, circuit_id: Option<CircuitId>) {
+        let previous_id = std::mem::replace(&mut self.get_stream_mut(id).circuit_id, circuit_id);
+        if let Some(circuit_id) = circuit_id {
+            *self.attached_counts.entry(circuit_id).or_default() += 1;
+        }
+        if let Some(Entry::Occupied(mut entry)) =
+            previous_id.map(|id| self.attached_counts.entry(id))
+        {
+            *entry.get_mut() -= 1;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
+    }
+
+    pub fn count_attached_streams(&self, id: CircuitId) -> usize {
+        self.attached_counts.get(&id).copied().unwrap_or(0)
     }
 
     pub fn insert_path(&mut self, path: Path) -> PathId {

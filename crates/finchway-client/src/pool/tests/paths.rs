@@ -367,3 +367,27 @@ fn streams_avoid_hops_that_have_since_declared_one_family() {
         }
     }
 }
+
+#[test]
+fn streams_that_wait_for_another_circuit_count_toward_the_limit_of_their_old_one() {
+    let mut simulation = Simulation::start([1, 1, 1]);
+    let first_index = simulation.open_stream(0);
+    let circuit_id = simulation.streams[first_index].circuit_id;
+    simulation
+        .faults
+        .insert(get_identity(Role::Middle, 0), FULL);
+    for _ in 0..300 {
+        let index = simulation.request_stream(0, 443);
+        simulation.advance_time(0.05);
+        if simulation.streams[index].is_open {
+            simulation.send_stream_event(index, StreamEvent::LowRate);
+        }
+    }
+    let streams = simulation.streams.iter();
+    assert_eq!(
+        streams
+            .filter(|stream| stream.circuit_id == circuit_id)
+            .count(),
+        128
+    );
+}
