@@ -77,7 +77,7 @@ impl StreamError {
             ResetReason::NotPermitted => Self::ExitPolicy,
             ResetReason::Overloaded | ResetReason::Busy => Self::FarEndFull,
             ResetReason::ResolverFailed => Self::ResolverFailed,
-            ResetReason::EgressFailed => Self::EgressFailed,
+            ResetReason::EgressFailed | ResetReason::Ipv6Unavailable => Self::EgressFailed,
             ResetReason::HostNotFound => Self::HostNotFound,
             ResetReason::HostUnreachable => Self::HostUnreachable,
             ResetReason::ConnectionRefused | ResetReason::EgressRefused => Self::ConnectionRefused,

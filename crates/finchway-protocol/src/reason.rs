@@ -145,6 +145,8 @@ pub enum ResetReason {
     ClientMemoryLimit,
     /// A refusal, and the exit cannot tell its own firewall from a closed port.
     EgressRefused,
+    /// The destination has only IPv6 addresses, and the exit has no route to them.
+    Ipv6Unavailable,
 }
 
 impl ResetReason {
@@ -166,7 +168,11 @@ impl ResetReason {
     pub fn is_exit_failure(self) -> bool {
         matches!(
             self,
-            Self::ResolverFailed | Self::EgressFailed | Self::EgressTimeout | Self::EgressRefused
+            Self::ResolverFailed
+                | Self::EgressFailed
+                | Self::EgressTimeout
+                | Self::EgressRefused
+                | Self::Ipv6Unavailable
         )
     }
 }

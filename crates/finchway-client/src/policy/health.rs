@@ -23,6 +23,8 @@ const MIN_AVOIDANCE: Duration = Duration::from_secs(5);
 const MAX_AVOIDANCE: Duration = Duration::from_secs(120);
 /// For how long an exit is avoided for a service that it lacked while another exit had it.
 const SERVICE_AVOIDANCE: Duration = Duration::from_mins(30);
+/// A destination can make any exit appear to lack a service, so new paths avoid only this many.
+const MAX_AVOIDED_EXIT_COUNT: usize = 3;
 
 /// A node that has refused has recovered once it has admitted this many circuits in a row.
 const RECOVERY_SUCCESS_COUNT: u32 = 16;
@@ -116,6 +118,13 @@ impl Cause {
 }
 
 impl ExitService {
+    pub fn iter_required(target: ExitTarget) -> impl Iterator<Item = Self> {
+        let needs_resolver = target.address.is_none() || target.port == 0;
+        [Self::for_egress(target)]
+            .into_iter()
+            .chain(needs_resolver.then_some(Self::Resolver))
+    }
+
     pub fn for_egress(target: ExitTarget) -> Self {
         Self::Egress {
             port: target.port,
@@ -245,13 +254,24 @@ impl Health {
 
     pub fn record_missing_service(&mut self, exit: Identity, service: ExitService, now: Instant) {
         self.missing_services.insert((exit, service), now);
+        let entries = self.missing_services.iter();
+        let entries = entries.filter(|((_, other), _)| *other == service);
+        if entries.clone().count() > MAX_AVOIDED_EXIT_COUNT
+            && let Some((_, exit)) = entries.map(|((exit, _), time)| (*time, *exit)).min()
+        {
+            self.missing_services.remove(&(exit, service));
+        }
+    }
+
+    pub fn record_served_target(&mut self, exit: Identity, target: ExitTarget) {
+        for service in ExitService::iter_required(target) {
+            self.missing_services.remove(&(exit, service));
+        }
     }
 
     pub fn lacks_service(&self, exit: Identity, target: ExitTarget) -> bool {
-        let is_missing = |service| self.missing_services.contains_key(&(exit, service));
-        let needs_resolver = target.address.is_none() || target.port == 0;
-        is_missing(ExitService::for_egress(target))
-            || (needs_resolver && is_missing(ExitService::Resolver))
+        ExitService::iter_required(target)
+            .any(|service| self.missing_services.contains_key(&(exit, service)))
     }
 
     /// Forgets the failures that a local outage or a suspend may have caused.

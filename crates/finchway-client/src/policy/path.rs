@@ -1,7 +1,7 @@
 //! A path: the exit and the three middles that the streams of one isolation key use.
 
 use std::{
-    collections::VecDeque,
+    collections::{HashSet, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -10,7 +10,10 @@ use finchway_protocol::identity::Identity;
 use finchway_scheduler::TokenBucket;
 use rand::seq::IteratorRandom;
 
-use super::{health::Health, relays::Relays};
+use super::{
+    health::{ExitService, Health},
+    relays::Relays,
+};
 use crate::{
     error::StreamError,
     random::create_rng,
@@ -39,6 +42,8 @@ const SLOW_MOVE_DURATION: Duration = Duration::from_secs(2);
 pub struct Path {
     /// In order of preference.
     exits: Vec<Identity>,
+    /// What the path's own requests have found. Other paths' findings only affect its draws.
+    missing_services: HashSet<(Identity, ExitService)>,
     middles: Vec<Identity>,
     draw_limit: TokenBucket,
     slow_move_times: Vec<Instant>,
@@ -77,10 +82,15 @@ impl Path {
     pub fn new(now: Instant) -> Self {
         Self {
             exits: Vec::new(),
+            missing_services: HashSet::new(),
             middles: Vec::new(),
             draw_limit: TokenBucket::new(DRAWS_PER_SECOND, DRAW_BURST_SIZE, now),
             slow_move_times: Vec::new(),
         }
+    }
+
+    pub(super) fn record_missing_service(&mut self, exit: Identity, service: ExitService) {
+        self.missing_services.insert((exit, service));
     }
 
     /// Returns whether the limit admits another move for slowness.
@@ -120,7 +130,17 @@ impl Path {
             ..
         } = context;
         let is_failing = |exit| health.is_failing(EXIT_POSITION, exit, now) && !has_circuit(exit);
-        let lacks_service = |exit| health.lacks_service(exit, target);
+        let own_exits = self.exits.clone();
+        let lacking_exits =
+            Vec::from_iter(self.missing_services.iter().filter_map(|(exit, service)| {
+                ExitService::iter_required(target)
+                    .any(|required| required == *service)
+                    .then_some(*exit)
+            }));
+        let lacks_service = |exit| {
+            lacking_exits.contains(&exit)
+                || (!own_exits.contains(&exit) && health.lacks_service(exit, target))
+        };
         let lacking_count = self
             .exits
             .iter()

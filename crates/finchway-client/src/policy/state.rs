@@ -280,8 +280,19 @@ impl Policy {
         self.record_failure(create_guard_step(guard), Cause::Build(failure), now);
     }
 
-    pub fn record_missing_service(&mut self, exit: Identity, service: ExitService, now: Instant) {
+    pub fn record_missing_service(
+        &mut self,
+        path: &mut Path,
+        exit: Identity,
+        service: ExitService,
+        now: Instant,
+    ) {
+        path.record_missing_service(exit, service);
         self.health.record_missing_service(exit, service, now);
+    }
+
+    pub fn record_served_target(&mut self, exit: Identity, target: ExitTarget) {
+        self.health.record_served_target(exit, target);
     }
 
     /// `None` stands for no link and no attempt.

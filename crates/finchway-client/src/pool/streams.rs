@@ -367,25 +367,39 @@ fn check_absence(stream: &Stream, absence: Absence) -> Result<(), StreamError> {
 
 /// Remembers what an earlier exit lacked only now, since a destination can fail at every exit.
 fn handle_opened(tables: &mut Tables, id: StreamId) {
+    tables.timers.set_deadline(Timer::Stream(id), None);
     let stream = tables.get_stream_mut(id);
+    let is_move = stream.has_opened;
     (stream.has_opened, stream.waiting_since) = (true, None);
-    let (target, group_id) = (stream.destination.get_exit_target(), stream.group_id);
+    let target = stream.destination.get_exit_target();
     let rejections = std::mem::take(&mut stream.rejections);
-    let far_end = group_id.map(|group_id| tables.groups[&group_id].far_end.get_node().1);
-    if let Some(group_id) = group_id {
-        tables.get_group_mut(group_id).move_deadline = None;
+    let Some(group_id) = stream.group_id else {
+        return;
+    };
+    let group = tables.get_group_mut(group_id);
+    group.move_deadline = None;
+    let (path_id, (_, far_end)) = (group.path_id, group.far_end.get_node());
+    if !is_move {
+        tables.policy.record_served_target(far_end, target);
     }
+    let entry = tables
+        .paths
+        .get_mut(&path_id)
+        .expect("a path outlives its groups");
     for (exit, reason) in rejections {
         let service = match reason {
-            _ if !reason.is_exit_failure() || Some(exit) == far_end => continue,
+            _ if !reason.is_exit_failure() || exit == far_end => continue,
             ResetReason::ResolverFailed => ExitService::Resolver,
+            ResetReason::Ipv6Unavailable => ExitService::Egress {
+                port: target.port,
+                is_ipv6: true,
+            },
             _ => ExitService::for_egress(target),
         };
         tables
             .policy
-            .record_missing_service(exit, service, tables.now);
+            .record_missing_service(&mut entry.path, exit, service, tables.now);
     }
-    tables.timers.set_deadline(Timer::Stream(id), None);
 }
 
 fn handle_open_failure(tables: &mut Tables, id: StreamId, reason: ResetReason) {
@@ -423,7 +437,7 @@ fn select_rejection(stream: &Stream) -> Option<ResetReason> {
     reasons.max_by_key(|reason| match reason {
         ResetReason::ResolverFailed => 0,
         ResetReason::NotPermitted => 1,
-        ResetReason::EgressFailed => 2,
+        ResetReason::EgressFailed | ResetReason::Ipv6Unavailable => 2,
         ResetReason::Overloaded | ResetReason::Busy => 3,
         ResetReason::EgressTimeout => 4,
         ResetReason::HostNotFound => 5,

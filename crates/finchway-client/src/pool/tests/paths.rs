@@ -3,6 +3,7 @@
 use std::{collections::HashSet, time::Duration};
 
 use finchway_directory::{RelayRecord, Role, Roles};
+use finchway_protocol::reason::ResetReason;
 use finchway_transport::StreamEvent;
 
 use super::{
@@ -390,4 +391,56 @@ fn streams_that_wait_for_another_circuit_count_toward_the_limit_of_their_old_one
             .count(),
         128
     );
+}
+
+#[test]
+fn failure_of_one_destination_moves_no_other_path() {
+    use ResetReason::{
+        EgressFailed, EgressRefused, EgressTimeout, Ipv6Unavailable, ResolverFailed,
+    };
+
+    for reason in [
+        Ipv6Unavailable,
+        EgressFailed,
+        EgressRefused,
+        EgressTimeout,
+        ResolverFailed,
+    ] {
+        let mut simulation = Simulation::start([2, 3, 2]);
+        open_paths(&mut simulation, 40);
+        let exits = Vec::from_iter((0..40).map(|index| simulation.get_relays(index)[2]));
+        simulation.open_failures = [(exits[0], reason)].into();
+        simulation.open_stream(0);
+        simulation.open_failures.clear();
+        // Without IPv6, the exit also keeps the path that asked for it.
+        for (user_index, exit) in exits
+            .iter()
+            .enumerate()
+            .skip(usize::from(reason != Ipv6Unavailable))
+        {
+            let index = simulation.open_stream(user_index);
+            assert_eq!(simulation.get_relays(index)[2], *exit, "{reason}");
+        }
+    }
+}
+
+#[test]
+fn destination_keeps_new_paths_from_at_most_three_exits() {
+    let mut simulation = Simulation::start([2, 3, 10]);
+    for user_index in 0..100 {
+        let index = simulation.open_stream(user_index);
+        let exit = simulation.get_relays(index)[2];
+        if exit != get_identity(Role::Exit, 0) {
+            simulation.open_failures = [(exit, ResetReason::EgressRefused)].into();
+        }
+        simulation.open_stream(user_index);
+        simulation.open_failures.clear();
+    }
+    let indexes =
+        Vec::from_iter((100..400).map(|user_index| simulation.request_stream(user_index, 443)));
+    simulation.advance_time(1.0);
+    let exits = indexes
+        .into_iter()
+        .map(|index| simulation.get_relays(index)[2]);
+    assert!(HashSet::<_>::from_iter(exits).len() >= 7);
 }
