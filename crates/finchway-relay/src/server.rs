@@ -2,6 +2,7 @@
 
 mod circuit;
 mod connection;
+mod destination;
 mod idle_link;
 mod stream;
 mod tasks;
@@ -35,7 +36,8 @@ use self::{circuit::PendingHandshake, tasks::Tasks, tls_pacer::TlsPacer};
 pub use self::{
     circuit::{Peer, add_link},
     connection::{bind_listeners, remove_covered_addresses, start_accepting},
-    stream::{connect_destination, open_stream},
+    destination::{connect_destination, report_shortage},
+    stream::open_stream,
     tls_pacer::charge_outgoing_handshake,
 };
 use crate::{

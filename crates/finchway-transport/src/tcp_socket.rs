@@ -8,12 +8,12 @@ use std::{
 };
 
 use finchway_datapath::{InitialWindow, SocketIo};
-use socket2::SockRef;
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpSocket, TcpStream};
 
 use crate::{
     linux_socket::{INITIAL_CONGESTION_CONTROL, LinuxSocket},
-    tcp_info::set_integer_option,
+    tcp_info::{read_tcp_info, set_integer_option},
 };
 
 /// Creates a socket for the family of `address` that uses Reno, as do the connections it accepts.
@@ -21,11 +21,18 @@ use crate::{
 /// The selection must precede the TCP handshake. A connection that is established under BBR keeps
 /// the kernel's pacing timer under every later algorithm (`sk_pacing_status`, set by `bbr_init`).
 pub fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
-    let socket = match address {
-        SocketAddr::V4(_) => TcpSocket::new_v4()?,
-        SocketAddr::V6(_) => TcpSocket::new_v6()?,
-    };
-    SockRef::from(&socket).set_tcp_congestion(INITIAL_CONGESTION_CONTROL)?;
+    Ok(TcpSocket::from_std_stream(
+        create_raw_socket(address)?.into(),
+    ))
+}
+
+fn create_raw_socket(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(
+        Domain::for_address(address),
+        Type::STREAM.nonblocking(),
+        None,
+    )?;
+    socket.set_tcp_congestion(INITIAL_CONGESTION_CONTROL)?;
     Ok(socket)
 }
 
@@ -35,18 +42,20 @@ pub async fn connect_destination(
     source: Option<IpAddr>,
     window: InitialWindow,
 ) -> io::Result<TcpStream> {
-    let socket = create_socket(address)?;
+    let socket = create_raw_socket(address)?;
     window.prepare_socket(&LinuxSocket(socket.as_fd()))?;
     connect_from(socket, address, source).await
 }
 
 /// Connects a socket for [`Connector::connect_over`](crate::tls::Connector::connect_over).
 pub async fn connect_node(address: SocketAddr, source: Option<IpAddr>) -> io::Result<TcpStream> {
-    connect_from(create_socket(address)?, address, source).await
+    connect_from(create_raw_socket(address)?, address, source).await
 }
 
+/// Succeeds if the handshake has completed, even if a reset has followed. The socket then still has
+/// the peer's data and the error, both of which `TcpSocket::connect` would discard.
 async fn connect_from(
-    socket: TcpSocket,
+    socket: Socket,
     address: SocketAddr,
     source: Option<IpAddr>,
 ) -> io::Result<TcpStream> {
@@ -58,9 +67,21 @@ async fn connect_from(
             libc::IP_BIND_ADDRESS_NO_PORT,
             1,
         )?;
-        socket.bind((source, 0).into())?;
+        socket.bind(&SocketAddr::new(source, 0).into())?;
     }
-    socket.connect(address).await
+    match socket.connect(&address.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
+        _ => {}
+    }
+    let stream = TcpStream::from_std(socket.into())?;
+    stream.writable().await?;
+    // The SYN counts as one byte.
+    if read_tcp_info(&stream)?.acked_bytes == 0
+        && let Some(error) = stream.take_error()?
+    {
+        return Err(error);
+    }
+    Ok(stream)
 }
 
 /// Returns once the peer has acknowledged all that was written to `socket`, or is gone.
@@ -85,6 +106,10 @@ pub fn send_pending_ack(socket: &impl AsFd) {
 
 #[cfg(test)]
 mod tests {
+    use std::{future::poll_fn, io::Write, pin::pin, task::Poll, time::Duration};
+
+    use tokio::io::AsyncReadExt;
+
     use super::*;
     use crate::{linux_socket::restore_host_congestion_control, listener::bind_listener};
 
@@ -106,5 +131,35 @@ mod tests {
             restore_host_congestion_control(&socket).unwrap();
             assert_eq!(read_congestion_control(&socket), expected_default);
         }
+    }
+
+    #[tokio::test]
+    async fn a_reset_right_after_the_handshake_is_no_refusal_and_keeps_the_data() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let mut connect = pin!(connect_destination(address, None, Default::default()));
+        // This sends the SYN. The runtime's only thread then blocks until the server has finished.
+        let first_poll = poll_fn(|context| Poll::Ready(connect.as_mut().poll(context))).await;
+        let (mut server, _) = listener.accept().unwrap();
+        server.write_all(b"busy").unwrap();
+        SockRef::from(&server)
+            .set_linger(Some(Duration::ZERO))
+            .unwrap();
+        drop((server, listener));
+
+        let result = match first_poll {
+            Poll::Ready(result) => result,
+            Poll::Pending => connect.await,
+        };
+        let mut received = Vec::new();
+        let error = result
+            .unwrap()
+            .read_to_end(&mut received)
+            .await
+            .unwrap_err();
+        assert_eq!(
+            (&received[..], error.kind()),
+            (&b"busy"[..], io::ErrorKind::ConnectionReset)
+        );
     }
 }

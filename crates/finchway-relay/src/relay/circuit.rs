@@ -177,7 +177,7 @@ impl RelayState {
             return stream.reject(ResetReason::Overloaded);
         }
         let (target, listed_addresses) = (stream.target.clone(), self.get_listed_addresses());
-        let connect = async move { exit.open_target(&target, &listed_addresses).await };
+        let connect = async move { exit.open_target(&target, &listed_addresses, circuit).await };
         open_stream(
             &self.server,
             stream,

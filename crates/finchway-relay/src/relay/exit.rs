@@ -26,7 +26,7 @@ pub use self::{
     racing::race_attempts,
 };
 use self::{own_networks::to_host_network, resolver::LookupError};
-use crate::{DaemonError, RelaySettings};
+use crate::{DaemonError, RelaySettings, admission::Holder, server::report_shortage};
 
 /// The exit role under one version of the settings.
 pub struct Exit {
@@ -69,10 +69,13 @@ impl Exit {
         &self,
         target: &Target,
         listed_addresses: &[IpAddr],
+        circuit: Holder,
     ) -> Result<TcpStream, ResetReason> {
         let open = async {
             let lines = match target.kind {
-                TargetKind::Connect => return self.connect_target(target, listed_addresses).await,
+                TargetKind::Connect => {
+                    return self.connect_target(target, listed_addresses, circuit).await;
+                }
                 TargetKind::Resolve => self.look_up_addresses(&target.host).await?,
                 TargetKind::ResolvePointer => self.look_up_name(&target.host).await?,
             };
@@ -83,7 +86,7 @@ impl Exit {
                     .await
                     .map(|()| reader)
             };
-            write_lines.await.map_err(|_| ResetReason::Overloaded)
+            write_lines.await.map_err(|error| report_shortage(&error))
         };
         open.await
             .inspect_err(|&reason| self.host.count_failure(reason))
@@ -134,11 +137,13 @@ impl Exit {
         &self,
         target: &Target,
         listed_addresses: &[IpAddr],
+        circuit: Holder,
     ) -> Result<TcpStream, ResetReason> {
         let addresses = self.resolve_allowed_addresses(&target.host, target.port, listed_addresses);
         let result = race_attempts(addresses.await?, |address| {
+            let source = self.select_source(address.ip());
             self.host
-                .connect_address(address, self.select_source(address.ip()))
+                .connect_address(address, source, &target.host, circuit)
         });
         result.await.map_err(select_failure)
     }

@@ -1,14 +1,9 @@
 //! Connects a client's stream to its destination.
 
-use std::{
-    io::{self, ErrorKind},
-    net::{IpAddr, SocketAddr},
-    time::Duration,
-};
+use std::time::Duration;
 
 use finchway_protocol::reason::ResetReason;
-use finchway_transport::{InitialWindow, Pacing, PendingStream, Permit, Reservation};
-use rustix::io::Errno;
+use finchway_transport::{Pacing, PendingStream, Permit, Reservation};
 use tokio::{net::TcpStream, time::timeout};
 
 use super::Server;
@@ -63,41 +58,4 @@ pub fn open_stream(
         }
         drop(connecting);
     });
-}
-
-pub async fn connect_destination(
-    address: SocketAddr,
-    source: Option<IpAddr>,
-    window: InitialWindow,
-) -> Result<TcpStream, ResetReason> {
-    finchway_transport::tcp_socket::connect_destination(address, source, window)
-        .await
-        .map_err(|error| classify_connect_error(&error))
-}
-
-/// A local shortage, route or firewall has a reason of its own, so that the client tries another exit.
-fn classify_connect_error(error: &io::Error) -> ResetReason {
-    match (error.kind(), Errno::from_io_error(error)) {
-        (ErrorKind::ConnectionRefused | ErrorKind::ConnectionReset, _) => {
-            ResetReason::ConnectionRefused
-        }
-        (ErrorKind::TimedOut, _) => ResetReason::ConnectTimeout,
-        (_, Some(Errno::MFILE | Errno::NFILE | Errno::NOBUFS | Errno::NOMEM)) => {
-            ResetReason::Overloaded
-        }
-        (
-            _,
-            Some(
-                Errno::NETUNREACH
-                | Errno::NETDOWN
-                | Errno::AFNOSUPPORT
-                | Errno::ADDRNOTAVAIL
-                | Errno::ADDRINUSE
-                | Errno::ACCESS
-                | Errno::PERM
-                | Errno::INVAL,
-            ),
-        ) => ResetReason::EgressFailed,
-        _ => ResetReason::HostUnreachable,
-    }
 }

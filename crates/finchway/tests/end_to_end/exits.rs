@@ -3,8 +3,10 @@
 use std::{
     fs,
     io::{ErrorKind, Write},
-    net::{TcpListener, UdpSocket},
+    iter,
+    net::{TcpListener, TcpStream, UdpSocket},
     path::Path,
+    thread,
     time::Duration,
 };
 
@@ -83,9 +85,10 @@ fn torsocks_proxychains_and_wget_leave_name_resolution_to_the_exit() {
 
 #[test]
 fn requests_avoid_exits_with_a_broken_resolver_or_a_blocked_port_whose_operators_are_told() {
+    const HOSTS: &str = "192.0.2.1 echo1.test\n192.0.2.3 echo3.test\n192.0.2.4 echo4.test";
     run_in_namespaces(|| {
-        run_script("ip address add 192.0.2.1/32 dev lo");
-        let port = start_echo_server_on("192.0.2.1").port();
+        run_script("for host in 1 3 4; do ip address add 192.0.2.$host/32 dev lo; done");
+        let port = start_echo_server_on("0.0.0.0").port();
         let testnet = Testnet::start(&["--relays=9"]);
         // Packets from exit1's address to `port` leave on the dead link instead of being delivered.
         run_script(&format!(
@@ -96,8 +99,8 @@ fn requests_avoid_exits_with_a_broken_resolver_or_a_blocked_port_whose_operators
         let exits = [
             // No name server is running.
             ("exit0", "", "192.0.2.1"),
-            ("exit1", "192.0.2.1 echo.test", "192.0.2.2"),
-            ("exit2", "192.0.2.1 echo.test", "192.0.2.1"),
+            ("exit1", HOSTS, "192.0.2.2"),
+            ("exit2", HOSTS, "192.0.2.1"),
         ].map(|(name, hosts, source)| {
             let exit = testnet.get_node(name);
             let hosts_path = exit.config.with_file_name("hosts");
@@ -105,7 +108,7 @@ fn requests_avoid_exits_with_a_broken_resolver_or_a_blocked_port_whose_operators
             edit_config(
                 exit,
                 &format!(
-                    "exit_policy = ['accept 192.0.2.1:*', 'accept 192.0.2.2:*']\nexit_source_addresses = ['{source}']"
+                    "exit_policy = ['accept 192.0.2.1:*', 'accept 192.0.2.3:*', 'accept 192.0.2.4:*']\nexit_source_addresses = ['{source}']"
                 ),
             );
             (exit, restart_with_hosts(exit, &hosts_path))
@@ -113,10 +116,18 @@ fn requests_avoid_exits_with_a_broken_resolver_or_a_blocked_port_whose_operators
         wait_for_policy(&testnet.get_proxy_address().to_string());
         let get_exit_status = |index: usize| fetch_status(exits[index].0)["relay"]["exit"].take();
 
+        // A client avoids an exit after its first failure, until it is restarted.
+        let client = testnet.get_node("client0");
+        kill_node(client);
         wait_until("all faulty exits have been tried", || {
-            testnet
-                .create_connect_command("echo.test", port)
-                .read_output();
+            let _client = start_under(&[], "client", client);
+            wait_for_policy(&testnet.get_proxy_address().to_string());
+            thread::scope(|scope| {
+                for host in ["echo1.test", "echo3.test", "echo4.test"].repeat(10) {
+                    let mut command = testnet.create_connect_command(host, port);
+                    scope.spawn(move || command.read_output());
+                }
+            });
             get_exit_status(0)["resolver_error"].is_string()
                 && get_exit_status(1)["blocked_ports"][0] == port
         });
@@ -234,6 +245,56 @@ fn an_exit_connects_from_its_listening_address_and_not_into_its_prefix() {
         send_signal(process.get_pid(), Signal::HUP);
         wait_until("the kernel selects the address", || {
             find_source_address() == "127.0.0.1"
+        });
+    });
+}
+
+#[test]
+#[ignore = "slow: run by .ci/run"]
+fn one_silent_host_is_no_blocked_port_and_is_reached_if_it_answers_late() {
+    run_in_namespaces(|| {
+        run_script(CREATE_LINK);
+        let (server, testnet) = (start_echo_server(), Testnet::start_minimal());
+        let exit = testnet.get_node("exit0");
+        let port = server.port();
+        run_script(&format!(
+            "echo 1 >/proc/sys/net/ipv4/conf/all/route_localnet; ip route add default dev veth0 table 7
+             ip rule add priority 2 table local; ip rule del priority 0
+             ip rule add priority 1 dport {port} table 7"
+        ));
+        let count_failures = || {
+            let metrics = finchway_metrics::fetch_metrics(exit.metrics_address).unwrap();
+            metrics.sum_samples("finchway_exit_stream_failures_total")
+        };
+        thread::scope(|scope| {
+            let request = scope.spawn(|| testnet.open_stream(server));
+            wait_until("the first attempt has timed out", || count_failures() > 0.0);
+            // Three attempts of 4 s each would have sent their last SYN by then.
+            thread::sleep(Duration::from_secs(9));
+            let status = fetch_status(exit);
+            run_script("ip rule del priority 1");
+            assert_eq!(
+                status["relay"]["exit"]["blocked_ports"],
+                serde_json::json!([])
+            );
+            assert_echoes(&request.join().unwrap(), b"hello");
+        });
+    });
+}
+
+#[test]
+fn an_exit_without_a_free_source_port_says_so() {
+    run_in_namespaces(|| {
+        let (server, testnet) = (start_echo_server(), Testnet::start_minimal());
+        let exit = testnet.get_node("exit0");
+        // A port can serve one connection per destination, so only those to the server run out.
+        run_script("echo 20000 20019 >/proc/sys/net/ipv4/ip_local_port_range");
+        let _connections: Vec<_> = iter::from_fn(|| TcpStream::connect(server).ok()).collect();
+        let mut stream = testnet.connect_to_proxy();
+        write!(stream, "CONNECT {server} HTTP/1.1\r\n\r\n").unwrap();
+        assert_contains(&read_http_head(&stream).unwrap(), " 503 ");
+        wait_until("the exit has logged the cause", || {
+            read_log(exit).contains("no source port is free")
         });
     });
 }

@@ -3,6 +3,7 @@
 use std::{
     io,
     net::{IpAddr, SocketAddr},
+    num::NonZero,
     pin::pin,
     sync::Arc,
     time::{Duration, Instant},
@@ -11,6 +12,7 @@ use std::{
 use finchway_protocol::reason::ResetReason;
 use finchway_transport::Downlink;
 use ipnet::IpNet;
+use lru::LruCache;
 use parking_lot::Mutex;
 use prometheus_client::{
     metrics::{counter::Counter, family::Family},
@@ -20,13 +22,21 @@ use serde::{Deserialize, Serialize};
 use tokio::{net::TcpStream, time::timeout};
 
 use super::{own_networks::read_interface_networks, port_health::PortHealth, resolver::Resolver};
-use crate::{server::connect_destination, throttle::Throttle};
+use crate::{admission::Holder, server::connect_destination, throttle::Throttle};
 
 /// DHCP and IPv6 privacy extensions change addresses and name servers while the relay runs.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Covers three SYNs. An attempt continues only if another host accepts on its port meanwhile.
 const EGRESS_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// A client repeats a request once no other exit is left to try, so the server may only be slow.
+/// Covers five SYNs.
+const REPEATED_EGRESS_TIMEOUT: Duration = Duration::from_secs(16);
+
+/// The time that a client spends on one request.
+const REPEAT_WINDOW: Duration = Duration::from_secs(30);
+const MAX_REMEMBERED_TIMEOUTS: NonZero<usize> = NonZero::new(4096).unwrap();
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(600);
 
@@ -35,7 +45,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(600);
 pub struct ExitStatus {
     /// Present while no name server answers.
     pub resolver_error: Option<String>,
-    /// Ports that the policy allows, and on which recent connections have all failed.
+    /// Ports that the policy allows, and on which recent connections to several hosts have all failed.
     pub blocked_ports: Vec<u16>,
 }
 
@@ -45,6 +55,8 @@ pub struct ExitHost {
     resolver: Resolver,
     interface_networks: Mutex<Vec<IpNet>>,
     port_health: Mutex<PortHealth>,
+    /// When a circuit's attempt to reach a destination ended after [`EGRESS_TIMEOUT`].
+    timeouts: Mutex<LruCache<(Holder, SocketAddr), Instant>>,
     failure_counts: Family<[(&'static str, &'static str); 1], Counter>,
     refreshes: Throttle,
     warnings: Throttle,
@@ -58,6 +70,7 @@ impl ExitHost {
             resolver: Resolver::default(),
             interface_networks: Mutex::default(),
             port_health: Mutex::new(PortHealth::new(now)),
+            timeouts: Mutex::new(LruCache::new(MAX_REMEMBERED_TIMEOUTS)),
             failure_counts: Family::default(),
             refreshes: Throttle::new(REFRESH_INTERVAL),
             warnings: Throttle::new(WARNING_INTERVAL),
@@ -104,10 +117,14 @@ impl ExitHost {
     }
 
     /// The error satisfies [`ResetReason::is_exit_failure`] if this host's firewall may be the cause.
+    ///
+    /// `destination` is an address of `host_name`, which `circuit` has requested.
     pub async fn connect_address(
         &self,
         destination: SocketAddr,
         source: Option<IpAddr>,
+        host_name: &str,
+        circuit: Holder,
     ) -> Result<TcpStream, ResetReason> {
         let started_at = Instant::now();
         let window = (!destination.ip().is_loopback()).then(|| self.downlink.reserve_window());
@@ -121,10 +138,24 @@ impl ExitHost {
                 .lock()
                 .has_connected_since(destination, started_at)
         };
-        let result = match timeout(EGRESS_TIMEOUT, &mut connect).await {
+        let timed_out_at = self.timeouts.lock().pop(&(circuit, destination));
+        let is_repeated = timed_out_at.is_some_and(|time| started_at - time < REPEAT_WINDOW);
+        let duration = if is_repeated {
+            REPEATED_EGRESS_TIMEOUT
+        } else {
+            EGRESS_TIMEOUT
+        };
+        let result = match timeout(duration, &mut connect).await {
             Ok(result) => result,
             Err(_) if is_port_open() => connect.await,
-            Err(_) => Err(ResetReason::EgressTimeout),
+            Err(_) => {
+                if !is_repeated {
+                    self.timeouts
+                        .lock()
+                        .put((circuit, destination), Instant::now());
+                }
+                Err(ResetReason::EgressTimeout)
+            }
         };
         result
             .inspect(|_| {
@@ -132,17 +163,22 @@ impl ExitHost {
                     .lock()
                     .record_success(destination, Instant::now())
             })
-            .map_err(|reason| self.attribute_failure(destination, reason))
+            .map_err(|reason| self.attribute_failure(destination, host_name, reason))
     }
 
-    fn attribute_failure(&self, destination: SocketAddr, reason: ResetReason) -> ResetReason {
+    fn attribute_failure(
+        &self,
+        destination: SocketAddr,
+        host_name: &str,
+        reason: ResetReason,
+    ) -> ResetReason {
         let (mut health, now) = (self.port_health.lock(), Instant::now());
         // Many hosts have no IPv6 route, and reach the same destinations over IPv4.
         let lacks_ipv6 = destination.is_ipv6() && reason == ResetReason::EgressFailed;
         if lacks_ipv6 || reason == ResetReason::Overloaded {
             return reason;
         }
-        health.record_failure(destination, reason.is_exit_failure(), now);
+        health.record_failure(destination, host_name, now);
         if health.is_blocked(destination, now) && self.warnings.try_acquire() {
             let (port, version) = (
                 destination.port(),

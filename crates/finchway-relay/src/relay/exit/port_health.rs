@@ -10,7 +10,7 @@ use itertools::Itertools;
 
 const WINDOW: Duration = Duration::from_secs(600);
 
-/// A firewall that rejects looks like a closed port, until this many hosts have done so in a row.
+/// A firewall looks like a closed port or a dead host, until this many hosts have failed in a row.
 const MIN_REJECTING_HOSTS: usize = 3;
 
 /// The operator hears of a port once it has failed one connection in this many. Some client of a
@@ -33,8 +33,9 @@ struct Port {
     connected_at: Option<Instant>,
     connected_host: Option<IpAddr>,
     failed_at: Option<Instant>,
-    failed_hosts: Vec<IpAddr>,
-    suspect_count: u64,
+    /// Each has an address and a requested name of its own.
+    failed_hosts: Vec<(IpAddr, String)>,
+    failure_count: u64,
 }
 
 impl PortHealth {
@@ -69,16 +70,17 @@ impl PortHealth {
         };
     }
 
-    /// `is_suspect` counts the failure towards a blocked port, however few hosts have failed.
-    pub fn record_failure(&mut self, destination: SocketAddr, is_suspect: bool, now: Instant) {
+    /// All addresses of `host_name` count as one host, and so do all names of one address.
+    pub fn record_failure(&mut self, destination: SocketAddr, host_name: &str, now: Instant) {
         let port = self.count_connection(destination, now);
         let hosts = &mut port.failed_hosts;
-        if hosts.len() < MIN_REJECTING_HOSTS && !hosts.contains(&destination.ip()) {
-            hosts.push(destination.ip());
+        let is_same_host =
+            |(address, name): &(IpAddr, String)| *address == destination.ip() || name == host_name;
+        if hosts.len() < MIN_REJECTING_HOSTS && !hosts.iter().any(is_same_host) {
+            hosts.push((destination.ip(), host_name.into()));
         }
-        let is_suspect = is_suspect || hosts.len() == MIN_REJECTING_HOSTS;
         port.failed_at = Some(now);
-        port.suspect_count += u64::from(is_suspect);
+        port.failure_count += 1;
     }
 
     pub fn is_blocked(&self, destination: SocketAddr, now: Instant) -> bool {
@@ -99,7 +101,8 @@ impl PortHealth {
     }
 
     fn is_port_blocked(&self, port: &Port, now: Instant) -> bool {
-        port.suspect_count > self.connection_counts.iter().sum::<u64>() / REPORT_DIVISOR
+        port.failed_hosts.len() == MIN_REJECTING_HOSTS
+            && port.failure_count > self.connection_counts.iter().sum::<u64>() / REPORT_DIVISOR
             && is_recent(port.failed_at, now)
     }
 
@@ -138,7 +141,7 @@ mod tests {
         assert!(!health.is_open_to_other_hosts(create_address(1, 80), now));
         health.record_success(create_address(1, 80), now);
         let results = [1, 1, 2, 2, 3].map(|host| {
-            health.record_failure(create_address(host, 80), false, now);
+            health.record_failure(create_address(host, 80), &host.to_string(), now);
             health.is_open_to_other_hosts(create_address(host, 80), now)
         });
         assert_eq!(results, [false, false, true, true, false]);
@@ -150,12 +153,25 @@ mod tests {
     }
 
     #[test]
+    fn one_host_with_many_failures_addresses_or_names_blocks_no_port() {
+        let now = Instant::now();
+        let mut health = PortHealth::new(now);
+        for index in 0..10 {
+            health.record_failure(create_address(index, 80), "a.test", now);
+            health.record_failure(create_address(1, 443), &format!("{index}.test"), now);
+        }
+        assert!(health.list_blocked_ports(now).is_empty());
+    }
+
+    #[test]
     fn a_rarely_used_port_of_a_busy_exit_is_not_reported() {
         let now = Instant::now();
         let mut health = PortHealth::new(now);
-        health.record_failure(create_address(1, 81), true, now);
+        for host in 0..3 {
+            health.record_failure(create_address(host, 81), &host.to_string(), now);
+        }
         assert_eq!(health.list_blocked_ports(now), [81]);
-        (0..200).for_each(|host| health.record_success(create_address(host, 443), now));
+        (0..300).for_each(|_| health.record_success(create_address(1, 443), now));
         assert!(health.list_blocked_ports(now).is_empty());
     }
 }
