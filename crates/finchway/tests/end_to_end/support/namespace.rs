@@ -40,6 +40,7 @@ pub fn run_in_namespaces(test: impl FnOnce()) {
     let mut command = create_unshare_command();
     command.arg(env::current_exe().unwrap()).args([
         "--exact",
+        "--include-ignored",
         "--nocapture",
         thread::current().name().unwrap(),
     ]);
