@@ -1,5 +1,6 @@
 //! The proxy for applications: SOCKS4, SOCKS4a, SOCKS5, HTTP CONNECT and plain HTTP on one port.
 
+mod descriptors;
 mod http;
 mod lookup;
 mod outcomes;
@@ -51,6 +52,10 @@ pub enum Credentials {
     },
     /// The value of the `Proxy-Authorization` header.
     Http(Vec<u8>),
+    /// The application may have credentials, which it would send only after a challenge.
+    Withheld,
+    /// Replaces [`Self::Withheld`] with a value that no other stream has.
+    Unique(u128),
 }
 
 impl Credentials {

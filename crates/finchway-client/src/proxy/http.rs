@@ -58,12 +58,20 @@ pub fn allocate_headers(head: &[u8]) -> Vec<httparse::Header<'_>> {
 }
 
 pub fn get_credentials(headers: &[httparse::Header]) -> Credentials {
-    let authorization = headers
-        .iter()
-        .find(|header| header.name.eq_ignore_ascii_case("proxy-authorization"));
-    authorization.map_or(Credentials::None, |header| {
-        Credentials::Http(header.value.to_vec())
-    })
+    let find_value = |name| {
+        let mut headers = headers.iter();
+        Some(
+            headers
+                .find(|header| header.name.eq_ignore_ascii_case(name))?
+                .value,
+        )
+    };
+    match (find_value("proxy-authorization"), find_value("user-agent")) {
+        (Some(value), _) => Credentials::Http(value.to_vec()),
+        // git sends those of its proxy URL only after a 407, on which it fails if it has none.
+        (None, Some(agent)) if agent.starts_with(b"git/") => Credentials::Withheld,
+        (None, _) => Credentials::None,
+    }
 }
 
 /// The port is mandatory, so an IPv6 address without brackets, as Python sends it, is unambiguous.

@@ -23,7 +23,7 @@ pub async fn serve_lookup(router: &Arc<Router>, socket: TcpStream, mut request: 
     request.early_data.clear();
     let fetch_reply = async {
         let mut received = Vec::new();
-        let (stream, _descriptors) = router.open_internal_stream(request).await?;
+        let (stream, _descriptor) = router.open_internal_stream(request).await?;
         let mut stream = stream.take(MAX_ANSWER_BYTES);
         timeout(LOOKUP_TIMEOUT, stream.read_to_end(&mut received)).await??;
         let reply = match received.strip_prefix(&protocol.encode_success()[..]) {

@@ -11,7 +11,7 @@ mod head;
 use std::{io, sync::Arc};
 
 use http::StatusCode;
-use tokio::{net::TcpStream, sync::SemaphorePermit, time::sleep};
+use tokio::{net::TcpStream, time::sleep};
 
 use self::{
     connection::Connection,
@@ -21,14 +21,14 @@ use self::{
 use super::{
     Protocol, REQUEST_TIMEOUT, Request,
     http::{MAX_HEAD_BYTES, encode_error},
-    router::Router,
+    router::{InternalDescriptor, Router},
 };
 
 /// The stream of a request, which the next one reuses if its route is the same.
 struct Upstream {
     route: Route,
     server: Connection,
-    _descriptor: SemaphorePermit<'static>,
+    _descriptor: InternalDescriptor,
 }
 
 struct Session {

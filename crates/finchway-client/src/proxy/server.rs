@@ -1,28 +1,24 @@
 //! Accepts applications' connections, and reads their requests.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, sync::Arc};
 
 use finchway_protocol::message::TargetKind;
-use finchway_transport::{
-    connection_slots::{ConnectionSlot, ConnectionSlots},
-    listener::accept_connection,
-};
+use finchway_transport::{connection_slots::ConnectionSlot, listener::accept_connection};
 use tokio::{
+    io::AsyncWriteExt,
     net::{TcpListener, TcpStream},
     time::timeout,
 };
 
 use super::{
-    REQUEST_TIMEOUT, Request, RequestError,
+    OpenError, Protocol, REQUEST_TIMEOUT, Request, RequestError,
+    descriptors::{DescriptorShortage, acquire_descriptor},
     lookup::serve_lookup,
     plain_http::serve_plain_http,
     read_request, reject_request,
-    router::{Router, get_max_connection_count},
+    router::Router,
 };
 use crate::tasks::TaskGroup;
-
-/// A local application sends its request sooner, so at the descriptor limit an older connection goes.
-const MIN_EVICTION_AGE: Duration = Duration::from_millis(100);
 
 /// `serve_stream` answers a request on its socket, and returns once the stream has closed. Its error
 /// is the cause of a reset.
@@ -35,10 +31,9 @@ pub async fn serve_proxy<F: Future<Output = io::Result<()>> + Send + 'static>(
         tasks,
         Box::new(move |socket, request| Box::pin(serve_stream(socket, request))),
     ));
-    let mut slots = ConnectionSlots::new(get_max_connection_count(), MIN_EVICTION_AGE);
     loop {
         let (socket, _) = accept_connection(&listener).await;
-        let connection = serve_connection(router.clone(), socket, slots.reserve_slot().await);
+        let connection = serve_connection(router.clone(), socket, router.reserve_slot().await);
         router.tasks.spawn_task(async {
             if let Err(error) = connection.await {
                 tracing::debug!("a proxy connection failed: {error}");
@@ -57,8 +52,13 @@ async fn serve_connection(
     let result = slot
         .run_handshake(timeout(REQUEST_TIMEOUT, read_request(&mut socket)))
         .await;
+    let result = result.ok_or(io::ErrorKind::TimedOut)??;
+    let _permit = match acquire_descriptor() {
+        Ok(permit) => permit,
+        Err(cause) => return Box::pin(reply_at_limit(&router, socket, result, cause)).await,
+    };
     // The rarer cases are boxed, so that a stream's task stays small.
-    match result.ok_or(io::ErrorKind::TimedOut)?? {
+    match result {
         Ok(request) if request.target.kind == TargetKind::Connect => {
             router.route_stream(socket, request).await?
         }
@@ -67,10 +67,33 @@ async fn serve_connection(
             Box::pin(serve_plain_http(router, socket, received)).await?
         }
         Err(RequestError::OutcomeQuery { password }) => {
-            Box::pin(router.report_outcome(socket, &password)).await
+            let reply = Box::pin(router.outcomes.fetch_reply(&password, true)).await;
+            reject_request(socket, &reply).await
         }
         Err(RequestError::Rejected { reply }) => reject_request(socket, &reply).await,
         Err(RequestError::Io(error)) => return Err(error),
     }
     Ok(())
+}
+
+/// Does not wait for the application, because other connections wait for this one's slot.
+async fn reply_at_limit(
+    router: &Router,
+    mut socket: TcpStream,
+    result: Result<Request, RequestError>,
+    cause: DescriptorShortage,
+) -> io::Result<()> {
+    let encode_failure = |protocol: Protocol| protocol.encode_failure(OpenError::NoCircuit, cause);
+    let reply = match result {
+        Ok(request) => encode_failure(request.protocol),
+        Err(RequestError::PlainHttp { .. }) => encode_failure(Protocol::PlainHttp),
+        Err(RequestError::OutcomeQuery { password }) => {
+            router.outcomes.fetch_reply(&password, false).await
+        }
+        Err(RequestError::Rejected { reply }) => reply,
+        Err(RequestError::Io(error)) => return Err(error),
+    };
+    socket.write_all(&reply).await?;
+    // The end of file precedes the reset that unread input causes.
+    socket.shutdown().await
 }

@@ -2,7 +2,7 @@
 //!
 //! No resolver knows `service.finch`, so reaching it shows that the name went to the proxy.
 
-use std::fs;
+use std::{fs, process::Stdio};
 
 use crate::support::*;
 
@@ -115,4 +115,43 @@ fn chromium_loads_a_page() {
             .read_text(),
         "result 42",
     );
+}
+
+#[test]
+fn git_commands_with_different_proxy_credentials_share_no_circuit() {
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let mut clones = Vec::new();
+    for (proxy_scheme, method) in [
+        ("socks5h", "anyauth"),
+        ("http", "basic"),
+        ("http", "anyauth"),
+    ] {
+        for scheme in ["http", "http", "https", "https"] {
+            let (index, proxy) = (clones.len(), testnet.get_proxy_address());
+            let process = create_command("git")
+                .current_dir(&testnet.directory)
+                .args([
+                    "clone",
+                    "-q",
+                    "-c",
+                    &format!("http.proxyAuthMethod={method}"),
+                    "-c",
+                ])
+                .arg(format!("http.proxy={proxy_scheme}://user{index}:x@{proxy}"))
+                .arg(format!("{scheme}://{server}/project{index}.git"))
+                .stderr(Stdio::null())
+                .spawn()
+                .unwrap();
+            // The server never answers, so the stream stays open.
+            clones.push((process, connections.recv_timeout(TIMEOUT).unwrap()));
+        }
+    }
+    wait_until("each stream has a circuit of its own", || {
+        let circuits = testnet.list_used_circuits();
+        circuits.len() == clones.len() && circuits.iter().all(|circuit| circuit.stream_count == 1)
+    });
+    for (mut process, connection) in clones {
+        drop(connection);
+        process.wait().unwrap();
+    }
 }

@@ -94,3 +94,39 @@ fn a_client_at_its_limit_rejects_requests_with_the_cause() {
         .iter()
         .for_each(|stream| assert_echoes(stream, b"hello"));
 }
+
+#[test]
+fn a_client_at_its_limit_answers_a_burst_without_waiting_for_applications_to_close() {
+    let (server, testnet) = (start_echo_server(), Testnet::start_minimal());
+    let client = testnet.get_node("client0");
+    let _process = restart_under(&["prlimit", "--nofile=80"], "client", client);
+    let _streams = [(); 24].map(|()| testnet.open_stream(server));
+    let requests = [format!("CONNECT {server}"), format!("GET http://{server}/")];
+    let sockets = Vec::from_iter(requests.iter().cycle().take(500).map(|request| {
+        let mut socket = testnet.connect_to_proxy();
+        let request = format!("{request} HTTP/1.1\r\n\r\n");
+        socket.write_all(request.as_bytes()).unwrap();
+        socket
+    }));
+    // If each rejection held one of the 8 spare slots for 2 s, the last would exceed the timeout.
+    for socket in sockets.iter().rev() {
+        assert_contains(&read_http_head(socket).unwrap(), " 503 ");
+    }
+}
+
+#[test]
+fn sockets_of_plain_requests_count_against_the_limit() {
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let client = testnet.get_node("client0");
+    let process = restart_under(&["prlimit", "--nofile=256"], "client", client);
+    // Each takes three of the 200 descriptors.
+    let _exchanges = [(); 60].map(|()| {
+        let mut socket = testnet.connect_to_proxy();
+        let request = format!("GET http://{server}/ HTTP/1.1\r\n\r\n");
+        socket.write_all(request.as_bytes()).unwrap();
+        (socket, connections.recv_timeout(TIMEOUT).unwrap())
+    });
+    let _connections = open_silent_connections(testnet.get_proxy_address());
+    assert_echoes(&testnet.open_stream(start_echo_server()), b"hello");
+    assert!(!process.read_log().contains("Too many open files"));
+}
