@@ -74,6 +74,8 @@ pub struct CircuitLeases {
     pub handshake: Lease,
     /// Present if the node is full, and the circuit may only resume streams.
     pub resume_attempt: Option<ResumeLeases>,
+    /// At an endpoint, held until the client is known to be authorized.
+    pub unauthorized: Option<Lease>,
 }
 
 pub struct ResumeLeases {
@@ -118,6 +120,7 @@ pub struct Admission {
     handshakes: Pool,
     resume_attempts: Pool,
     new_resume_attempts: Pool,
+    unauthorized_circuits: Pool,
     descriptors: Pool,
     incoming_connections: Pool,
     streams: Pool,
@@ -146,6 +149,7 @@ impl Admission {
             handshakes: Pool::default(),
             resume_attempts: Pool::default(),
             new_resume_attempts: Pool::default(),
+            unauthorized_circuits: Pool::default(),
             descriptors: Pool::default(),
             incoming_connections: Pool::default(),
             streams: Pool::default(),
@@ -195,8 +199,13 @@ impl Admission {
         // Only a guard can tell clients apart. Limiting a relay's share would refuse all the
         // clients behind that relay, and a greedy client would come through another one.
         let holder = (request.position == position::GUARD).then_some(peer);
-        let (capacity, reason) =
+        let (mut capacity, reason) =
             self.compute_capacity(&resources, request.purpose, request.position);
+        let is_endpoint = request.position == position::ENDPOINT;
+        if is_endpoint && reason != RefusalReason::Memory {
+            // Anybody can hold these.
+            capacity += self.new_resume_attempts.get_used_count();
+        }
         let circuit = if request.purpose == CircuitPurpose::Standby {
             self.circuits.acquire_tenth(holder, capacity)
         } else if request.position < position::EXIT {
@@ -218,7 +227,24 @@ impl Admission {
             // The backlog drains within a second, so a client at its share is refused only momentarily.
             handshake: acquire_handshake().map_err(|_| RefusalReason::HandshakeBacklog)?,
             resume_attempt: None,
+            unauthorized: is_endpoint
+                .then(|| self.admit_unauthorized_circuit(peer, capacity))
+                .transpose()?,
         })
+    }
+
+    /// Gives `peer` only a share of the circuits that `capacity` leaves free. An authorized client's
+    /// circuits leave that share within a round trip, so the refusal is momentary.
+    fn admit_unauthorized_circuit(
+        &self,
+        peer: Holder,
+        capacity: usize,
+    ) -> Result<Lease, RefusalReason> {
+        let free_count = capacity.saturating_sub(self.get_circuit_count());
+        let capacity = self.unauthorized_circuits.get_used_count() + 1 + free_count;
+        self.unauthorized_circuits
+            .acquire_lease(Some(peer), capacity, capacity)
+            .map_err(|_| RefusalReason::HandshakeBacklog)
     }
 
     /// Counts the standby with `lease` as a whole circuit.
@@ -287,6 +313,7 @@ impl Admission {
                     .acquire_lease(Some(peer), max_attempts, max_attempts)
                     .ok()?,
             }),
+            unauthorized: None,
         })
     }
 

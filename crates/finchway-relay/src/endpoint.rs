@@ -33,7 +33,7 @@ pub use self::authorization::AuthorizedClients;
 use self::stream_owners::StreamOwners;
 use crate::{
     AdmissionStatus, DaemonError,
-    admission::{Holder, LinkLeases},
+    admission::{Holder, Lease, LinkLeases},
     position,
     server::{
         Hop, HopOwner, Peer, Server, add_link, bind_listeners, connect_destination, open_stream,
@@ -246,12 +246,19 @@ impl Hop for EndpointState {
         )
     }
 
-    async fn serve_circuit(self: Arc<Self>, circuit: Circuit, _: u8, transcript_hash: [u8; 32]) {
+    async fn serve_circuit(
+        self: Arc<Self>,
+        circuit: Circuit,
+        _: u8,
+        transcript_hash: [u8; 32],
+        mut unauthorized: Option<Lease>,
+    ) {
         let holder = Holder::create_unique();
         let mut deadline = Instant::now() + AUTHORIZATION_TIMEOUT;
         let mut client = None;
         loop {
             let event = if self.is_authorized(client.as_ref()) {
+                drop(unauthorized.take());
                 tokio::select! {
                     event = circuit.receive_event() => event.ok(),
                     () = self.reloaded.notified() => {

@@ -42,7 +42,7 @@ pub use self::{
 };
 use crate::{
     AdmissionStatus, DaemonError,
-    admission::{Admission, Holder, LinkLeases, UplinkBound},
+    admission::{Admission, Holder, Lease, LinkLeases, UplinkBound},
     throttle::Throttle,
 };
 
@@ -85,12 +85,14 @@ pub trait Hop: Send + Sync + 'static {
         request: &CreateRequest,
     ) -> Result<(HopKeys, HandshakeReply), HandshakeError>;
 
-    /// Answers the client's requests for as long as `circuit` ends at this node.
+    /// Answers the client's requests for as long as `circuit` ends at this node. `unauthorized`
+    /// is to be dropped once the client is authorized.
     fn serve_circuit(
         self: Arc<Self>,
         circuit: Circuit,
         position: u8,
         transcript_hash: [u8; 32],
+        unauthorized: Option<Lease>,
     ) -> impl Future<Output = ()> + Send;
 }
 

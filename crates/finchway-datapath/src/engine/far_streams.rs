@@ -100,7 +100,10 @@ impl Engine {
         request: &OpenRequest,
         target: Target,
     ) {
-        let far_end = FarEnd::new(request.epoch);
+        let far_end = FarEnd::new(
+            request.epoch,
+            self.channels[channel].onion.get_last_position(),
+        );
         let mut stream = StreamState::new(request.token, Side::Far(far_end), self.now);
         stream.epoch = request.epoch;
         let key = self
@@ -195,6 +198,12 @@ impl Engine {
             multiplexer.record_resume();
         }
         let stream = &mut self.streams[key];
+        if let Side::Far(far_end) = &stream.side
+            && let Err(error) =
+                far_end.check_position(self.channels[channel].onion.get_last_position())
+        {
+            return self.reject_circuit_input(channel, error);
+        }
         if let Err(error) = vacancy.and_then(|()| stream.sender.rewind_to(request.resume_point)) {
             return self.reject_circuit_input(channel, error);
         }

@@ -173,11 +173,12 @@ impl Exit {
 /// Prefers the destination's answer. A missing route for one address family says least.
 fn select_failure(reasons: Vec<ResetReason>) -> ResetReason {
     let get_rank = |reason: &ResetReason| match reason {
-        ResetReason::EgressFailed => 0,
-        ResetReason::HostUnreachable => 1,
-        ResetReason::EgressRefused => 3,
-        ResetReason::ConnectionRefused => 4,
-        _ => 2,
+        ResetReason::Ipv6Unavailable => 0,
+        ResetReason::EgressFailed => 1,
+        ResetReason::HostUnreachable => 2,
+        ResetReason::EgressRefused => 4,
+        ResetReason::ConnectionRefused => 5,
+        _ => 3,
     };
     reasons
         .into_iter()

@@ -24,7 +24,7 @@ use super::{
     uplink::SharedUplink,
 };
 use crate::{
-    admission::{Holder, LinkLeases},
+    admission::{Holder, Lease, LinkLeases},
     position,
     server::{Hop, Peer, Server},
 };
@@ -172,7 +172,13 @@ impl Hop for RelayState {
         )
     }
 
-    async fn serve_circuit(self: Arc<Self>, circuit: Circuit, position: u8, _: [u8; 32]) {
+    async fn serve_circuit(
+        self: Arc<Self>,
+        circuit: Circuit,
+        position: u8,
+        _: [u8; 32],
+        _: Option<Lease>,
+    ) {
         self.server.demand_increased.notify_one();
         self.answer_requests(circuit, position).await;
     }

@@ -128,6 +128,7 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
             request,
             circuit,
             resume_attempt: leases.resume_attempt,
+            unauthorized: leases.unauthorized,
             _backlog_lease: leases.handshake,
         });
         drop(queue);
@@ -172,6 +173,7 @@ pub struct PendingHandshake {
     request: CreateRequest,
     circuit: Circuit,
     resume_attempt: Option<ResumeLeases>,
+    unauthorized: Option<Lease>,
     _backlog_lease: Lease,
 }
 
@@ -208,6 +210,7 @@ async fn complete_handshakes(hop: Arc<impl Hop>) {
                     circuit,
                     position,
                     keys.transcript_hash,
+                    pending.unauthorized,
                 )),
             }
         }

@@ -4,15 +4,20 @@ use std::{sync::Arc, time::Duration};
 
 use finchway_directory::{ExitPolicy, RelayRecord};
 use finchway_protocol::{
-    frame::CircuitPurpose,
-    handshake::{AUTHENTICATION_CONTEXT, OnionPublicKey},
+    frame::{CircuitId, CircuitPurpose, CreateRequest, Frame},
+    handshake::{AUTHENTICATION_CONTEXT, Initiator, OnionPublicKey},
     identity::IdentityKey,
     message::{ControlMessage, HopAddress},
-    reason::{ExtendFailure, ResetReason},
+    reason::{ExtendFailure, RefusalReason, ResetReason},
 };
 use finchway_relay::{AuthorizedClients, DEFAULT_SHUTDOWN_TIMEOUT, Endpoint, EndpointSettings};
 use finchway_storage::DataDirectory;
-use finchway_transport::{Circuit, StreamEvent};
+use finchway_transport::{
+    Circuit, StreamEvent,
+    frame_stream::FrameStream,
+    tcp_socket::connect_node,
+    tls::{Connector, Service},
+};
 use prometheus_client::registry::Registry;
 
 use crate::support::{
@@ -256,4 +261,57 @@ async fn a_detached_stream_is_kept_for_resume_timeout() {
     wait_until(|| get_stream_count() == 1).await;
     circuit.close();
     wait_until(|| get_stream_count() == 0).await;
+}
+
+#[tokio::test]
+async fn a_stranger_leaves_circuits_for_authorized_clients() {
+    let fixture = Fixture::start().await;
+    let settings = EndpointSettings {
+        max_circuits: Some(20),
+        ..fixture.settings.clone()
+    };
+    fixture.endpoint.reload(settings).unwrap();
+    let record = &fixture.record;
+    let connect = async || {
+        let connector = Connector::new(None);
+        let socket = connect_node(record.addresses[0], Some([127, 0, 0, 9].into()))
+            .await
+            .unwrap();
+        let stream = connector
+            .connect_over(socket, record.identity, Service::Link)
+            .await;
+        FrameStream::new(stream.unwrap())
+    };
+    let (mut link, mut circuit_ids) = (connect().await, (1..).step_by(2).map(CircuitId));
+    let (_, handshake) = Initiator::start(&record.identity, &record.onion_key, 3).unwrap();
+    for purpose in [CircuitPurpose::Normal, CircuitPurpose::Resume] {
+        loop {
+            link.queue_frame(&Frame::Create {
+                circuit_id: circuit_ids.next().unwrap(),
+                request: CreateRequest {
+                    position: 3,
+                    purpose,
+                    handshake: handshake.clone(),
+                },
+            });
+            let find_answer = link.find_frame(|frame| match frame {
+                Frame::Created { .. } => Some(false),
+                Frame::Refused { reason, .. } => Some(reason != RefusalReason::EventLoopLag),
+                _ => None,
+            });
+            let is_full = run_with_timeout(find_answer).await.unwrap();
+            if is_full {
+                break;
+            }
+        }
+    }
+    let circuit = fixture
+        .build_authenticated_circuit(&fixture.client_key)
+        .await;
+    fixture
+        .open_stream(&circuit)
+        .await
+        .unwrap()
+        .check_echo(100)
+        .await;
 }

@@ -192,6 +192,24 @@ async fn a_message_that_is_invalid_in_its_state_closes_only_its_circuit() {
 }
 
 #[tokio::test]
+async fn a_stream_cannot_resume_over_one_hop() {
+    let mut network = Network::start().await;
+    network.relays[2].reload_with(|settings| settings.roles.guard = true);
+    let (_circuit, mut stream) = network.open_echo_stream().await;
+    let exit = network.relays[2].get_record();
+    let link = network.client.open_link(&network.relays[2], None).await;
+    let build = link.build_circuit(exit.identity, &exit.onion_key, CircuitPurpose::Normal);
+    let short_circuit = build.await.unwrap();
+    stream.attach_to(&short_circuit).await.unwrap_err();
+    let report = run_with_timeout(short_circuit.wait_closed()).await;
+    assert_eq!(report.reason, TeardownReason::ProtocolViolation);
+
+    let circuit = network.build_circuit(3).await;
+    stream.attach_to(&circuit).await.unwrap();
+    stream.check_echo(100).await;
+}
+
+#[tokio::test]
 async fn padding_from_a_peer_on_the_same_host_is_discarded() {
     let network = Network::start().await;
     let (mut link, _) = open_raw_link(&network, 0).await;

@@ -174,8 +174,10 @@ impl ExitHost {
     ) -> ResetReason {
         let (mut health, now) = (self.port_health.lock(), Instant::now());
         // Many hosts have no IPv6 route, and reach the same destinations over IPv4.
-        let lacks_ipv6 = destination.is_ipv6() && reason == ResetReason::EgressFailed;
-        if lacks_ipv6 || reason == ResetReason::Overloaded {
+        if destination.is_ipv6() && reason == ResetReason::EgressFailed {
+            return ResetReason::Ipv6Unavailable;
+        }
+        if reason == ResetReason::Overloaded {
             return reason;
         }
         health.record_failure(destination, host_name, now);
