@@ -124,13 +124,16 @@ impl Engine {
     /// Returns whether there were any.
     fn count_stream_arrivals(&mut self, key: StreamKey) -> bool {
         let stream = &mut *self.streams[key];
+        let charge = stream.charge;
         let Some((connection, sender)) = split_stream(stream) else {
             return false;
         };
         if !connection.take_readiness() {
             return false;
         }
+        let spare_bytes = self.memory.get_spare_window_bytes(charge);
         let (input, unsent_bytes) = (&mut connection.input, sender.get_unsent_bytes());
+        input.limit_growth(&*connection.socket, spare_bytes);
         let byte_count = input.count_arrivals(&*connection.socket, unsent_bytes);
         if byte_count == 0 {
             return false;

@@ -20,6 +20,10 @@ pub struct ReceiveBuffer {
     size: usize,
     /// Otherwise the kernel autotunes the buffer, and `size` means nothing.
     is_controlled: bool,
+    /// Reads do not autotune the buffer, although it is not controlled.
+    is_growth_stopped: bool,
+    /// The buffer has been locked for good, by a kernel that cannot unlock it.
+    is_size_fixed: bool,
     /// The kernel measures its overhead per byte on the first full segment.
     is_overhead_known: bool,
     /// The payload for which the kernel's buffer is sized, unless the kernel may have changed that.
@@ -46,6 +50,20 @@ impl ReceiveBuffer {
         self.max_window_bytes = self.size;
         socket.set_option(SocketOption::ReceiveBufferSize(self.size * 3 / 4))?;
         socket.set_option(SocketOption::ReceiveBufferLock(false))
+    }
+
+    /// Keeps reads from enlarging a buffer that the kernel sizes, or allows that again.
+    pub fn stop_growth(&mut self, socket: &dyn SocketIo, is_stopped: bool) {
+        if is_stopped == self.is_growth_stopped || self.is_size_fixed {
+            return;
+        }
+        self.is_growth_stopped = is_stopped;
+        self.is_size_fixed = (socket.set_option(SocketOption::ReceiveBufferLock(false))).is_err();
+        if self.is_size_fixed {
+            // Before Linux 5.14, only setting a buffer's size ends its autotuning.
+            let _ = (socket.read_receive_buffer_size())
+                .and_then(|size| socket.set_option(SocketOption::ReceiveBufferSize(size / 2)));
+        }
     }
 
     pub fn get_size(&self) -> usize {
@@ -145,7 +163,8 @@ impl ReceiveBuffer {
     ) -> io::Result<Option<&'a [u8]>> {
         // Any read autotunes an unlocked buffer. But the kernel drops the segments that overflow a
         // locked one, and their sender then backs off for seconds.
-        if self.is_controlled {
+        let is_locked = self.is_controlled || (self.is_growth_stopped && !self.is_size_fixed);
+        if is_locked {
             socket.set_option(SocketOption::ReceiveBufferLock(true))?;
         }
         let result = if is_peek {
@@ -153,7 +172,7 @@ impl ReceiveBuffer {
         } else {
             socket.read(buffer)
         };
-        if self.is_controlled {
+        if is_locked {
             socket.set_option(SocketOption::ReceiveBufferLock(false))?;
         }
         let byte_count = result?;

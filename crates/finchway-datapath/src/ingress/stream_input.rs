@@ -23,6 +23,7 @@ pub(crate) struct StreamInput {
     pub(super) buffer: ReceiveBuffer,
     /// Present while the worker paces the socket's window.
     pub(super) pacing: Option<Box<PacedStream>>,
+    has_loopback_peer: bool,
 }
 
 impl StreamInput {
@@ -32,6 +33,7 @@ impl StreamInput {
         Self {
             buffer: ReceiveBuffer::default(),
             pacing: None,
+            has_loopback_peer: socket.has_loopback_peer(),
         }
     }
 
@@ -55,6 +57,18 @@ impl StreamInput {
         self.buffer
             .get_unread_bytes()
             .saturating_sub(KERNEL_BUFFER_BYTES)
+    }
+
+    /// Lets the kernel enlarge an unpaced buffer only if the stream may take `spare_bytes` more memory.
+    /// The peer fills whatever it is offered, up to `tcp_rmem`. A loopback peer needs no more than the default.
+    pub fn limit_growth(&mut self, socket: &dyn SocketIo, spare_bytes: usize) {
+        if self.is_paced() {
+            return;
+        }
+        let is_stopped = self.has_loopback_peer
+            || (socket.read_receive_buffer_size())
+                .is_ok_and(|size| 2 * size > KERNEL_BUFFER_BYTES + spare_bytes);
+        self.buffer.stop_growth(socket, is_stopped);
     }
 
     /// Returns the bytes that have arrived since the previous call.
