@@ -3,7 +3,7 @@
 mod clock;
 mod round;
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use finchway_protocol::identity::Identity;
 use finchway_storage::DataDirectory;
@@ -161,6 +161,16 @@ impl SubscriberState {
             .is_some_and(|time| get_unix_time().abs_diff(time) <= max_age)
     }
 
+    /// Keeps a current node current while its round waits for servers that do not answer.
+    async fn extend_currency(&self) -> Infallible {
+        loop {
+            if self.is_current() {
+                *self.last_round_time.lock() = Some(get_unix_time());
+            }
+            sleep(self.store.timing.epoch).await;
+        }
+    }
+
     /// Returns whether the view has what this node needs to do its job.
     fn is_satisfied(&self) -> bool {
         let view = self.store.get_view();
@@ -177,7 +187,10 @@ async fn follow_lists(state: Arc<SubscriberState>) {
     let mut was_failing = false;
     let mut rounds = Rounds::new(&state);
     loop {
-        let result = rounds.run_round().await;
+        let result = tokio::select! {
+            result = rounds.run_round() => result,
+            never = state.extend_currency() => match never {},
+        };
         match (&result, was_failing) {
             (Err(error), false) if error.kind() == STARTING_KIND => tracing::info!("{error}"),
             (Err(error), false) => tracing::warn!("cannot download relay lists, retrying: {error}"),

@@ -2,11 +2,15 @@
 
 use std::{
     io::ErrorKind,
+    net::TcpListener,
     ops::Range,
     time::{Duration, Instant},
 };
 
-use super::synthetic::{create_record, create_signers};
+use super::{
+    fixture::{Network, wait_until},
+    synthetic::{create_record, create_signers},
+};
 use crate::authority::{table::RelayTable, weights::Claim};
 
 struct Tester {
@@ -101,4 +105,22 @@ fn dead_relays_are_unlisted_after_three_failures() {
 fn silent_majority_is_unlisted_after_an_hour() {
     let mut tester = Tester::new(10, 0);
     assert_eq!(tester.run_rounds(40, 0..3, 3..10, ErrorKind::TimedOut), 3);
+}
+
+#[tokio::test]
+async fn relay_stays_listed_while_its_download_waits_for_a_silent_authority() {
+    let network = Network::new(1, 1);
+    let authority = network.start_authority(0).await;
+    let relay = network.start_relay(0).await;
+    wait_until("the relay is listed", || relay.publisher.is_listed()).await;
+    drop(authority);
+    network.finish_authority(0, false).await;
+    let _silent_authority = TcpListener::bind(network.authority_hosts[0].address).unwrap();
+    // One handshake times out after 10 s, and lists count as current for 6 s.
+    let deadline = Instant::now() + Duration::from_secs(9);
+    wait_until("the period has ended", || {
+        assert!(relay.publisher.is_listed());
+        Instant::now() > deadline
+    })
+    .await;
 }
