@@ -8,6 +8,9 @@ use std::{
 
 use ipnet::IpNet;
 
+const MAX_RELAYS_PER_HOST: usize = 8;
+const MAX_RELAYS_PER_SUBNET: usize = 1024;
+
 /// The ranges that IANA's special-purpose registries mark as not globally reachable, multicast, IPv6
 /// outside `2000::/3`, and IPv6 ranges that can embed a private IPv4 address.
 static PRIVATE_NETWORKS: LazyLock<Vec<IpNet>> = LazyLock::new(|| {
@@ -68,6 +71,16 @@ pub fn get_host_network(address: IpAddr) -> IpNet {
 /// Returns the addresses that one provider typically controls: a /16 or a /32.
 pub fn get_subnet(address: IpAddr) -> IpNet {
     truncate_address(address, 16, 32)
+}
+
+/// Returns each network of `addresses` that has a limit on its relays, with that limit.
+pub fn list_network_limits(addresses: &[IpAddr]) -> impl Iterator<Item = (IpNet, usize)> {
+    addresses.iter().flat_map(|&address| {
+        [
+            (get_host_network(address), MAX_RELAYS_PER_HOST),
+            (get_subnet(address), MAX_RELAYS_PER_SUBNET),
+        ]
+    })
 }
 
 fn truncate_address(address: IpAddr, ipv4_prefix_length: u8, ipv6_prefix_length: u8) -> IpNet {

@@ -4,7 +4,7 @@
 //! time of its last change. So the current list alone yields a diff from any earlier list, and no
 //! node stores a history.
 
-use std::sync::Arc;
+use std::{net::IpAddr, sync::Arc};
 
 use aws_lc_rs::digest::{Context, SHA256};
 use finchway_protocol::identity::{Identity, IdentityKey};
@@ -25,8 +25,19 @@ pub const SIGNATURE_CONTEXT: &str = "relay list 2";
 pub const BAD_EXIT_FLAG: u32 = 1;
 /// The relay has been down too long to become a new guard.
 pub const UNSTABLE_FLAG: u32 = 2;
+/// The authority could not test the relay's address of that IP version.
+pub const UNVERIFIED_IPV4_FLAG: u32 = 4;
+pub const UNVERIFIED_IPV6_FLAG: u32 = 8;
 /// Hashing in batches keeps the encoded list, 0.6 MB for 6,500 relays, out of memory.
 const HASH_BATCH_SLOTS: usize = 128;
+
+pub fn get_unverified_flag(address: IpAddr) -> u32 {
+    if address.is_ipv4() {
+        UNVERIFIED_IPV4_FLAG
+    } else {
+        UNVERIFIED_IPV6_FLAG
+    }
+}
 
 /// An authority's statement about one relay. On the wire, `Record` is an index into a table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

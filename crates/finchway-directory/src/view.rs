@@ -11,7 +11,10 @@ use std::sync::{
 use finchway_protocol::identity::Identity;
 use rand::Rng;
 
-use self::{guards::GuardThresholds, votes::combine_lists};
+use self::{
+    guards::GuardThresholds,
+    votes::{apply_network_limits, combine_lists},
+};
 use crate::{
     DirectorySettings, RelayRecord,
     list::{Entry, SignedList, WEIGHT_UNIT, find_majority_time},
@@ -49,6 +52,9 @@ impl NetworkView {
                     .iter()
                     .all(|address| settings.allows_address(address))
         });
+        if !settings.testing_network {
+            apply_network_limits(&mut entries);
+        }
         let time = find_majority_time(lists.iter().copied(), majority).unwrap_or(0);
         Self::from_entries(entries, time, settings.testing_network)
     }

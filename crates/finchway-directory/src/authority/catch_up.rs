@@ -30,7 +30,7 @@ use crate::{
     list::{Entry, SignedList, WEIGHT_UNIT},
     message::{IO_TIMEOUT, RelayHistory, Request, Response},
     store::Download,
-    time::SIGNING_PHASE,
+    time::{SIGNING_PHASE, get_unix_time},
 };
 
 /// The most relays that are asked for their cached lists when no peer has a current one.
@@ -60,12 +60,16 @@ pub async fn catch_up(state: &Arc<AuthorityState>) {
     if state.get_peers().is_empty() && recover_from_relays(state, &mut tested_relays).await {
         state.has_latest_list.store(true, Ordering::Relaxed);
     }
+    // The list may become stale during the wait below.
+    let own_list = state.get_own_list();
+    let was_list_fresh = own_list.is_some_and(|list| state.store.is_fresh(&list, get_unix_time()));
     if state.has_current_lists() && state.table.lock().get_relay_count() > 0 {
         sleep(state.store.timing.compute_phase_delay(SIGNING_PHASE)).await;
     } else {
         wait_for_relays(state).await;
         recover_from_relays(state, &mut tested_relays).await;
     }
+    restore_failed_relays(state, was_list_fresh);
     let relay_count = state.table.lock().get_relay_count();
     tracing::info!(relay_count, "signing lists");
 }
@@ -159,6 +163,32 @@ fn list_trusted_entries(state: &AuthorityState) -> Vec<Entry> {
     own_entries.chain(view.as_entries()).cloned().collect()
 }
 
+fn convert_entry(entry: &Entry) -> Claim {
+    Claim {
+        flags: entry.flags,
+        ..Claim::new(
+            entry.get_listed_record().clone(),
+            u64::from(entry.weight) * WEIGHT_UNIT,
+        )
+    }
+}
+
+fn restore_failed_relays(state: &AuthorityState, was_list_fresh: bool) {
+    let own_list = state.get_own_list();
+    let own_list = own_list.filter(|list| list.header.is_valid(get_unix_time()));
+    let claims = own_list
+        .iter()
+        .flat_map(SignedList::iter_entries)
+        .map(|entry| Claim {
+            record: entry.record.clone(),
+            ..convert_entry(entry)
+        });
+    state
+        .table
+        .lock()
+        .restore_relays(claims.collect(), was_list_fresh, Instant::now());
+}
+
 /// Tests each listed relay, unless `tested_relays` has it with the same addresses.
 async fn test_listed_relays(state: &Arc<AuthorityState>, tested_relays: &mut TestedRelays) {
     adopt_listed_ages(state);
@@ -171,12 +201,7 @@ async fn test_listed_relays(state: &Arc<AuthorityState>, tested_relays: &mut Tes
         .filter(|Entry { record, .. }| {
             tested_relays.insert((record.identity, record.addresses.clone()))
         })
-        .map(|entry| {
-            Claim::new(
-                entry.get_listed_record().clone(),
-                u64::from(entry.weight) * WEIGHT_UNIT,
-            )
-        })
+        .map(|entry| convert_entry(&entry))
         .collect();
     let mut tests = JoinSet::new();
     start_tests(state, claims, &mut tests).await;

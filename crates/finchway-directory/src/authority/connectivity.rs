@@ -3,6 +3,45 @@
 //! One relay that still answers proves nothing, since it may be on the authority's side of a
 //! partition. The evidence is therefore what most relays do.
 
+use std::io::ErrorKind;
+
+use finchway_protocol::identity::Identity;
+
+/// Returns whether a test that failed with `kind` had an answer from the relay's host.
+pub fn is_host_reachable(kind: ErrorKind) -> bool {
+    matches!(
+        kind,
+        ErrorKind::ConnectionRefused
+            | ErrorKind::ResourceBusy
+            | ErrorKind::InvalidData
+            | ErrorKind::Other
+    )
+}
+
+/// The dual-stack relays that were silent over one IP version since a remote relay last answered
+/// over it.
+#[derive(Default)]
+pub enum IpVersionHealth {
+    #[default]
+    Up,
+    OneSilent(Identity),
+    Down,
+}
+
+impl IpVersionHealth {
+    pub fn record_silence(&mut self, relay: Identity) {
+        match self {
+            Self::Up => *self = Self::OneSilent(relay),
+            Self::OneSilent(first) if *first == relay => {}
+            _ => *self = Self::Down,
+        }
+    }
+
+    pub fn is_down(&self) -> bool {
+        matches!(self, Self::Down)
+    }
+}
+
 /// The results of the tests of one set of relays.
 #[derive(Clone, Copy, Default)]
 pub struct TestCounts {

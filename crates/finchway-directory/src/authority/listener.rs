@@ -70,9 +70,13 @@ impl RequestHandler for AuthorityState {
             (Request::Publish(descriptor), Some(identity)) => {
                 let mut record = descriptor.verify_sender(&identity)?.record;
                 record.resolve_wildcard(peer.address);
+                let start_time = Instant::now();
                 let result = test_relay(self, &record).await;
                 let mut table = self.table.lock();
                 match result {
+                    _ if table.has_withdrawn_since(&identity, start_time) => {
+                        return Err(io::Error::other("the relay withdrew during its test"));
+                    }
                     Ok((claim, addresses)) => {
                         table.record_success(claim, addresses, Instant::now())?
                     }
@@ -88,7 +92,10 @@ impl RequestHandler for AuthorityState {
                 }
                 self.store.report_relay_count(table.get_relay_count());
             }
-            (Request::Withdraw, Some(identity)) => _ = self.table.lock().remove_relay(&identity),
+            (Request::Withdraw, Some(identity)) => self
+                .table
+                .lock()
+                .record_withdrawal(identity, Instant::now()),
             (Request::GetAddress, _) => return Ok(Response::Address(peer.address)),
             (Request::GetHistories, _) if self.server.is_authority(peer) => {
                 let histories = self

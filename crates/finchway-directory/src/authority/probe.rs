@@ -9,14 +9,13 @@ use std::{
 
 use tokio::{task::JoinSet, time::sleep};
 
-use super::{AuthorityState, limit_socket_count, weights::Claim};
+use super::{AuthorityState, connectivity::is_host_reachable, limit_socket_count, weights::Claim};
 use crate::{
     RelayRecord,
     message::{
         Connection, IO_TIMEOUT, MAX_SMALL_MESSAGE_SIZE, Request, Response, SERVER_FULL_KIND,
         limit_time,
     },
-    settings::ServerAddress,
 };
 
 const MAX_CONCURRENT_TESTS: usize = 512;
@@ -45,10 +44,13 @@ pub async fn start_tests(state: &Arc<AuthorityState>, claims: Vec<Claim>, tests:
 
 /// Tests a relay whose addresses an earlier test has verified.
 async fn retest_relay(state: Arc<AuthorityState>, claim: Claim) {
+    let start_time = Instant::now();
     let result = test_relay(&state, &claim.record).await;
     let (mut table, identity) = (state.table.lock(), claim.record.identity);
-    // The relay may have published other addresses during the test.
-    if table.compare_addresses(&claim.record) == Some(false) {
+    // The relay may have published other addresses during the test, or withdrawn.
+    if table.compare_addresses(&claim.record) == Some(false)
+        || table.has_withdrawn_since(&identity, start_time)
+    {
         return;
     }
     let result = match result {
@@ -68,11 +70,61 @@ async fn retest_relay(state: Arc<AuthorityState>, claim: Claim) {
 
 /// Returns the relay's present claim and its verified addresses, if it answers at the addresses of
 /// `record` and advertises them.
+///
+/// An address is skipped if this authority has no route to it, or no connectivity over its IP
+/// version. An authority without IPv6 so lists the same record for a dual-stack relay as its peers.
 pub async fn test_relay(
     state: &AuthorityState,
     record: &RelayRecord,
 ) -> io::Result<(Claim, Vec<IpAddr>)> {
-    let (mut connection, verified_addresses) = connect_to_addresses(state, record).await?;
+    let is_forbidden = |address: &&SocketAddr| !state.store.get_settings().allows_address(address);
+    if let Some(address) = record.addresses.iter().find(is_forbidden) {
+        return Err(io::Error::other(format!(
+            "{address} is a private address; set advertised_addresses to a public address, or set \
+             testing_network = true on every node"
+        )));
+    }
+    let (mut claim, mut verified_addresses, mut silences) = (None, Vec::new(), Vec::new());
+    for server in record.iter_server_addresses() {
+        match Connection::open(&state.connector, server).await {
+            Ok(connection) => {
+                verified_addresses.push(server.address.ip());
+                if claim.is_none() {
+                    claim = Some(fetch_claim(connection, record).await?);
+                }
+            }
+            Err(error) if error.kind() == SERVER_FULL_KIND || is_host_reachable(error.kind()) => {
+                return Err(error);
+            }
+            Err(error) => silences.push((server.address.ip(), error)),
+        }
+    }
+    let Some(claim) = claim else {
+        // A missing route says less than an attempt that was made.
+        let errors = silences.into_iter().map(|(_, error)| error);
+        let error = errors.min_by_key(is_unroutable);
+        return Err(error.unwrap_or_else(|| io::Error::other("the relay has no address")));
+    };
+    let mut table = state.table.lock();
+    for &address in &verified_addresses {
+        table.record_address_test(record, address, true);
+    }
+    for (address, error) in silences {
+        if !is_unroutable(&error) && table.record_address_test(record, address, false) {
+            return Err(error);
+        }
+    }
+    Ok((claim, verified_addresses))
+}
+
+fn is_unroutable(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        ErrorKind::NetworkUnreachable | ErrorKind::AddrNotAvailable
+    )
+}
+
+async fn fetch_claim(mut connection: Connection, record: &RelayRecord) -> io::Result<Claim> {
     let response = connection.send_request(&Request::GetDescriptor, MAX_SMALL_MESSAGE_SIZE);
     let mut descriptor = match limit_time(IO_TIMEOUT, response).await? {
         Response::Descriptor(descriptor) => descriptor.verify_sender(&record.identity)?,
@@ -84,49 +136,8 @@ pub async fn test_relay(
     if descriptor.record.addresses != record.addresses {
         return Err(io::Error::other("the relay now advertises other addresses"));
     }
-    Ok((
-        Claim::new(Arc::new(descriptor.record), descriptor.bandwidth),
-        verified_addresses,
+    Ok(Claim::new(
+        Arc::new(descriptor.record),
+        descriptor.bandwidth,
     ))
-}
-
-/// Connects to every address of `record`, and returns the first connection and the addresses
-/// that answered.
-///
-/// An address to which this authority has no route is skipped, so that an authority without IPv6
-/// lists the same record for a dual-stack relay as its peers do.
-async fn connect_to_addresses(
-    state: &AuthorityState,
-    record: &RelayRecord,
-) -> io::Result<(Connection, Vec<IpAddr>)> {
-    let is_forbidden = |address: &&SocketAddr| !state.store.get_settings().allows_address(address);
-    if let Some(address) = record.addresses.iter().find(is_forbidden) {
-        return Err(io::Error::other(format!(
-            "{address} is a private address; set advertised_addresses to a public address, or set \
-             testing_network = true on every node"
-        )));
-    }
-    let mut result = Err(io::Error::other("the relay has no address"));
-    let mut verified_addresses = Vec::new();
-    for &address in &record.addresses {
-        let server = ServerAddress {
-            address,
-            identity: record.identity,
-        };
-        match Connection::open(&state.connector, server).await {
-            Err(error)
-                if !matches!(
-                    error.kind(),
-                    ErrorKind::NetworkUnreachable | ErrorKind::AddrNotAvailable
-                ) =>
-            {
-                return Err(error);
-            }
-            attempt => {
-                verified_addresses.extend(attempt.is_ok().then_some(address.ip()));
-                result = result.or(attempt);
-            }
-        }
-    }
-    Ok((result?, verified_addresses))
 }

@@ -10,11 +10,15 @@ use std::{
 use finchway_protocol::identity::Identity;
 use ipnet::IpNet;
 
-use super::{Membership, connectivity::TestCounts, weights::Claim};
+use super::{
+    Membership,
+    connectivity::{IpVersionHealth, TestCounts, is_host_reachable},
+    weights::Claim,
+};
 use crate::{
     DirectorySettings, RelayRecord,
-    address::{NetworkCounts, get_host_network, get_subnet},
-    list::{BAD_EXIT_FLAG, MAX_RELAYS},
+    address::{NetworkCounts, get_subnet, list_network_limits},
+    list::{BAD_EXIT_FLAG, MAX_RELAYS, get_unverified_flag},
     time::{Timing, add_jitter},
 };
 
@@ -22,8 +26,8 @@ const MAX_CONSECUTIVE_FAILURES: u32 = 3;
 /// While most relays are silent but some pass, the cause may be a partition or their outage. They
 /// stay listed for this long, so that a permanent outage does not stop all unlisting.
 const MAX_SHARED_OUTAGE: Duration = Duration::from_hours(1);
-const MAX_RELAYS_PER_HOST: usize = 8;
-const MAX_RELAYS_PER_SUBNET: usize = 1024;
+/// Longer than a test can take.
+const WITHDRAWAL_LIFETIME: Duration = Duration::from_mins(1);
 
 pub struct RelayTable {
     timing: Timing,
@@ -34,6 +38,11 @@ pub struct RelayTable {
     own_subnets: Vec<IpNet>,
     /// Indexed by [`Scope`].
     test_counts: [TestCounts; 2],
+    /// Of IPv4 and of IPv6.
+    version_health: [IpVersionHealth; 2],
+    withdrawal_times: HashMap<Identity, Instant>,
+    /// Until the authority has caught up: why each relay that is not in the table failed its test.
+    startup_failures: Option<HashMap<Identity, ErrorKind>>,
 }
 
 /// The relays whose tests show whether the authority can reach a given one.
@@ -70,6 +79,9 @@ impl RelayTable {
             membership,
             own_subnets: Vec::from_iter(own_addresses.map(|own| get_subnet(own.address.ip()))),
             test_counts: Default::default(),
+            version_health: Default::default(),
+            withdrawal_times: HashMap::new(),
+            startup_failures: Some(HashMap::new()),
         }
     }
 
@@ -78,11 +90,17 @@ impl RelayTable {
     }
 
     pub fn get_claims(&self) -> Vec<Claim> {
-        let claims = self.relays.values().map(|ReachableRelay { claim, .. }| {
+        let claims = self.relays.values().map(|relay| {
+            let claim = &relay.claim;
+            let addresses = claim.record.addresses.iter().map(|address| address.ip());
+            let unverified_flags: u32 = addresses
+                .filter(|address| !relay.verified_addresses.contains(address))
+                .map(get_unverified_flag)
+                .sum();
             let is_bad_exit =
                 claim.record.roles.exit && self.membership.bad_exits.contains_record(&claim.record);
             Claim {
-                flags: if is_bad_exit { BAD_EXIT_FLAG } else { 0 },
+                flags: unverified_flags | if is_bad_exit { BAD_EXIT_FLAG } else { 0 },
                 ..claim.clone()
             }
         });
@@ -105,6 +123,8 @@ impl RelayTable {
 
     /// Returns the relays whose test is due. The caller records a result for each.
     pub fn take_due_relays(&mut self, now: Instant) -> Vec<Claim> {
+        self.withdrawal_times
+            .retain(|_, time| now - *time < WITHDRAWAL_LIFETIME);
         let due_relays = self.relays.values_mut().filter_map(|relay| {
             relay.next_test_time.take_if(|time| *time <= now)?;
             Some(relay.claim.clone())
@@ -180,6 +200,7 @@ impl RelayTable {
                     .addresses
                     .iter()
                     .map(|address| address.ip())
+                    .filter(|address| listed_claim.flags & get_unverified_flag(*address) == 0)
                     .collect(),
                 listed_claim,
             ),
@@ -194,6 +215,9 @@ impl RelayTable {
     /// network would empty its list.
     pub fn record_failure(&mut self, identity: &Identity, kind: ErrorKind, now: Instant) {
         let Some(relay) = self.relays.get_mut(identity) else {
+            if let Some(failures) = &mut self.startup_failures {
+                failures.insert(*identity, kind);
+            }
             return;
         };
         if !std::mem::replace(&mut relay.is_failing, true) {
@@ -218,6 +242,59 @@ impl RelayTable {
             tracing::info!("relay {identity:.8} is unreachable and is no longer listed");
             self.remove_relay(identity);
         }
+    }
+
+    /// Ends the start. A relay of the authority's last list, `listed_claims`, that has failed one test
+    /// stays listed, as it would have without the restart. A closed port is believed at once if that
+    /// list is old.
+    pub fn restore_relays(&mut self, listed_claims: Vec<Claim>, is_list_fresh: bool, now: Instant) {
+        let failures = self.startup_failures.take().unwrap_or_default();
+        let mut restored_relays = Vec::new();
+        for claim in listed_claims {
+            let identity = claim.record.identity;
+            if let Some(&kind) = failures.get(&identity)
+                && (!is_host_reachable(kind)
+                    || is_list_fresh && kind == ErrorKind::ConnectionRefused)
+                && !self.relays.contains_key(&identity)
+                && self.record_refusal(claim, now).is_ok()
+            {
+                restored_relays.push((identity, kind));
+            }
+        }
+        for (identity, kind) in restored_relays {
+            self.record_failure(&identity, kind, now);
+        }
+    }
+
+    pub fn record_withdrawal(&mut self, identity: Identity, now: Instant) {
+        self.remove_relay(&identity);
+        self.withdrawal_times.insert(identity, now);
+        if let Some(failures) = &mut self.startup_failures {
+            failures.remove(&identity);
+        }
+    }
+
+    /// A test that began at `time` must then not list the relay again.
+    pub fn has_withdrawn_since(&self, identity: &Identity, time: Instant) -> bool {
+        self.withdrawal_times.get(identity) >= Some(&time)
+    }
+
+    /// Records whether the relay of `record`, which is running, answers at `address`. Returns
+    /// whether the authority has connectivity over that IP version.
+    pub fn record_address_test(
+        &mut self,
+        record: &RelayRecord,
+        address: IpAddr,
+        has_answered: bool,
+    ) -> bool {
+        let health = &mut self.version_health[usize::from(address.is_ipv6())];
+        let mut subnets = record.addresses.iter().map(|own| get_subnet(own.ip()));
+        if !has_answered {
+            health.record_silence(record.identity);
+        } else if !subnets.any(|subnet| self.own_subnets.contains(&subnet)) {
+            *health = IpVersionHealth::default();
+        }
+        !health.is_down()
     }
 
     fn check_limits(&self, identity: &Identity, addresses: &[IpAddr]) -> io::Result<()> {
@@ -257,24 +334,4 @@ impl RelayTable {
         }
         Some(relay.claim)
     }
-}
-
-/// Returns whether a test that failed with `kind` had an answer from the relay's host.
-fn is_host_reachable(kind: ErrorKind) -> bool {
-    matches!(
-        kind,
-        ErrorKind::ConnectionRefused
-            | ErrorKind::ResourceBusy
-            | ErrorKind::InvalidData
-            | ErrorKind::Other
-    )
-}
-
-fn list_network_limits(addresses: &[IpAddr]) -> impl Iterator<Item = (IpNet, usize)> {
-    addresses.iter().flat_map(|&address| {
-        [
-            (get_host_network(address), MAX_RELAYS_PER_HOST),
-            (get_subnet(address), MAX_RELAYS_PER_SUBNET),
-        ]
-    })
 }

@@ -2,7 +2,13 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
-use crate::list::{BAD_EXIT_FLAG, Entry, SignedList, UNSTABLE_FLAG, select_majority_value};
+use crate::{
+    address::{NetworkCounts, list_network_limits},
+    list::{
+        BAD_EXIT_FLAG, Entry, SignedList, UNSTABLE_FLAG, UNVERIFIED_IPV4_FLAG,
+        UNVERIFIED_IPV6_FLAG, get_unverified_flag, select_majority_value,
+    },
+};
 
 /// Returns an entry for each relay on whose record `majority` of `lists` agree.
 pub fn combine_lists(lists: &[&SignedList], majority: usize) -> Vec<Entry> {
@@ -21,6 +27,28 @@ pub fn combine_lists(lists: &[&SignedList], majority: usize) -> Vec<Entry> {
         .chunk_by(|first, second| first.record.identity == second.record.identity)
         .filter_map(|votes| count_votes(votes, majority))
         .collect()
+}
+
+/// Keeps the oldest relays of each host and subnet. Every authority applies the same limits, but
+/// each may have admitted different relays, and more than the limit then have a majority.
+///
+/// An unverified address counts toward no limit, since a relay could otherwise use up another's.
+pub fn apply_network_limits(entries: &mut Vec<Entry>) {
+    entries.sort_unstable_by_key(|entry| (entry.first_listed_hour, entry.record.identity));
+    let mut counts = NetworkCounts::default();
+    entries.retain(|entry| {
+        let addresses = entry.record.addresses.iter().map(|address| address.ip());
+        let addresses = Vec::from_iter(
+            addresses.filter(|address| !entry.has_flag(get_unverified_flag(*address))),
+        );
+        let has_room = list_network_limits(&addresses)
+            .all(|(network, max_relays)| counts.get_count(network) < max_relays);
+        if has_room {
+            list_network_limits(&addresses)
+                .for_each(|(network, _)| counts.increment_count(network));
+        }
+        has_room
+    });
 }
 
 /// Combines the `votes` on one relay. Weight, age and flags are the most favorable that a majority
@@ -44,7 +72,12 @@ fn count_votes(votes: &[&Entry], majority: usize) -> Option<Entry> {
         weight,
         select_majority_value(hours, majority)?.0,
     );
-    for flag in [BAD_EXIT_FLAG, UNSTABLE_FLAG] {
+    for flag in [
+        BAD_EXIT_FLAG,
+        UNSTABLE_FLAG,
+        UNVERIFIED_IPV4_FLAG,
+        UNVERIFIED_IPV6_FLAG,
+    ] {
         if !has_majority(&|vote| !vote.has_flag(flag)) {
             entry.flags |= flag;
         }
