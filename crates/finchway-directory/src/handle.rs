@@ -68,8 +68,6 @@ impl DirectoryHandle {
 
     /// Adopts the successor in `settings` if it follows the present authorities.
     pub fn reload_network(&self, settings: &DirectorySettings) {
-        self.0
-            .network
-            .adopt_successors(settings.successor.as_slice());
+        self.0.network.reload_settings(settings);
     }
 }

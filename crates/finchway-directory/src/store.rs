@@ -198,13 +198,19 @@ impl ListStore {
         let is_new_authority = self
             .own_identity
             .is_some_and(|identity| self.get_list(&identity).is_none());
-        self.apply_diffs(update, is_new_authority, now)
+        let settings = self.get_settings();
+        let predecessors = if is_new_authority {
+            settings.get_predecessors()
+        } else {
+            &[]
+        };
+        self.apply_diffs(update, predecessors, now)
     }
 
     fn apply_diffs(
         &self,
         update: Update,
-        accepts_predecessors: bool,
+        trusted_predecessors: &[Identity],
         now: UnixTime,
     ) -> Vec<(Identity, DiffError)> {
         let settings = self.get_settings();
@@ -220,8 +226,7 @@ impl ListStore {
                     continue;
                 };
                 let is_trusted = settings.is_authority(&header.authority)
-                    || accepts_predecessors
-                        && settings.get_predecessors().contains(&header.authority);
+                    || trusted_predecessors.contains(&header.authority);
                 let held_list = find_list(lists, &header.authority);
                 let base = held_list.filter(|list| list.is_transferable(now));
                 let is_superseded = if header.is_from_future(now) {
@@ -274,11 +279,16 @@ impl ListStore {
         modify(&mut lists);
 
         // The lists that a node already holds from the previous authorities bridge the time until a
-        // majority of the present ones has signed.
+        // majority of the present ones has signed. A set may be replaced before it has signed.
         let mut voters = settings.get_identities();
-        if select_valid_lists(&lists, &voters, now).len() < settings.get_majority() {
-            if self.established_serial.load(Ordering::Relaxed) < settings.get_serial() {
-                voters = settings.get_predecessors().into();
+        let has_majority = |voters: &&Vec<Identity>| {
+            select_valid_lists(&lists, voters, now).len() >= compute_majority(voters.len())
+        };
+        if !has_majority(&&voters) {
+            let established_serial = self.established_serial.load(Ordering::Relaxed);
+            let sets = self.network.list_replaced_authorities(established_serial);
+            if let Some(set) = sets.iter().find(has_majority).or(sets.first()) {
+                voters = set.clone();
             }
         } else {
             self.established_serial

@@ -92,12 +92,14 @@ pub fn adopt_listed_ages(state: &AuthorityState) {
 /// Returns when enough peers have answered to form a majority with this authority.
 async fn download_from_majority(state: &Arc<AuthorityState>) {
     let timing = state.store.timing;
-    let required_peer_count = state.store.get_settings().get_majority() - 1;
+    let count_required_peers = || state.store.get_settings().get_majority() - 1;
     tracing::info!(
-        required_peer_count,
+        required_peer_count = count_required_peers(),
         "catching up with the other authorities before signing"
     );
     loop {
+        // A successor may have replaced the authorities since the last attempt.
+        let required_peer_count = count_required_peers();
         let peers = state.get_peers().into_iter();
         let mut downloads: JoinSet<_> = peers
             .map(|peer| download_from_peer(state.clone(), peer))

@@ -16,7 +16,8 @@ const FILE_NAME: &str = "network.json";
 const FILE_VERSION: u32 = 1;
 
 pub struct Network {
-    configured_settings: DirectorySettings,
+    /// As the last start or reload read them.
+    configured_settings: Mutex<DirectorySettings>,
     settings: watch::Sender<Arc<DirectorySettings>>,
     /// Sorted by serial. Nodes that have missed some of these download them from here.
     chain: Mutex<Vec<Successor>>,
@@ -45,11 +46,16 @@ impl Network {
             None => Vec::new(),
         };
         let settings = apply_chain(configured_settings.clone(), &chain);
+        let saved_chain = chain.clone();
         if let Some(successor) = &settings.successor {
             append_successor(&mut chain, successor);
         }
+        // The network file will be replaced by its own successor, and late nodes need both.
+        if chain != saved_chain {
+            save_chain(data_directory.as_deref(), &chain);
+        }
         Ok(Self {
-            configured_settings,
+            configured_settings: Mutex::new(configured_settings),
             settings: watch::Sender::new(Arc::new(settings)),
             chain: Mutex::new(chain),
             data_directory,
@@ -82,6 +88,21 @@ impl Network {
         successors.cloned().collect()
     }
 
+    /// Returns the authorities that each successor after `serial` has replaced, the latest first.
+    pub fn list_replaced_authorities(&self, serial: u32) -> Vec<Vec<Identity>> {
+        let chain = self.chain.lock();
+        let mut identities = self.get_settings().get_identities();
+        let successors = chain.iter().rev().map_while(|successor| {
+            // Earlier entries may be those of another network, which this node has left.
+            let established = DirectorySettings::new(successor.authorities.clone(), false);
+            (successor.serial > serial && established.get_identities() == identities).then(|| {
+                identities = successor.predecessors.clone();
+                identities.clone()
+            })
+        });
+        successors.collect()
+    }
+
     /// Adopts `successors` up to the first invalid one, and returns whether it adopted any.
     pub fn adopt_successors(&self, successors: &[Successor]) -> bool {
         let mut chain = self.chain.lock();
@@ -98,11 +119,7 @@ impl Network {
         if serial == previous_serial {
             return false;
         }
-        if let Some(directory) = &self.data_directory
-            && let Err(error) = directory.save_state(FILE_NAME, FILE_VERSION, &*chain)
-        {
-            tracing::warn!("{error}");
-        }
+        save_chain(self.data_directory.as_deref(), &chain);
         let authority_count = settings.get_identities().len();
         tracing::info!(
             serial,
@@ -113,30 +130,54 @@ impl Network {
         true
     }
 
-    /// Checks that `settings` are this network's earlier, present or next ones.
+    /// Checks that `settings` are unchanged, or later ones of this network.
     pub fn check_reloadable(&self, settings: &DirectorySettings) -> Result<(), DirectoryError> {
-        let current = self.get_settings();
-        let is_related = settings.authorities == self.configured_settings.authorities
-            || settings.authorities == current.authorities
+        let (current, configured) = (self.get_settings(), self.configured_settings.lock().clone());
+        let cause = if settings.authorities == current.authorities {
+            return Ok(());
+        } else if settings.get_serial() < configured.get_serial() {
+            format!(
+                "has serial {}, but serial {} is in effect; to return to earlier authorities, sign \
+                 them as a new successor",
+                settings.get_serial(),
+                current.get_serial()
+            )
+        } else if settings.authorities == configured.authorities
             || settings.successor.as_ref().is_some_and(|successor| {
                 self.chain.lock().contains(successor)
                     || current.apply_successor(successor).is_some()
-            });
-        if is_related {
+            })
+        {
             return Ok(());
-        }
+        } else {
+            "has other authorities, and is not a signed successor of the present ones; changing to \
+             it requires a restart"
+                .to_owned()
+        };
         Err(DirectoryError::InvalidSetting {
             key: "network_file",
-            cause: "has other authorities, and is not a signed successor of the present ones; \
-                    changing to it requires a restart"
-                .to_owned(),
+            cause,
         })
+    }
+
+    /// Adopts the successor in `settings` if it follows the present authorities.
+    pub fn reload_settings(&self, settings: &DirectorySettings) {
+        self.adopt_successors(settings.successor.as_slice());
+        *self.configured_settings.lock() = settings.clone();
     }
 }
 
 fn load_chain(data_directory: &Path) -> Result<Vec<Successor>, StorageError> {
     finchway_storage::load_state(&data_directory.join(FILE_NAME), FILE_VERSION)
         .map(Option::unwrap_or_default)
+}
+
+fn save_chain(data_directory: Option<&DataDirectory>, chain: &[Successor]) {
+    if let Some(directory) = data_directory
+        && let Err(error) = directory.save_state(FILE_NAME, FILE_VERSION, &chain)
+    {
+        tracing::warn!("{error}");
+    }
 }
 
 fn apply_chain(settings: DirectorySettings, chain: &[Successor]) -> DirectorySettings {

@@ -62,7 +62,8 @@ impl ListFile {
         let content = content
             .strip_prefix(FILE_PREFIX)
             .ok_or("unknown format version")?;
-        let mut failures = store.apply_diffs(decode_value(content)?, true, now);
+        let predecessors = store.network.list_replaced_authorities(0).concat();
+        let mut failures = store.apply_diffs(decode_value(content)?, &predecessors, now);
         failures
             .pop()
             .map_or(Ok(()), |(_, error)| Err(error.into()))

@@ -1,9 +1,10 @@
 //! Which successors a node adopts.
 
-use super::synthetic::{
-    START, Signer, create_entries, create_signers, create_store, deliver_lists,
+use super::{
+    fixture::{Host, Network, wait_until},
+    synthetic::{START, Signer, create_entries, create_signers, create_store, deliver_lists},
 };
-use crate::{DirectorySettings, Successor};
+use crate::{DirectorySettings, Successor, store::ListStore, time::get_unix_time};
 
 fn sign_successor(
     current: &DirectorySettings,
@@ -62,4 +63,84 @@ fn held_lists_of_replaced_authorities_serve_until_the_new_ones_sign() {
     assert_eq!(count_after_signature(&mut old_signers[0], 9, START + 1), 3);
     assert_eq!(count_after_signature(&mut new_signers[0], 4, START + 2), 3);
     assert_eq!(count_after_signature(&mut new_signers[1], 4, START + 2), 4);
+}
+
+/// Returns the signer of a first authority, and the settings of serials 0 to 2, each with another.
+fn create_chain() -> (Signer, [DirectorySettings; 3]) {
+    let [(mut signers, first), (second_signers, second), (_, third)] = [1; 3].map(create_signers);
+    let second = first.apply_successor(&sign_successor(&first, &second, &signers));
+    let second = second.unwrap();
+    let third = second.apply_successor(&sign_successor(&second, &third, &second_signers));
+    (signers.remove(0), [first, second, third.unwrap()])
+}
+
+fn open_store(settings: &DirectorySettings, host: &Host) -> std::sync::Arc<ListStore> {
+    ListStore::open(settings.clone(), None, Some(host.data_directory.clone())).unwrap()
+}
+
+#[test]
+fn successors_that_were_applied_by_restarts_reach_late_nodes() {
+    let ((_, chain), host) = (create_chain(), Host::new());
+    open_store(&chain[1], &host);
+    let network = &open_store(&chain[2], &host).network;
+    assert_eq!(network.find_successors(&chain[0].get_version()).len(), 2);
+}
+
+#[test]
+fn reload_accepts_an_outdated_network_file_but_no_return_to_an_earlier_one() {
+    let (_, chain) = create_chain();
+    let network = &create_store(&chain[0]).network;
+    assert!(network.adopt_successors(chain[1].successor.as_slice()));
+    network.check_reloadable(&chain[0]).unwrap();
+    network.reload_settings(&chain[2]);
+    for earlier in &chain[..2] {
+        let message = network.check_reloadable(earlier).unwrap_err().to_string();
+        assert!(message.contains("but serial 2 is in effect"), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn view_outlasts_two_successors_in_quick_succession_and_a_restart() {
+    let ((mut signer, chain), host, now) = (create_chain(), Host::new(), get_unix_time());
+    let store = open_store(&chain[0], &host);
+    deliver_lists(
+        &store,
+        &[signer.sign_entries(create_entries(0..3), now)],
+        now,
+    );
+    for settings in &chain[1..] {
+        assert!(
+            store
+                .network
+                .adopt_successors(settings.successor.as_slice())
+        );
+        store.run_maintenance().await;
+        assert_eq!(store.get_view().get_relay_count(), 3);
+    }
+    assert_eq!(open_store(&chain[0], &host).get_view().get_relay_count(), 3);
+}
+
+#[tokio::test]
+async fn authority_that_waits_for_its_peers_signs_once_a_successor_removes_them() {
+    let network = Network::new(3, 1);
+    let authority = network.start_authority(0).await;
+    let _relay = network.start_relay(0).await;
+    wait_until("the relay has published", || {
+        authority.get_status().reachable_relay_count == 1
+    })
+    .await;
+    let next = DirectorySettings::new(network.settings.authorities[..1].into(), true);
+    let signers = Vec::from_iter(
+        network
+            .authority_hosts
+            .iter()
+            .map(|host| Signer::new(&host.key)),
+    );
+    let successor = sign_successor(&network.settings, &next, &signers);
+    let next = network.settings.apply_successor(&successor).unwrap();
+    authority.get_handle().reload_network(&next);
+    wait_until("the authority lists the relay", || {
+        authority.get_status().directory.relay_count == 1
+    })
+    .await;
 }
