@@ -51,7 +51,10 @@ impl Quota {
     }
 
     pub fn set_limit(&self, limit: Option<u64>, start_day: QuotaStartDay) {
-        self.update_ledger(|ledger| (ledger.limit, ledger.start_day) = (limit, start_day));
+        self.update_ledger(|ledger| {
+            ledger.start_day = start_day;
+            ledger.set_limit(limit);
+        });
     }
 
     pub fn get_level(&self) -> QuotaLevel {

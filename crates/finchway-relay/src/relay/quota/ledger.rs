@@ -78,6 +78,14 @@ pub struct Usage {
     /// The starts and byte counts of the latest periods that the clock has left, and may return to.
     #[serde(default)]
     other_periods: Vec<(Date, u64)>,
+    /// The part of `byte_count` that was reserved at earlier crashes, and the number of those.
+    #[serde(default)]
+    unconfirmed_bytes: u64,
+    #[serde(default)]
+    crash_count: u64,
+    /// The period from which the clock was set back to this one, and the count carried over from it.
+    #[serde(default)]
+    carried_count: Option<(Date, u64)>,
 }
 
 pub struct Ledger {
@@ -88,25 +96,45 @@ pub struct Ledger {
     saved_at: Option<Instant>,
     /// The process's traffic counter at the last update.
     process_bytes: u64,
+    /// The date at the last update.
+    previous_date: Option<Date>,
 }
 
 impl Ledger {
     pub fn new(limit: Option<u64>, start_day: QuotaStartDay, saved_usage: Usage) -> Self {
-        // A reservation under a higher limit could exceed the whole of this one.
-        let max_reservation = limit.map_or(0, |limit| 2 * compute_step(limit));
-        let excess_bytes = saved_usage.reserved_bytes.saturating_sub(max_reservation);
-        Self {
+        let reserved_bytes = saved_usage.reserved_bytes;
+        let mut ledger = Self {
             limit,
             start_day,
             usage: Usage {
-                byte_count: saved_usage.byte_count.saturating_sub(excess_bytes),
                 reserved_bytes: 0,
+                unconfirmed_bytes: saved_usage.unconfirmed_bytes.saturating_add(reserved_bytes),
+                crash_count: saved_usage
+                    .crash_count
+                    .saturating_add((reserved_bytes > 0).into()),
                 ..saved_usage.clone()
             },
             saved_usage,
             saved_at: None,
             process_bytes: 0,
-        }
+            previous_date: None,
+        };
+        ledger.set_limit(limit);
+        ledger
+    }
+
+    /// Charges each crash as if it had happened under `limit`. A reservation under a higher limit
+    /// could exceed the whole of this one.
+    pub fn set_limit(&mut self, limit: Option<u64>) {
+        self.limit = limit;
+        let Some(limit) = limit else {
+            return;
+        };
+        let usage = &mut self.usage;
+        let max_bytes = usage.crash_count.saturating_mul(2 * compute_step(limit));
+        let excess_bytes = usage.unconfirmed_bytes.saturating_sub(max_bytes);
+        usage.unconfirmed_bytes -= excess_bytes;
+        usage.byte_count = usage.byte_count.saturating_sub(excess_bytes);
     }
 
     /// `process_bytes` is all the traffic since the process started.
@@ -115,6 +143,7 @@ impl Ledger {
         if period_start != self.usage.month_start {
             self.enter_period(period_start, today);
         }
+        self.previous_date = Some(today);
         let new_bytes = process_bytes.saturating_sub(self.process_bytes);
         self.process_bytes += new_bytes;
         self.usage.byte_count = self.usage.byte_count.saturating_add(new_bytes);
@@ -129,18 +158,36 @@ impl Ledger {
         if has_start_day_changed && today < previous_start.saturating_add(1.month()) {
             return;
         }
+        // A clock that returns by a jump was wrong in the past, so the traffic since belongs here.
+        let last_date = self.previous_date.unwrap_or_else(|| {
+            let period_end = self.start_day.find_period_start(previous_start, 1);
+            period_end.saturating_sub(1.day())
+        });
+        let has_jumped = last_date.saturating_add(1.day()) < period_start;
+        let origin = usage.carried_count.take();
         let periods = &mut usage.other_periods;
+        if let Some((origin_start, carried_bytes)) = origin
+            && origin_start == period_start
+            && has_jumped
+        {
+            let new_bytes = usage.byte_count.saturating_sub(carried_bytes);
+            periods.push((period_start, new_bytes));
+            usage.byte_count -= new_bytes;
+        }
         if usage.byte_count > 0 {
             periods.push((previous_start, usage.byte_count));
         }
         // A clock that is set back resets nothing.
         if period_start > previous_start {
-            usage.byte_count = 0;
+            (usage.byte_count, usage.unconfirmed_bytes, usage.crash_count) = (0, 0, 0);
         }
         for (_, byte_count) in periods.extract_if(.., |period| period.0 == period_start) {
             usage.byte_count = usage.byte_count.saturating_add(byte_count);
         }
         periods.drain(..periods.len().saturating_sub(MAX_OTHER_PERIODS));
+        if period_start < previous_start {
+            usage.carried_count = Some((previous_start, usage.byte_count));
+        }
     }
 
     /// Returns the usage to save, unless the saved one is recent and slightly ahead of the real one.
@@ -286,9 +333,49 @@ mod tests {
         let (mut ledger, now) = (load_ledger(1000 * LIMIT, Usage::default()), Instant::now());
         ledger.record_traffic(5, TODAY);
         let before_reload = ledger.take_reservation(now).unwrap();
-        ledger.limit = Some(LIMIT);
+        ledger.set_limit(Some(LIMIT));
         for usage in [before_reload, ledger.take_reservation(now).unwrap()] {
             assert_eq!(get_count(&load_ledger(LIMIT, usage)).0, 5 + LIMIT / 1000);
+        }
+    }
+
+    #[test]
+    fn a_limit_that_is_lowered_after_crashes_charges_a_thousandth_of_that_limit_for_each() {
+        let mut usage = Usage::default();
+        for _ in 0..3 {
+            let mut ledger = load_ledger(1000 * LIMIT, usage);
+            ledger.record_traffic(5, TODAY);
+            usage = ledger.take_reservation(Instant::now()).unwrap();
+        }
+        let mut reloaded_ledger = load_ledger(1000 * LIMIT, usage);
+        assert_eq!(get_count(&reloaded_ledger).0, 3 * (5 + LIMIT));
+        let restarted_ledger = load_ledger(LIMIT, reloaded_ledger.take_exact_usage().unwrap());
+        reloaded_ledger.set_limit(Some(LIMIT));
+        for ledger in [reloaded_ledger, restarted_ledger] {
+            assert_eq!(get_count(&ledger).0, 3 * (5 + LIMIT / 1000));
+        }
+    }
+
+    #[test]
+    fn traffic_under_a_clock_in_the_past_is_charged_when_the_clock_returns() {
+        for wrong_date in [date(1970, 1, 1), date(2027, 11, 15)] {
+            let mut ledger = create_ledger();
+            ledger.record_traffic(1000, TODAY);
+            ledger.record_traffic(1500, wrong_date);
+            ledger.record_traffic(1500, TODAY);
+            assert_eq!(get_count(&ledger), (1500, date(2028, 1, 1)));
+        }
+    }
+
+    #[test]
+    fn a_month_that_a_wrong_clock_had_visited_starts_without_the_previous_count() {
+        let (mut ledger, next_month) = (create_ledger(), date(2028, 1, 1));
+        ledger.record_traffic(3, next_month);
+        ledger.record_traffic(1000, TODAY);
+        let mut restarted_ledger = load_ledger(LIMIT, ledger.take_exact_usage().unwrap());
+        for ledger in [&mut ledger, &mut restarted_ledger] {
+            ledger.record_traffic(0, next_month);
+            assert_eq!(get_count(ledger), (3, date(2028, 2, 1)));
         }
     }
 
