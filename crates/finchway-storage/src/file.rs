@@ -2,8 +2,8 @@
 
 use std::{
     fs::{self, DirBuilder, File},
-    io::{ErrorKind, Write},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    io::{self, ErrorKind, Write},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown},
     path::Path,
 };
 
@@ -17,7 +17,7 @@ use zeroize::Zeroizing;
 
 use crate::StorageError;
 
-pub const PRIVATE_FILE_MODE: u32 = 0o600;
+const PRIVATE_FILE_MODE: u32 = 0o600;
 
 #[derive(Serialize, Deserialize)]
 struct Envelope<T> {
@@ -26,8 +26,32 @@ struct Envelope<T> {
 }
 
 pub fn create_directory(path: &Path) -> Result<(), StorageError> {
-    let result = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    // Parents get the default mode, because the data directories of other users may join this one.
+    let result = fs::create_dir_all(path.parent().unwrap_or(path))
+        .and_then(|()| DirBuilder::new().recursive(true).mode(0o700).create(path));
     result.map_err(|cause| StorageError::from_io("create data directory", path, cause))
+}
+
+/// Opens the file that daemons lock, and creates it if it is absent.
+pub fn open_lock_file(path: &Path) -> io::Result<File> {
+    let mut options = File::options();
+    options.append(true).mode(PRIVATE_FILE_MODE);
+    // Only a new file changes its owner, since an existing one may be a link to any file.
+    match options.clone().create_new(true).open(path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => options.open(path),
+        result => result.inspect(|file| give_to_directory_owner(file, path)),
+    }
+}
+
+/// Keeps a file that root has created at `path` usable by the daemon that owns the directory.
+fn give_to_directory_owner(file: &File, path: &Path) {
+    if file.metadata().is_ok_and(|metadata| metadata.uid() == 0)
+        && let Ok(directory) = fs::metadata(path.with_file_name("."))
+        && directory.uid() != 0
+        && let Err(error) = fchown(file, Some(directory.uid()), Some(directory.gid()))
+    {
+        tracing::warn!("cannot give {path:?} to the owner of its directory: {error}");
+    }
 }
 
 /// Excludes a concurrent `finchway keygen`, which does not take the daemon's lock.
@@ -74,6 +98,7 @@ pub fn write_file(path: &Path, content: &[u8]) -> Result<(), StorageError> {
         .mode(PRIVATE_FILE_MODE)
         .open(path)
         .and_then(|mut file| {
+            give_to_directory_owner(file.as_file(), path);
             file.write_all(content)?;
             file.commit()
         })

@@ -10,7 +10,6 @@ mod state_writer;
 
 use std::{
     fs::{File, TryLockError},
-    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -42,11 +41,7 @@ impl DataDirectory {
         let path = path.as_ref().to_owned();
         file::create_directory(&path)?;
         let lock_path = path.join("lock");
-        let lock_file = File::options()
-            .create(true)
-            .append(true)
-            .mode(file::PRIVATE_FILE_MODE)
-            .open(&lock_path)
+        let lock_file = file::open_lock_file(&lock_path)
             .map_err(|cause| StorageError::from_io("create", &lock_path, cause))?;
         match lock_file.try_lock() {
             Ok(()) => {
