@@ -51,6 +51,7 @@ impl Engine {
                 self.channels[key].window.record_returned(byte_count)?;
                 self.record_drained(key, 0, None);
             }
+            Frame::Surplus { byte_count, .. } => self.handle_surplus(key, byte_count),
             Frame::Created { reply, .. } => self.handle_created(key, reply)?,
             Frame::Refused { reason, .. } => self.handle_refused(key, reason)?,
             Frame::Destroy { report, .. } => {

@@ -62,12 +62,7 @@ impl Engine {
                     self.scheduler.assign_client(channel.flow, client);
                 }
             }
-            WorkerCommand::Expedite(key, byte_count) => {
-                if let Some(channel) = self.channels.get(key) {
-                    self.scheduler
-                        .expedite_bytes(channel.flow, byte_count, self.now);
-                }
-            }
+            WorkerCommand::Expedite(key, byte_count) => self.expedite_surplus(key, byte_count),
             WorkerCommand::TearDown {
                 key,
                 reason,

@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
-use finchway_protocol::frame::Frame;
+use finchway_protocol::{cell::CellSize, frame::Frame};
 
 use super::Engine;
-use crate::{circuit::channel::Role, command::WorkerCommand, table::ChannelKey};
+use crate::{
+    circuit::channel::Role,
+    command::WorkerCommand,
+    table::{ChannelKey, StreamKey},
+};
 
 /// Added to a link's minimum RTT to size windows: the time that a grant and the cells it releases
 /// spend in the two event loops and uplinks.
@@ -29,6 +33,7 @@ impl Engine {
         next_wait: Option<Duration>,
     ) {
         self.channels.prefetch_entry(key);
+        let spare_memory = self.get_spare_queue_bytes();
         let Some(channel) = self.channels.get_mut(key) else {
             return;
         };
@@ -38,10 +43,6 @@ impl Engine {
             .get_window_rtt()
             + CREDIT_LOOP_DELAY;
         let next_wait = next_wait.unwrap_or(LOW_RATE_WAIT);
-        let flow_count = self.scheduler.get_ready_flow_count();
-        let spare_memory = self
-            .memory
-            .get_spare_queue_bytes(self.egress.get_shard_rate(), flow_count);
         channel
             .window
             .record_drained(byte_count, round_trip, self.now);
@@ -64,5 +65,51 @@ impl Engine {
             };
             self.send_control_frame_within(link, &frame, delay.min(MAX_GRANT_DELAY));
         }
+    }
+
+    /// Drains `byte_count` of the channel's queued bytes quickly, and requests the credit for that.
+    pub(super) fn expedite_surplus(&mut self, key: ChannelKey, byte_count: usize) {
+        let Some(channel) = self.channels.get(key) else {
+            return;
+        };
+        self.scheduler
+            .expedite_bytes(channel.flow, byte_count, self.now);
+        if byte_count >= channel.get_available_credit() + CellSize::Large.to_bytes() {
+            let frame = Frame::Surplus {
+                circuit_id: channel.get_circuit_id(),
+                byte_count: byte_count as u32,
+            };
+            self.send_control_frame(channel.link, &frame);
+        }
+    }
+
+    pub(super) fn handle_surplus(&mut self, key: ChannelKey, byte_count: u32) {
+        let spare_memory = self.get_spare_queue_bytes();
+        let channel = &mut self.channels[key];
+        if let Some(byte_count) = channel.window.grant_surplus(byte_count, spare_memory) {
+            channel.update_charge(&mut self.memory, self.now);
+            let (link, circuit_id) = (channel.link, channel.get_circuit_id());
+            let frame = Frame::Credit {
+                circuit_id,
+                byte_count,
+            };
+            self.send_control_frame(link, &frame);
+        }
+    }
+
+    pub(super) fn pace_stream_credit(&mut self, key: StreamKey) {
+        let stream = &mut *self.streams[key];
+        let is_receiving_bulk = stream
+            .attachment
+            .as_ref()
+            .and_then(|attachment| self.channels[attachment.channel].get_multiplexer())
+            .is_some_and(|multiplexer| multiplexer.monitor.prober.is_receiving_bulk());
+        stream.sender.pace_credit(is_receiving_bulk, self.now);
+    }
+
+    fn get_spare_queue_bytes(&self) -> usize {
+        let flow_count = self.scheduler.get_ready_flow_count();
+        self.memory
+            .get_spare_queue_bytes(self.egress.get_shard_rate(), flow_count)
     }
 }

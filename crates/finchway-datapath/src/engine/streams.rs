@@ -369,6 +369,7 @@ impl Engine {
             return self.discard_stream(key, ResetReason::ConnectionReset);
         }
         stream.run_timers(now);
+        self.pace_stream_credit(key);
         self.report_blocking(key);
         self.report_stream_class(key);
         self.update_stream(key);

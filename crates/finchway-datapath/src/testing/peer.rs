@@ -169,6 +169,10 @@ impl PeerLink {
                 demand: Demand::MAX,
                 cell: &[0; 2048][..choices.choose_size(11)],
             },
+            11 => Frame::Surplus {
+                circuit_id,
+                byte_count,
+            },
             _ => return self.queue_arbitrary_cell(circuit_id, choices),
         };
         self.queue_frame(&frame);

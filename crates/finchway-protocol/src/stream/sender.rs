@@ -1,4 +1,4 @@
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::{MAX_UNCONFIRMED_BYTES, resend_buffer::ResendBuffer};
 use crate::{
@@ -6,6 +6,14 @@ use crate::{
     credit::{IDLE_TIMEOUT, MAX_WINDOW},
     message::{Message, PayloadWriter, ResumePoint, StreamId, StreamMessage},
 };
+
+/// The last credit, which is paced while grants may be queued behind bulk. What remains of an initial
+/// window still earns a grant.
+const PACED_CREDIT_BYTES: u64 = 16 * 1024;
+
+/// A blocked sender releases an eighth of that credit at this interval, which lasts about 10 s.
+const PACING_INTERVAL: Duration = Duration::from_millis(300);
+const MIN_PACED_BYTES: u64 = 128;
 
 /// The sending direction of a stream, with its resend buffer.
 #[derive(Debug)]
@@ -26,6 +34,8 @@ pub struct StreamSender {
     unconfirmed_limit: Option<u64>,
     initial_window: u32,
     credit_limit: u64,
+    /// The credit below `credit_limit` that only [`Self::pace_credit`] releases.
+    paced_credit: Option<u64>,
     last_sent_at: Instant,
     credit_to_return: u32,
 }
@@ -44,6 +54,7 @@ impl StreamSender {
             unconfirmed_limit: None,
             initial_window,
             credit_limit: initial_window.into(),
+            paced_credit: None,
             last_sent_at: now,
             credit_to_return: 0,
         }
@@ -149,6 +160,21 @@ impl StreamSender {
         Ok(())
     }
 
+    /// Spreads the last credit over the wait for a grant, if `is_grant_delayed`. Relays cannot let a
+    /// grant pass the bulk cells of the other direction. Call this several times a second.
+    pub fn pace_credit(&mut self, is_grant_delayed: bool, now: Instant) {
+        let is_blocked = self.get_sendable_bytes() == 0
+            && self.get_unsent_bytes() > 0
+            && now - self.last_sent_at >= PACING_INTERVAL;
+        let unused_credit = self.credit_limit.saturating_sub(self.next_offset);
+        let credit = self
+            .paced_credit
+            .unwrap_or(PACED_CREDIT_BYTES)
+            .min(unused_credit);
+        let released_bytes = u64::from(is_blocked) * (credit / 8).max(MIN_PACED_BYTES);
+        self.paced_credit = is_grant_delayed.then_some(credit.saturating_sub(released_bytes));
+    }
+
     /// Schedules the return of idle credit.
     pub fn release_idle_resources(&mut self, now: Instant) {
         if self.get_unsent_bytes() == 0
@@ -173,6 +199,7 @@ impl StreamSender {
     pub fn get_sendable_bytes(&self) -> usize {
         let limit = self
             .credit_limit
+            .saturating_sub(self.paced_credit.unwrap_or(0))
             .min(self.unconfirmed_limit.unwrap_or(u64::MAX));
         self.get_unsent_bytes() - self.count_bytes_from(limit.max(self.next_offset))
     }
@@ -233,6 +260,7 @@ impl StreamSender {
 
     fn set_credit_limit(&mut self, credit_limit: u64) {
         (self.credit_limit, self.credit_to_return) = (credit_limit, 0);
+        self.paced_credit = self.paced_credit.and(Some(PACED_CREDIT_BYTES));
     }
 
     fn check_offset(&self, offset: u64) -> Result<(), ProtocolError> {

@@ -282,3 +282,31 @@ fn a_sender_with_less_than_a_cell_of_credit_gets_a_grant_after_a_surplus() {
     assert!(surplus.is_some());
     assert!(window.get_outstanding_credit() as usize >= LARGE_CELL_SIZE);
 }
+
+#[test]
+fn a_surplus_and_its_grant_never_exceed_the_recently_drained_bytes() {
+    let (mut now, round_trip) = (Instant::now(), Duration::from_millis(1));
+    let mut window = ReceiveWindow::new(CIRCUIT_WINDOW, now);
+    assert_eq!(window.grant_surplus(u32::MAX, usize::MAX), None);
+    let drained_bytes = 200 * LARGE_CELL_SIZE;
+    for _ in 0..drained_bytes / LARGE_CELL_SIZE {
+        window.record_received(LARGE_CELL_SIZE).unwrap();
+        now += round_trip;
+        window.record_drained(LARGE_CELL_SIZE, round_trip, now);
+        window.take_hop_grant(usize::MAX, LARGE_CELL_SIZE, round_trip);
+    }
+    assert_eq!(window.grant_surplus(u32::MAX, 0), None);
+    window.grant_surplus(300_000, usize::MAX);
+    assert_eq!(window.get_outstanding_credit(), 300_000);
+    for _ in 0..10 {
+        window.grant_surplus(u32::MAX, usize::MAX);
+    }
+    let credit = window.get_outstanding_credit() as usize;
+    assert!(credit <= drained_bytes, "{credit}");
+    window.record_received(credit).unwrap();
+    let surplus = window.take_surplus(round_trip);
+    now += Duration::from_millis(250);
+    window.record_drained(LARGE_CELL_SIZE, round_trip, now);
+    let surplus = surplus.or(window.take_surplus(round_trip)).unwrap();
+    assert!((300_000..=drained_bytes).contains(&surplus), "{surplus}");
+}

@@ -8,7 +8,7 @@ use std::{
 
 use finchway_protocol::{
     message::{Message, PayloadWriter, ResumePoint, StreamId, StreamMessage},
-    stream::{StreamReceiver, StreamSender},
+    stream::{StreamReceiver, StreamSender, UPLOAD_WINDOW},
 };
 use proptest::{collection::vec, prelude::*, sample::select};
 
@@ -365,4 +365,31 @@ fn acknowledgement_does_not_regress_when_the_socket_fails_after_a_resume() {
     model.acknowledgement_payloads.push_back(payload);
     model.apply_operation(&ReceiveAcknowledgement);
     assert_eq!(model.sender.get_acknowledged_offset(), u64::from(WINDOW));
+}
+
+#[test]
+fn sender_progresses_each_second_while_its_grant_is_delayed() {
+    const TICK: Duration = Duration::from_millis(200);
+
+    let mut now = Instant::now();
+    let mut sender = StreamSender::new(UPLOAD_WINDOW, now);
+    sender.push_data(&vec![0; 4 * UPLOAD_WINDOW as usize]);
+    let mut run_tick = |sender: &mut StreamSender, is_grant_delayed| {
+        now += TICK;
+        sender.pace_credit(is_grant_delayed, now);
+        while sender.has_messages() {
+            sender.write_messages(STREAM_ID, &mut PayloadWriter::new(&mut [0; 464]), now);
+        }
+        sender.get_next_offset()
+    };
+    for credit_limit in [1, 2].map(|count| count * u64::from(UPLOAD_WINDOW)) {
+        let offset = sender.get_next_offset();
+        sender
+            .handle_acknowledgement(offset, Some(credit_limit))
+            .unwrap();
+        let offsets = Vec::from_iter((0..50).map(|_| run_tick(&mut sender, true)));
+        let has_progressed = |offsets: &[u64]| offsets[0] < offsets[3];
+        assert!(offsets.windows(4).all(has_progressed), "{offsets:?}");
+    }
+    assert_eq!(run_tick(&mut sender, false), 2 * u64::from(UPLOAD_WINDOW));
 }

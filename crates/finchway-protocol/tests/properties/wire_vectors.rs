@@ -59,6 +59,13 @@ fn frames_match_their_vectors() {
         (Frame::AckRequest, "09"),
         (Frame::Stall { circuit_id }, "0b ac02"),
         (
+            Frame::Surplus {
+                circuit_id,
+                byte_count: 5,
+            },
+            "0c ac02 05",
+        ),
+        (
             Frame::Rate {
                 bytes_per_second: 1_250_000,
                 burst_bytes: 2048,

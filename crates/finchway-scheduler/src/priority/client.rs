@@ -67,11 +67,12 @@ impl ClientShare {
         (-self.0.lock().all_service.get_tokens(now) / MAX_DEBT_SECONDS).max(0.0)
     }
 
-    /// Expedited drains bypass the share, so a client in debt has only one per second.
-    pub(super) fn admit_expedited_drain(&self, now: Instant) -> bool {
+    /// Expedited drains bypass the share, so a client in debt has only one per second, and none for
+    /// young flows, whose windows collapse whenever the weight limit acts.
+    pub(super) fn admit_expedited_drain(&self, is_long_transfer: bool, now: Instant) -> bool {
         let state = &mut *self.0.lock();
         state.all_service.get_tokens(now) > 0.0
-            || state.expedited_drains.try_charge_tokens(1.0, now)
+            || (is_long_transfer && state.expedited_drains.try_charge_tokens(1.0, now))
     }
 
     /// Returns the time since the previous call.

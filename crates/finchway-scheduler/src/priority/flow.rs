@@ -10,10 +10,6 @@ use super::{
 /// Three small cells build a circuit and open its first stream.
 const SETUP_BYTES: usize = 3 * CellSize::Small.to_bytes();
 
-/// A peer can provoke a surplus, so a flow has only this many expedited drains, then one per interval.
-const EXPEDITE_BURST_COUNT: u64 = 4;
-const EXPEDITE_INTERVAL: Micros = 5_000_000;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FlowClass {
     /// One direction of a circuit. A new one has no recent traffic and would rank first, so a flood
@@ -47,8 +43,6 @@ pub(super) struct Flow<T> {
     pub has_refusal: bool,
     /// The bulk bytes that cost no virtual time.
     pub surplus_bytes: usize,
-    /// When the leaky bucket of expedited drains will be empty.
-    expedite_drain_time: Micros,
     /// Present while the flow is ready.
     pub entry: Option<QueueEntry>,
     /// When the flow becomes ready, or is promoted if it is ready.
@@ -81,21 +75,9 @@ impl<T> Flow<T> {
             setup_bytes: usize::from(class == FlowClass::Circuit) * SETUP_BYTES,
             has_refusal: false,
             surplus_bytes: 0,
-            expedite_drain_time: 0,
             entry: None,
             timeout_at: None,
         }
-    }
-
-    /// Excludes young flows, whose windows collapse whenever the weight limit acts.
-    pub fn admit_expedited_drain(&mut self, now: Micros) -> bool {
-        let drain_time = self.expedite_drain_time.max(now) + EXPEDITE_INTERVAL;
-        let is_admitted = self.usage.is_long_transfer()
-            && drain_time <= now + EXPEDITE_BURST_COUNT * EXPEDITE_INTERVAL;
-        if is_admitted {
-            self.expedite_drain_time = drain_time;
-        }
-        is_admitted
     }
 
     pub fn get_demand(&self, now: Micros) -> Demand {
