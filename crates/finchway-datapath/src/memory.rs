@@ -41,6 +41,11 @@ pub trait Reservation: Send + Sync {
         Ok(())
     }
 
+    /// Returns whether a circuit may open or resume streams at this node.
+    fn allows_streams(&self) -> bool {
+        true
+    }
+
     /// Called when a forwarded circuit has lost its link to the next hop, or else to the previous one.
     fn record_link_failure(&self, _is_next_link: bool) {}
 }

@@ -12,6 +12,8 @@ mod client;
 mod ending_tests;
 #[cfg(test)]
 mod flood_tests;
+#[cfg(test)]
+mod input_filter_tests;
 pub(crate) mod memory_socket;
 #[cfg(test)]
 mod memory_tests;

@@ -80,7 +80,7 @@ pub struct CircuitLeases {
 
 pub struct ResumeLeases {
     /// Held until the circuit closes.
-    pub lasting: Lease,
+    _lasting: Lease,
     /// Held while the circuit may be open without a stream, so that one peer cannot take every attempt.
     pub peer_share: Lease,
 }
@@ -308,13 +308,25 @@ impl Admission {
             circuit: acquire_from(&self.circuits, usize::MAX)?,
             handshake: acquire_from(&self.handshakes, MAX_HANDSHAKE_BACKLOG)?,
             resume_attempt: Some(ResumeLeases {
-                lasting: acquire_from(&self.resume_attempts, max_attempts)?,
+                _lasting: acquire_from(&self.resume_attempts, max_attempts)?,
                 peer_share: (self.new_resume_attempts)
                     .acquire_lease(Some(peer), max_attempts, max_attempts)
                     .ok()?,
             }),
             unauthorized: None,
         })
+    }
+
+    /// Counts a resume attempt as an ordinary circuit, if the reserve for moves has room. An exit
+    /// only forwards the streams to an endpoint, so it cannot count them or verify their resume.
+    pub fn admit_forwarded_move(&self, leases: ResumeLeases) -> bool {
+        let (capacity, reason) = self.get_resources().compute_circuit_capacity();
+        let _ceiling = self.ceiling.lock();
+        drop(leases);
+        let circuit_count =
+            (self.get_circuit_count()).saturating_sub(self.resume_attempts.get_used_count());
+        reason != RefusalReason::Memory
+            && circuit_count <= capacity + compute_reserve(capacity, MOVE_RESERVE_PERCENT)
     }
 
     /// Returns whose share a connection from `address` counts against.
@@ -389,9 +401,12 @@ impl Admission {
         let (normal_capacity, _) =
             self.compute_capacity(&resources, CircuitPurpose::Normal, position::GUARD);
         let (incoming_capacity, incoming_reason) = resources.compute_incoming_capacity();
+        let has_only_reserved_slots =
+            !(self.ceiling.lock()).has_free_slot(self.circuits.get_whole_count(), Instant::now());
         let refusal_reason = resources
             .find_overload()
             .or((resources.circuit_count >= normal_capacity).then_some(reason))
+            .or(has_only_reserved_slots.then_some(RefusalReason::MaxCircuits))
             .or((resources.descriptor_count >= incoming_capacity).then_some(incoming_reason))
             .or(self
                 .is_full_of_streams(&resources)

@@ -185,20 +185,26 @@ impl EndpointState {
         if !self.is_authorized(client.as_ref()) {
             return stream.reject(ResetReason::NotPermitted);
         }
-        let connect = connect_destination(self.settings.read().forward, None, Default::default())
-            .map_err(|reason| match reason {
-                // No other exit would help.
-                ResetReason::EgressFailed => ResetReason::HostUnreachable,
-                reason => reason,
-            });
-        open_stream(
-            &self.server,
-            stream,
-            circuit,
-            Pacing::Unpaced,
-            registration,
-            connect,
-        );
+        let (forward, bandwidth_rate) = {
+            let settings = self.settings.read();
+            (settings.forward, settings.data_path.bandwidth_rate)
+        };
+        // The ceiling covers all that leaves the host.
+        let (pacing, window) =
+            if bandwidth_rate.is_none() || forward.ip().to_canonical().is_loopback() {
+                (Pacing::Unpaced, Default::default())
+            } else {
+                (
+                    Pacing::Paced,
+                    self.server.data_path.get_downlink().reserve_window(),
+                )
+            };
+        let connect = connect_destination(forward, None, window).map_err(|reason| match reason {
+            // No other exit would help.
+            ResetReason::EgressFailed => ResetReason::HostUnreachable,
+            reason => reason,
+        });
+        open_stream(&self.server, stream, circuit, pacing, registration, connect);
     }
 }
 

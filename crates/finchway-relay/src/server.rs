@@ -22,6 +22,7 @@ use finchway_protocol::{
     frame::CreateRequest,
     handshake::{HandshakeError, HandshakeReply, HopKeys},
     identity::Identity,
+    message::ControlMessage,
     reason::RefusalReason,
 };
 use finchway_transport::{Circuit, DataPath, DataPathSettings, tls::Accepted};
@@ -94,6 +95,15 @@ pub trait Hop: Send + Sync + 'static {
         transcript_hash: [u8; 32],
         unauthorized: Option<Lease>,
     ) -> impl Future<Output = ()> + Send;
+
+    /// Answers `request`, an `Extend` on a circuit that a full node has admitted for a resume.
+    fn extend_resume_attempt(
+        self: Arc<Self>,
+        circuit: Circuit,
+        _request: ControlMessage,
+    ) -> impl Future<Output = ()> + Send {
+        async move { circuit.close() }
+    }
 }
 
 pub struct Server {

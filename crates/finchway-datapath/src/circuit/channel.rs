@@ -140,6 +140,12 @@ impl Channel {
         }
     }
 
+    pub fn allows_streams(&self) -> bool {
+        self.permit
+            .as_ref()
+            .is_none_or(|permit| permit.allows_streams())
+    }
+
     pub fn get_backlog(&self) -> Backlog {
         let next_cell_bytes = match (self.queue.peek_cell(), &self.role) {
             (Some((cell, _)), _) => cell.len(),

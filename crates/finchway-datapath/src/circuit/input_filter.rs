@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use finchway_protocol::{ProtocolError, liveness::NOTICE_PROBE_INTERVAL, message::CellContent};
+use finchway_protocol::{
+    ProtocolError, cell::CellSize, liveness::NOTICE_PROBE_INTERVAL, message::CellContent,
+};
 
 /// A receipt, two acknowledgements, credit and a probe.
 const ANSWERS_PER_CELL: u32 = 5;
@@ -39,6 +41,13 @@ impl InputFilter {
 
     pub fn record_open(&mut self) {
         self.permitted_answer_count += u64::from(ANSWERS_PER_OPEN);
+    }
+
+    /// A stream arrives with `byte_count` unacknowledged bytes. The far end may have them from
+    /// another circuit, and acknowledges them on this one.
+    pub fn record_unacknowledged_bytes(&mut self, byte_count: u64) {
+        let cell_count = byte_count.div_ceil(CellSize::Large.to_bytes() as u64);
+        self.permitted_answer_count += u64::from(ANSWERS_PER_CELL) * cell_count;
     }
 
     pub fn record_sent_cell(&mut self, content: CellContent) {

@@ -268,6 +268,10 @@ impl Engine {
             Some(previous_id) => StreamMessage::Reopen(request, previous_id),
             None => StreamMessage::Open(request),
         };
+        let sender = &stream.sender;
+        multiplexer.input_filter.record_unacknowledged_bytes(
+            sender.get_sent_offset() - sender.get_acknowledged_offset(),
+        );
         let id = multiplexer.allocate_stream_id();
         self.attach_stream(key, channel, id, message, resume_point.received_offset);
     }

@@ -50,6 +50,9 @@ impl Engine {
         request: OpenRequest,
         previous_id: Option<StreamId>,
     ) -> Result<(), ProtocolError> {
+        if !self.channels[channel].allows_streams() {
+            return Err(ProtocolError::Unexpected("a stream at this position"));
+        }
         let Some(multiplexer) = self.get_multiplexer(channel) else {
             return Ok(());
         };
@@ -100,10 +103,7 @@ impl Engine {
         request: &OpenRequest,
         target: Target,
     ) {
-        let far_end = FarEnd::new(
-            request.epoch,
-            self.channels[channel].onion.get_last_position(),
-        );
+        let far_end = FarEnd::new(request.epoch);
         let mut stream = StreamState::new(request.token, Side::Far(far_end), self.now);
         stream.epoch = request.epoch;
         let key = self
@@ -198,12 +198,6 @@ impl Engine {
             multiplexer.record_resume();
         }
         let stream = &mut self.streams[key];
-        if let Side::Far(far_end) = &stream.side
-            && let Err(error) =
-                far_end.check_position(self.channels[channel].onion.get_last_position())
-        {
-            return self.reject_circuit_input(channel, error);
-        }
         if let Err(error) = vacancy.and_then(|()| stream.sender.rewind_to(request.resume_point)) {
             return self.reject_circuit_input(channel, error);
         }

@@ -6,7 +6,6 @@ use std::{
 };
 
 use finchway_protocol::{
-    ProtocolError,
     message::{OpenRequest, StreamId, StreamMessage},
     stream::StreamReceiver,
 };
@@ -27,26 +26,16 @@ pub(crate) struct FarEnd {
     is_open_final: bool,
     /// An earlier open, perhaps with data, may still be delayed on another circuit.
     has_delayed_open: bool,
-    /// This node's position in the circuit that opened the stream.
-    position: Option<usize>,
     /// The latest attachments to two circuits, each with the offset that it had sent.
     departures: [Option<(ChannelName, StreamId, u64)>; 2],
 }
 
 impl FarEnd {
-    pub fn new(epoch: u32, position: Option<usize>) -> Self {
+    pub fn new(epoch: u32) -> Self {
         Self {
             has_delayed_open: epoch > 0,
-            position,
             ..Self::default()
         }
-    }
-
-    /// Otherwise a relay that is both guard and exit would be a one-hop proxy.
-    pub fn check_position(&self, position: Option<usize>) -> Result<(), ProtocolError> {
-        (position == self.position)
-            .then_some(())
-            .ok_or(ProtocolError::Unexpected("a resume at another position"))
     }
 
     /// Takes an open whose epoch is above `previous_epoch`.

@@ -28,16 +28,10 @@ impl Ceiling {
         is_move: bool,
         now: Instant,
     ) -> Result<(), RefusalReason> {
-        let max_circuits = self.max_circuits.unwrap_or(usize::MAX);
-        while self
-            .lost_slot_expiries
-            .pop_front_if(|time| *time <= now)
-            .is_some()
-        {}
+        let has_free_slot = self.has_free_slot(active_count, now);
         let is_admitted = if !is_move {
-            active_count + self.lost_slot_expiries.len() < max_circuits
-                && Some(now) >= self.move_priority_until
-        } else if active_count < max_circuits {
+            has_free_slot
+        } else if active_count < self.max_circuits.unwrap_or(usize::MAX) {
             self.lost_slot_expiries.pop_front();
             true
         } else {
@@ -45,6 +39,17 @@ impl Ceiling {
             false
         };
         is_admitted.then_some(()).ok_or(RefusalReason::MaxCircuits)
+    }
+
+    /// Returns whether a slot is neither used nor kept for a move.
+    pub fn has_free_slot(&mut self, active_count: usize, now: Instant) -> bool {
+        while self
+            .lost_slot_expiries
+            .pop_front_if(|time| *time <= now)
+            .is_some()
+        {}
+        active_count + self.lost_slot_expiries.len() < self.max_circuits.unwrap_or(usize::MAX)
+            && Some(now) >= self.move_priority_until
     }
 
     pub fn record_lost_circuit(&mut self, now: Instant) {

@@ -30,15 +30,25 @@ const CREATE_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl RelayState {
     /// Returns when the circuit closes or is extended; the data path forwards its cells from then on.
-    pub async fn answer_requests(self: &Arc<Self>, circuit: Circuit, position: u8) {
+    ///
+    /// A circuit that comes with its `first_request` is admitted only for being extended.
+    pub async fn answer_requests(
+        self: &Arc<Self>,
+        circuit: Circuit,
+        position: u8,
+        mut first_request: Option<ControlMessage>,
+    ) {
         let holder = Holder::create_unique();
-        let is_exit = position == position::EXIT;
+        let is_exit = position == position::EXIT && first_request.is_none();
         let deadline = Instant::now() + UNEXTENDED_TIMEOUT;
         let mut attempt_count = 0;
         loop {
-            let event = tokio::select! {
-                event = circuit.receive_event() => event,
-                () = sleep_until(deadline), if !is_exit => return circuit.close(),
+            let event = match first_request.take() {
+                Some(request) => Ok(CircuitEvent::Message(request)),
+                None => tokio::select! {
+                    event = circuit.receive_event() => event,
+                    () = sleep_until(deadline), if !is_exit => return circuit.close(),
+                },
             };
             match event {
                 Ok(CircuitEvent::Message(ControlMessage::Extend {

@@ -7,6 +7,7 @@ use finchway_protocol::{
     frame::{CircuitPurpose, CreateRequest},
     handshake::{HandshakeError, HandshakeReply, HopKeys, answer_handshake},
     identity::Identity,
+    message::ControlMessage,
     reason::RefusalReason,
 };
 use finchway_transport::{
@@ -134,6 +135,7 @@ impl Hop for RelayState {
     }
 
     fn authorize_circuit(&self, peer: &Peer, request: &CreateRequest) -> Result<(), RefusalReason> {
+        // A stream cannot move to another exit, so it outlasts the role too.
         let may_resume_streams = || {
             request.purpose == CircuitPurpose::Resume
                 && request.position == position::EXIT
@@ -154,7 +156,7 @@ impl Hop for RelayState {
         match request.position {
             position::GUARD if roles.guard => Ok(()),
             position::MIDDLE if roles.middle && is_from_relay() => Ok(()),
-            position::EXIT if roles.exit && is_from_relay() => Ok(()),
+            position::EXIT if (roles.exit || may_resume_streams()) && is_from_relay() => Ok(()),
             _ => Err(RefusalReason::Role),
         }
     }
@@ -180,6 +182,11 @@ impl Hop for RelayState {
         _: Option<Lease>,
     ) {
         self.server.demand_increased.notify_one();
-        self.answer_requests(circuit, position).await;
+        self.answer_requests(circuit, position, None).await;
+    }
+
+    async fn extend_resume_attempt(self: Arc<Self>, circuit: Circuit, request: ControlMessage) {
+        self.answer_requests(circuit, position::EXIT, Some(request))
+            .await;
     }
 }

@@ -1,7 +1,7 @@
 //! Takes a circuit from its request through admission and the handshake.
 
 use std::{
-    future, io, iter,
+    io, iter,
     sync::{Arc, Weak},
     thread,
     time::Duration,
@@ -16,7 +16,7 @@ use finchway_protocol::{
 use finchway_transport::{
     Circuit, CircuitAcceptor, CircuitEvent, Link, Permit, Reservation, tls::TlsStream,
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 
 use super::{
     Hop,
@@ -158,9 +158,15 @@ impl<H: Hop> Reservation for CircuitPermit<H> {
             .activate_standby(&mut self.lease, self.position)
     }
 
+    /// Otherwise a relay that is both guard and exit would be a one-hop proxy for resumed streams.
+    fn allows_streams(&self) -> bool {
+        self.position >= position::EXIT
+    }
+
     /// A client whose own link has closed has probably exited.
     fn record_link_failure(&self, is_next_link: bool) {
         if (is_next_link || self.position != position::GUARD)
+            && self.position < position::EXIT
             && self.lease.is_whole()
             && let Some(hop) = self.hop.upgrade()
         {
@@ -205,7 +211,9 @@ async fn complete_handshakes(hop: Arc<impl Hop>) {
         for (pending, _, keys) in answers {
             let (circuit, position) = (pending.circuit, pending.request.position);
             match pending.resume_attempt {
-                Some(leases) => tasks.spawn_control(serve_resume_attempt(circuit, leases)),
+                Some(leases) => {
+                    tasks.spawn_control(serve_resume_attempt(hop.clone(), circuit, leases))
+                }
                 None => tasks.spawn_control(hop.clone().serve_circuit(
                     circuit,
                     position,
@@ -222,27 +230,37 @@ async fn complete_handshakes(hop: Arc<impl Hop>) {
 }
 
 /// Rejects new work. The data path resumes streams by itself, and closes a released circuit unless a
-/// stream is attached.
-async fn serve_resume_attempt(circuit: Circuit, leases: ResumeLeases) {
-    let release_circuit = async {
-        sleep(RESUME_ATTEMPT_TIMEOUT).await;
-        circuit.release();
-        drop(leases.peer_share);
-        future::pending().await
+/// stream is attached. A stream to an endpoint needs the circuit to be extended.
+async fn serve_resume_attempt(hop: Arc<impl Hop>, circuit: Circuit, leases: ResumeLeases) {
+    let deadline = Instant::now() + RESUME_ATTEMPT_TIMEOUT;
+    let message = tokio::select! {
+        biased;
+        () = sleep_until(deadline) => None,
+        message = reject_streams(&circuit) => message,
     };
-    let reject_requests = async {
-        while let Ok(event) = circuit.receive_event().await {
-            match event {
-                CircuitEvent::StreamRequested(stream) => stream.reject(ResetReason::Overloaded),
-                CircuitEvent::Message(ControlMessage::Authenticate { .. }) => {}
-                CircuitEvent::Message(_) => circuit.close(),
+    match message {
+        Some(request @ ControlMessage::Extend { .. }) => {
+            if hop.get_server().admission.admit_forwarded_move(leases) {
+                return Box::pin(hop.extend_resume_attempt(circuit, request)).await;
             }
         }
-    };
-    tokio::select! {
-        biased;
-        () = release_circuit => {}
-        () = reject_requests => {}
+        Some(_) => {}
+        None => {
+            circuit.release();
+            drop(leases.peer_share);
+            reject_streams(&circuit).await;
+        }
     }
-    drop(leases.lasting);
+    circuit.close();
+}
+
+/// Returns the first request that is not for a stream, or `None` once `circuit` is closed. Cancel-safe.
+async fn reject_streams(circuit: &Circuit) -> Option<ControlMessage> {
+    loop {
+        match circuit.receive_event().await.ok()? {
+            CircuitEvent::StreamRequested(stream) => stream.reject(ResetReason::Overloaded),
+            CircuitEvent::Message(ControlMessage::Authenticate { .. }) => {}
+            CircuitEvent::Message(message) => return Some(message),
+        }
+    }
 }

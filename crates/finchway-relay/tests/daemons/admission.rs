@@ -327,3 +327,19 @@ async fn the_uplink_limits_the_streams_of_an_exit() {
     streams[0].attach_to(&circuit).await.unwrap();
     streams[0].check_echo(5000).await;
 }
+
+#[tokio::test]
+async fn status_names_the_reason_while_lost_circuits_keep_their_slots() {
+    let mut network = Network::start().await;
+    network.relays[0].reload_with(|settings| settings.max_circuits = Some(1));
+    let circuit = network.build_circuit(3).await;
+    let get_status = |network: &Network| network.relays[0].get_status();
+    wait_until(|| get_status(&network).data_path.circuit_count == 1).await;
+    network.relays[1].stop_daemon().await;
+    run_with_timeout(circuit.wait_closed()).await;
+    wait_until(|| get_status(&network).data_path.circuit_count == 0).await;
+    assert_eq!(
+        get_status(&network).admission.refusal_reason,
+        Some(RefusalReason::MaxCircuits)
+    );
+}

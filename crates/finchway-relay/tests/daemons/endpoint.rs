@@ -315,3 +315,37 @@ async fn a_stranger_leaves_circuits_for_authorized_clients() {
         .check_echo(100)
         .await;
 }
+
+#[tokio::test]
+async fn a_stream_resumes_through_a_full_exit_within_its_reserve() {
+    let mut fixture = Fixture::start().await;
+    let lost_circuit = fixture
+        .build_authenticated_circuit(&fixture.client_key)
+        .await;
+    let mut stream = fixture.open_stream(&lost_circuit).await.unwrap();
+    let _idle_circuits = [
+        fixture.network.build_circuit(3).await,
+        fixture.network.build_circuit(3).await,
+    ];
+    wait_until(|| {
+        fixture.network.relays[2]
+            .get_status()
+            .data_path
+            .circuit_count
+            == 3
+    })
+    .await;
+    lost_circuit.close();
+    let exit = &mut fixture.network.relays[2];
+    exit.reload_with(|settings| settings.max_circuits = Some(2));
+    wait_until(|| exit.get_status().data_path.circuit_count == 2).await;
+
+    let mut circuit = fixture.network.build_resume_circuit().await;
+    extend_circuit(&mut circuit, &fixture.record).await.unwrap();
+    stream.attach_to(&circuit).await.unwrap();
+    stream.check_echo(100).await;
+    let mut excess_circuit = fixture.network.build_resume_circuit().await;
+    extend_circuit(&mut excess_circuit, &fixture.record)
+        .await
+        .unwrap_err();
+}

@@ -185,3 +185,21 @@ async fn a_quota_file_of_the_first_release_opens_whole() {
         600
     );
 }
+
+#[tokio::test]
+async fn a_stream_resumes_at_a_relay_that_has_given_up_the_exit_role() {
+    let mut network = Network::start().await;
+    let (lost_circuit, mut stream) = network.open_echo_stream().await;
+    wait_until(|| network.relays[2].get_status().data_path.stream_count == 1).await;
+    network.relays[2]
+        .reload_with(|settings| (settings.roles.exit, settings.roles.middle) = (false, true));
+    lost_circuit.close();
+    let circuit = network.build_resume_circuit().await;
+    stream.attach_to(&circuit).await.unwrap();
+    stream.check_echo(100).await;
+    let result = network
+        .client
+        .open_stream(&circuit, network.echo_address)
+        .await;
+    assert_eq!(result.err(), Some(ResetReason::NotPermitted));
+}

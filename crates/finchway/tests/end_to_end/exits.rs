@@ -2,12 +2,12 @@
 
 use std::{
     fs,
-    io::{ErrorKind, Write},
+    io::{ErrorKind, Read, Write},
     iter,
     net::{TcpListener, TcpStream, UdpSocket},
     path::Path,
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use finchway_testnet::up::ManifestEntry;
@@ -296,5 +296,24 @@ fn an_exit_without_a_free_source_port_says_so() {
         wait_until("the exit has logged the cause", || {
             read_log(exit).contains("no source port is free")
         });
+    });
+}
+
+#[test]
+fn an_endpoints_bandwidth_rate_covers_uploads_to_another_address() {
+    const RATE: u64 = 100_000;
+    run_in_namespaces(|| {
+        run_script("ip address add 192.0.2.1/32 dev lo");
+        let listener = TcpListener::bind("192.0.2.1:0").unwrap();
+        let testnet = Testnet::start_with_endpoint(listener.local_addr().unwrap());
+        let changes = format!("bandwidth_rate = '{} kbit/s'", RATE * 8 / 1000);
+        reload_config(&testnet.manifest.endpoints[0], &changes, 0);
+        let started_at = Instant::now();
+        let mut stream = testnet.open_stream("service.finch:1");
+        let _writer =
+            thread::spawn(move || stream.write_all(&[0; 3 * RATE as usize]).map(|()| stream));
+        let mut server = set_timeouts(listener.accept().unwrap().0);
+        server.read_exact(&mut [0; 3 * RATE as usize]).unwrap();
+        assert!(started_at.elapsed() > Duration::from_secs(2));
     });
 }

@@ -1,0 +1,28 @@
+//! A client accepts all that an honest far end sends.
+
+use super::{
+    network::{CLIENT, EXIT},
+    stream_tests::{
+        MIDDLE, SECOND, finish_stream, get_application, get_server, open_idle_stream, run_in_steps,
+    },
+};
+
+#[test]
+fn moved_upload_is_acknowledged_in_small_steps_without_a_violation() {
+    let mut case = open_idle_stream(EXIT, 3, (8_000_000, 200));
+    get_application(&mut case).write_limit = usize::MAX;
+    case.run_until(|case| get_server(case).read_bytes > 3_000_000);
+    get_server(&mut case).max_read_size = 40;
+    run_in_steps(&mut case, 2 * SECOND);
+    case.network.restart_node(MIDDLE);
+    run_in_steps(&mut case, 15 * SECOND);
+    assert_eq!(
+        case.network.nodes[CLIENT].workers[0]
+            .engine
+            .get_violations(),
+        []
+    );
+    get_server(&mut case).max_read_size = usize::MAX;
+    finish_stream(&mut case);
+    case.check_outcomes();
+}
