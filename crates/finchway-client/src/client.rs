@@ -264,20 +264,17 @@ impl Proxy {
             proxy::reject_request(socket, &reply).await;
             return Ok(());
         };
-        let mut stream = self.services.data_path.create_stream(
+        let stream = self.services.data_path.create_stream(
             socket,
             request.target,
             request.early_data,
             protocol.encode_success(),
         )?;
-        if let Err(error) = self
-            .driver
-            .drive_stream(&mut stream, key, destination)
-            .await
-        {
+        let mut stream = self.driver.add_stream(stream, key, destination);
+        if let Err(error) = stream.wait_for_result().await {
             let cause = self.record_error(error);
             let reply = protocol.encode_failure(classify_error(error), &cause);
-            if let Some(socket) = stream.abort().await {
+            if let Some(socket) = stream.abort_stream(&self.tasks).await {
                 proxy::reject_request(socket, &reply).await;
             }
             return Err(io::Error::other(cause));

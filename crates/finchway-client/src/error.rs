@@ -99,6 +99,14 @@ impl StreamError {
         !reason.is_momentary() && !matches!(reason, Handshake | Role | ShuttingDown)
     }
 
+    /// Returns whether the process that had the stream no longer runs.
+    pub fn proves_absence(self) -> bool {
+        matches!(
+            self,
+            Self::ExitStopped | Self::EndpointStopped | Self::EndpointIdentity
+        )
+    }
+
     /// Returns whether a direct connection would have failed in the same way.
     pub fn is_from_destination(self) -> bool {
         matches!(

@@ -25,11 +25,10 @@ use super::{
     guard_link::{GuardTask, LinkReceiver, LinkStatus},
     message::{Message, MessageSender, StreamCommand},
     outage::wait_for_network,
-    stream::relay_events,
+    stream::StreamTask,
 };
 use crate::{
     destination::Destination,
-    error::StreamError,
     guard_file::save_guards,
     policy::Outage,
     pool::{BuildOrder, CircuitId, Effect, Event, IsolationKey, Pool, StreamId},
@@ -105,21 +104,20 @@ impl Driver {
         }
     }
 
-    /// Keeps `stream` attached to a working circuit until it closes. After an error the caller
-    /// aborts it, and reports the error to the application if the stream never opened.
-    pub async fn drive_stream(
+    /// Hands `stream` to the pool, which keeps it attached to a working circuit.
+    pub fn add_stream(
         &self,
-        stream: &mut Stream,
+        stream: Stream,
         key: IsolationKey,
         destination: Destination,
-    ) -> Result<(), StreamError> {
+    ) -> StreamTask {
         let id = self.stream_count.fetch_add(1, Ordering::Relaxed);
         let (command_sender, commands) = mpsc::unbounded_channel();
         self.sender
             .send_message(Message::StreamHandle(id, command_sender));
         self.sender
             .send_event(Event::OpenStream(id, key, destination));
-        relay_events(id, stream, commands, &self.sender).await
+        StreamTask::new(id, stream, commands, self.sender.clone())
     }
 
     pub fn reload_paths(&self, settings: PathSettings) {
@@ -209,7 +207,6 @@ impl Executor {
             Effect::SetOutage(outage) => {
                 self.outage_task = outage.map(|outage| self.probe_network(outage))
             }
-            // It blocks, rarely, so that no guard is contacted before it is stored.
             Effect::SaveGuards(sample) => {
                 if let Some(directory) = &self.data_directory {
                     save_guards(directory, &sample);
@@ -230,6 +227,9 @@ impl Executor {
             Effect::Attach(id, circuit_id) => {
                 let _ = self.streams[&id]
                     .send(StreamCommand::Attach(self.get_circuit(circuit_id).clone()));
+            }
+            Effect::AbandonStream(id, error) => {
+                let _ = self.streams[&id].send(StreamCommand::Abandon(error));
             }
             Effect::FinishStream(id, result) => {
                 if let Some(commands) = self.streams.remove(&id) {

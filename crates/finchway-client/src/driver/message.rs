@@ -19,6 +19,7 @@ pub enum Message {
 
 pub enum StreamCommand {
     Attach(Arc<Circuit>),
+    Abandon(StreamError),
     Finish(Result<(), StreamError>),
 }
 

@@ -32,6 +32,8 @@ const IMMEDIATE_RETRY_COUNT: u32 = 6;
 const LOW_PRIORITY_PROBE_DELAY: Duration = Duration::from_secs(1);
 /// How often a group without a route looks for one, besides after each change of the network.
 const ROUTE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The delay after a failed build that would carry only resets.
+const RESET_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const STANDBY_RETRY_INTERVAL: Duration = Duration::from_secs(20);
 
 pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
@@ -295,7 +297,7 @@ fn plan_build(tables: &mut Tables, id: GroupId, priority: Priority) {
         let deadline = retry_time.unwrap_or(now) + add_jitter(delay);
         tables.timers.set_deadline(Timer::Build(id), Some(deadline));
         tables.blocked_groups.insert(id);
-        if priority.is_resume() {
+        if priority.is_resume() && !tables.has_only_abandoned_streams(id) {
             tables.resume_blocked_at = Some(now);
         }
     }
@@ -390,11 +392,13 @@ fn handle_health(tables: &mut Tables, group_id: GroupId, id: CircuitId, health: 
 }
 
 fn remove_failed_circuit(tables: &mut Tables, group_id: GroupId, id: CircuitId, route: Route) {
-    let now = tables.now;
+    let (now, is_abandoned) = (tables.now, tables.has_only_abandoned_streams(group_id));
     let group = tables.get_group_mut(group_id);
     if group.builds.iter().any(|build| build.id == id) {
         group.failure_count += 1;
-        if let Some(retry_count) = group.failure_count.checked_sub(IMMEDIATE_RETRY_COUNT) {
+        if is_abandoned && group.is_retired {
+            group.retry_time = now + add_jitter(RESET_RETRY_INTERVAL);
+        } else if let Some(retry_count) = group.failure_count.checked_sub(IMMEDIATE_RETRY_COUNT) {
             group.retry_time = group.retry_time.max(now + compute_backoff(retry_count));
         }
     }

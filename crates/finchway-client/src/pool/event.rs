@@ -118,6 +118,8 @@ pub enum Effect {
         standby: CircuitId,
     },
     Attach(StreamId, CircuitId),
+    /// The stream has failed for its application, and is still attached to deliver its reset.
+    AbandonStream(StreamId, StreamError),
     /// The pool has forgotten the stream.
     FinishStream(StreamId, Result<(), StreamError>),
 }

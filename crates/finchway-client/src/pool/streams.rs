@@ -34,6 +34,9 @@ const MIN_REFUSAL_TIMEOUT: Duration = Duration::from_millis(400);
 /// teardown, the application has its reset within a minute.
 const EXIT_RESUME_TIMEOUT: Duration = Duration::from_secs(55);
 const ENDPOINT_RESUME_TIMEOUT: Duration = Duration::from_mins(15);
+/// How long the reset of an abandoned stream is offered while the client is online. An exit keeps a
+/// detached stream for as long.
+const RESET_TIMEOUT: Duration = Duration::from_mins(15);
 
 /// The client cannot tell what a name resolves to, so one exit may reject what another allows.
 const MAX_TRIED_EXIT_COUNT: usize = 3;
@@ -51,6 +54,7 @@ pub fn open_stream(tables: &mut Tables, id: StreamId, key: IsolationKey, destina
         start_time: tables.now,
         waiting_since: Some(tables.now),
         has_opened: false,
+        abandoned_at: None,
         is_pinned: false,
         rejections: Vec::new(),
     };
@@ -68,6 +72,13 @@ pub fn handle_event(tables: &mut Tables, id: StreamId, attach_count: u32, event:
             finish_stream(tables, id, result);
         }
         _ if attach_count != stream.attach_count => {}
+        StreamEvent::OpenFailed(_)
+        | StreamEvent::Detached {
+            is_pinned: false, ..
+        } if stream.abandoned_at.is_some() => {
+            finish_stream(tables, id, Err(StreamError::ConnectionReset))
+        }
+        StreamEvent::Opened if stream.abandoned_at.is_some() => {}
         StreamEvent::Opened => handle_opened(tables, id),
         StreamEvent::OpenFailed(reason) => handle_open_failure(tables, id, reason),
         StreamEvent::Detached { is_pinned, is_idle } => {
@@ -114,8 +125,28 @@ pub fn update_stream(tables: &mut Tables, id: StreamId) {
     });
     match result {
         Ok(deadline) => tables.timers.set_deadline(Timer::Stream(id), deadline),
-        Err(error) => finish_stream(tables, id, Err(error)),
+        Err(error) => fail_stream(tables, id, error),
     }
+}
+
+/// Keeps a stream that its far end may still have, since the server has to get a reset too.
+fn fail_stream(tables: &mut Tables, id: StreamId, error: StreamError) {
+    let now = tables.now;
+    let stream = tables.get_stream_mut(id);
+    let group_id = stream
+        .group_id
+        .filter(|_| stream.is_pinned && stream.abandoned_at.is_none());
+    let Some(group_id) = group_id.filter(|_| !error.proves_absence()) else {
+        return finish_stream(tables, id, Err(error));
+    };
+    stream.abandoned_at = Some(now);
+    tables.effects.push_back(Effect::AbandonStream(id, error));
+    if tables.has_only_abandoned_streams(group_id) && !tables.groups[&group_id].has_sound_primary()
+    {
+        tables.get_group_mut(group_id).priority = Priority::IdleResume;
+        tables.retire_group(group_id);
+    }
+    update_stream(tables, id);
 }
 
 /// Chooses the far end of a stream that has none, or whose exit fails before it has sent data.
@@ -280,7 +311,7 @@ fn attach_stream(tables: &mut Tables, id: StreamId) {
 
 /// Returns when the stream has to be examined again, or why it has failed.
 fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>, StreamError> {
-    let Some(waiting_since) = stream.waiting_since else {
+    let Some(waiting_since) = stream.abandoned_at.or(stream.waiting_since) else {
         return Ok(None);
     };
     let group = stream.group_id.map(|group_id| &tables.groups[&group_id]);
@@ -311,12 +342,14 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
                 .max(tables.stall_timer.get_mean())
                 .unwrap_or_default(),
         );
-    let deadline = if stream.has_opened {
+    let deadline = if stream.has_opened || stream.abandoned_at.is_some() {
         let Some(online_since) = tables.policy.get_online_since() else {
             return Ok(None);
         };
         let start_time = waiting_since.max(online_since);
-        let timeout = if stream.destination.is_endpoint() {
+        let timeout = if stream.abandoned_at.is_some() {
+            RESET_TIMEOUT
+        } else if stream.destination.is_endpoint() {
             ENDPOINT_RESUME_TIMEOUT
         } else {
             EXIT_RESUME_TIMEOUT
@@ -359,7 +392,7 @@ fn check_absence(stream: &Stream, absence: Absence) -> Result<(), StreamError> {
         ExtendFailure::NotListening => StreamError::EndpointStopped,
         ExtendFailure::WrongIdentity => StreamError::EndpointIdentity,
         // The endpoint may still have the stream.
-        _ if stream.has_opened => return Ok(()),
+        _ if stream.has_opened || stream.abandoned_at.is_some() => return Ok(()),
         ExtendFailure::HostNotFound => StreamError::EndpointNotFound,
         _ => StreamError::ExitPolicy,
     })

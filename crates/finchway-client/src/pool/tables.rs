@@ -87,6 +87,8 @@ pub struct Stream {
     /// Since when the stream waits for the far end to confirm an open or a resume.
     pub waiting_since: Option<Instant>,
     pub has_opened: bool,
+    /// When the stream timed out, if it remains only so that its far end gets the reset.
+    pub abandoned_at: Option<Instant>,
     /// The far end may have received data, so no other one may serve the stream.
     pub is_pinned: bool,
     /// The far ends that have not opened the stream, and their reasons.
@@ -160,6 +162,12 @@ impl Tables {
                 entry.remove();
             }
         }
+    }
+
+    /// Returns whether no application waits for any of the group's streams.
+    pub fn has_only_abandoned_streams(&self, id: GroupId) -> bool {
+        let ids = &self.groups[&id].streams;
+        !ids.is_empty() && ids.iter().all(|id| self.streams[id].abandoned_at.is_some())
     }
 
     pub fn count_attached_streams(&self, id: CircuitId) -> usize {

@@ -78,3 +78,48 @@ fn streams_of_a_killed_far_end_are_reset_promptly() {
         );
     }
 }
+
+#[test]
+fn reset_of_a_stream_that_timed_out_reaches_an_exit_that_returns_within_15_minutes() {
+    for (downtime_seconds, offline_seconds, expected) in [
+        (60.0, 0.0, true),
+        (900.0, 1000.0, true),
+        (960.0, 0.0, false),
+    ] {
+        let mut simulation = Simulation::start([2, 3, 2]);
+        let index = simulation.open_stream(0);
+        simulation.fail_node(simulation.get_relays(index)[2], SILENT);
+        simulation.advance_time(56.0);
+        assert!(simulation.streams[index].result.is_some());
+        simulation.open_stream(0);
+        simulation.advance_time(downtime_seconds - 57.0);
+        simulation.set_offline(offline_seconds > 0.0);
+        simulation.advance_time(offline_seconds);
+        simulation.set_offline(false);
+        simulation.faults.clear();
+        simulation.advance_time(5.0);
+        let stream = &simulation.streams[index];
+        assert_eq!(
+            (stream.is_reset_confirmed, stream.is_abandoned),
+            (expected, false)
+        );
+    }
+}
+
+#[test]
+fn reset_of_an_unanswered_open_reaches_its_far_end() {
+    let mut simulation = Simulation::start([2, 3, 2]);
+    simulation.answers_opens = false;
+    let indexes = [
+        simulation.request_stream(0, 443),
+        simulation.request_endpoint_stream(),
+    ];
+    simulation.advance_time(31.0);
+    simulation.answers_opens = true;
+    simulation.advance_time(1.0);
+    for index in indexes {
+        let stream = &simulation.streams[index];
+        assert_eq!(stream.result, Some(Err(StreamError::Timeout)));
+        assert!(stream.is_reset_confirmed);
+    }
+}

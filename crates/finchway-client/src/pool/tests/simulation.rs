@@ -76,6 +76,10 @@ pub struct ModelStream {
     pub is_open: bool,
     pub is_idle: bool,
     pub result: Option<Result<(), StreamError>>,
+    /// The stream has its result, and the pool still has to deliver its reset.
+    pub is_abandoned: bool,
+    /// The far end has received the reset of the abandoned stream.
+    pub is_reset_confirmed: bool,
     attach_count: u32,
     is_pinned: bool,
     /// The far end that may have the stream.
@@ -335,9 +339,16 @@ impl Simulation {
                     (stream.circuit_id, stream.is_open) = (Some(circuit_id), false);
                     stream.attach_count += 1;
                 }
+                Effect::AbandonStream(id, error) => {
+                    let stream = &mut self.streams[id as usize];
+                    assert_eq!(stream.result.replace(Err(error)), None);
+                    (stream.is_abandoned, stream.is_open) = (true, false);
+                }
                 Effect::FinishStream(id, result) => {
                     let stream = &mut self.streams[id as usize];
-                    assert_eq!(stream.result.replace(result), None);
+                    if !std::mem::take(&mut stream.is_abandoned) {
+                        assert_eq!(stream.result.replace(result), None);
+                    }
                     (stream.circuit_id, stream.is_open) = (None, false);
                 }
             }
@@ -429,6 +440,11 @@ impl Simulation {
         let stream = &mut self.streams[index];
         if stream.is_open || stream.circuit_id.is_none() || !self.answers_opens {
             return;
+        }
+        if stream.is_abandoned {
+            stream.is_reset_confirmed = true;
+            let event = StreamEvent::Closed(Err(ResetReason::ConnectionReset));
+            return self.send_stream_event(index, event);
         }
         let event = match self
             .open_failures
