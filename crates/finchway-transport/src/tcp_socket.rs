@@ -13,7 +13,7 @@ use tokio::net::{TcpSocket, TcpStream};
 
 use crate::{
     linux_socket::{INITIAL_CONGESTION_CONTROL, LinuxSocket},
-    tcp_info::{read_tcp_info, set_integer_option},
+    tcp_info::{count_received_segments, read_tcp_info, set_integer_option},
 };
 
 /// Creates a socket for the family of `address` that uses Reno, as do the connections it accepts.
@@ -44,17 +44,29 @@ pub async fn connect_destination(
 ) -> io::Result<TcpStream> {
     let socket = create_raw_socket(address)?;
     window.prepare_socket(&LinuxSocket(socket.as_fd()))?;
-    connect_from(socket, address, source).await
+    let stream = start_connect(socket, address, source)?;
+    wait_for_handshake(&stream).await?;
+    Ok(stream)
 }
 
 /// Connects a socket for [`Connector::connect_over`](crate::tls::Connector::connect_over).
+///
+/// Only a TCP reset gives `ConnectionRefused`. Linux has the same error for an ICMP port unreachable,
+/// which comes from a firewall and says nothing about the node.
 pub async fn connect_node(address: SocketAddr, source: Option<IpAddr>) -> io::Result<TcpStream> {
-    connect_from(create_raw_socket(address)?, address, source).await
+    let stream = start_connect(create_raw_socket(address)?, address, source)?;
+    match wait_for_handshake(&stream).await {
+        Err(error)
+            if error.kind() == io::ErrorKind::ConnectionRefused
+                && count_received_segments(stream.as_fd())? == 0 =>
+        {
+            Err(io::ErrorKind::HostUnreachable.into())
+        }
+        result => result.map(|()| stream),
+    }
 }
 
-/// Succeeds if the handshake has completed, even if a reset has followed. The socket then still has
-/// the peer's data and the error, both of which `TcpSocket::connect` would discard.
-async fn connect_from(
+fn start_connect(
     socket: Socket,
     address: SocketAddr,
     source: Option<IpAddr>,
@@ -73,15 +85,20 @@ async fn connect_from(
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
         _ => {}
     }
-    let stream = TcpStream::from_std(socket.into())?;
+    TcpStream::from_std(socket.into())
+}
+
+/// Succeeds if the handshake has completed, even if a reset has followed. The socket then still has
+/// the peer's data and the error, both of which `TcpSocket::connect` would discard.
+async fn wait_for_handshake(stream: &TcpStream) -> io::Result<()> {
     stream.writable().await?;
     // The SYN counts as one byte.
-    if read_tcp_info(&stream)?.acked_bytes == 0
+    if read_tcp_info(stream)?.acked_bytes == 0
         && let Some(error) = stream.take_error()?
     {
         return Err(error);
     }
-    Ok(stream)
+    Ok(())
 }
 
 /// Returns once the peer has acknowledged all that was written to `socket`, or is gone.

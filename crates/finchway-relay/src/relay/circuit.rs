@@ -17,7 +17,11 @@ use finchway_transport::{BuildError, Circuit, CircuitEvent, Pacing, PendingStrea
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{exit::race_attempts, link_table::NextHop, state::RelayState};
-use crate::{admission::Holder, position, server::open_stream};
+use crate::{
+    admission::Holder,
+    position,
+    server::{lacks_ipv6_route, open_stream},
+};
 
 /// How long a circuit may end at a guard or a middle, where it is of no use.
 const UNEXTENDED_TIMEOUT: Duration = Duration::from_secs(60);
@@ -111,12 +115,7 @@ impl RelayState {
         // The peer may have just closed an idle link, or restarted. A new link settles which.
         for _ in 0..2 {
             let link = race_attempts(addresses.clone(), open_link).await;
-            let link = link.map_err(|failures| {
-                let mut answers = failures
-                    .into_iter()
-                    .filter(|&failure| failure != ExtendFailure::Unreachable);
-                answers.next_back().unwrap_or(ExtendFailure::Unreachable)
-            })?;
+            let link = link.map_err(|failures| select_failure(&addresses, failures))?;
             match timeout(CREATE_TIMEOUT, link.request_circuit(request.clone())).await {
                 Ok(Ok(created)) => return Ok(created),
                 Ok(Err(BuildError::Failed(failure))) => return Err(failure),
@@ -207,4 +206,22 @@ impl RelayState {
             .map(SocketAddr::ip)
             .collect()
     }
+}
+
+/// Reports that the next hop is absent only if every address says so. One that stays silent may be
+/// the only one on which it listens.
+fn select_failure(addresses: &[SocketAddr], mut failures: Vec<ExtendFailure>) -> ExtendFailure {
+    failures.retain(|failure| *failure != ExtendFailure::Unreachable);
+    let routable = addresses
+        .iter()
+        .filter(|address| !lacks_ipv6_route(**address));
+    let is_unanimous = failures.len() >= routable.count();
+    let failure = failures.into_iter().max_by_key(|failure| match failure {
+        ExtendFailure::Refused(_) => 2,
+        ExtendFailure::WrongIdentity => 1,
+        _ => 0,
+    });
+    failure
+        .filter(|failure| is_unanimous || matches!(failure, ExtendFailure::Refused(_)))
+        .unwrap_or(ExtendFailure::Unreachable)
 }

@@ -68,18 +68,30 @@ fn report_local_error(error: &io::Error, source: Option<IpAddr>) -> ResetReason 
     ResetReason::EgressFailed
 }
 
-/// TCP has one error for a missing source address and for a lack of ports. UDP has ports of its own,
-/// and its `connect` sends nothing.
+/// TCP has one error for a missing source address and for a lack of ports. UDP has ports of its own.
 fn lacks_source_address(address: SocketAddr, source: Option<IpAddr>) -> bool {
+    check_route(address, source) == Err(Errno::ADDRNOTAVAIL)
+}
+
+/// Returns whether `address` is an IPv6 address that this host cannot send to.
+pub fn lacks_ipv6_route(address: SocketAddr) -> bool {
+    address.is_ipv6()
+        && matches!(
+            check_route(address, None),
+            Err(Errno::NETUNREACH | Errno::AFNOSUPPORT | Errno::ADDRNOTAVAIL)
+        )
+}
+
+/// UDP's `connect` selects a route and a source address, and sends nothing.
+fn check_route(address: SocketAddr, source: Option<IpAddr>) -> Result<(), Errno> {
     let family = match address {
         SocketAddr::V4(_) => AddressFamily::INET,
         SocketAddr::V6(_) => AddressFamily::INET6,
     };
-    let result = net::socket(family, SocketType::DGRAM, None).and_then(|socket| {
+    net::socket(family, SocketType::DGRAM, None).and_then(|socket| {
         source.map_or(Ok(()), |source| {
             net::bind(&socket, &SocketAddr::new(source, 0))
         })?;
         net::connect(&socket, &address)
-    });
-    result == Err(Errno::ADDRNOTAVAIL)
+    })
 }

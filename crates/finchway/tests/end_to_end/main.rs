@@ -8,6 +8,7 @@ mod config;
 mod connect;
 mod descriptor_limits;
 mod exits;
+mod far_end_outages;
 mod faults;
 mod full_disk;
 mod many_machines;

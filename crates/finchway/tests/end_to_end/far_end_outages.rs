@@ -1,0 +1,131 @@
+//! What a client concludes from a far end that does not answer, and what it still owes the server.
+
+use std::{
+    fs,
+    io::{ErrorKind, Read},
+    net::TcpStream,
+    sync::mpsc,
+    thread,
+    time::Duration,
+};
+
+use finchway_testnet::up::ManifestEntry;
+use rustix::process::Signal;
+
+use crate::support::*;
+
+fn pause_node(node: &ManifestEntry, during_pause: impl FnOnce()) {
+    send_signal(node.pid, Signal::STOP);
+    during_pause();
+    send_signal(node.pid, Signal::CONT);
+}
+
+fn wait_for_teardown(testnet: &Testnet) {
+    wait_until("the circuits are torn down", || {
+        testnet.list_used_circuits().is_empty()
+    });
+}
+
+#[track_caller]
+fn assert_is_reset(mut stream: &TcpStream) {
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    assert_eq!(
+        stream.read(&mut [0]).unwrap_err().kind(),
+        ErrorKind::ConnectionReset
+    );
+}
+
+/// Returns the application's and the server's socket.
+fn open_connection(testnet: &Testnet) -> (TcpStream, TcpStream) {
+    let (sender, receiver) = mpsc::channel();
+    let server = start_tcp_server(move |stream| sender.send(stream).unwrap());
+    (testnet.open_stream(server), receiver.recv().unwrap())
+}
+
+#[test]
+fn firewall_that_rejects_with_icmp_resets_no_stream() {
+    run_in_namespaces(|| {
+        let testnet = Testnet::start(&["--relays=3"]);
+        let stream = testnet.open_stream(start_echo_server());
+        let exit = testnet.get_node("exit0");
+        let port = exit.address.unwrap().port();
+        // The exit may have opened its link to the middle itself, which only the pause then ends.
+        pause_node(exit, || {
+            run_script(&format!(
+                "nft 'table ip fault {{ chain input {{ type filter hook input priority 0; tcp dport {port} reject; }}; }}'"
+            ));
+            wait_for_teardown(&testnet);
+            // Twice the time after which the only middle's refusals count.
+            thread::sleep(Duration::from_secs(4));
+            run_script("nft delete table ip fault");
+        });
+        assert_echoes(&stream, b"still open");
+        kill_node(exit);
+        assert_is_reset(&stream);
+        let error = testnet.fetch_client_status().latest_error.unwrap();
+        assert_contains(&error.message, "exit has stopped");
+    });
+}
+
+#[test]
+fn endpoint_that_listens_on_one_address_of_its_name_survives_a_pause() {
+    run_in_namespaces(|| {
+        let hosts = tempfile::NamedTempFile::new().unwrap();
+        // The namespace has no route to the third address.
+        fs::write(
+            &hosts,
+            "127.0.0.1 home.test\n::1 home.test\nfd00::1 home.test\n",
+        )
+        .unwrap();
+        run_script(&format!(
+            "mount --bind {} /etc/hosts",
+            hosts.path().display()
+        ));
+        let service = format!("--endpoint=service={}", start_echo_server());
+        let testnet = Testnet::start(&["--relays=6", &service]);
+        for name in ["exit0", "exit1"] {
+            let policy =
+                "exit_policy = ['accept 127.0.0.1:*', 'accept [::1]:*', 'accept [fd00::1]:*']";
+            reload_config(testnet.get_node(name), policy, 0);
+        }
+        let endpoint = &testnet.manifest.endpoints[0];
+        let (port, identity) = (endpoint.address.unwrap().port(), endpoint.identity);
+        let entry =
+            format!("hostname = 'a.finch', address = 'home.test:{port}', identity = '{identity}'");
+        reload_config(
+            &testnet.manifest.clients[0],
+            &format!("endpoints = [{{ {entry} }}]"),
+            0,
+        );
+        let stream = testnet.open_stream("a.finch:1");
+        pause_node(endpoint, || {
+            wait_for_teardown(&testnet);
+            // The exits give up on the silent address after 5 s.
+            thread::sleep(Duration::from_secs(8));
+        });
+        assert_echoes(&stream, b"still open");
+        kill_node(endpoint);
+        assert_is_reset(&stream);
+    });
+}
+
+#[test]
+fn client_that_shuts_down_during_an_outage_still_resets_its_streams() {
+    let testnet = Testnet::start_minimal();
+    let (_application, server) = open_connection(&testnet);
+    pause_node(testnet.get_node("exit0"), || {
+        wait_for_teardown(&testnet);
+        send_signal(testnet.manifest.clients[0].pid, Signal::TERM);
+        thread::sleep(Duration::from_secs(5));
+    });
+    assert_is_reset(&server);
+}
+
+#[test]
+#[ignore = "slow: run by .ci/run"]
+fn server_gets_a_reset_when_its_exit_returns_after_the_client_gave_up() {
+    let testnet = Testnet::start_minimal();
+    let (application, server) = open_connection(&testnet);
+    pause_node(testnet.get_node("exit0"), || assert_is_reset(&application));
+    assert_is_reset(&server);
+}
