@@ -94,6 +94,7 @@ impl Client {
                 settings.directory.clone(),
                 Some(data_directory.clone()),
                 pool.list_caches(),
+                settings.paths.excluded_relays.clone(),
             )?,
             connector: Connector::new(None),
         };

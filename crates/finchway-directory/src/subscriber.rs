@@ -44,6 +44,7 @@ struct SubscriberState {
     /// Set if this node is a relay, which downloads from the authorities and not from caches.
     relay_identity: Option<Identity>,
     preferred_caches: Mutex<Vec<Identity>>,
+    excluded_caches: Mutex<Vec<Identity>>,
     /// On the wall clock, which runs during a suspend.
     last_round_time: Mutex<Option<UnixTime>>,
     overdue_round: Notify,
@@ -57,35 +58,39 @@ impl Subscriber {
         settings: DirectorySettings,
         data_directory: Option<Arc<DataDirectory>>,
     ) -> Result<Self, DirectoryError> {
-        Self::start_with_caches(settings, data_directory, Vec::new())
+        Self::start_with_caches(settings, data_directory, Vec::new(), Vec::new())
     }
 
-    /// Like [`Self::start`], with [`Self::prefer_caches`] in effect from the first download.
+    /// Like [`Self::start`], with [`Self::prefer_caches`] and [`Self::exclude_caches`] in effect
+    /// from the first download.
     pub fn start_with_caches(
         settings: DirectorySettings,
         data_directory: Option<Arc<DataDirectory>>,
         guards: Vec<Identity>,
+        excluded_relays: Vec<Identity>,
     ) -> Result<Self, DirectoryError> {
         let store = ListStore::open(settings, None, data_directory)?;
-        Ok(Self::spawn_task(store, None, guards))
+        Ok(Self::spawn_task(store, None, guards, excluded_relays))
     }
 
     pub(crate) fn start_with_store(
         store: Arc<ListStore>,
         relay_identity: Option<Identity>,
     ) -> Self {
-        Self::spawn_task(store, relay_identity, Vec::new())
+        Self::spawn_task(store, relay_identity, Vec::new(), Vec::new())
     }
 
     fn spawn_task(
         store: Arc<ListStore>,
         relay_identity: Option<Identity>,
         preferred_caches: Vec<Identity>,
+        excluded_caches: Vec<Identity>,
     ) -> Self {
         let state = Arc::new(SubscriberState {
             store,
             relay_identity,
             preferred_caches: Mutex::new(preferred_caches),
+            excluded_caches: Mutex::new(excluded_caches),
             last_round_time: Mutex::default(),
             overdue_round: Notify::new(),
             refresh_request: Notify::new(),
@@ -133,6 +138,11 @@ impl Subscriber {
     /// no further relay learns the client's address.
     pub fn prefer_caches(&self, guards: Vec<Identity>) {
         *self.state.preferred_caches.lock() = guards;
+    }
+
+    /// Downloads from none of `relays`, even if an authority refers to them.
+    pub fn exclude_caches(&self, relays: Vec<Identity>) {
+        *self.state.excluded_caches.lock() = relays;
     }
 
     /// Returns the network's present authorities, which a successor can change.

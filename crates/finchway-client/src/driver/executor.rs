@@ -184,7 +184,14 @@ impl Executor {
 
     fn handle_message(&mut self, pool: &mut Pool, message: Message, now: Instant) {
         match message {
-            Message::Event(event) => pool.handle_event(event, now),
+            Message::Event(event) => {
+                if let (Event::Reload(settings), Some(_)) = (&event, &self.data_directory) {
+                    self.services
+                        .subscriber
+                        .exclude_caches(settings.excluded_relays.clone());
+                }
+                pool.handle_event(event, now);
+            }
             Message::CircuitHandle(id, circuit) => {
                 if let Some((handle, _)) = self.circuits.get_mut(&id) {
                     *handle = Some(circuit);

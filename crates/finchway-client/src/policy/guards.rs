@@ -123,6 +123,10 @@ impl Guards {
             .iter_active(relays)
             .map(|guard| guard.identity)
             .collect();
+        // A stored list that lacks the guards is no evidence that they are down.
+        if active.is_empty() && !relays.is_current {
+            return None;
+        }
         let is_unused = |relay: &RelayRecord| !active.contains(&relay.identity);
         if self.find_reserve(relays, is_unused).is_none() && relays.is_current {
             self.last_resort = Some(relays.draw_relay(Role::Guard, is_unused)?.identity);
@@ -155,6 +159,19 @@ impl Guards {
     pub fn is_working(&self, guard: &Identity) -> bool {
         let state = self.get_link_state(guard);
         !matches!(state, Some(LinkState::Down | LinkState::Unavailable))
+    }
+
+    /// Returns whether a sampled primary guard is down or unlisted. Configured guards are replaced
+    /// only if all are down.
+    pub fn may_use_reserve(&self, relays: &Relays) -> bool {
+        let preferred = self.iter_preferred(relays);
+        let working = preferred.filter(|guard| self.is_working(&guard.identity));
+        working.count()
+            < if relays.settings.guards.is_empty() {
+                PRIMARY_COUNT
+            } else {
+                1
+            }
     }
 
     /// Returns the first listed member of the sample that `is_suitable`.

@@ -28,6 +28,8 @@ const MAX_EXIT_COUNT: usize = 8;
 /// A destination can make any exit appear to lack a service. If more of a path's exits do, that is
 /// ignored, or the destination could move the path from exit to exit until it reaches its own.
 const MAX_LACKING_EXIT_COUNT: usize = 2;
+/// A path draws no further exit for a destination that has failed at this many.
+const MAX_FAILED_EXIT_COUNT: usize = 4;
 
 /// The limit on a path's exits and replacement middles.
 const DRAW_BURST_SIZE: f64 = 16.0;
@@ -146,8 +148,13 @@ impl Path {
             .iter()
             .filter(|exit| lacks_service(**exit))
             .count();
+        let failed_exits = own_exits
+            .iter()
+            .filter(|exit| lacks_service(**exit) || rejected_exits.contains(exit));
+        let may_draw = failed_exits.count() < MAX_FAILED_EXIT_COUNT;
         let rate_exit = |exit: &RelayRecord| match exit.identity {
             exit if rejected_exits.contains(&exit) => Suitability::None,
+            exit if !may_draw && !own_exits.contains(&exit) => Suitability::None,
             _ if !target.may_be_allowed_by(exit) => Suitability::None,
             identity if is_failing(identity) || context.conflicts_with_all_guards(exit) => {
                 Suitability::Allowed

@@ -178,11 +178,13 @@ impl Policy {
             now,
         };
         let reserve;
+        // Only in a very small network is the one possible exit also the one working guard. Its
+        // streams would be lost with the other guard.
         if exits
             .iter()
             .all(|exit| context.conflicts_with_all_guards(exit))
+            && self.guards.may_use_reserve(relays)
         {
-            // Only in a very small network is the one possible exit also the one working guard.
             reserve = self.guards.find_reserve(relays, |guard| {
                 relays.view.are_independent(guard, &exits[0])
                     && self.guards.is_working(&guard.identity)

@@ -243,8 +243,14 @@ impl<'a> Rounds<'a> {
                 .get_settings()
                 .allows_address(&cache.address)
         });
-        self.referred_caches = caches;
+        self.referred_caches = self.remove_excluded(caches);
         self.referred_relay_count = relay_count.min(MAX_RELAYS);
+    }
+
+    fn remove_excluded(&self, mut caches: Vec<ServerAddress>) -> Vec<ServerAddress> {
+        let excluded_caches = self.state.excluded_caches.lock();
+        caches.retain(|cache| !excluded_caches.contains(&cache.identity));
+        caches
     }
 
     fn choose_caches(&self) -> Vec<ServerAddress> {
@@ -271,7 +277,10 @@ impl<'a> Rounds<'a> {
     }
 
     fn order_servers(&self) -> Vec<ServerAddress> {
-        let (settings, caches) = (self.state.store.get_settings(), self.choose_caches());
+        let (settings, caches) = (
+            self.state.store.get_settings(),
+            self.remove_excluded(self.choose_caches()),
+        );
         let mut identities = settings.get_identities();
         identities.shuffle(&mut rand::rng());
         let is_client = self.state.relay_identity.is_none();

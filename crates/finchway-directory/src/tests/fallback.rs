@@ -166,3 +166,15 @@ async fn client_recovers_from_a_withholding_guard_whatever_time_it_reports() {
         check_recovery(u64::MAX)
     );
 }
+
+#[tokio::test]
+async fn client_without_guards_downloads_from_no_excluded_relay() {
+    let (network, now) = (Network::new(1, 3), get_unix_time());
+    let cache = TcpListener::bind(network.relay_hosts[0].address).unwrap();
+    cache.set_nonblocking(true).unwrap();
+    let client = start_client(&network, &network.sign_lists(0, now - 100));
+    client.prefer_caches(Vec::new());
+    client.exclude_caches(vec![network.relay_hosts[0].key.get_identity()]);
+    wait_until("the first round has ended", || client.is_current()).await;
+    cache.accept().unwrap_err();
+}

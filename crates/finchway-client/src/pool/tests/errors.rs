@@ -409,3 +409,20 @@ fn destination_that_is_silent_for_three_exits_is_tried_again_on_the_last_circuit
         "{ids:?}"
     );
 }
+
+#[test]
+fn destination_reaches_at_most_four_exits_of_a_path() {
+    let mut simulation = Simulation::start([2, 3, 200]);
+    for _ in 0..3 {
+        let index = simulation.open_stream(0);
+        let exit = simulation.get_relays(index)[2];
+        simulation.open_failures = [(exit, ResetReason::ResolverFailed)].into();
+    }
+    let exits = (0..200).map(|index| get_identity(Role::Exit, index));
+    simulation.open_failures = exits
+        .map(|exit| (exit, ResetReason::ResolverFailed))
+        .collect();
+    let index = simulation.request_stream(0, 443);
+    assert_fails(&mut simulation, index, 1.0, StreamError::ResolverFailed);
+    assert_eq!(simulation.attached_far_ends.len(), 4);
+}

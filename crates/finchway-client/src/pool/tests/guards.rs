@@ -7,7 +7,7 @@ use finchway_protocol::reason::ExtendFailure;
 use finchway_transport::StreamEvent;
 
 use super::{
-    network::{START_TIME, create_records, get_identity},
+    network::{START_TIME, create_records, create_view, get_identity},
     simulation::{FULL, SILENT, STOPPED, Simulation},
 };
 use crate::{
@@ -277,4 +277,55 @@ fn connection_attempt_ends_when_its_guard_is_excluded() {
         ..PathSettings::default()
     }));
     assert!(!simulation.links.contains_key(&guard));
+}
+
+#[test]
+fn stored_list_that_lacks_the_configured_guard_leads_to_no_other_server() {
+    let settings = PathSettings {
+        guards: vec![get_identity(Role::Guard, 5)],
+        ..PathSettings::default()
+    };
+    let mut simulation = Simulation::new(settings, Simulation::start([5, 3, 3]).saved_sample);
+    simulation.send_event(Event::View {
+        view: create_view(&create_records([5, 3, 3]), START_TIME),
+        is_current: false,
+    });
+    simulation.advance_time(2.0);
+    simulation.set_view(&create_records([6, 3, 3]), START_TIME);
+    simulation.open_stream(0);
+    assert_eq!(
+        simulation.dialed_guards,
+        [get_identity(Role::Guard, 5)].into()
+    );
+}
+
+#[test]
+fn exit_that_conflicts_with_the_guards_leads_to_a_reserve_only_after_a_sampled_guard_has_failed() {
+    for (is_configured, has_failure, expected) in
+        [(false, false, 2), (false, true, 3), (true, true, 2)]
+    {
+        let mut records = create_records([10, 3, 1]);
+        let mut simulation = Simulation::start_with(&records, PathSettings::default());
+        let guards = simulation.pool.list_caches();
+        if is_configured {
+            simulation.send_event(Event::Reload(PathSettings {
+                guards: guards.clone(),
+                ..PathSettings::default()
+            }));
+        }
+        let index = simulation.open_stream(0);
+        let exit = records.len() - 1;
+        let [first, second] = [0, 1].map(|index| usize::from(guards[index].0[1]));
+        records[exit].addresses = records[first].addresses.clone();
+        if has_failure {
+            simulation.fail_node(guards[1], STOPPED);
+        } else {
+            (records[exit].family, records[second].family) = (Some([1; 12]), Some([1; 12]));
+        }
+        simulation.set_view(&records, START_TIME);
+        simulation.request_stream(1, 443);
+        simulation.advance_time(5.0);
+        assert!(simulation.streams[index].is_open);
+        assert_eq!(simulation.dialed_guards.len(), expected);
+    }
 }

@@ -62,6 +62,7 @@ pub struct Simulation {
     /// The route of every build.
     pub routes: Vec<Route>,
     pub dialed_guards: HashSet<Identity>,
+    pub attached_far_ends: HashSet<Identity>,
     pub saved_sample: GuardSample,
     is_offline: bool,
     is_batching: bool,
@@ -123,6 +124,7 @@ impl Simulation {
             circuits: BTreeMap::new(),
             routes: Vec::new(),
             dialed_guards: HashSet::new(),
+            attached_far_ends: HashSet::new(),
             saved_sample: sample,
             is_offline: false,
             is_batching: false,
@@ -329,6 +331,7 @@ impl Simulation {
                 }
                 Effect::Attach(id, circuit_id) => {
                     let far_end = self.get_far_end(circuit_id);
+                    self.attached_far_ends.insert(far_end);
                     let stream = &mut self.streams[id as usize];
                     assert!(
                         stream
