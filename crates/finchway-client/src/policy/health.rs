@@ -80,6 +80,7 @@ pub struct Absence {
     pub cause: ExtendFailure,
     /// A reporter had reached the node before, so a firewall of its own is not the cause.
     pub is_verified: bool,
+    pub report_count: usize,
 }
 
 struct Failure {
@@ -140,7 +141,7 @@ impl Health {
         let node = node.filter(|_| cause != Cause::InvalidReport);
         let is_verified = step
             .from
-            .is_some_and(|from| self.verified_links.contains(&(from, step.to)));
+            .is_some_and(|from| self.is_link_verified(from, step.to));
         for component in link.into_iter().chain(node) {
             let entry = self.failures.entry(component);
             let failure = entry.or_insert_with(|| Failure::new(step, cause, now));
@@ -246,6 +247,22 @@ impl Health {
             .get(&Component::Node(position, node))?
             .absence?;
         (reports.is_confirmed && reports.last_time >= time).then_some(absence)
+    }
+
+    pub fn is_link_verified(&self, from: Identity, far_end: Identity) -> bool {
+        self.verified_links.contains(&(from, far_end))
+    }
+
+    /// Returns whether a recent handshake over the link failed.
+    pub fn has_failed_link(
+        &self,
+        position: usize,
+        from: Identity,
+        to: Identity,
+        now: Instant,
+    ) -> bool {
+        self.get_recent_failure(Component::Link(position, from, to), now)
+            .is_some_and(|failure| matches!(failure.cause, Cause::Build(_)))
     }
 
     pub fn retain_verified_links(&mut self, far_ends: &HashSet<Identity>) {
@@ -356,6 +373,7 @@ impl Failure {
                 let is_only_reporter = matches!(self.build_reporter, Some((_, false)));
                 let absence = Absence {
                     cause: failure,
+                    report_count: 1 + previous.map_or(0, |(_, absence)| absence.report_count),
                     is_verified: is_verified
                         || previous.is_some_and(|(_, absence)| absence.is_verified),
                 };

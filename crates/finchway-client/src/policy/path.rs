@@ -17,7 +17,7 @@ use super::{
 use crate::{
     error::StreamError,
     random::create_rng,
-    route::{EXIT_POSITION, ExitTarget, MIDDLE_POSITION, Relay, Step},
+    route::{ENDPOINT_POSITION, EXIT_POSITION, ExitTarget, Hop, MIDDLE_POSITION, Relay, Step},
 };
 
 const MIDDLE_COUNT: usize = 3;
@@ -30,6 +30,11 @@ const MAX_EXIT_COUNT: usize = 8;
 const MAX_LACKING_EXIT_COUNT: usize = 2;
 /// A path draws no further exit for a destination that has failed at this many.
 const MAX_FAILED_EXIT_COUNT: usize = 4;
+
+/// A path keeps this many exits beside its own for endpoints that those cannot reach.
+const MAX_BACKUP_EXIT_COUNT: usize = 5;
+/// One for each of two circuits.
+const MIN_USABLE_EXIT_COUNT: usize = 2;
 
 /// The limit on a path's exits and replacement middles.
 const DRAW_BURST_SIZE: f64 = 16.0;
@@ -48,6 +53,9 @@ pub struct Path {
     missing_services: HashSet<(Identity, ExitService)>,
     middles: Vec<Identity>,
     draw_limit: TokenBucket,
+    /// Oldest first. They have their own limit, so that a stopped endpoint affects no other stream.
+    backup_exits: Vec<Identity>,
+    backup_draw_limit: TokenBucket,
     slow_move_times: Vec<Instant>,
 }
 
@@ -87,6 +95,8 @@ impl Path {
             missing_services: HashSet::new(),
             middles: Vec::new(),
             draw_limit: TokenBucket::new(DRAWS_PER_SECOND, DRAW_BURST_SIZE, now),
+            backup_exits: Vec::new(),
+            backup_draw_limit: TokenBucket::new(DRAWS_PER_SECOND, DRAW_BURST_SIZE, now),
             slow_move_times: Vec::new(),
         }
     }
@@ -210,6 +220,49 @@ impl Path {
                 StreamError::NoDirectory
             }
         })
+    }
+
+    /// Extends `exits`, the preferred ones for `endpoint`, with those that have reached it, and with
+    /// others while too few can. An exit may lack the endpoint's IP version, or block its port.
+    pub(super) fn add_backup_exits(
+        &mut self,
+        context: Context<'_>,
+        endpoint: &Hop,
+        exits: &mut Vec<Relay>,
+    ) {
+        let Context {
+            relays,
+            health,
+            now,
+            ..
+        } = context;
+        let is_verified = |exit: &Identity| health.is_link_verified(*exit, endpoint.identity);
+        let is_candidate = |exits: &[Relay], exit: &RelayRecord| {
+            endpoint.get_exit_target().may_be_allowed_by(exit)
+                && exits.iter().all(|other| other.identity != exit.identity)
+        };
+        let own_exits = self.exits.iter().filter(|exit| is_verified(exit));
+        for exit in own_exits.chain(&self.backup_exits) {
+            let record = relays.get_relay(exit, Role::Exit);
+            exits.extend(record.filter(|exit| is_candidate(exits, exit)).cloned());
+        }
+        let is_usable = |exit: &RelayRecord| {
+            !health.is_failing(EXIT_POSITION, exit.identity, now)
+                && !health.has_failed_link(ENDPOINT_POSITION, exit.identity, endpoint.identity, now)
+        };
+        if exits.iter().filter(|exit| is_usable(exit)).count() < MIN_USABLE_EXIT_COUNT
+            && let Some(exit) = context.draw_relay(Role::Exit, |exit| {
+                is_candidate(exits, exit) && is_usable(exit)
+            })
+            && self.backup_draw_limit.try_charge_tokens(1.0, now)
+        {
+            if self.backup_exits.len() == MAX_BACKUP_EXIT_COUNT {
+                let index = self.backup_exits.iter().position(|exit| !is_verified(exit));
+                self.backup_exits.remove(index.unwrap_or(0));
+            }
+            self.backup_exits.push(exit.identity);
+            exits.push(exit.clone());
+        }
     }
 
     /// Returns the path's middles, after it has drawn those that are missing.

@@ -413,7 +413,7 @@ impl Policy {
         far_end: &FarEnd,
         now: Instant,
     ) -> Result<Vec<Relay>, StreamError> {
-        let target = match far_end {
+        let endpoint = match far_end {
             // The exit holds the streams, listed or not. The listed record may have a newer key.
             FarEnd::Exit(exit) => {
                 return Ok(vec![
@@ -424,8 +424,9 @@ impl Policy {
                         .clone(),
                 ]);
             }
-            FarEnd::Endpoint(endpoint) => endpoint.get_exit_target(),
+            FarEnd::Endpoint(endpoint) => endpoint,
         };
+        let target = endpoint.get_exit_target();
         let mut exits = vec![self.select_exit(path, target, &[], |_| false, now)?];
         while exits.len() < ENDPOINT_EXIT_COUNT {
             let identities: Vec<_> = exits.iter().map(|exit| exit.identity).collect();
@@ -434,6 +435,18 @@ impl Policy {
                 Err(_) => break,
             }
         }
+        let (relays, health) = (&self.relays, &self.health);
+        let guards = &list_guards(&self.guards, relays, health, 0, now);
+        path.add_backup_exits(
+            Context {
+                relays,
+                health,
+                guards,
+                now,
+            },
+            endpoint,
+            &mut exits,
+        );
         Ok(exits)
     }
 

@@ -386,7 +386,11 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
 /// Fails if the absence of its far end is final for `stream`.
 fn check_absence(stream: &Stream, absence: Absence) -> Result<(), StreamError> {
     Err(match absence.cause {
-        _ if stream.is_pinned && !absence.is_verified => return Ok(()),
+        _ if !absence.is_verified
+            && (stream.is_pinned || absence.report_count < MAX_TRIED_EXIT_COUNT) =>
+        {
+            return Ok(());
+        }
         _ if !stream.destination.is_endpoint() && stream.is_pinned => StreamError::ExitStopped,
         _ if !stream.destination.is_endpoint() => return Ok(()),
         ExtendFailure::NotListening => StreamError::EndpointStopped,

@@ -1,5 +1,7 @@
 //! Which reports prove that a far end has lost its streams.
 
+use std::time::Duration;
+
 use finchway_directory::Role;
 
 use super::{
@@ -23,7 +25,7 @@ fn exits_with_a_rejecting_firewall_do_not_reset_the_streams_of_a_paused_endpoint
             .collect();
         simulation.advance_time(5.0);
         simulation.fail_node(ENDPOINT, SILENT);
-        // A request that has not opened takes the word of any two exits.
+        // A request that has not opened fails after three refusals by any two exits.
         indexes.extend((rejecting_count == 1).then(|| simulation.request_endpoint_stream()));
         simulation.advance_time(20.0);
         simulation.faults.clear();
@@ -122,4 +124,37 @@ fn reset_of_an_unanswered_open_reaches_its_far_end() {
         assert_eq!(stream.result, Some(Err(StreamError::Timeout)));
         assert!(stream.is_reset_confirmed);
     }
+}
+
+#[test]
+fn endpoint_stream_finds_the_exits_that_reach_its_endpoint() {
+    for is_silent in [false, true] {
+        let mut simulation = Simulation::start([2, 3, 6]);
+        for link in (2..6).map(|index| (get_identity(Role::Exit, index), ENDPOINT)) {
+            match is_silent {
+                true => _ = simulation.link_delays.insert(link, Duration::MAX),
+                false => _ = simulation.broken_links.insert(link),
+            }
+        }
+        let index = simulation.request_endpoint_stream();
+        simulation.advance_time(5.0);
+        for _ in 0..4 {
+            assert!(simulation.streams[index].is_open);
+            simulation.faults.clear();
+            simulation.advance_time(10.0);
+            simulation.fail_node(simulation.get_relays(index)[2], SILENT);
+            simulation.advance_time(5.0);
+        }
+    }
+}
+
+#[test]
+fn request_for_an_endpoint_survives_the_rejecting_firewalls_of_two_exits() {
+    let mut simulation = Simulation::start([2, 3, 3]);
+    simulation.rejected_links = [0, 1]
+        .map(|index| (get_identity(Role::Exit, index), ENDPOINT))
+        .into();
+    let index = simulation.request_endpoint_stream();
+    simulation.advance_time(1.0);
+    assert!(simulation.streams[index].is_open);
 }
