@@ -21,6 +21,8 @@ stream to open.
 A body that ends with the connection must not look complete after a reset. The application's socket has a zero linger time until
 its last response is whole.
 
+hyper lost data at the ends of connections, and [httparse has replaced it](bugs/f07-plain-http-data-before-reset.md).
+
 ## No SOCKS library in the server
 
 `fast-socks5` keeps credentials as `String`, where any bytes must do, and `socks5-proto` rejects an unknown command before reading

@@ -6,7 +6,7 @@ use std::{
     net::{IpAddr, Shutdown, TcpStream},
     os::fd::AsFd,
     process,
-    sync::mpsc,
+    sync::{Arc, mpsc},
     thread,
     time::Duration,
 };
@@ -23,15 +23,16 @@ use fast_socks5::{
 };
 use finchway_client::proxy::{CONNECT_USERNAME, OUTCOME_COMMAND};
 use finchway_config::Address;
-use finchway_transport::tcp_info::read_tcp_info;
+use finchway_transport::tcp_socket::wait_until_delivered;
 use rustix::{
-    event::{PollFd, PollFlags, poll},
+    event::{PollFd, PollFlags, Timespec, poll},
     fs::fstat,
     io::{Errno, retry_on_intr},
     net::sockopt::set_socket_linger,
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
+    runtime::Runtime,
     time::{sleep, timeout},
 };
 
@@ -59,7 +60,8 @@ pub struct ConnectArguments {
 pub fn run_connect(arguments: &ConnectArguments) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
-        .build()?;
+        .build()
+        .map(Arc::new)?;
     // Unique credentials give this stream a circuit of its own.
     let password = format!("{:032x}", rand::random::<u128>());
     let socket = runtime.block_on(open_stream(arguments, &password))?;
@@ -69,12 +71,23 @@ pub fn run_connect(arguments: &ConnectArguments) -> Result<()> {
         let _ = rustix::pipe::fcntl_setpipe_size(descriptor, COPY_BUFFER_BYTES);
     }
     let (upload_socket, (upload_sender, upload)) = (socket.try_clone()?, mpsc::channel());
-    thread::spawn(move || upload_standard_input(&upload_socket, &upload_sender));
+    let upload_runtime = runtime.clone();
+    thread::spawn(move || upload_standard_input(&upload_runtime, &upload_socket, &upload_sender));
 
-    copy_until_end(&socket, io::stdout()).map_err(|error| match error {
-        CopyError::Read(cause) => describe_stream_failure(cause),
-        CopyError::Write(cause) => anyhow!("cannot write standard output: {cause}"),
-    })?;
+    match copy_until_end(&socket, io::stdout()) {
+        Ok(_) => {}
+        Err(CopyError::Read(cause)) => return Err(describe_stream_failure(cause)),
+        Err(CopyError::Write(cause)) => {
+            // What a program wrote before it left is still due to the destination.
+            if has_hung_up(io::stdin()) {
+                let download_socket = socket.try_clone()?;
+                thread::spawn(move || discard_input(download_socket));
+                let _ = upload.recv();
+                runtime.block_on(wait_until_delivered(&socket));
+            }
+            bail!("cannot write standard output: {cause}");
+        }
+    }
     let upload_result = upload.try_recv().ok();
     if upload_result.is_none() {
         if io::stdin().is_terminal() {
@@ -175,7 +188,11 @@ fn describe_stream_failure(cause: impl Into<io::Error>) -> anyhow::Error {
 }
 
 /// Sends `result` the uploaded byte count, before the destination can react to the end of file.
-fn upload_standard_input(socket: &TcpStream, result: &mpsc::Sender<Result<u64>>) {
+fn upload_standard_input(
+    runtime: &Runtime,
+    socket: &TcpStream,
+    result: &mpsc::Sender<Result<u64>>,
+) {
     match copy_until_end(io::stdin(), socket) {
         Ok(byte_count) => {
             let _ = result.send(Ok(byte_count));
@@ -186,19 +203,12 @@ fn upload_standard_input(socket: &TcpStream, result: &mpsc::Sender<Result<u64>>)
         Err(CopyError::Write(cause)) => {
             let _ = result.send(Err(describe_stream_failure(cause)));
             // A program that is blocked in a write would never read the data before the reset.
-            if let Ok(sink) = File::create("/dev/null") {
-                let _ = copy_until_end(io::stdin(), sink);
-            }
+            discard_input(io::stdin());
         }
         // The main thread may be blocked in a read. Exiting also resets the stream.
         Err(CopyError::Read(cause)) => {
             eprintln!("error: cannot read standard input: {cause}");
-            while socket.peer_addr().is_ok()
-                && read_tcp_info(socket)
-                    .is_ok_and(|sample| sample.unsent_bytes + sample.unacked_segments > 0)
-            {
-                thread::sleep(Duration::from_millis(20));
-            }
+            runtime.block_on(wait_until_delivered(socket));
             process::exit(1);
         }
     }
@@ -213,6 +223,18 @@ fn shut_down_bidirectional_socket() -> io::Result<()> {
         let _ = rustix::net::shutdown(io::stdout(), rustix::net::Shutdown::Write);
     }
     Ok(())
+}
+
+fn discard_input(source: impl AsFd) {
+    if let Ok(sink) = File::create("/dev/null") {
+        let _ = copy_until_end(source, sink);
+    }
+}
+
+/// Returns whether the other end of a pipe or socket is closed.
+fn has_hung_up(descriptor: impl AsFd) -> bool {
+    let mut descriptors = [PollFd::new(&descriptor, PollFlags::empty())];
+    poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|count| count > 0)
 }
 
 enum CopyError {

@@ -164,3 +164,49 @@ fn shared_standard_output_stays_usable() {
         assert_eq!(read_all(&parent).unwrap(), b"1\n2\n3\n");
     }
 }
+
+#[test]
+fn program_that_reads_after_its_upload_gets_the_data_before_a_reset() {
+    let testnet = Testnet::start_minimal();
+    let mut connection = open_connection(&testnet);
+    // More than standard output takes.
+    let reply = &PAYLOAD[..400_000];
+    connection.destination.write_all(reply).unwrap();
+    reset_after_delivery(connection.destination.into());
+    // The write fails if the command exits first.
+    let result = connection.application.write_all(&PAYLOAD);
+    assert_ne!(
+        result.map_err(|error| error.kind()),
+        Err(io::ErrorKind::WouldBlock)
+    );
+    assert!(read_until_end(&connection.application).0 == reply);
+    assert_eq!(connection.process.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+fn upload_of_a_program_that_has_left_arrives_although_the_destination_replies() {
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let mut command = testnet.create_connect_command("127.0.0.1", server.port());
+    command
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::null());
+    let mut process = command.spawn().unwrap();
+    let mut destination = connections.recv_timeout(TIMEOUT).unwrap();
+    // Fills every buffer on the way.
+    let mut input = process.stdin.take().unwrap();
+    rustix::io::ioctl_fionbio(&input, true).unwrap();
+    let mut length = 0;
+    for _ in 0..20 {
+        while let Ok(byte_count @ 1..) = input.write(&PAYLOAD[length..]) {
+            length += byte_count;
+        }
+        thread::sleep(Duration::from_millis(50));
+    }
+    drop(input);
+    drop(process.stdout.take());
+    destination.write_all(b"reply").unwrap();
+    thread::sleep(Duration::from_millis(500));
+    assert!(read_until_end(&destination).0 == PAYLOAD[..length]);
+    assert_eq!(process.wait().unwrap().code(), Some(1));
+}

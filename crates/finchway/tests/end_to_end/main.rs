@@ -17,6 +17,7 @@ mod observability;
 mod operation;
 mod plain_http;
 mod proxies;
+mod real_transfers;
 mod signals;
 mod stalled_disk;
 mod startup_errors;

@@ -4,11 +4,11 @@ use std::{
     future::pending,
     io,
     net::Shutdown,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 
-use finchway_transport::tcp_info::read_tcp_info;
+use finchway_transport::{tcp_info::read_tcp_info, tcp_socket::wait_until_delivered};
 use futures_util::FutureExt;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
@@ -22,17 +22,17 @@ use crate::proxy::CLOSE_TIMEOUT;
 
 const READ_BYTES: usize = 64 * 1024;
 
-/// No event reports an empty send queue, so it is polled at growing intervals up to this one.
-const MAX_FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(500);
-
 const STATE_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(30))
     .with_interval(Duration::from_secs(10));
 
-/// How long the rest of a request may make no progress once no application waits for it.
+/// How long data may make no progress once its sender is gone.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+
+/// More than this during [`STALL_TIMEOUT`] shows a peer that only writes. One that is paused does not.
+const MAX_STALLED_INPUT_BYTES: u64 = 16 << 20;
 
 pub struct Connection {
     socket: TcpStream,
@@ -40,6 +40,7 @@ pub struct Connection {
     /// The kernel reports a reset once, to a read or a write. Later reads return an end of file.
     is_input_broken: AtomicBool,
     is_output_closed: AtomicBool,
+    input_byte_count: AtomicU64,
 }
 
 impl Connection {
@@ -49,6 +50,7 @@ impl Connection {
             failure: CancellationToken::new(),
             is_input_broken: AtomicBool::new(false),
             is_output_closed: AtomicBool::new(false),
+            input_byte_count: AtomicU64::new(0),
         }
     }
 
@@ -70,7 +72,10 @@ impl Connection {
         };
         match result.inspect_err(|error| self.record_error(error))? {
             0 if self.is_input_broken.load(Relaxed) => Err(io::ErrorKind::ConnectionReset.into()),
-            byte_count => Ok(byte_count > 0),
+            byte_count => {
+                self.input_byte_count.fetch_add(byte_count as u64, Relaxed);
+                Ok(byte_count > 0)
+            }
         }
     }
 
@@ -164,14 +169,7 @@ impl Connection {
 
     /// Waits until the peer's TCP has acknowledged all that was written, or the peer is gone.
     pub async fn wait_until_flushed(&self) {
-        let mut interval = Duration::from_millis(1);
-        while self.socket.peer_addr().is_ok()
-            && read_tcp_info(&self.socket)
-                .is_ok_and(|sample| sample.unsent_bytes + sample.unacked_segments > 0)
-        {
-            sleep(interval).await;
-            interval = MAX_FLUSH_POLL_INTERVAL.min(2 * interval);
-        }
+        wait_until_delivered(&self.socket).await;
     }
 
     /// Runs `task` for as long as the peer's TCP acknowledges a byte every [`STALL_TIMEOUT`].
@@ -188,6 +186,17 @@ impl Connection {
         }
     }
 
+    /// Returns if the peer goes on writing and never reads, so that only a reset can stop it.
+    pub async fn wait_for_endless_input(&self) {
+        loop {
+            let initial_count = self.input_byte_count.load(Relaxed);
+            self.run_until_stalled(pending::<()>()).await;
+            if self.input_byte_count.load(Relaxed) - initial_count > MAX_STALLED_INPUT_BYTES {
+                return;
+            }
+        }
+    }
+
     /// Prepares the drop, which is an end of file if `is_complete` and otherwise a reset.
     ///
     /// A reset discards unsent bytes at once, and Linux discards those of a closed socket if its
@@ -197,10 +206,69 @@ impl Connection {
         if is_complete {
             self.close_output();
         }
-        self.discard_input_during(self.wait_until_flushed()).await;
+        tokio::select! {
+            () = self.discard_input_during(self.wait_until_flushed()) => {}
+            () = self.wait_for_endless_input() => return self.set_reset_on_close(true),
+        }
         if is_complete {
             // A peer that is still writing would get a reset, and might then not read its response.
             let _ = timeout(CLOSE_TIMEOUT, self.discard_input()).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use finchway_transport::socket_pair::create_socket_pair;
+
+    use super::*;
+
+    /// Returns a connection whose peer has stopped reading, with the clock paused.
+    async fn create_stalled_pair() -> [Connection; 2] {
+        let (socket, peer) = create_socket_pair().await.unwrap();
+        socket.writable().await.unwrap();
+        while socket.try_write(&[0; READ_BYTES]).is_ok() {}
+        tokio::time::pause();
+        [socket, peer].map(Connection::new)
+    }
+
+    #[tokio::test]
+    async fn close_waits_for_a_paused_peer_unless_it_is_bounded() {
+        let [connection, _peer] = create_stalled_pair().await;
+        assert!(
+            timeout(8 * STALL_TIMEOUT, connection.close(false))
+                .await
+                .is_err()
+        );
+        let start_time = Instant::now();
+        connection.run_until_stalled(connection.close(false)).await;
+        assert!(start_time.elapsed() >= STALL_TIMEOUT);
+    }
+
+    #[tokio::test]
+    async fn close_gives_up_on_a_peer_that_only_writes() {
+        let [connection, _peer] = create_stalled_pair().await;
+        let (start_time, mut close) = (Instant::now(), std::pin::pin!(connection.close(true)));
+        assert!(timeout(STATE_POLL_INTERVAL, &mut close).await.is_err());
+        connection
+            .input_byte_count
+            .store(MAX_STALLED_INPUT_BYTES + 1, Relaxed);
+        close.await;
+        assert!(start_time.elapsed() >= STALL_TIMEOUT);
+        assert_eq!(
+            SockRef::from(&connection.socket).linger().unwrap(),
+            Some(Duration::ZERO)
+        );
+    }
+
+    #[tokio::test]
+    async fn reset_that_a_write_has_reported_is_no_end_of_file() {
+        let (socket, peer) = create_socket_pair().await.unwrap();
+        peer.set_zero_linger().unwrap();
+        drop(peer);
+        let connection = Connection::new(socket);
+        connection.wait_for_failure().await;
+        connection.write_all(b"x").await.unwrap_err();
+        connection.read_more(&mut Vec::new()).await.unwrap_err();
     }
 }

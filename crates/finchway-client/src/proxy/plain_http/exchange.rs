@@ -45,6 +45,9 @@ pub async fn run_exchange(
         Err(error) = &mut upload => Err(error),
         result = download => result,
         () = application.wait_for_departure() => Err(io::ErrorKind::ConnectionReset.into()),
+        () = server.wait_for_failure().then(|()| application.wait_for_endless_input()) => {
+            Err(io::Error::other("the application does not read the response"))
+        }
     };
     if application.has_failed() && !upload.is_terminated() {
         // What the application sent before it left is still due to the server.

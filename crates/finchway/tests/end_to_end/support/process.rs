@@ -5,6 +5,7 @@ use std::{
     fs,
     path::Path,
     process::{Child, Command, ExitStatus},
+    time::Duration,
 };
 
 use finchway_testnet::node::EXIT_WITH_PARENT_VARIABLE;
@@ -17,8 +18,12 @@ pub const FINCHWAY: &str = env!("CARGO_BIN_EXE_finchway");
 
 /// Creates a command that is killed after [`TIMEOUT`] and sees no proxy variables.
 pub fn create_command(program: impl AsRef<OsStr>) -> Command {
+    create_command_with_timeout(program, TIMEOUT)
+}
+
+pub fn create_command_with_timeout(program: impl AsRef<OsStr>, timeout: Duration) -> Command {
     let mut command = Command::new("timeout");
-    command.arg(TIMEOUT.as_secs().to_string()).arg(program);
+    command.arg(timeout.as_secs().to_string()).arg(program);
     command
         .env_clear()
         .envs(std::env::vars_os().filter(|(name, _)| name == "PATH"));

@@ -7,6 +7,7 @@ use std::{
     os::fd::OwnedFd,
     path::{Path, PathBuf},
     thread,
+    time::Duration,
 };
 
 use axum::{
@@ -18,7 +19,7 @@ use axum::{
 };
 use tempfile::TempDir;
 
-use super::{CommandExt, FINCHWAY, PAYLOAD, create_command};
+use super::{CommandExt, FINCHWAY, PAYLOAD, TIMEOUT, create_command, create_command_with_timeout};
 
 /// Its final text appears only if the browser also fetches and runs the script.
 const PAGE: &str = r#"<body><script src="/script.js"></script></body>"#;
@@ -107,6 +108,11 @@ impl SshServer {
     }
 
     pub fn start_on(ip_address: &str) -> Self {
+        Self::start_with_timeout(ip_address, TIMEOUT)
+    }
+
+    /// Each session is killed after `timeout`.
+    pub fn start_with_timeout(ip_address: &str, timeout: Duration) -> Self {
         let directory = TempDir::new().unwrap();
         let [key_path, config_path] =
             ["key", "sshd_config"].map(|name| directory.path().join(name));
@@ -126,7 +132,7 @@ impl SshServer {
         }
         let address = start_tcp_server_on(ip_address, move |stream| {
             let socket = OwnedFd::from(stream);
-            let mut command = create_command("/usr/sbin/sshd");
+            let mut command = create_command_with_timeout("/usr/sbin/sshd", timeout);
             command.args(["-i", "-f"]).arg(&config_path);
             command
                 .stdin(socket.try_clone().unwrap())
