@@ -6,7 +6,10 @@
 use std::{fmt, time::Duration};
 
 use byte_unit::Unit;
-use jiff::fmt::friendly::{Spacing, SpanParser, SpanPrinter};
+use jiff::{
+    SpanRelativeTo,
+    fmt::friendly::{Spacing, SpanParser, SpanPrinter},
+};
 
 use crate::text::{TextValue, implement_text_conversions};
 
@@ -98,8 +101,9 @@ impl TextValue for TimeSpan {
 
     fn parse_normalized(text: &str) -> Result<Self, &'static str> {
         split_number(text)?;
-        let duration = SpanParser::new().parse_unsigned_duration(text.to_ascii_lowercase());
-        duration
+        let span = SpanParser::new().parse_span(text.to_ascii_lowercase());
+        span.and_then(|span| span.to_duration(SpanRelativeTo::days_are_24_hours()))
+            .and_then(Duration::try_from)
             .map(Self)
             .or(Err("has an unknown unit or is too large"))
     }
@@ -261,6 +265,9 @@ mod tests {
             ("30 s", 30_000_000),
             ("0.5ms", 500),
             ("2 Minutes", 120_000_000),
+            ("7 d", 604_800_000_000),
+            ("1 week", 604_800_000_000),
+            ("1 day 1h", 90_000_000_000),
         ] {
             assert_eq!(text.parse::<TimeSpan>().unwrap().0.as_micros(), micros);
         }

@@ -149,6 +149,7 @@ impl Relay {
     /// `listen` and `directory` need a restart.
     pub fn reload(&self, settings: RelaySettings) -> Result<(), DaemonError> {
         let state = &self.0;
+        settings.check_new_source_addresses(&state.settings.read())?;
         let exit = Exit::from_settings(&settings, &state.exit_host)?;
         state.publisher.reload(settings.to_descriptor_settings())?;
         state

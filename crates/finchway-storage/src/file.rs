@@ -105,6 +105,11 @@ pub fn write_file(path: &Path, content: &[u8]) -> Result<(), StorageError> {
         .map_err(|cause| StorageError::from_io("write", path, cause))
 }
 
+/// Writes the state file at `path` without the daemon's lock, and waits for the disk.
+pub fn store_state<T: Serialize>(path: &Path, version: u32, state: &T) -> Result<(), StorageError> {
+    write_file(path, &encode_state(path, version, state)?)
+}
+
 /// Reads the state file at `path` without the daemon's lock, or returns `None` if it is absent.
 pub fn load_state<T: DeserializeOwned>(
     path: &Path,

@@ -76,10 +76,7 @@ fn store_key(path: &Path, key: IdentityKey) -> Result<IdentityKey, StorageError>
         identity: key.get_identity(),
         seed: *key.as_seed(),
     };
-    file::write_file(
-        path,
-        &file::encode_state(path, FORMAT_VERSION, &stored_key)?,
-    )?;
+    file::store_state(path, FORMAT_VERSION, &stored_key)?;
     tracing::info!(?path, "created a new identity key");
     Ok(key)
 }

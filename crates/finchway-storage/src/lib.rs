@@ -20,7 +20,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::state_writer::StateWriter;
 pub use crate::{
     error::StorageError,
-    file::load_state,
+    file::{load_state, store_state},
     identity_key::{load_identity_key, load_or_create_identity_key, load_or_store_identity_key},
 };
 

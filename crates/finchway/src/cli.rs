@@ -201,7 +201,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Relays { daemon, json } => {
             print_result(&format_relays(&daemon.find_data_directory()?, json)?)?
         }
-        Command::Reload(daemon) => request_reload(&daemon.find_data_directory()?)?,
+        Command::Reload(daemon) => request_reload(&daemon.find_config_path()?)?,
         Command::Network(NetworkCommand::Show(config)) => {
             print_result(&format_network_file(&config.path)?)?
         }

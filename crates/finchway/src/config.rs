@@ -39,7 +39,7 @@ pub trait KindConfig: DeserializeOwned + Serialize + Send + Sync + 'static {
     const KIND: NodeKind;
 
     /// What the daemon's crate takes.
-    type Settings;
+    type Settings: Send;
 
     /// Checks what deserialization cannot, and converts.
     fn create_settings(config: &Config<Self>) -> Result<Self::Settings, ConfigError>;
@@ -90,14 +90,18 @@ impl<K: KindConfig> Config<K> {
         }
     }
 
-    /// Returns the authorities of this file, if the running `directory` can change to them.
+    /// Returns the authorities of this file, or of its `network_file`.
+    pub fn load_network(&self) -> Result<DirectorySettings, ConfigError> {
+        self.common.create_directory_settings(&self.file)
+    }
+
+    /// Fails unless the running `directory` can change to `network`.
     pub fn check_network(
         &self,
         directory: &DirectoryHandle,
-    ) -> Result<DirectorySettings, ConfigError> {
-        let settings = self.common.create_directory_settings(&self.file)?;
-        locate_invalid_setting(&self.file, directory.check_reloadable(&settings))?;
-        Ok(settings)
+        network: &DirectorySettings,
+    ) -> Result<(), ConfigError> {
+        locate_invalid_setting(&self.file, directory.check_reloadable(network))
     }
 
     fn list_keys() -> Vec<&'static str> {

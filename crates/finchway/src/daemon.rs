@@ -7,12 +7,13 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::Arc,
+    thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
 use finchway_config::{Address, NodeKind};
-use finchway_directory::DirectoryHandle;
+use finchway_directory::{DirectoryHandle, DirectorySettings};
 use finchway_metrics::{Metrics, Readiness, serve_metrics};
 use finchway_protocol::identity::Identity;
 use finchway_storage::DataDirectory;
@@ -21,7 +22,8 @@ use sd_notify::NotifyState;
 use tokio::{
     net::TcpListener,
     runtime::{self, Runtime},
-    signal::unix::{SignalKind, signal},
+    signal::unix::{Signal, SignalKind, signal},
+    sync::{Mutex, oneshot},
 };
 use tracing::{error, info, warn};
 
@@ -32,8 +34,8 @@ use crate::{
     logging::start_log_thread,
     process::apply_parent_death_signal,
     status::{
-        DaemonMetrics, DescriptorReserve, Request, StatusDetails, StatusReport, StatusServer,
-        log_summaries,
+        ConfigFileId, DaemonMetrics, DescriptorReserve, Request, StatusDetails, StatusReport,
+        StatusServer, log_summaries,
     },
 };
 
@@ -99,6 +101,7 @@ pub fn run_client_group(config_path: &Path, client_count: u16) -> Result<()> {
 }
 
 fn run_life_cycle<D: Daemon>(config_path: &Path, start_daemon: impl Start<D>) -> Result<()> {
+    let hangups = listen_for_hangups()?;
     apply_parent_death_signal()?;
     start_log_thread()?;
     let (config, settings) = Config::load(config_path)?;
@@ -107,8 +110,13 @@ fn run_life_cycle<D: Daemon>(config_path: &Path, start_daemon: impl Start<D>) ->
     if D::Config::KIND != NodeKind::Client {
         runtime.spawn(huge_pages::follow_load());
     }
-    let (data_directory, flush_timeout) =
-        runtime.block_on(handle_signals(config_path, config, settings, start_daemon))?;
+    let (data_directory, flush_timeout) = runtime.block_on(handle_signals(
+        config_path,
+        config,
+        settings,
+        start_daemon,
+        hangups,
+    ))?;
     // This drops the daemon, which saves its final state.
     drop(runtime);
     if !data_directory.flush_writes(flush_timeout) {
@@ -117,6 +125,14 @@ fn run_life_cycle<D: Daemon>(config_path: &Path, start_daemon: impl Start<D>) ->
     // Dropping it would wait for a stalled disk without a limit.
     std::mem::forget(data_directory);
     Ok(())
+}
+
+/// Comes first, because the default action of SIGHUP would end the process. The listener outlives
+/// this runtime; the daemon's own depends on the configuration.
+fn listen_for_hangups() -> io::Result<Signal> {
+    let runtime = runtime::Builder::new_current_thread().enable_io().build()?;
+    let _context = runtime.enter();
+    signal(SignalKind::hangup())
 }
 
 /// The runtime does handshakes, DNS and directory work but never carries cells, so the main thread
@@ -139,9 +155,8 @@ async fn handle_signals<D: Daemon>(
     config: Config<D::Config>,
     settings: Settings<D>,
     start_daemon: impl Start<D>,
+    mut hangups: Signal,
 ) -> Result<(Arc<DataDirectory>, Duration)> {
-    // Before the daemon starts, because the default action of SIGHUP would end it.
-    let mut hangups = signal(SignalKind::hangup())?;
     let mut terminations = signal(SignalKind::terminate())?;
     let mut interrupts = signal(SignalKind::interrupt())?;
     // The lock comes first, so that a second daemon reports it rather than a port in use.
@@ -159,7 +174,8 @@ async fn handle_signals<D: Daemon>(
     loop {
         tokio::select! {
             _ = hangups.recv() => {
-                let _ = service.reserve.lend_descriptors(|| service.reload_config());
+                let service = service.clone();
+                tokio::spawn(async move { service.reload_config().await });
             }
             _ = terminations.recv() => break,
             _ = interrupts.recv() => return Ok((data_directory, INTERRUPT_FLUSH_TIMEOUT)),
@@ -221,6 +237,7 @@ async fn start_services<D: Daemon>(
         config_path: config_path.to_owned(),
         startup_config: config,
         reserve: Arc::default(),
+        reload_lock: Mutex::default(),
     });
     let [summarized_service, queried_service] = [service.clone(), service.clone()];
     tokio::spawn(log_summaries(summary_period, move || {
@@ -228,7 +245,7 @@ async fn start_services<D: Daemon>(
     }));
     let status_server =
         StatusServer::start(data_directory, service.reserve.clone(), move |request| {
-            queried_service.handle_request(request)
+            queried_service.clone().handle_request(request)
         })?;
     Ok((service, status_server))
 }
@@ -247,19 +264,35 @@ struct Service<D: Daemon> {
     config_path: PathBuf,
     startup_config: Config<D::Config>,
     reserve: Arc<DescriptorReserve>,
+    /// Keeps an earlier reload from overtaking a later one.
+    reload_lock: Mutex<()>,
 }
 
+/// What a reload reads from disk.
+type LoadedFiles<D> = (
+    Config<<D as Daemon>::Config>,
+    Settings<D>,
+    Option<DirectorySettings>,
+);
+
 impl<D: Daemon> Service<D> {
-    fn handle_request(&self, request: Request) -> String {
+    async fn handle_request(self: Arc<Self>, request: Request) -> String {
         let response = match request {
-            Request::Status => serde_json::to_string_pretty(&self.create_report()),
+            Request::Status => serde_json::to_string_pretty(
+                &self.reserve.lend_descriptors(|| self.create_report()),
+            ),
+            Request::ConfigFile => {
+                let path = self.config_path.clone();
+                let id = run_on_thread(move || ConfigFileId::read(&path).ok()).await;
+                serde_json::to_string(&id.flatten())
+            }
             Request::Relays => serde_json::to_string(
                 &self
                     .daemon
                     .get_directory()
                     .map(|directory| directory.list_relays()),
             ),
-            Request::Reload => serde_json::to_string(&self.reload_config().err()),
+            Request::Reload => serde_json::to_string(&self.reload_config().await.err()),
         };
         response.expect("a response is valid JSON")
     }
@@ -276,24 +309,51 @@ impl<D: Daemon> Service<D> {
         }
     }
 
-    fn reload_config(&self) -> Result<(), String> {
+    async fn reload_config(&self) -> Result<(), String> {
         self.apply_config_file()
+            .await
             .map_err(|cause| format!("{cause:#}"))
             .inspect(|()| info!("reloaded the configuration"))
             .inspect_err(|cause| error!("keeping the previous configuration: {cause}"))
     }
 
-    fn apply_config_file(&self) -> Result<()> {
-        let (config, settings) = Config::load(&self.config_path)?;
-        config.check_reloadable(&self.startup_config)?;
-        let Some(directory) = self.daemon.get_directory() else {
-            return self.daemon.reload(settings);
+    async fn apply_config_file(&self) -> Result<()> {
+        let _guard = self.reload_lock.lock().await;
+        let (path, directory) = (self.config_path.clone(), self.daemon.get_directory());
+        let has_directory = directory.is_some();
+        let load_files = move || -> Result<LoadedFiles<D>> {
+            let (config, settings) = Config::load(&path)?;
+            let network = has_directory.then(|| config.load_network()).transpose()?;
+            Ok((config, settings, network))
         };
-        let network = config.check_network(&directory)?;
-        self.daemon.reload(settings)?;
-        directory.reload_network(&network);
-        Ok(())
+        let files = run_on_thread(load_files.clone()).await;
+        self.reserve.lend_descriptors(|| {
+            // The disk has answered, but the thread may have lacked a descriptor.
+            let (config, settings, network) = match files {
+                Some(Ok(files)) => files,
+                _ => load_files()?,
+            };
+            config.check_reloadable(&self.startup_config)?;
+            let Some((directory, network)) = directory.zip(network) else {
+                return self.daemon.reload(settings);
+            };
+            config.check_network(&directory, &network)?;
+            self.daemon.reload(settings)?;
+            directory.reload_network(&network);
+            Ok(())
+        })
     }
+}
+
+/// Runs `operation`, which may wait for the disk, or returns `None` if no thread can start. The
+/// runtime's own blocking threads would delay the exit.
+async fn run_on_thread<T: Send + 'static>(
+    operation: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
+    let (sender, receiver) = oneshot::channel();
+    let builder = thread::Builder::new().name("config-reader".to_owned());
+    builder.spawn(move || _ = sender.send(operation())).ok()?;
+    receiver.await.ok()
 }
 
 fn notify_service_manager(states: &[NotifyState]) {

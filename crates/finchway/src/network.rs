@@ -5,9 +5,13 @@ use std::{io::Write, path::Path};
 use anyhow::{Context, Result, ensure};
 use atomic_write_file::AtomicWriteFile;
 use finchway_directory::{DirectorySettings, Successor, load_current_settings};
-use finchway_storage::load_identity_key;
+use finchway_storage::{load_identity_key, load_state, store_state};
 
 use crate::config::{NetworkFile, read_directory_settings};
+
+/// Holds the last successor that this authority has signed.
+const SIGNED_FILE_NAME: &str = "signed-successor.json";
+const SIGNED_FILE_VERSION: u32 = 1;
 
 pub fn format_network_file(config_path: &Path) -> Result<String> {
     let (data_directory, settings) = read_directory_settings(config_path)?;
@@ -37,6 +41,7 @@ pub fn sign_network_file(config_path: &Path, path: &Path) -> Result<String> {
         signatures: draft.signatures,
         ..Successor::new(&current, draft.authorities.clone())
     };
+    record_signature(&data_directory.join(SIGNED_FILE_NAME), &successor)?;
     successor.add_signature(&key);
 
     let mut report = format!("Signed serial {} with these changes:\n", successor.serial);
@@ -61,4 +66,24 @@ pub fn sign_network_file(config_path: &Path, path: &Path) -> Result<String> {
         .and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.commit()))
         .with_context(|| format!("cannot write {path:?}"))?;
     Ok(report)
+}
+
+/// Fails if the authority has signed another successor of the same authorities. Any two majorities
+/// share an authority, so two complete ones, which would split the network, cannot arise.
+fn record_signature(path: &Path, successor: &Successor) -> Result<()> {
+    if let Some(signed) = load_state::<Successor>(path, SIGNED_FILE_VERSION)? {
+        ensure!(
+            (signed.serial, &signed.predecessors) != (successor.serial, &successor.predecessors)
+                || signed.authorities == successor.authorities,
+            "this authority has already signed other authorities as serial {}, and loading both \
+             files would split the network; if no node will ever load the other file, delete \
+             {path:?} and sign again",
+            signed.serial
+        );
+    }
+    let unsigned = Successor {
+        signatures: Vec::new(),
+        ..successor.clone()
+    };
+    Ok(store_state(path, SIGNED_FILE_VERSION, &unsigned)?)
 }

@@ -23,27 +23,29 @@ pub struct DaemonSelector {
 
 impl DaemonSelector {
     pub fn find_data_directory(self) -> Result<PathBuf> {
+        Ok(read_data_directory(&self.find_config_path()?)?)
+    }
+
+    pub fn find_config_path(self) -> Result<PathBuf> {
         if let Some(config_path) = self.config.or(self.kind.map(get_packaged_config_path)) {
-            return Ok(read_data_directory(&config_path)?);
+            return Ok(config_path);
         }
         let mut running_daemons = NodeKind::value_variants().iter().filter_map(|&kind| {
             let data_directory = read_data_directory(&get_packaged_config_path(kind)).ok()?;
-            connect_to_daemon(&data_directory)
-                .ok()
-                .map(|_| (kind, data_directory))
+            connect_to_daemon(&data_directory).ok().map(|_| kind)
         });
-        let Some((_, data_directory)) = running_daemons.next() else {
+        let Some(first_kind) = running_daemons.next() else {
             bail!(
                 "found no running daemon of a file in {PACKAGE_CONFIG_DIRECTORY}; run this command \
                  as root, or pass --config FILE"
             );
         };
-        for (kind, _) in running_daemons {
+        for kind in running_daemons {
             tracing::info!(
                 "finchway@{kind} is running too; add the argument `{kind}` to select it"
             );
         }
-        Ok(data_directory)
+        Ok(get_packaged_config_path(first_kind))
     }
 }
 

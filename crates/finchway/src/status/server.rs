@@ -49,10 +49,10 @@ pub struct StatusServer {
 }
 
 impl StatusServer {
-    pub fn start(
+    pub fn start<F: Future<Output = String> + Send + 'static>(
         data_directory: Arc<DataDirectory>,
         reserve: Arc<DescriptorReserve>,
-        handle_request: impl Fn(Request) -> String + Send + Sync + 'static,
+        handle_request: impl Fn(Request) -> F + Send + Sync + 'static,
     ) -> Result<Self> {
         let server = Self { data_directory };
         let path = server.get_socket_path();
@@ -63,7 +63,7 @@ impl StatusServer {
         tokio::spawn(accept_connections(
             listener,
             reserve,
-            Arc::new(handle_request),
+            Arc::new(move |request| tokio::spawn(handle_request(request))),
         ));
         Ok(server)
     }
@@ -86,7 +86,8 @@ fn bind_private_socket(path: PathBuf) -> io::Result<UnixListener> {
     Ok(listener)
 }
 
-type Handler = Arc<dyn Fn(Request) -> String + Send + Sync>;
+/// Returns a task, so that a reload completes even if its connection is closed.
+type Handler = Arc<dyn Fn(Request) -> JoinHandle<String> + Send + Sync>;
 
 async fn accept_connections(
     listener: UnixListener,
@@ -109,24 +110,19 @@ async fn accept_connections(
         if let Ok((stream, _)) = result {
             let (reserve, handler) = (reserve.clone(), handler.clone());
             connections.push(tokio::spawn(async move {
-                let _ =
-                    time::timeout(TRANSFER_TIMEOUT, serve_request(stream, &reserve, handler)).await;
+                let _ = time::timeout(TRANSFER_TIMEOUT, serve_request(stream, handler)).await;
                 reserve.lend_descriptors(|| ());
             }));
         }
     }
 }
 
-async fn serve_request(
-    mut stream: UnixStream,
-    reserve: &DescriptorReserve,
-    handler: Handler,
-) -> io::Result<()> {
+async fn serve_request(mut stream: UnixStream, handler: Handler) -> io::Result<()> {
     let mut line = String::new();
     BufReader::new((&mut stream).take(MAX_REQUEST_SIZE))
         .read_line(&mut line)
         .await?;
     let request = serde_json::from_str(&line)?;
-    let response = reserve.lend_descriptors(|| handler(request));
+    let response = handler(request).await?;
     stream.write_all(response.as_bytes()).await
 }

@@ -4,8 +4,11 @@
 use std::{
     fs::File,
     io::{self, Write},
-    os::{fd::AsRawFd, unix::net::UnixStream},
-    path::{Path, PathBuf},
+    os::{
+        fd::AsRawFd,
+        unix::{fs::MetadataExt, net::UnixStream},
+    },
+    path::{self, Path, PathBuf},
     time::Duration,
 };
 
@@ -13,6 +16,7 @@ use anyhow::{Context, Result, anyhow};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::StatusReport;
+use crate::config::read_data_directory;
 
 pub const SOCKET_FILE_NAME: &str = "status.sock";
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -24,6 +28,8 @@ pub enum Request {
     Status,
     /// Returns the relays, or `null` from a node without a directory.
     Relays,
+    /// Returns the [`ConfigFileId`] of the file that a reload reads, or `null` if it is absent.
+    ConfigFile,
     /// Returns the reason for which the configuration was rejected, or `null`.
     Reload,
 }
@@ -31,6 +37,24 @@ pub enum Request {
 #[derive(Debug, Deserialize, thiserror::Error)]
 #[error("the daemon keeps its previous configuration: {0}")]
 pub struct ReloadRejection(String);
+
+/// Identifies a file, whatever link or mount leads to it.
+#[derive(Serialize, Deserialize)]
+pub struct ConfigFileId {
+    /// Only for messages.
+    path: String,
+    device_and_inode: (u64, u64),
+}
+
+impl ConfigFileId {
+    pub fn read(path: &Path) -> io::Result<Self> {
+        let metadata = path.metadata()?;
+        Ok(Self {
+            path: path::absolute(path)?.display().to_string(),
+            device_and_inode: (metadata.dev(), metadata.ino()),
+        })
+    }
+}
 
 pub fn connect_to_daemon(data_directory: &Path) -> io::Result<UnixStream> {
     call_with_socket_path(data_directory, UnixStream::connect)
@@ -46,7 +70,10 @@ pub fn send_request(data_directory: &Path, request: Request) -> Result<String> {
     let directory = data_directory.display();
     result.map_err(|cause| match cause.kind() {
         io::ErrorKind::NotFound | io::ErrorKind::ConnectionRefused => {
-            anyhow!("no daemon is running with data_directory {directory}")
+            anyhow!(
+                "no daemon is running with data_directory {directory}; a change of that key \
+                 requires a restart"
+            )
         }
         io::ErrorKind::PermissionDenied => {
             anyhow!("cannot access {directory}; run this command as the daemon's user or as root")
@@ -62,7 +89,16 @@ pub fn fetch_report(data_directory: &Path) -> Result<StatusReport> {
     fetch_response(data_directory, Request::Status)
 }
 
-pub fn request_reload(data_directory: &Path) -> Result<()> {
+/// Fails unless `config_path` is the daemon's own file, since no other would be applied.
+pub fn request_reload(config_path: &Path) -> Result<()> {
+    let data_directory = &read_data_directory(config_path)?;
+    let daemon_file: Option<ConfigFileId> = fetch_response(data_directory, Request::ConfigFile)?;
+    if let Some(file) = daemon_file
+        && file.device_and_inode != ConfigFileId::read(config_path)?.device_and_inode
+    {
+        let cause = format!("it reads {:?}, not {config_path:?}", file.path);
+        return Err(ReloadRejection(cause).into());
+    }
     let rejection: Option<ReloadRejection> = fetch_response(data_directory, Request::Reload)?;
     rejection.map_or(Ok(()), |rejection| Err(rejection.into()))
 }

@@ -1,5 +1,7 @@
 //! A daemon stays operable with a blocked log and at its descriptor limit.
 
+mod reloads;
+
 use std::{
     fs,
     io::{self, BufRead, BufReader, Read, Write},
