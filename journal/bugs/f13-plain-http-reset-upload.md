@@ -9,7 +9,12 @@ Found by an independent model's test of the clients and connectors.
 **Fix.** That socket has a zero linger time from its start. It sends a FIN only for the application's own FIN, or between requests. When the
 application fails, the proxy first forwards what it had sent, and gives up after 15 minutes without progress.
 
-**Tests.** `plain_http::reset_upload_reaches_the_server_as_its_data_and_a_reset` fails on the old code. The unit test
+**The first fix was incomplete.** Its test failed in 2 of 7 runs on two cores: the server had the head, but not the body. The data path discards the
+input of an application that is reset before its stream has opened, since that one has had no reply. A plain HTTP application gets no such reply, and the proxy has
+accepted its bytes. The internal stream now reports its opening with an empty line, and the proxy resets it only after that.
+
+**Tests.** `plain_http::request_that_is_reset_before_its_stream_opens_still_arrives` fails on the first fix.
+`reset_upload_reaches_the_server_as_its_data_and_a_reset` fails on the old code. The unit test
 `close_waits_for_a_paused_peer_unless_it_is_bounded` covers the bound.
 
-**After.** 0 of 10. **Cost.** None measured.
+**After.** 0 of 10. **Cost.** A request that its application abandons at once still reaches its server, as over plain TCP.

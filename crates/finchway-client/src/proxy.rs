@@ -37,7 +37,7 @@ pub enum Protocol {
     /// For `finchway connect`: the cause follows a failure reply as text.
     Socks5WithCause,
     HttpConnect,
-    /// The stream starts with an HTTP request, and only a failure has a reply.
+    /// The stream starts with an HTTP request, and success is an empty line before the response.
     PlainHttp,
 }
 
@@ -111,7 +111,7 @@ impl Protocol {
             Self::Socks4 => socks4::encode_success(Ipv4Addr::UNSPECIFIED),
             Self::Socks5 | Self::Socks5WithCause => socks5::encode_result(Ok(())),
             Self::HttpConnect => http::CONNECT_SUCCESS.into(),
-            Self::PlainHttp => Vec::new(),
+            Self::PlainHttp => b"\r\n".into(),
         }
     }
 

@@ -168,7 +168,12 @@ impl Session {
         if let Some(upstream) = self.upstream.take() {
             self.router.tasks.spawn_task(async move {
                 let server = &upstream.server;
-                server.run_until_stalled(server.close(is_complete)).await;
+                let close = async {
+                    // A reset before the stream has opened would discard the request.
+                    server.wait_for_first_input().await;
+                    server.close(is_complete).await;
+                };
+                server.run_until_stalled(close).await;
                 drop(upstream);
             });
         }

@@ -8,6 +8,8 @@ use std::{
     time::Duration,
 };
 
+use rustix::process::Signal;
+
 use crate::support::*;
 
 /// A request whose head has reached its server.
@@ -161,6 +163,22 @@ fn reset_upload_reaches_the_server_as_its_data_and_a_reset() {
     exchange.application.write_all(body).unwrap();
     reset_after_delivery(exchange.application);
     assert_receives(&exchange.server, body, Err(ErrorKind::ConnectionReset));
+}
+
+#[test]
+fn request_that_is_reset_before_its_stream_opens_still_arrives() {
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let middle = testnet.get_node("middle0").pid;
+    send_signal(middle, Signal::STOP);
+    let mut application = testnet.connect_to_proxy();
+    let request = format_put(2).replace("SERVER", &server.to_string()) + "hi";
+    application.write_all(request.as_bytes()).unwrap();
+    reset_after_delivery(application);
+    thread::sleep(PAUSE / 2);
+    send_signal(middle, Signal::CONT);
+    let server = connections.recv_timeout(TIMEOUT).unwrap();
+    read_http_head(&server).unwrap();
+    assert_receives(&server, b"hi", Err(ErrorKind::ConnectionReset));
 }
 
 #[test]

@@ -149,6 +149,13 @@ impl Connection {
         !self.is_output_closed.load(Relaxed)
     }
 
+    /// Returns once the peer has sent a byte or ended, and may discard what it has sent.
+    pub async fn wait_for_first_input(&self) {
+        if self.input_byte_count.load(Relaxed) == 0 {
+            let _ = self.read_more(&mut Vec::new()).await;
+        }
+    }
+
     /// Reads up to the peer's end of file.
     pub async fn discard_input(&self) -> io::Result<()> {
         let mut buffer = Vec::new();

@@ -60,7 +60,7 @@ pub async fn read_head(
 ) -> io::Result<Option<Vec<u8>>> {
     let mut offset = 0;
     loop {
-        // Some programs send a line break after a body.
+        // A line break reports that a stream has opened, and some programs send one after a body.
         buffer.drain(..buffer.len() - buffer.trim_ascii_start().len());
         while offset < buffer.len().min(max_bytes) {
             offset += 1;
