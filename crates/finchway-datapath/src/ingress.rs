@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `meter`, `link_delay` | The rates, bulk flows and one-way delay of each source |
 //! | `estimator`, `arrivals`, `queue_detector`, `queue_measurement`, `rate_probe` | The rate of a bottleneck |
-//! | `downlink`, `shared_delay` | Applies that to the input of all workers |
+//! | `downlink`, `shared_delay`, `disputed_delay` | Applies that to the input of all workers |
 //! | `source_limit` | Applies it to a source whose delay no other shares |
 //! | `division` | Each source's share of that rate |
 //! | `link_rates` | Announces the shares to peers |
@@ -14,6 +14,7 @@
 //! `journal/ingress.md` has the measurements behind the constants.
 
 mod arrivals;
+mod disputed_delay;
 mod division;
 mod downlink;
 mod estimator;

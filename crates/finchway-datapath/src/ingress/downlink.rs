@@ -1,6 +1,7 @@
 //! What all workers of a node know about its downlink.
 
 use std::{
+    mem,
     sync::atomic::AtomicUsize,
     time::{Duration, Instant},
 };
@@ -8,6 +9,7 @@ use std::{
 use parking_lot::Mutex;
 
 use super::{
+    disputed_delay::DisputedDelay,
     division::{Claim, divide_rate},
     estimator::{Estimator, INITIAL_RATE},
     shared_delay::{DelayAgreement, MIN_LINK_DELAY, compute_link_delay},
@@ -73,6 +75,7 @@ struct State {
     shared_delay: f64,
     agreement: DelayAgreement,
     proven_rate: f64,
+    dispute: DisputedDelay,
     uplink_rate: f64,
 }
 
@@ -88,7 +91,7 @@ impl Downlink {
                 shared_delay: 0.0,
                 agreement: DelayAgreement::default(),
                 proven_rate: 0.0,
-
+                dispute: DisputedDelay::default(),
                 uplink_rate: INITIAL_RATE,
             }),
             reserved_window_bytes: AtomicUsize::new(0),
@@ -176,7 +179,7 @@ impl Downlink {
 
 impl State {
     fn update_estimates(&mut self, now: Instant) {
-        self.updated_at = now;
+        let elapsed = (now - mem::replace(&mut self.updated_at, now)).min(3 * REPORT_INTERVAL);
         let mut samples = self.samples.concat();
         let mut delay = self.agreement.find_delay(&mut samples, now);
         let limit = self.estimator.get_limit();
@@ -201,9 +204,16 @@ impl State {
         let limit = self.estimator.get_limit();
         if !self.estimator.has_queue() {
             self.proven_rate = self.proven_rate.max(self.estimator.get_sustained_rate());
+            self.dispute.record_proven_rate(self.proven_rate);
         } else if samples.iter().all(|sample| sample.delay > UNANIMOUS_DELAY) {
             self.proven_rate = self.proven_rate.min(limit);
         }
+        self.dispute.record_samples(
+            &samples,
+            self.estimator.has_queue(),
+            self.estimator.get_arrival_rate(),
+            elapsed.as_secs_f64(),
+        );
         self.shared_delay = delay.filter(|_| limit >= self.get_limit()).unwrap_or(0.0);
     }
 
@@ -211,6 +221,7 @@ impl State {
         self.estimator
             .get_limit()
             .max(PROVEN_FRACTION * self.proven_rate)
+            .max(self.dispute.get_min_limit())
     }
 
     fn compute_low_rate(&self) -> f64 {

@@ -270,3 +270,41 @@ fn a_queue_that_another_program_fills_leaves_most_of_the_input() {
     let result = model.run_seconds(8);
     assert!(result.utilization > 0.35, "{result:?}");
 }
+
+/// Returns the input of a peer that offers half of the downlink, and starts after two others have
+/// begun to report a false delay.
+fn measure_late_peer(compute_delay: fn(u32) -> u32, ignores_rate: bool) -> f64 {
+    let mut model = DownlinkModel::new(RATE, &[0.2, 0.2, 0.0]);
+    model.run_seconds(2);
+    for peer in &mut model.peers[..2] {
+        (peer.compute_delay, peer.ignores_rate) = (compute_delay, ignores_rate);
+    }
+    model.run_seconds(5);
+    model.peers[2].offered_rate = 0.5 * RATE;
+    measure_steady_state(&mut model).fractions[2]
+}
+
+#[test]
+fn two_peers_with_a_long_false_delay_slow_no_peer_that_starts_later() {
+    let fast_wave = |time_ms: u32| (time_ms % 1000).abs_diff(500) / 5;
+    let slow_wave = |time_ms: u32| (time_ms % 4000).abs_diff(2000) / 5;
+    let fractions = [
+        measure_late_peer(fast_wave, false),
+        measure_late_peer(fast_wave, true),
+        measure_late_peer(slow_wave, false),
+    ];
+    assert!(
+        fractions.iter().all(|&fraction| fraction > 0.49),
+        "{fractions:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: false delay holds the limit")]
+fn two_peers_with_a_short_false_delay_slow_no_peer_that_starts_later() {
+    let fraction = measure_late_peer(|time_ms| (time_ms % 1000).abs_diff(500) / 27, false);
+    assert!(
+        fraction > 0.49,
+        "known issue: false delay holds the limit, at a fraction of {fraction}"
+    );
+}
