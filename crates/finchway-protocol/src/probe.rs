@@ -38,7 +38,14 @@ const YOUNG_MARGIN: Duration = Duration::from_millis(250);
 /// Tolerates a pause of 2 s, and ends within 5 s of a fault whose stall notice took 2 s to arrive.
 const TEARDOWN_TIMEOUT: Duration = Duration::from_millis(2800);
 
-/// On a path with a longer round trip, a teardown also waits for several loss recoveries.
+/// The part of that timeout which a pause of 2 s leaves for the round trip.
+const COVERED_ROUND_TRIP: Duration = Duration::from_millis(750);
+
+/// After a stall notice, a cell defers the teardown only by the longest gap that P4 permits. It may
+/// have been queued at a relay since before the fault.
+const MAX_CELL_GAP: Duration = Duration::from_secs(1);
+
+/// On a path with a longer round trip, a teardown without a notice also waits for several loss recoveries.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(300);
 
 /// How often the queue of a circuit is measured while other streams share it with bulk.
@@ -385,6 +392,18 @@ impl Prober {
             silent_since
                 + TEARDOWN_TIMEOUT
                 + 4 * round_trip.saturating_sub(SLOW_ROUND_TRIP)
+                + compute_delay_allowance(round_trip),
+        )
+    }
+
+    /// Like [`Self::get_teardown_time`], if no receipt has followed the stall notice of `notice_at`.
+    pub fn get_notice_teardown_time(&self, notice_at: Instant) -> Option<Instant> {
+        let round_trip = self.round_trip.get_measured_mean().unwrap_or_default();
+        let receipt_deadline = self.get_oldest_wait()?.max(notice_at)
+            + TEARDOWN_TIMEOUT
+            + round_trip.saturating_sub(COVERED_ROUND_TRIP);
+        Some(
+            receipt_deadline.max(self.last_input_at + MAX_CELL_GAP)
                 + compute_delay_allowance(round_trip),
         )
     }

@@ -20,6 +20,9 @@ use crate::table::Address;
 /// that a slow link has deferred is reconsidered.
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
+/// After a pause of this process, the receipt may still be unread when its deadline is first checked.
+const TEARDOWN_CHECK_DELAY: Duration = Duration::from_millis(20);
+
 /// A transfer's standby is probed this long before the stall, when the receipt is already late.
 const VERIFICATION_LEAD: Duration = Duration::from_millis(60);
 
@@ -67,8 +70,8 @@ pub(crate) struct Monitor {
     reported_health: CircuitHealth,
     min_round_trip: Duration,
     reported_round_trip: Duration,
-    /// A relay has reported an overdue heartbeat, and no receipt has arrived since.
-    is_suspect: bool,
+    /// When a relay's report of an overdue heartbeat caused a probe, if no receipt has arrived since.
+    suspect_since: Option<Instant>,
     remaining_notice_probes: u8,
     next_notice_probe_at: Instant,
     /// When the standby last showed that it works.
@@ -76,6 +79,7 @@ pub(crate) struct Monitor {
     /// The time of this circuit's valid entry in the engine's timer queue.
     timer_at: Option<Instant>,
     checked_at: Instant,
+    previously_checked_at: Instant,
 
     /// At a client: this circuit's standby, and whether that has used up its move request.
     standby: Option<(Address, bool)>,
@@ -102,12 +106,13 @@ impl Monitor {
             reported_health: CircuitHealth::Responsive,
             min_round_trip: Duration::MAX,
             reported_round_trip: Duration::MAX,
-            is_suspect: false,
+            suspect_since: None,
             remaining_notice_probes: 0,
             next_notice_probe_at: now,
             standby_verified_at: None,
             timer_at: None,
             checked_at: now,
+            previously_checked_at: now,
             standby: None,
             next_renewal_at: now,
             confirmed_data_bytes: 0,
@@ -196,17 +201,14 @@ impl Monitor {
             .saturating_sub(self.confirmed_data_bytes)
     }
 
-    /// Most circuits have no streams, and get one probe.
-    pub fn handle_stall_notice(&mut self, has_streams: bool, now: Instant) {
+    pub fn handle_stall_notice(&mut self, now: Instant) {
         // A circuit that is still being built could gain a hop before the receipt.
         if !self.is_extending && (self.is_complete || self.prober.is_in_use()) {
             let probe_count = if self.prober.is_receiving_bulk() {
                 // These outlast the sender's probes, which its own cells may delay for seconds.
                 2 * PROBES_PER_NOTICE
-            } else if has_streams || self.prober.is_near_bulk() {
-                PROBES_PER_NOTICE
             } else {
-                1
+                PROBES_PER_NOTICE
             };
             self.remaining_notice_probes = self.remaining_notice_probes.max(probe_count);
             self.request_notice_probe(now);
@@ -215,7 +217,9 @@ impl Monitor {
 
     pub fn record_cell(&mut self, content: CellContent, is_backlogged: bool, now: Instant) {
         self.prober.record_cell(content, is_backlogged, now);
-        self.is_suspect &= is_backlogged || !self.prober.is_behind_bulk();
+        if !is_backlogged && self.prober.is_behind_bulk() {
+            self.suspect_since = None;
+        }
     }
 
     fn get_notice_probe_time(&self) -> Option<Instant> {
@@ -226,7 +230,8 @@ impl Monitor {
     fn request_notice_probe(&mut self, now: Instant) {
         if self.get_notice_probe_time().is_some_and(|time| time <= now) {
             self.remaining_notice_probes -= 1;
-            (self.is_suspect, self.next_notice_probe_at) = (true, now + NOTICE_PROBE_INTERVAL);
+            self.suspect_since.get_or_insert(now);
+            self.next_notice_probe_at = now + NOTICE_PROBE_INTERVAL;
             self.prober.request_probe(now);
             // The receipt for the previous one may be queued behind that bulk.
             if self.prober.is_receiving_bulk() {
@@ -276,7 +281,7 @@ impl Monitor {
         delay_micros: u32,
         now: Instant,
     ) -> Result<Option<Finding>, ProtocolError> {
-        self.is_suspect = false;
+        self.suspect_since = None;
         let Some(sample) = self.prober.handle_receipt(probe_count, delay_micros, now)? else {
             return Ok(None);
         };
@@ -299,23 +304,28 @@ impl Monitor {
         Ok(None)
     }
 
-    /// Returns the time for a teardown, if that has passed.
+    /// Returns the time for a teardown, if that had passed at the previous call.
     pub fn handle_timeout(&mut self, now: Instant) -> Option<Instant> {
-        self.checked_at = now;
+        self.previously_checked_at = mem::replace(&mut self.checked_at, now);
         if self.slowdown.handle_timeout(now) {
             self.prober.request_probe(now);
         }
         self.request_notice_probe(now);
         self.prober.handle_timeout(now);
-        self.get_teardown_time().filter(|&time| time <= now)
+        self.get_teardown_time()
+            .filter(|&time| time <= self.previously_checked_at)
     }
 
     /// A far end cannot tell a slow client's line from a fault, nor can any end time a probe behind
     /// its own bulk cells. They also need a relay's notice.
     pub fn get_teardown_time(&self) -> Option<Instant> {
-        let is_failing = self.is_suspect
-            || (self.is_client && self.prober.is_stalled() && !self.prober.is_behind_bulk());
-        is_failing.then(|| self.prober.get_teardown_time())?
+        let is_failing =
+            self.is_client && self.prober.is_stalled() && !self.prober.is_behind_bulk();
+        let notice_time = self
+            .suspect_since
+            .and_then(|time| self.prober.get_notice_teardown_time(time));
+        let stall_time = self.prober.get_teardown_time().filter(|_| is_failing);
+        notice_time.into_iter().chain(stall_time).min()
     }
 
     pub fn take_round_trip_change(&mut self) -> Option<Duration> {
@@ -363,6 +373,8 @@ impl Monitor {
         let teardown_at = self.get_teardown_time().map(|time| {
             if time > self.checked_at {
                 time
+            } else if time > self.previously_checked_at {
+                self.checked_at + TEARDOWN_CHECK_DELAY
             } else {
                 next_check_at
             }
@@ -419,7 +431,7 @@ mod tests {
         let mut monitor = Monitor::new(true, now);
         monitor.is_complete = true;
         monitor.prober.assume_round_trip(Duration::from_secs(2));
-        monitor.handle_stall_notice(false, now);
+        monitor.handle_stall_notice(now);
         monitor.prober.expect_bulk(now);
         monitor
             .prober
@@ -458,9 +470,65 @@ mod tests {
         let now = Instant::now();
         let mut monitor = Monitor::new(true, now);
         monitor.is_complete = true;
-        monitor.handle_stall_notice(false, now);
+        monitor.handle_stall_notice(now);
         assert!(monitor.has_messages());
         monitor.is_extending = true;
         assert!(!monitor.has_messages());
+    }
+
+    fn send_probe(monitor: &mut Monitor, now: Instant) {
+        let mut payload = [0; 64];
+        let mut writer = PayloadWriter::new(&mut payload);
+        monitor.prober.finish_cell(&mut writer, false, now);
+    }
+
+    /// Returns a far end whose first probe took `round_trip`, and that probes after a notice at `now`.
+    fn receive_notice(round_trip: Duration, now: Instant) -> Monitor {
+        let mut monitor = Monitor::new(false, now - round_trip);
+        monitor.prober.request_probe(now - round_trip);
+        send_probe(&mut monitor, now - round_trip);
+        monitor.prober.assume_round_trip(round_trip);
+        monitor.handle_receipt(1, 0, now).unwrap();
+        monitor.handle_stall_notice(now);
+        send_probe(&mut monitor, now);
+        monitor
+    }
+
+    #[test]
+    fn neither_queued_cells_nor_a_long_path_defer_a_teardown_beyond_five_seconds() {
+        let notice_at = Instant::now() + Duration::from_secs(1);
+        let fault_at = notice_at - Duration::from_millis(1900);
+        let mut monitor = receive_notice(Duration::from_millis(600), notice_at);
+        let content = CellContent {
+            data_length: 1,
+            ..CellContent::default()
+        };
+        monitor.record_cell(content, true, notice_at + Duration::from_secs(2));
+        let delay = monitor.get_teardown_time().unwrap() - fault_at;
+        assert!(delay < Duration::from_secs(5), "{delay:?}");
+    }
+
+    #[test]
+    fn circuit_without_streams_is_probed_until_the_next_notice_can_arrive() {
+        let notice_at = Instant::now() + Duration::from_secs(1);
+        let mut monitor = receive_notice(Duration::from_millis(80), notice_at);
+        for probe_count in 2..=3 {
+            let now = notice_at + NOTICE_PROBE_INTERVAL * (probe_count - 1);
+            monitor.handle_receipt(probe_count.into(), 0, now).unwrap();
+            monitor.handle_timeout(now);
+            assert!(monitor.has_messages());
+            send_probe(&mut monitor, now);
+        }
+    }
+
+    #[test]
+    fn process_reads_its_input_after_a_pause_before_it_tears_down() {
+        let notice_at = Instant::now() + Duration::from_secs(1);
+        let mut monitor = receive_notice(Duration::from_millis(80), notice_at);
+        let wake_at = notice_at + Duration::from_secs(3);
+        assert_eq!(monitor.handle_timeout(wake_at), None);
+        let check_at = monitor.poll_timeout().unwrap();
+        assert_eq!(check_at, wake_at + TEARDOWN_CHECK_DELAY);
+        assert!(monitor.handle_timeout(check_at).is_some());
     }
 }

@@ -207,9 +207,7 @@ impl Engine {
             &mut Role::Forwarding(other) => {
                 self.send_command(other.worker, WorkerCommand::Stall(other.key))
             }
-            Role::End(multiplexer) => multiplexer
-                .monitor
-                .handle_stall_notice(!multiplexer.streams.is_empty(), self.now),
+            Role::End(multiplexer) => multiplexer.monitor.handle_stall_notice(self.now),
             Role::Requested | Role::Closed => {}
         }
         self.update_monitor(key);

@@ -8,6 +8,7 @@ use finchway_protocol::{
     credit::MAX_WINDOW,
     frame::{CircuitId, CircuitPurpose, CreateRequest, Frame},
     handshake::{HandshakeReply, Initiator},
+    liveness::HEARTBEAT_INTERVAL,
     message::{
         ControlMessage, Message, OpenRequest, ResumePoint, StreamId, StreamMessage, StreamToken,
         Target,
@@ -83,7 +84,7 @@ pub async fn stall_link(network: &Network, stall: LinkStall, circuit_count: u32)
     if stall == LinkStall::BlackHole {
         const RETURN_ZERO: SockFilter = SockFilter::new(0x06, 0, 0, 0);
         SockRef::from(link.stream.get_socket()).attach_filter(&[RETURN_ZERO])?;
-        duration = Duration::from_millis(2500);
+        duration = Duration::from_millis(2200);
     }
     tokio::select! {
         result = bystanders.measure_service("during", duration) => result?,
@@ -111,7 +112,7 @@ pub async fn send_heartbeats(link: &mut FrameStream) -> Result<()> {
     loop {
         link.queue_heartbeat();
         link.flush_frames().await?;
-        sleep(Duration::from_secs(1)).await;
+        sleep(HEARTBEAT_INTERVAL).await;
     }
 }
 
