@@ -74,6 +74,9 @@ pub struct AuthorityStatus {
     pub has_caught_up: bool,
     /// The relays that pass this authority's own reachability test.
     pub reachable_relay_count: usize,
+    /// The highest serial that other nodes claim for these authorities. A successor must exceed it.
+    #[serde(default)]
+    pub reported_network_serial: u32,
     pub directory: DirectoryStatus,
 }
 
@@ -173,6 +176,7 @@ impl Authority {
             identity: self.state.identity_key.get_identity(),
             has_caught_up: self.is_ready(),
             reachable_relay_count: self.state.table.lock().get_relay_count(),
+            reported_network_serial: self.state.store.network.get_reported_serial(),
             directory: self.state.store.get_status(),
         }
     }

@@ -131,6 +131,7 @@ impl Server {
                 accepts_referral,
                 network,
             } => {
+                self.store.network.record_requester_version(&network);
                 let successors = self.store.network.find_successors(&network);
                 if !successors.is_empty() {
                     Response::Successors(successors)

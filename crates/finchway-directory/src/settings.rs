@@ -81,7 +81,7 @@ impl DirectorySettings {
             .then_some(settings)
     }
 
-    pub(crate) fn get_serial(&self) -> u32 {
+    pub fn get_serial(&self) -> u32 {
         self.successor
             .as_ref()
             .map_or(0, |successor| successor.serial)

@@ -2,6 +2,7 @@
 
 mod download;
 mod network;
+mod origin;
 mod persistence;
 mod status;
 mod version_1;

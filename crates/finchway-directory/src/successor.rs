@@ -63,6 +63,10 @@ impl Successor {
             .saturating_sub(self.iter_valid_signatures().count())
     }
 
+    pub(crate) fn get_identities(&self) -> Vec<Identity> {
+        DirectorySettings::new(self.authorities.clone(), false).get_identities()
+    }
+
     /// Returns whether this successor is meant for a node that has `version`.
     pub(crate) fn follows_version(&self, version: &NetworkVersion) -> bool {
         self.serial > version.serial
@@ -92,6 +96,11 @@ pub struct NetworkVersion {
 }
 
 impl NetworkVersion {
+    /// Returns this version's serial if it has the identities of `other`.
+    pub fn get_serial_for(&self, other: &Self) -> Option<u32> {
+        (self.identities_hash == other.identities_hash).then_some(self.serial)
+    }
+
     pub fn new(serial: u32, identities: &[Identity]) -> Self {
         Self {
             serial,

@@ -7,7 +7,10 @@ use atomic_write_file::AtomicWriteFile;
 use finchway_directory::{DirectorySettings, Successor, load_current_settings};
 use finchway_storage::{load_identity_key, load_state, store_state};
 
-use crate::config::{NetworkFile, read_directory_settings};
+use crate::{
+    config::{NetworkFile, read_directory_settings},
+    status::{StatusDetails, fetch_report},
+};
 
 /// Holds the last successor that this authority has signed.
 const SIGNED_FILE_NAME: &str = "signed-successor.json";
@@ -37,11 +40,22 @@ pub fn sign_network_file(config_path: &Path, path: &Path) -> Result<String> {
         draft.authorities != current.authorities,
         "{path:?} has the authorities that are already in effect; edit them in a copy of the network file"
     );
+    let is_signed_draft = !draft.signatures.is_empty();
     let mut successor = Successor {
         signatures: draft.signatures,
         ..Successor::new(&current, draft.authorities.clone())
     };
-    record_signature(&data_directory.join(SIGNED_FILE_NAME), &successor)?;
+    // An authority with inline authorities may not know their serial, but the nodes that it serves do.
+    successor.serial = if draft.predecessors == successor.predecessors
+        && draft.serial >= successor.serial
+        && is_signed_draft
+    {
+        draft.serial
+    } else {
+        let next_serial = fetch_reported_serial(&data_directory).saturating_add(1);
+        successor.serial.max(next_serial)
+    };
+    record_signature(&data_directory.join(SIGNED_FILE_NAME), &current, &successor)?;
     successor.add_signature(&key);
 
     let mut report = format!("Signed serial {} with these changes:\n", successor.serial);
@@ -68,12 +82,21 @@ pub fn sign_network_file(config_path: &Path, path: &Path) -> Result<String> {
     Ok(report)
 }
 
+/// Returns 0 if the authority is not running.
+fn fetch_reported_serial(data_directory: &Path) -> u32 {
+    match fetch_report(data_directory).map(|report| report.details) {
+        Ok(StatusDetails::Authority(status)) => status.reported_network_serial,
+        _ => 0,
+    }
+}
+
 /// Fails if the authority has signed another successor of the same authorities. Any two majorities
 /// share an authority, so two complete ones, which would split the network, cannot arise.
-fn record_signature(path: &Path, successor: &Successor) -> Result<()> {
+fn record_signature(path: &Path, current: &DirectorySettings, successor: &Successor) -> Result<()> {
     if let Some(signed) = load_state::<Successor>(path, SIGNED_FILE_VERSION)? {
         ensure!(
-            (signed.serial, &signed.predecessors) != (successor.serial, &successor.predecessors)
+            signed.serial <= current.get_serial()
+                || signed.predecessors != successor.predecessors
                 || signed.authorities == successor.authorities,
             "this authority has already signed other authorities as serial {}, and loading both \
              files would split the network; if no node will ever load the other file, delete \

@@ -26,7 +26,7 @@ pub use self::{
     relays::format_relays,
     selector::DaemonSelector,
     server::{DescriptorReserve, StatusServer},
-    socket::{ConfigFileId, ReloadRejection, Request, request_reload},
+    socket::{ConfigFileId, ReloadRejection, Request, fetch_report, request_reload},
     top::run_top,
 };
 

@@ -1,12 +1,20 @@
 //! A node's present authorities: the configured ones, advanced by the successors it has adopted.
 
-use std::{path::Path, sync::Arc};
+use std::{
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+    time::Duration,
+};
 
 use finchway_protocol::identity::Identity;
 use finchway_storage::{DataDirectory, StorageError};
 use parking_lot::Mutex;
 use tokio::{sync::watch, task::JoinSet};
 
+use super::origin::Origin;
 use crate::{
     DirectoryError, DirectorySettings, Successor,
     successor::{MAX_CHAIN_LENGTH, NetworkVersion},
@@ -14,10 +22,15 @@ use crate::{
 
 const FILE_NAME: &str = "network.json";
 const FILE_VERSION: u32 = 1;
+/// A gap between serials is harmless, unless it uses them up.
+const MAX_SERIAL_GAP: u32 = 1000;
 
 pub struct Network {
     /// As the last start or reload read them.
     configured_settings: Mutex<DirectorySettings>,
+    origin: Mutex<Origin>,
+    /// The highest serial under which a requester has had the present identities.
+    reported_serial: AtomicU32,
     settings: watch::Sender<Arc<DirectorySettings>>,
     /// Sorted by serial. Nodes that have missed some of these download them from here.
     chain: Mutex<Vec<Successor>>,
@@ -29,10 +42,9 @@ pub fn load_current_settings(
     configured_settings: DirectorySettings,
     data_directory: &Path,
 ) -> Result<DirectorySettings, StorageError> {
-    Ok(apply_chain(
-        configured_settings,
-        &load_chain(data_directory)?,
-    ))
+    let (chain, saved_origin) = (load_chain(data_directory)?, Origin::load(data_directory));
+    let origin = Origin::new(&configured_settings, saved_origin.as_ref(), &chain);
+    Ok(origin.apply_chain(configured_settings, &chain))
 }
 
 impl Network {
@@ -42,10 +54,29 @@ impl Network {
     ) -> Result<Self, DirectoryError> {
         configured_settings.validate()?;
         let mut chain = match &data_directory {
-            Some(directory) => load_chain(directory.get_path())?,
+            Some(directory) => {
+                // An earlier store in this process may have queued a write.
+                directory.flush_writes(Duration::MAX);
+                load_chain(directory.get_path())?
+            }
             None => Vec::new(),
         };
-        let settings = apply_chain(configured_settings.clone(), &chain);
+        let saved_origin = data_directory
+            .as_ref()
+            .and_then(|directory| Origin::load(directory.get_path()));
+        let origin = Origin::new(&configured_settings, saved_origin.as_ref(), &chain);
+        if let Some(directory) = &data_directory
+            && saved_origin.as_ref() != Some(&origin)
+        {
+            origin.save_to(directory);
+        }
+        let settings = origin.apply_chain(configured_settings.clone(), &chain);
+        if settings.authorities != configured_settings.authorities {
+            tracing::info!(
+                serial = settings.get_serial(),
+                "a successor in {FILE_NAME} replaces the configured authorities"
+            );
+        }
         let saved_chain = chain.clone();
         if let Some(successor) = &settings.successor {
             append_successor(&mut chain, successor);
@@ -56,6 +87,8 @@ impl Network {
         }
         Ok(Self {
             configured_settings: Mutex::new(configured_settings),
+            origin: Mutex::new(origin),
+            reported_serial: AtomicU32::new(0),
             settings: watch::Sender::new(Arc::new(settings)),
             chain: Mutex::new(chain),
             data_directory,
@@ -79,6 +112,21 @@ impl Network {
         }
     }
 
+    /// Notes the serial of a requester. An authority that was configured without its successor has
+    /// no other way to learn which serials are used. The claim is unverified, and so is capped.
+    pub fn record_requester_version(&self, version: &NetworkVersion) {
+        let settings = self.get_settings();
+        if let Some(serial) = version.get_serial_for(&settings.get_version()) {
+            let max_serial = settings.get_serial().saturating_add(MAX_SERIAL_GAP);
+            self.reported_serial
+                .fetch_max(serial.min(max_serial), Ordering::Relaxed);
+        }
+    }
+
+    pub fn get_reported_serial(&self) -> u32 {
+        self.reported_serial.load(Ordering::Relaxed)
+    }
+
     /// Returns the successors that a node with `version` has missed.
     pub fn find_successors(&self, version: &NetworkVersion) -> Vec<Successor> {
         let chain = self.chain.lock();
@@ -94,8 +142,7 @@ impl Network {
         let mut identities = self.get_settings().get_identities();
         let successors = chain.iter().rev().map_while(|successor| {
             // Earlier entries may be those of another network, which this node has left.
-            let established = DirectorySettings::new(successor.authorities.clone(), false);
-            (successor.serial > serial && established.get_identities() == identities).then(|| {
+            (successor.serial > serial && successor.get_identities() == identities).then(|| {
                 identities = successor.predecessors.clone();
                 identities.clone()
             })
@@ -164,6 +211,14 @@ impl Network {
     pub fn reload_settings(&self, settings: &DirectorySettings) {
         self.adopt_successors(settings.successor.as_slice());
         *self.configured_settings.lock() = settings.clone();
+        let mut origin = self.origin.lock();
+        let new_origin = Origin::new(settings, Some(&origin), &self.chain.lock());
+        if let Some(directory) = &self.data_directory
+            && new_origin != *origin
+        {
+            new_origin.save_to(directory);
+        }
+        *origin = new_origin;
     }
 }
 
@@ -178,12 +233,6 @@ fn save_chain(data_directory: Option<&DataDirectory>, chain: &[Successor]) {
     {
         tracing::warn!("{error}");
     }
-}
-
-fn apply_chain(settings: DirectorySettings, chain: &[Successor]) -> DirectorySettings {
-    chain.iter().fold(settings, |settings, successor| {
-        settings.apply_successor(successor).unwrap_or(settings)
-    })
 }
 
 fn append_successor(chain: &mut Vec<Successor>, successor: &Successor) {

@@ -144,3 +144,45 @@ async fn authority_that_waits_for_its_peers_signs_once_a_successor_removes_them(
     })
     .await;
 }
+
+#[test]
+fn edited_address_overrides_earlier_successors_but_not_later_ones() {
+    let ((signers, first), host) = (create_signers(1), Host::new());
+    let move_to_port = |port| {
+        let mut settings = first.clone();
+        settings.authorities[0].address.set_port(port);
+        settings
+    };
+    let read_port_and_serial = |configured: &DirectorySettings| {
+        let settings = open_store(configured, &host).get_settings();
+        (
+            settings.authorities[0].address.port(),
+            settings.get_serial(),
+        )
+    };
+    let adopt_port = |configured: &DirectorySettings, port| {
+        let network = &open_store(configured, &host).network;
+        let successor = sign_successor(&network.get_settings(), &move_to_port(port), &signers);
+        assert!(network.adopt_successors(&[successor]));
+    };
+    adopt_port(&first, 2);
+    assert_eq!(read_port_and_serial(&first), (2, 1));
+    for _ in 0..2 {
+        assert_eq!(read_port_and_serial(&move_to_port(3)), (3, 1));
+    }
+    adopt_port(&move_to_port(3), 4);
+    assert_eq!(read_port_and_serial(&move_to_port(3)), (4, 2));
+}
+
+#[test]
+fn inline_authorities_keep_the_serial_of_the_successor_that_established_them() {
+    let ((_, chain), host) = (create_chain(), Host::new());
+    open_store(&chain[1], &host);
+    let inline_settings = DirectorySettings::new(chain[1].authorities.clone(), false);
+    assert_eq!(
+        open_store(&inline_settings, &host)
+            .get_settings()
+            .get_serial(),
+        1
+    );
+}

@@ -18,9 +18,9 @@ const HEADER: &str =
 pub struct NetworkFile {
     version: Option<u32>,
     #[serde(default)]
-    serial: u32,
+    pub serial: u32,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    predecessors: Vec<Identity>,
+    pub predecessors: Vec<Identity>,
     pub authorities: Vec<AuthorityAddress>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub signatures: Vec<AuthoritySignature>,
@@ -61,6 +61,8 @@ impl NetworkFile {
     pub fn format_settings(settings: DirectorySettings) -> String {
         let (serial, predecessors, signatures) = settings
             .successor
+            // Its signatures do not cover addresses that the operator has edited since.
+            .filter(|successor| successor.authorities == settings.authorities)
             .map(|successor| {
                 (
                     successor.serial,

@@ -140,3 +140,48 @@ fn authority_signs_only_one_successor_per_serial() {
     .unwrap();
     sign_draft(2, 0);
 }
+
+#[test]
+fn authority_that_never_saw_its_successor_signs_a_serial_that_nodes_adopt() {
+    let testnet = Testnet::start_minimal();
+    let (authority, identity) = (
+        testnet.get_node("authority0"),
+        testnet.get_node("authority0").identity,
+    );
+    let original_config = fs::read(&authority.config).unwrap();
+    let format_entry = |address| format!("{{ address = '{address}', identity = '{identity}' }}");
+    let address =
+        finchway_config::load_file::<toml::Table>(&authority.config).unwrap()["listen"].clone();
+    let adopt_successor = |entry_count: usize, expected_serial| {
+        let path = testnet.directory.path().join("next.toml");
+        let entries = vec![format_entry(address.as_str().unwrap()); entry_count];
+        fs::write(&path, format!("authorities = [{}]", entries.join(", "))).unwrap();
+        let mut command = create_command(FINCHWAY);
+        command.args(["network", "sign", "--config"]);
+        command.args([&authority.config, &path]).read_output();
+        reload_config(
+            authority,
+            &format!("authorities = []\nnetwork_file = {path:?}"),
+            0,
+        );
+        wait_until("the client has adopted the successor", || {
+            testnet.fetch_client_status().directory.network_serial == expected_serial
+        });
+    };
+    adopt_successor(2, 1);
+
+    kill_node(authority);
+    fs::write(&authority.config, original_config).unwrap();
+    for name in [
+        "network.json",
+        "network-origin.json",
+        "signed-successor.json",
+    ] {
+        let _ = fs::remove_file(authority.config.with_file_name("data").join(name));
+    }
+    let _process = start_under(&[], "directory", authority);
+    wait_until("a relay has asked for lists", || {
+        fetch_status(authority)["authority"]["reported_network_serial"] == 1
+    });
+    adopt_successor(3, 2);
+}
