@@ -26,7 +26,9 @@ tests:
       - series: finchway_uplink_estimate_bytes_per_second{instance="failing"}
         values: 1000000x30
       - series: finchway_directory_fresh_lists{instance="failing"}
-        values: 0x30
+        values: 1x30
+      - series: finchway_directory_authorities{instance="failing"}
+        values: 3x30
       - series: up{instance="failing",job="finchway"}
         values: 0x30
       - series: finchway_circuit_teardowns_total{instance="healthy",reason="protocol_violation"}
@@ -52,7 +54,9 @@ tests:
       - series: finchway_uplink_estimate_bytes_per_second{instance="healthy"}
         values: 1000000x30
       - series: finchway_directory_fresh_lists{instance="healthy"}
-        values: 1x30
+        values: 2x30
+      - series: finchway_directory_authorities{instance="healthy"}
+        values: 3x30
       - series: up{instance="healthy",job="finchway"}
         values: 1x30
       - series: finchway_ready{instance="failing"}

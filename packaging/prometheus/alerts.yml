@@ -68,11 +68,11 @@ groups:
           summary: The daemon does not answer on metrics_listen.
 
       - alert: FinchwayDirectoryStale
-        expr: finchway_directory_fresh_lists == 0
+        expr: 2 * finchway_directory_fresh_lists <= finchway_directory_authorities
         for: 20m
         labels: { severity: warning }
         annotations:
-          summary: No relay list is current. Check the clock and the authorities.
+          summary: No majority of the relay lists is current, so the directory expires within a day. Check the clock and the authorities.
 
       - alert: FinchwayNotReady
         expr: finchway_ready == 0

@@ -8,6 +8,8 @@ use std::{
 
 use ipnet::IpNet;
 
+/// The length of `::ffff:0:0/96`, the prefix of IPv4-mapped addresses.
+const MAPPED_PREFIX_LENGTH: u8 = 96;
 const MAX_RELAYS_PER_HOST: usize = 8;
 const MAX_RELAYS_PER_SUBNET: usize = 1024;
 
@@ -71,6 +73,15 @@ pub fn get_host_network(address: IpAddr) -> IpNet {
 /// Returns the addresses that one provider typically controls: a /16 or a /32.
 pub fn get_subnet(address: IpAddr) -> IpNet {
     truncate_address(address, 16, 32)
+}
+
+/// Addresses are compared in canonical form, which an IPv4-mapped network would never match.
+pub fn canonicalize_network(network: IpNet) -> IpNet {
+    let network = network.trunc();
+    match network.addr().to_canonical() {
+        address if address == network.addr() => network,
+        address => IpNet::new_assert(address, network.prefix_len() - MAPPED_PREFIX_LENGTH),
+    }
 }
 
 /// Returns each network of `addresses` that has a limit on its relays, with that limit.

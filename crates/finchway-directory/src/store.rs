@@ -341,6 +341,14 @@ impl ListStore {
     }
 }
 
+impl Drop for ListStore {
+    fn drop(&mut self) {
+        if let Some(file) = &self.file {
+            file.save_remainder(&self.get_lists(), self.get_settings().get_majority());
+        }
+    }
+}
+
 fn select_valid_lists<'a>(
     lists: &'a [SignedList],
     authorities: &[Identity],

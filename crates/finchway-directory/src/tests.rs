@@ -19,6 +19,7 @@ mod partitions;
 mod position_weights;
 mod reachability;
 mod restarts;
+mod saved_lists;
 mod scale;
 mod serving;
 mod successors;

@@ -216,7 +216,12 @@ async fn test_listed_relays(state: &Arc<AuthorityState>, tested_relays: &mut Tes
 async fn wait_for_relays(state: &AuthorityState) {
     let timing = state.store.timing;
     let get_relay_count = || state.table.lock().get_relay_count();
-    while get_relay_count() == 0 {
+    // No relay may ever arrive, and only a new list takes the excluded ones out of use.
+    let are_all_excluded = || {
+        let (entries, table) = (list_trusted_entries(state), state.table.lock());
+        !entries.is_empty() && entries.iter().all(|entry| table.is_excluded(&entry.record))
+    };
+    while get_relay_count() == 0 && !are_all_excluded() {
         sleep(timing.min_retry_delay).await;
     }
     let quiet_period = timing.epoch.mul_f64(QUIET_EPOCHS).max(MIN_QUIET_PERIOD);

@@ -6,7 +6,7 @@ use finchway_protocol::identity::Identity;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::RelayRecord;
+use crate::{RelayRecord, address::canonicalize_network};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Membership {
@@ -77,7 +77,7 @@ impl TryFrom<String> for Pattern {
         });
         match (text.parse(), network) {
             (Ok(identity), _) => Ok(Self::Identity(identity)),
-            (_, Ok(network)) => Ok(Self::Network(network.trunc())),
+            (_, Ok(network)) => Ok(Self::Network(canonicalize_network(network))),
             _ => Err(format!(
                 "{text:?} is neither an identity of 64 hexadecimal digits, nor an IP address \
                  without a port, nor a network such as \"192.0.2.0/24\""

@@ -121,6 +121,12 @@ impl RelayTable {
         self.membership = membership;
     }
 
+    /// Returns whether the operator excludes the relay, whichever of its addresses answer.
+    pub fn is_excluded(&self, record: &RelayRecord) -> bool {
+        let addresses = Vec::from_iter(record.addresses.iter().map(|address| address.ip()));
+        self.membership.find_objection(record, &addresses).is_some()
+    }
+
     /// Returns the relays whose test is due. The caller records a result for each.
     pub fn take_due_relays(&mut self, now: Instant) -> Vec<Claim> {
         self.withdrawal_times

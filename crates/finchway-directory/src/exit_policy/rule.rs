@@ -5,9 +5,9 @@ use std::{fmt, net::IpAddr, ops::RangeInclusive, str::FromStr};
 use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+use crate::address::canonicalize_network;
+
 const ALL_PORTS: RangeInclusive<u16> = 1..=u16::MAX;
-/// The length of `::ffff:0:0/96`, the prefix of IPv4-mapped addresses.
-const MAPPED_PREFIX_LENGTH: u8 = 96;
 
 /// A rule such as `accept *:443`, `reject 192.0.2.0/24:*` or `accept [2001:db8::]/32:8000-8999`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -84,12 +84,7 @@ fn parse_network(text: &str) -> Result<IpNet, &'static str> {
         .or_else(|_| text.parse::<IpAddr>().map(IpNet::from));
     let network: IpNet =
         network.map_err(|_| "the address must be *, an IP address or a CIDR network")?;
-    let network = network.trunc();
-    // Destinations are compared in canonical form, which an IPv4-mapped rule would never match.
-    Ok(match network.addr().to_canonical() {
-        address if address == network.addr() => network,
-        address => IpNet::new_assert(address, network.prefix_len() - MAPPED_PREFIX_LENGTH),
-    })
+    Ok(canonicalize_network(network))
 }
 
 fn parse_ports(text: &str) -> Option<RangeInclusive<u16>> {

@@ -12,15 +12,15 @@ use parking_lot::Mutex;
 use super::{ListStore, version_1};
 use crate::{
     codec::{decode_value, encode_value},
-    list::SignedList,
+    list::{Header, SignedList},
     time::UnixTime,
     update::{KnownLists, Update},
 };
 
 const FILE_NAME: &str = "relay-lists.bin";
 const FILE_PREFIX: &[u8] = b"finchway relay lists 2\n";
-/// Lists whose content is unchanged are saved this often, for their newer signatures.
-const SIGNATURE_SAVE_INTERVAL: Duration = Duration::from_mins(10);
+/// Lists whose content is unchanged are saved when a signature is this much newer than the saved one.
+const MAX_SIGNATURE_LAG_SECONDS: u64 = 600;
 /// Bounds the mean disk traffic, in bytes per second, of a node whose lists change in every epoch.
 const MAX_WRITE_RATE: f64 = 20_000.0;
 
@@ -32,7 +32,18 @@ pub struct ListFile {
 struct Save {
     time: Instant,
     size: usize,
-    hashes: Vec<[u8; 32]>,
+    headers: Vec<Header>,
+}
+
+impl Save {
+    fn lags_behind(&self, lists: &[SignedList], min_lag_seconds: u64) -> bool {
+        self.headers.len() != lists.len()
+            || self.headers.iter().zip(lists).any(|(saved, list)| {
+                (saved.authority, saved.slots_hash)
+                    != (list.header.authority, list.header.slots_hash)
+                    || saved.signed_at.abs_diff(list.header.signed_at) >= min_lag_seconds
+            })
+    }
 }
 
 impl ListFile {
@@ -70,22 +81,34 @@ impl ListFile {
     }
 
     pub fn save_if_due(&self, lists: &[SignedList], majority: usize) {
-        let hashes: Vec<_> = lists.iter().map(|list| list.body.hash).collect();
-        let mut last_save = self.last_save.lock();
-        let is_due = last_save.as_ref().is_none_or(|save| {
-            let interval = if save.hashes == hashes {
-                SIGNATURE_SAVE_INTERVAL
-            } else {
-                Duration::from_secs_f64(save.size as f64 / MAX_WRITE_RATE)
-            };
-            save.time.elapsed() >= interval
+        self.save_if(lists, majority, |save| {
+            save.is_none_or(|save| {
+                save.time.elapsed() >= Duration::from_secs_f64(save.size as f64 / MAX_WRITE_RATE)
+                    && save.lags_behind(lists, MAX_SIGNATURE_LAG_SECONDS)
+            })
         });
+    }
+
+    /// Saves what the limits on the write rate have held back.
+    pub fn save_remainder(&self, lists: &[SignedList], majority: usize) {
+        self.save_if(lists, majority, |save| {
+            save.is_some_and(|save| save.lags_behind(lists, 1))
+        });
+    }
+
+    fn save_if(
+        &self,
+        lists: &[SignedList],
+        majority: usize,
+        is_due: impl FnOnce(Option<&Save>) -> bool,
+    ) {
+        let mut last_save = self.last_save.lock();
         // A version 1 file stays until enough of its lists have been replaced.
         let signed_count = lists
             .iter()
             .filter(|list| list.signed_header.is_some())
             .count();
-        if signed_count < lists.len().clamp(1, majority) || !is_due {
+        if signed_count < lists.len().clamp(1, majority) || !is_due(last_save.as_ref()) {
             return;
         }
         let update = encode_value(&Update::new(lists, &KnownLists::default()));
@@ -94,7 +117,7 @@ impl ListFile {
         *last_save = Some(Save {
             time: Instant::now(),
             size: update.len(),
-            hashes,
+            headers: lists.iter().map(|list| list.header).collect(),
         });
     }
 }

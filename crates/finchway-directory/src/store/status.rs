@@ -57,6 +57,11 @@ impl Collector for ListCollector {
                 status.relay_count,
             ),
             (
+                "authorities",
+                "Authorities of the network.",
+                status.authority_count,
+            ),
+            (
                 "fresh_lists",
                 "Authorities of which this node holds a current list.",
                 status.fresh_list_count,

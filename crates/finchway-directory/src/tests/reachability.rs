@@ -7,6 +7,10 @@ use std::{
 };
 
 use finchway_transport::tls::Connector;
+use serde::{
+    Deserialize,
+    de::value::{Error, SeqDeserializer},
+};
 use tokio::{
     sync::{Notify, mpsc},
     time::timeout,
@@ -17,7 +21,7 @@ use super::{
     synthetic::deliver_lists,
 };
 use crate::{
-    DescriptorSettings,
+    DescriptorSettings, Membership,
     descriptor::{Descriptor, SignedDescriptor},
     message::{
         Connection, MAX_SMALL_MESSAGE_SIZE, Request, Response, encode_message, read_request,
@@ -109,4 +113,21 @@ async fn test_in_progress_does_not_list_a_relay_that_has_withdrawn() {
         withdraw_during_test
     );
     assert_eq!(authority.get_status().reachable_relay_count, 0);
+}
+
+#[tokio::test]
+async fn restarted_authority_unlists_relays_although_it_denies_all_of_them() {
+    let network = Network::new(1, 1);
+    let authority = network.start_authority(0).await;
+    let (_relay, client) = (network.start_relay(0).await, network.start_client());
+    wait_for_relay_count(&client, 1).await;
+    drop(authority);
+    network.finish_authority(0, false).await;
+    let authority = network.start_authority(0).await;
+    let patterns = SeqDeserializer::<_, Error>::new(["::ffff:127.0.0.0/104"].into_iter());
+    authority.reload(Membership {
+        denied_relays: Deserialize::deserialize(patterns).unwrap(),
+        ..Membership::default()
+    });
+    wait_for_relay_count(&client, 0).await;
 }

@@ -38,7 +38,16 @@ impl RelaySettings {
     /// Checks what can be checked without starting a relay.
     pub fn validate(&self) -> Result<(), DirectoryError> {
         self.directory.validate()?;
-        self.to_descriptor_settings().validate()
+        match self.to_descriptor_settings().validate() {
+            Err(DirectoryError::InvalidSetting {
+                key: "advertised_addresses",
+                cause,
+            }) if self.advertised_addresses.is_empty() => Err(DirectoryError::InvalidSetting {
+                key: "advertised_addresses",
+                cause: format!("must be set, because its default, `listen`, {cause}"),
+            }),
+            result => result,
+        }
     }
 
     /// Fails if an exit would begin to connect from an address that this host lacks. At a start, such
