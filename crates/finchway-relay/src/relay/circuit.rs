@@ -60,7 +60,9 @@ impl RelayState {
                     identity,
                     purpose,
                     handshake,
-                })) if attempt_count < MAX_EXTEND_ATTEMPTS => {
+                })) if attempt_count < MAX_EXTEND_ATTEMPTS
+                    && self.quota.get_exhaustion_age().is_none() =>
+                {
                     attempt_count += 1;
                     let request = CreateRequest {
                         position: position + 1,

@@ -27,6 +27,7 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Quota {
     ledger: Mutex<Ledger>,
     exhaustion: Notify,
+    exhausted_at: Mutex<Option<Instant>>,
     data_directory: Arc<DataDirectory>,
 }
 
@@ -43,6 +44,7 @@ impl Quota {
         let quota = Self {
             ledger: Mutex::new(ledger),
             exhaustion: Notify::new(),
+            exhausted_at: Mutex::default(),
             data_directory,
         };
         quota.count_traffic(0);
@@ -76,6 +78,11 @@ impl Quota {
         })
     }
 
+    /// Returns for how long the quota has been used up in this run, if it is.
+    pub fn get_exhaustion_age(&self) -> Option<Duration> {
+        self.exhausted_at.lock().map(|time| time.elapsed())
+    }
+
     /// Returns when the level next changes to [`QuotaLevel::Exhausted`].
     pub async fn wait_for_exhaustion(&self) {
         self.exhaustion.notified().await;
@@ -102,6 +109,9 @@ impl Quota {
         let previous_level = ledger.get_level();
         update(&mut ledger);
         let (level, status) = (ledger.get_level(), ledger.get_status());
+        if level != previous_level {
+            *self.exhausted_at.lock() = (level == QuotaLevel::Exhausted).then(Instant::now);
+        }
         drop(ledger);
         match (level, status) {
             _ if level == previous_level => {}

@@ -1,6 +1,10 @@
 //! The state that a relay's tasks share, and its rules for who may use it in which position.
 
-use std::{net::IpAddr, sync::Arc, time::Instant};
+use std::{
+    net::IpAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use finchway_directory::{Publisher, RelayRecord};
 use finchway_protocol::{
@@ -9,6 +13,7 @@ use finchway_protocol::{
     identity::Identity,
     message::ControlMessage,
     reason::RefusalReason,
+    stream::{DEFAULT_RESUME_TIMEOUT, RESUME_WINDOW},
 };
 use finchway_transport::{
     Circuit,
@@ -29,6 +34,9 @@ use crate::{
     position,
     server::{Hop, Peer, Server},
 };
+
+/// This long after the quota's exhaustion, a stream that remains only delivers what it has received.
+const MAX_EXPIRY_DELAY: Duration = Duration::from_secs(2);
 
 pub struct RelayState {
     pub server: Server,
@@ -86,6 +94,11 @@ impl RelayState {
             self.quota.record_traffic(self.uplink.get_traffic_bytes());
             let level = self.quota.get_level();
             self.publisher.set_withdrawn(level != QuotaLevel::Available);
+            // Exhaustion closes every link, and no stream can resume before the next month.
+            self.server.data_path.set_resume_timeout(match level {
+                QuotaLevel::Exhausted => Duration::ZERO,
+                _ => DEFAULT_RESUME_TIMEOUT,
+            });
             if level == QuotaLevel::Draining {
                 // Repeated, because an announcement skips circuits that are still being built.
                 self.server.data_path.announce_shutdown();
@@ -139,8 +152,15 @@ impl Hop for RelayState {
         let may_resume_streams = || {
             request.purpose == CircuitPurpose::Resume
                 && request.position == position::EXIT
-                && self.quota.get_level() != QuotaLevel::Exhausted
-                && self.server.has_streams()
+                && match self.quota.get_exhaustion_age() {
+                    None => self.server.has_streams(),
+                    // Only the exit itself can tell a client that its streams are gone. A refusal
+                    // could come from the middle.
+                    Some(age) => {
+                        age < RESUME_WINDOW
+                            && (!self.server.has_streams() || age > MAX_EXPIRY_DELAY)
+                    }
+                }
         };
         if let Some(reason) = self.get_drain_reason()
             && !may_resume_streams()

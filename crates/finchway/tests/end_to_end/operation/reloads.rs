@@ -2,8 +2,10 @@
 
 use std::{
     fs::{self, File},
-    io::Write,
+    io::{ErrorKind, Read, Write},
+    net::TcpListener,
     path::Path,
+    time::Duration,
 };
 
 use finchway_metrics::is_ready;
@@ -184,4 +186,21 @@ fn authority_that_never_saw_its_successor_signs_a_serial_that_nodes_adopt() {
         fetch_status(authority)["authority"]["reported_network_serial"] == 1
     });
     adopt_successor(3, 2);
+}
+
+#[test]
+fn exit_that_uses_up_its_quota_resets_both_applications() {
+    let testnet = Testnet::start_minimal();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let application = testnet.open_stream(listener.local_addr().unwrap());
+    let (server, _) = listener.accept().unwrap();
+    reload_config(testnet.get_node("exit0"), "monthly_quota = '1 kB'", 0);
+    for mut socket in [application, server] {
+        // Shorter than the 55 s for which a stream waits for an unreachable exit.
+        socket
+            .set_read_timeout(Some(Duration::from_secs(40)))
+            .unwrap();
+        let error = socket.read(&mut [0]).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::ConnectionReset);
+    }
 }
