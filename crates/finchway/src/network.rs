@@ -40,21 +40,18 @@ pub fn sign_network_file(config_path: &Path, path: &Path) -> Result<String> {
         draft.authorities != current.authorities,
         "{path:?} has the authorities that are already in effect; edit them in a copy of the network file"
     );
-    let is_signed_draft = !draft.signatures.is_empty();
+    let unsigned = Successor::new(&current, draft.authorities.clone());
     let mut successor = Successor {
+        serial: draft.serial.max(unsigned.serial),
         signatures: draft.signatures,
-        ..Successor::new(&current, draft.authorities.clone())
+        ..unsigned.clone()
     };
-    // An authority with inline authorities may not know their serial, but the nodes that it serves do.
-    successor.serial = if draft.predecessors == successor.predecessors
-        && draft.serial >= successor.serial
-        && is_signed_draft
-    {
-        draft.serial
-    } else {
+    // The first signer chooses the serial. One with inline authorities may not know theirs, but the
+    // nodes that it serves do.
+    if successor.count_missing_signatures() == unsigned.count_missing_signatures() {
         let next_serial = fetch_reported_serial(&data_directory).saturating_add(1);
-        successor.serial.max(next_serial)
-    };
+        successor.serial = unsigned.serial.max(next_serial);
+    }
     record_signature(&data_directory.join(SIGNED_FILE_NAME), &current, &successor)?;
     successor.add_signature(&key);
 
