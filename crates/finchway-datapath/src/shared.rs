@@ -55,6 +55,9 @@ pub struct DataPathStatus {
     /// All bytes written to, and read from, links and paced destination sockets.
     pub sent_bytes: u64,
     pub received_bytes: u64,
+    /// Those reads and writes that were smaller than one full segment.
+    #[serde(default)]
+    pub small_transfer_count: u64,
     pub uplink_estimate_bytes_per_second: u64,
     pub queue_memory_bytes: u64,
     pub kernel_unsent_bytes: u64,
@@ -152,6 +155,7 @@ impl Shared {
             relayed_bytes: total.relayed_bytes,
             sent_bytes: total.sent_bytes,
             received_bytes: total.received_bytes,
+            small_transfer_count: total.small_transfer_count,
             uplink_estimate_bytes_per_second: self.uplink.get_rate(),
             queue_memory_bytes: self.memory.get_used_bytes() as u64,
             kernel_unsent_bytes: total.kernel_unsent_bytes,

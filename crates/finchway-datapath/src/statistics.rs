@@ -1,9 +1,11 @@
 //! An engine's counters. It updates plain integers and publishes a copy on its timer.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use finchway_protocol::reason::{RefusalReason, TeardownReason};
 use strum::{IntoStaticStr, VariantArray};
+
+const SMALL_TRANSFER_SIZES: Range<usize> = 1..1200;
 
 const DELAY_BUCKET_MICROSECONDS: [u64; 14] = [
     100, 250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000, 500_000,
@@ -28,6 +30,8 @@ pub struct Statistics {
     pub relayed_bytes: u64,
     pub sent_bytes: u64,
     pub received_bytes: u64,
+    /// Reads and writes of less than one full segment.
+    pub small_transfer_count: u64,
     pub socket_write_count: u64,
     pub heartbeat_count: u64,
     pub resume_count: u64,
@@ -55,6 +59,17 @@ impl Statistics {
         }
     }
 
+    pub fn record_write(&mut self, byte_count: usize) {
+        self.socket_write_count += 1;
+        self.sent_bytes += byte_count as u64;
+        self.small_transfer_count += u64::from(SMALL_TRANSFER_SIZES.contains(&byte_count));
+    }
+
+    pub fn record_read(&mut self, byte_count: usize) {
+        self.received_bytes += byte_count as u64;
+        self.small_transfer_count += u64::from(SMALL_TRANSFER_SIZES.contains(&byte_count));
+    }
+
     pub fn add_counts(&mut self, other: &Self) {
         self.link_count += other.link_count;
         self.circuit_count += other.circuit_count;
@@ -63,6 +78,7 @@ impl Statistics {
         self.relayed_bytes += other.relayed_bytes;
         self.sent_bytes += other.sent_bytes;
         self.received_bytes += other.received_bytes;
+        self.small_transfer_count += other.small_transfer_count;
         self.socket_write_count += other.socket_write_count;
         self.heartbeat_count += other.heartbeat_count;
         self.resume_count += other.resume_count;

@@ -3,9 +3,10 @@
 use std::{collections::VecDeque, io, time::Duration};
 
 use finchway_transport::tls::Connector;
+use prometheus_client::metrics::counter::Counter;
 use tokio::{task::JoinSet, time::timeout};
 
-use crate::{message::Connection, settings::ServerAddress};
+use crate::{message::Connection, settings::ServerAddress, store::ListStore};
 
 /// The next attempt starts after this delay, so a paused or unreachable server costs no timeout.
 const ATTEMPT_DELAY: Duration = Duration::from_secs(1);
@@ -14,6 +15,7 @@ pub struct Dialer {
     connector: Connector,
     pub servers: VecDeque<ServerAddress>,
     attempts: JoinSet<io::Result<Connection>>,
+    traffic_counter: Option<Counter>,
 }
 
 impl Dialer {
@@ -22,7 +24,13 @@ impl Dialer {
             connector: connector.clone(),
             servers: servers.into_iter().collect(),
             attempts: JoinSet::new(),
+            traffic_counter: None,
         }
+    }
+
+    pub fn count_traffic_in(mut self, store: &ListStore) -> Self {
+        self.traffic_counter = Some(store.metrics.traffic_bytes.clone());
+        self
     }
 
     pub fn is_exhausted(&self) -> bool {
@@ -42,7 +50,8 @@ impl Dialer {
                 continue;
             };
             match attempt? {
-                Ok(connection) => {
+                Ok(mut connection) => {
+                    connection.traffic_counter = self.traffic_counter.clone();
                     self.servers
                         .retain(|server| server.identity != connection.server.identity);
                     return Ok(connection);

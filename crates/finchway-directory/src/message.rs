@@ -8,8 +8,10 @@ use std::{io, net::IpAddr, time::Duration};
 use finchway_protocol::identity::Identity;
 use finchway_transport::{
     connection_refusal::ConnectionRefusal,
+    tcp_info::count_packet_bytes,
     tls::{Connector, Service, TlsStream},
 };
+use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -131,6 +133,16 @@ pub struct Connection {
     stream: TlsStream,
     /// The size of the last response on the wire.
     pub response_size: usize,
+    /// Receives the size of the connection's packets when it is dropped.
+    pub traffic_counter: Option<Counter>,
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        if let Some(counter) = &self.traffic_counter {
+            counter.inc_by(count_packet_bytes(self.stream.get_socket()));
+        }
+    }
 }
 
 impl Connection {
@@ -153,6 +165,7 @@ impl Connection {
             server,
             stream,
             response_size: 0,
+            traffic_counter: None,
         })
     }
 

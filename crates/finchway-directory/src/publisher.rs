@@ -220,6 +220,11 @@ impl Publisher {
         authorities.iter().map(|server| server.address).collect()
     }
 
+    /// Returns the size of the packets of all directory connections that have ended.
+    pub fn get_traffic_bytes(&self) -> u64 {
+        self.state.store.metrics.traffic_bytes.get()
+    }
+
     pub fn get_subscriber(&self) -> &Subscriber {
         &self.state.subscriber
     }

@@ -7,7 +7,7 @@ mod throttle;
 use std::{io, net::IpAddr, sync::Arc, time::Duration};
 
 use finchway_protocol::identity::Identity;
-use finchway_transport::tls::TlsStream;
+use finchway_transport::{tcp_info::count_packet_bytes, tls::TlsStream};
 use socket2::SockRef;
 use tokio::{
     sync::Semaphore,
@@ -112,6 +112,8 @@ impl Server {
         {
             tracing::debug!("directory connection failed: {error}");
         }
+        let byte_count = count_packet_bytes(stream.get_socket());
+        self.store.metrics.traffic_bytes.inc_by(byte_count);
     }
 
     pub fn is_authority(&self, peer: Peer) -> bool {

@@ -178,8 +178,6 @@ impl Relay {
 
 impl Drop for Relay {
     fn drop(&mut self) {
-        self.0
-            .quota
-            .save_exact_usage(self.0.uplink.get_traffic_bytes());
+        self.0.quota.save_exact_usage(self.0.get_traffic_bytes());
     }
 }

@@ -208,7 +208,7 @@ impl Engine {
         let link = &mut self.links[key];
         let (byte_count, has_more) =
             link.read_plaintext(&mut self.read_buffer, plaintext, self.now)?;
-        self.statistics.received_bytes += byte_count as u64;
+        self.statistics.record_read(byte_count);
         self.ingress
             .record_link_input(link.socket_index, byte_count, self.now);
         self.egress

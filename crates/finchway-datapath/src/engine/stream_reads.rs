@@ -147,7 +147,7 @@ impl Engine {
                 demand => Source::Declared(demand),
             };
         if let Some((index, Some(_))) = connection.registration {
-            self.statistics.received_bytes += byte_count as u64;
+            self.statistics.record_read(byte_count);
             self.egress.record_read(index, byte_count, self.now);
         }
         if let Some(channel) = stream

@@ -217,7 +217,6 @@ impl Engine {
 
     fn count_write(&mut self, byte_count: usize) {
         self.ingress.record_write(byte_count, self.now);
-        self.statistics.socket_write_count += 1;
-        self.statistics.sent_bytes += byte_count as u64;
+        self.statistics.record_write(byte_count);
     }
 }

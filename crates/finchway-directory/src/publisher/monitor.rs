@@ -94,7 +94,8 @@ async fn query_address(state: &PublisherState, authority: Identity) -> io::Resul
     let mut dialer = Dialer::new(
         &Connector::new(None),
         state.find_authority_addresses(authority),
-    );
+    )
+    .count_traffic_in(&state.store);
     let mut connection = dialer.connect_next().await?;
     match connection
         .send_request(&Request::GetAddress, MAX_SMALL_MESSAGE_SIZE)

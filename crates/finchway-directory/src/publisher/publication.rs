@@ -108,7 +108,10 @@ async fn publish_descriptor(
             "it has no IPv4 address, and so cannot see this relay's; set advertised_addresses",
         ));
     }
-    let mut connection = Dialer::new(connector, servers).connect_next().await?;
+    let mut connection = Dialer::new(connector, servers)
+        .count_traffic_in(&state.store)
+        .connect_next()
+        .await?;
     let request = state
         .sign_descriptor()
         .map_or(Request::Withdraw, Request::Publish);

@@ -39,6 +39,8 @@ pub struct DirectoryStatus {
 pub struct Metrics {
     pub downloaded_bytes: Counter,
     pub served_bytes: Counter,
+    /// The packets of the connections that have ended, for a relay's quota.
+    pub traffic_bytes: Counter,
 }
 
 /// Reads the lists at each scrape, so that the gauges are true even if nothing updates the lists.

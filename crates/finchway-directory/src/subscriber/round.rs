@@ -75,7 +75,8 @@ impl<'a> Rounds<'a> {
         let mut accepts_referral = prefers_caches
             && store.get_view().get_relay_count() == 0
             && self.state.preferred_caches.lock().is_empty();
-        let mut dialer = Dialer::new(&Connector::new(None), self.order_servers());
+        let mut dialer =
+            Dialer::new(&Connector::new(None), self.order_servers()).count_traffic_in(store);
         let is_authority =
             |server: &ServerAddress| store.get_settings().is_authority(&server.identity);
         // The dialer would otherwise try an authority beside a guard that is merely slow.

@@ -6,8 +6,11 @@ use finchway_protocol::reason::RefusalReason;
 use finchway_transport::connection_refusal::refuse_connection;
 use tokio::{net::TcpListener, time::timeout};
 
-use super::fixture::{Network, wait_for_relay_count, wait_until};
-use crate::{DescriptorSettings, Roles};
+use super::{
+    faults::serve_fixed_lists,
+    fixture::{Network, wait_for_relay_count, wait_until},
+};
+use crate::{DescriptorSettings, Roles, time::get_unix_time};
 
 #[tokio::test]
 async fn network_forms_when_authorities_start_last() {
@@ -145,4 +148,17 @@ async fn relay_that_refuses_connections_because_it_is_full_stays_listed() {
         refuse_connection(socket, RefusalReason::Descriptors);
     }
     assert_eq!(authority.get_status().reachable_relay_count, 2);
+}
+
+#[tokio::test]
+async fn relay_counts_the_traffic_of_its_downloads_with_their_handshakes() {
+    let network = Network::new(1, 1);
+    let host = &network.authority_hosts[0];
+    let _authority = serve_fixed_lists(host, Vec::new(), get_unix_time()).await;
+    let relay = network.start_relay(0).await;
+    // Nobody connects to this relay, and each message has fewer than 300 bytes.
+    wait_until("a handshake is counted", || {
+        relay.publisher.get_traffic_bytes() > 1000
+    })
+    .await;
 }

@@ -115,6 +115,7 @@ impl RelayState {
             identity: Some(identity),
             holder: Holder::from_address(address.ip()),
         };
+        self.uplink.count_handshake(&stream);
         let link = add_link(self, stream, peer, descriptor).await;
         link.map_err(|_| ExtendFailure::Unreachable)
     }

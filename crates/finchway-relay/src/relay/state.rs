@@ -1,7 +1,7 @@
 //! The state that a relay's tasks share, and its rules for who may use it in which position.
 
 use std::{
-    net::IpAddr,
+    net::{IpAddr, SocketAddr},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -89,9 +89,15 @@ impl RelayState {
         }
     }
 
+    /// Returns the bytes that this process has sent and received.
+    pub fn get_traffic_bytes(&self) -> u64 {
+        let has_ipv6 = self.settings.read().listen.iter().any(SocketAddr::is_ipv6);
+        self.uplink.get_traffic_bytes(has_ipv6) + self.publisher.get_traffic_bytes()
+    }
+
     pub async fn enforce_quota(self: Arc<Self>) {
         loop {
-            self.quota.record_traffic(self.uplink.get_traffic_bytes());
+            self.quota.record_traffic(self.get_traffic_bytes());
             let level = self.quota.get_level();
             self.publisher.set_withdrawn(level != QuotaLevel::Available);
             // Exhaustion closes every link, and no stream can resume before the next month.
@@ -119,6 +125,7 @@ impl Hop for RelayState {
         address: Holder,
         descriptor: LinkLeases,
     ) {
+        self.uplink.count_handshake(&connection.stream);
         self.accept_link(
             connection.stream,
             connection.peer_identity,
@@ -140,7 +147,9 @@ impl Hop for RelayState {
     }
 
     async fn serve_directory(self: Arc<Self>, connection: Accepted) {
-        if self.quota.get_level() != QuotaLevel::Exhausted {
+        if self.quota.get_level() == QuotaLevel::Exhausted {
+            self.uplink.count_handshake(&connection.stream);
+        } else {
             self.publisher
                 .serve_connection(connection.stream, connection.peer_identity)
                 .await;

@@ -5,7 +5,11 @@ use std::{
     time::Instant,
 };
 
-use finchway_transport::DataPath;
+use finchway_transport::{
+    DataPath,
+    tcp_info::{count_packet_bytes, get_header_size},
+    tls::TlsStream,
+};
 
 /// Providers bill TCP and IP headers too: 52 to 72 bytes for each full segment, and as much for
 /// the acknowledgement of every second one.
@@ -13,24 +17,33 @@ const PAYLOAD_BYTES_PER_HEADER_BYTE: u64 = 14;
 
 pub struct SharedUplink {
     data_path: DataPath,
-    directory_bytes: AtomicU64,
+    handshake_bytes: AtomicU64,
 }
 
 impl SharedUplink {
     pub fn new(data_path: DataPath) -> Self {
         Self {
             data_path,
-            directory_bytes: AtomicU64::new(0),
+            handshake_bytes: AtomicU64::new(0),
         }
     }
 
-    /// Returns the bytes that this process has sent and received.
-    pub fn get_traffic_bytes(&self) -> u64 {
+    /// Counts what `stream` has exchanged so far, outside the data path.
+    pub fn count_handshake(&self, stream: &TlsStream) {
+        self.handshake_bytes
+            .fetch_add(count_packet_bytes(stream.get_socket()), Ordering::Relaxed);
+    }
+
+    /// Returns the size of the packets of this process's links and destinations.
+    pub fn get_traffic_bytes(&self, has_ipv6: bool) -> u64 {
         let status = self.data_path.get_status();
-        let payload_bytes = status.sent_bytes
-            + status.received_bytes
-            + self.directory_bytes.load(Ordering::Relaxed);
-        payload_bytes + payload_bytes / PAYLOAD_BYTES_PER_HEADER_BYTE
+        let payload_bytes = status.sent_bytes + status.received_bytes;
+        // A heartbeat or a keystroke has a segment and an acknowledgement of its own.
+        let small_transfer_bytes = status.small_transfer_count * 2 * get_header_size(has_ipv6);
+        payload_bytes
+            + payload_bytes / PAYLOAD_BYTES_PER_HEADER_BYTE
+            + small_transfer_bytes
+            + self.handshake_bytes.load(Ordering::Relaxed)
     }
 }
 
@@ -48,8 +61,6 @@ impl finchway_directory::Uplink for SharedUplink {
     }
 
     fn charge_bytes(&self, byte_count: usize, capacity: u64) {
-        self.directory_bytes
-            .fetch_add(byte_count as u64, Ordering::Relaxed);
         let uplink = self.data_path.get_uplink();
         let paced_bytes = scale_to_pacer(byte_count, capacity, uplink.get_rate());
         uplink.charge_external_bytes(paced_bytes, Instant::now());

@@ -1,0 +1,34 @@
+//! `monthly_quota` counts the headers of small packets, and directory connections.
+
+use finchway_testnet::up::ManifestEntry;
+
+use crate::support::*;
+
+/// Returns the bytes that the quota has counted beyond the payload of the data path.
+fn fetch_overhead_bytes(relay: &ManifestEntry) -> u64 {
+    let status = fetch_status(relay)["relay"].take();
+    let get_count = |section: &str, key: &str| status[section][key].as_u64().unwrap();
+    let payload_bytes =
+        get_count("data_path", "sent_bytes") + get_count("data_path", "received_bytes");
+    get_count("quota", "used_bytes").saturating_sub(payload_bytes)
+}
+
+#[test]
+fn small_messages_are_counted_with_their_headers() {
+    const ECHO_COUNT: u64 = 1000;
+
+    let (server, testnet) = (start_echo_server(), Testnet::start_minimal());
+    let middle = testnet.get_node("middle0");
+    reload_config(middle, "monthly_quota = '1 GB'", 0);
+    let stream = testnet.open_stream(server);
+    // Without the authority, no directory traffic adds to the count.
+    kill_node(testnet.get_node("authority0"));
+    let initial_bytes = fetch_overhead_bytes(middle);
+    for _ in 0..ECHO_COUNT {
+        assert_echoes(&stream, b"x");
+    }
+    // The middle receives and sends each echo twice, in a segment with 52 bytes of headers.
+    wait_until("the quota has counted the headers", || {
+        fetch_overhead_bytes(middle) > initial_bytes + ECHO_COUNT * 4 * 52
+    });
+}
