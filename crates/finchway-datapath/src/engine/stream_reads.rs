@@ -128,7 +128,10 @@ impl Engine {
         let Some((connection, sender)) = split_stream(stream) else {
             return false;
         };
-        if !connection.take_readiness() {
+        let is_deferred = connection.is_readable()
+            && !connection.is_read_closed()
+            && (self.ingress.servers).defers_first_read(&mut connection.input, self.now);
+        if is_deferred || !connection.take_readiness() {
             return false;
         }
         let spare_bytes = self.memory.get_spare_window_bytes(charge);

@@ -35,6 +35,12 @@ impl Engine {
             self.send_reset(attachment.channel, attachment.id, reason);
         }
         self.deliver_stream_data(key);
+        if let Some(stream) = self.streams.get(key)
+            && let Side::Client(client) = &stream.side
+        {
+            let update = client.create_update(StreamEvent::Failed(reason));
+            self.effects.push_back(Effect::Stream(update));
+        }
     }
 
     /// Discards the stream's data, and resets both ends. A client keeps the stream until the far end
@@ -365,7 +371,7 @@ impl Engine {
         if stream.has_drain_timed_out(now) {
             return self.evict_stream(key, EvictionReason::DrainTimeout);
         }
-        if stream.is_shutdown_due(now) {
+        if stream.update_shutdown(now) {
             return self.discard_stream(key, ResetReason::ConnectionReset);
         }
         stream.run_timers(now);

@@ -2,7 +2,7 @@
 
 use std::{
     mem,
-    sync::atomic::AtomicUsize,
+    sync::atomic::{AtomicBool, AtomicUsize},
     time::{Duration, Instant},
 };
 
@@ -61,6 +61,10 @@ pub struct Downlink {
     state: Mutex<State>,
     /// The sum of the initial windows that servers have not used yet.
     pub(super) reserved_window_bytes: AtomicUsize,
+    /// The part of that sum whose streams have been idle since they opened.
+    pub(super) idle_window_bytes: AtomicUsize,
+    /// The latest server that has connected can send more than its initial congestion window in one write.
+    pub(super) has_near_server: AtomicBool,
     /// Counts each circuit once for each of its links.
     pub(super) circuit_count: AtomicUsize,
 }
@@ -95,6 +99,8 @@ impl Downlink {
                 uplink_rate: INITIAL_RATE,
             }),
             reserved_window_bytes: AtomicUsize::new(0),
+            idle_window_bytes: AtomicUsize::new(0),
+            has_near_server: AtomicBool::new(false),
             circuit_count: AtomicUsize::new(0),
         }
     }

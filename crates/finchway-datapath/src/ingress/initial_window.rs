@@ -1,11 +1,14 @@
 //! The window that a server is offered in the TCP handshake.
 //!
 //! It cannot be withdrawn, and idle streams may all use theirs at once. So its size falls with the
-//! sum of the unused ones, which must pass the downlink in well under a second.
+//! sum of the unused ones, which must pass the downlink in well under a second. But a server that
+//! closes with unread input discards what its window has not admitted, so a new stream gets a
+//! server's first flight for as long as that bound allows.
 
 use std::{
     io,
     sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
 };
 
 use super::{
@@ -32,6 +35,9 @@ pub(super) const MIN_WINDOW_BYTES: usize = 9 * WINDOW_UNIT_BYTES;
 /// What each circuit may bring at once: a request, the least window and a receipt.
 const CIRCUIT_BYTES: usize = 2 * SEGMENT_BYTES;
 
+/// A stream is idle if its window is unused for this long, which covers a held request and a distant answer.
+pub(super) const IDLE_WINDOW_DELAY: Duration = Duration::from_secs(1);
+
 const TIMESTAMP_OPTION_BYTES: usize = 12;
 
 /// Counts toward its downlink's sum until it is dropped. The default is for a local destination, and
@@ -39,6 +45,7 @@ const TIMESTAMP_OPTION_BYTES: usize = 12;
 #[derive(Debug, Default)]
 pub struct InitialWindow {
     byte_count: usize,
+    is_idle: bool,
     downlink: Option<Arc<Downlink>>,
 }
 
@@ -50,16 +57,23 @@ impl Downlink {
         // An unmeasured line may have half of the guessed rate.
         let free_seconds = if budget.is_measured { 0.7 } else { 0.4 }
             - to_seconds(self.circuit_count.load(Relaxed) * CIRCUIT_BYTES);
+        let reserved_bytes = self.reserved_window_bytes.load(Relaxed);
+        // A guess of the rate must not cost a single fetch from a near server the end of its reply.
+        let is_unused = reserved_bytes == 0 && !budget.is_measured && !budget.is_loaded;
+        if is_unused && free_seconds > 0.35 && self.has_near_server.load(Relaxed) {
+            return self.reserve_bytes(ORDINARY_WINDOW_BYTES);
+        }
+        let idle_seconds = to_seconds(self.idle_window_bytes.load(Relaxed));
+        let burst_seconds: f64 = if budget.is_loaded { 0.02 } else { 0.03 };
         // A window is offered if it passes the downlink within these seconds, together with all unused ones.
         let tiers = [
             (ORDINARY_WINDOW_BYTES, 0.015),
             (
                 BURST_WINDOW_BYTES,
-                if budget.is_loaded { 0.02 } else { 0.03 },
+                burst_seconds.max((burst_seconds + idle_seconds).min(0.75 * free_seconds)),
             ),
             (SMALL_WINDOW_BYTES, free_seconds.max(0.05)),
         ];
-        let reserved_bytes = self.reserved_window_bytes.load(Relaxed);
         let tier = (tiers.into_iter())
             .find(|&(byte_count, seconds)| to_seconds(reserved_bytes + byte_count) <= seconds);
         self.reserve_bytes(tier.map_or(MIN_WINDOW_BYTES, |(byte_count, _)| byte_count))
@@ -69,6 +83,7 @@ impl Downlink {
         self.reserved_window_bytes.fetch_add(byte_count, Relaxed);
         InitialWindow {
             byte_count,
+            is_idle: false,
             downlink: Some(self.clone()),
         }
     }
@@ -77,6 +92,20 @@ impl Downlink {
 impl InitialWindow {
     pub(super) fn get_bytes(&self) -> usize {
         self.byte_count
+    }
+
+    pub(super) fn record_server(&self, is_near: bool) {
+        if let Some(downlink) = &self.downlink {
+            downlink.has_near_server.store(is_near, Relaxed);
+        }
+    }
+
+    pub(super) fn mark_idle(&mut self) {
+        if let Some(downlink) = &self.downlink
+            && !std::mem::replace(&mut self.is_idle, true)
+        {
+            (downlink.idle_window_bytes).fetch_add(self.byte_count, Relaxed);
+        }
     }
 
     /// Configures a `socket` that is about to connect to a destination.
@@ -118,6 +147,8 @@ impl Drop for InitialWindow {
             downlink
                 .reserved_window_bytes
                 .fetch_sub(self.byte_count, Relaxed);
+            (downlink.idle_window_bytes)
+                .fetch_sub(usize::from(self.is_idle) * self.byte_count, Relaxed);
         }
     }
 }
@@ -140,6 +171,28 @@ mod tests {
         );
         drop(windows);
         assert_eq!(downlink.reserve_window().byte_count, BURST_WINDOW_BYTES);
+    }
+
+    #[test]
+    fn a_single_stream_after_a_near_server_gets_the_ordinary_window() {
+        let downlink = Arc::new(Downlink::new(1, Instant::now()));
+        for (is_near, expected) in [(true, ORDINARY_WINDOW_BYTES), (false, BURST_WINDOW_BYTES)] {
+            downlink.reserve_window().record_server(is_near);
+            assert_eq!(downlink.reserve_window().byte_count, expected);
+        }
+    }
+
+    #[test]
+    fn idle_streams_leave_a_new_one_a_first_flight_within_the_same_total() {
+        let downlink = Arc::new(Downlink::new(1, Instant::now()));
+        let mut windows = Vec::from([(); 30].map(|()| downlink.reserve_window()));
+        windows.iter_mut().for_each(InitialWindow::mark_idle);
+        assert_eq!(downlink.reserve_window().byte_count, BURST_WINDOW_BYTES);
+        while windows.last().unwrap().byte_count > MIN_WINDOW_BYTES {
+            windows.push(downlink.reserve_window());
+            windows.last_mut().unwrap().mark_idle();
+        }
+        assert!(windows.iter().map(InitialWindow::get_bytes).sum::<usize>() < 410_000);
     }
 
     #[test]

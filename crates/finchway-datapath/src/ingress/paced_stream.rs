@@ -39,6 +39,9 @@ pub(super) struct PacedStream {
     pub transfer: Transfer,
     /// Present until the first arrival.
     pub initial_window: Option<InitialWindow>,
+    pub connected_at: Instant,
+    /// When the first arrival of a near server is counted.
+    pub first_read_at: Option<Instant>,
     window: WindowSize,
     pub refills: RefillTimer,
     /// The payload of the server's full segments.
@@ -93,6 +96,8 @@ impl PacedStream {
             flow,
             transfer: Transfer::default(),
             initial_window: Some(initial_window),
+            connected_at: now,
+            first_read_at: None,
             window: WindowSize::new(window_bytes, sample.min_rtt, now),
             refills: RefillTimer::new(sample.min_rtt),
             segment_bytes: sample.mss,

@@ -30,6 +30,9 @@ use super::{
 };
 use crate::{SocketIo, table::StreamKey};
 
+/// A server behind a veth pair took up to 0.3 ms to send 60 kB.
+const NEAR_BURST_DURATION: Duration = Duration::from_millis(1);
+
 /// The scheduler's only socket: all streams wait for the same downlink.
 const DOWNLINK: usize = 0;
 
@@ -108,6 +111,7 @@ impl ServerWindows {
         sample: &TcpSample,
         now: Instant,
     ) -> Box<PacedStream> {
+        window.record_server(sample.min_rtt < NEAR_BURST_DURATION);
         let flow = self.turns.add_flow(DOWNLINK, FlowClass::Destination, key);
         Box::new(PacedStream::new((key, flow), window, sample, now))
     }
@@ -117,6 +121,22 @@ impl ServerWindows {
             self.pacer.record_unused_bytes(stream.precharged_bytes, now);
             self.turns.remove_flow(stream.flow);
         }
+    }
+
+    /// Returns whether a readable socket must be left alone for now. A near server sends a whole window
+    /// within one write, unless a system call on this socket delays an ACK. If it then closes with
+    /// unread input, it discards the rest.
+    pub fn defers_first_read(&mut self, input: &mut StreamInput, now: Instant) -> bool {
+        let Some(stream) = input.pacing.as_mut().filter(|stream| {
+            stream.initial_window.is_some() && stream.refills.get_min_rtt() < NEAR_BURST_DURATION
+        }) else {
+            return false;
+        };
+        now < *stream.first_read_at.get_or_insert_with(|| {
+            let read_at = now + NEAR_BURST_DURATION;
+            self.timers.push(Reverse((read_at, stream.key)));
+            read_at
+        })
     }
 
     /// Returns the stream's demand. A narrow window hides that from the write path.

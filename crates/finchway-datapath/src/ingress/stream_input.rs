@@ -1,11 +1,12 @@
 //! The input of one stream's socket.
 
-use std::io;
+use std::{io, time::Instant};
 
 use finchway_protocol::cell::CellSize;
 
 use super::{
     SEGMENT_PAYLOAD_BYTES,
+    initial_window::IDLE_WINDOW_DELAY,
     paced_stream::{PacedStream, Request},
     receive_buffer::ReceiveBuffer,
 };
@@ -46,6 +47,16 @@ impl StreamInput {
         self.pacing
             .as_ref()
             .is_some_and(|pacing| pacing.request == Request::Held)
+    }
+
+    /// Keeps the unused window of an idle stream from shrinking those of new ones.
+    pub fn mark_idle_window(&mut self, now: Instant) {
+        if let Some(pacing) = &mut self.pacing
+            && now - pacing.connected_at >= IDLE_WINDOW_DELAY
+            && let Some(window) = &mut pacing.initial_window
+        {
+            window.mark_idle();
+        }
     }
 
     /// Returns the bytes in the kernel that have not been passed on.

@@ -131,6 +131,10 @@ impl Connection {
         }
     }
 
+    pub fn is_readable(&self) -> bool {
+        self.is_readable
+    }
+
     /// Returns whether bytes may have arrived since the previous call.
     pub fn take_readiness(&mut self) -> bool {
         std::mem::take(&mut self.is_readable) && !self.is_read_finished

@@ -82,6 +82,12 @@ impl Application {
             - socket.count_unacknowledged_bytes().unwrap()
     }
 
+    #[cfg(test)]
+    pub fn end_output_at(&mut self, length: usize) {
+        self.output.truncate(length);
+        self.write_limit = usize::MAX;
+    }
+
     fn read_input(&mut self, socket: &Socket, max_bytes: usize) -> std::io::Result<()> {
         if self.has_read_end || !self.is_reading {
             return Ok(());

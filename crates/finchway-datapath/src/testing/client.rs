@@ -23,6 +23,8 @@ pub(super) struct Client {
     /// A stream's index is also its destination port.
     pub streams: Vec<ClientStream>,
     pub ignores_health: bool,
+    /// No stream is attached anew.
+    pub is_offline: bool,
     built_count: usize,
 }
 
@@ -133,7 +135,11 @@ impl Client {
         }
         for index in 0..self.streams.len() {
             let stream = &self.streams[index];
-            if stream.needs_circuit && !matches!(stream.last_event, Some(StreamEvent::Closed(_))) {
+            let has_ended = matches!(
+                stream.last_event,
+                Some(StreamEvent::Failed(_) | StreamEvent::Closed(_))
+            );
+            if stream.needs_circuit && !has_ended && !self.is_offline {
                 self.attach_stream(network, index);
             }
         }

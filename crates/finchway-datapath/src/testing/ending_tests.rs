@@ -65,6 +65,15 @@ fn pause_node(case: &mut Case, node: usize, duration: Duration) {
     case.network.nodes[node].is_paused = false;
 }
 
+fn start_outage(case: &mut Case) {
+    (case.client.is_offline, case.network.nodes[MIDDLE].is_paused) = (true, true);
+}
+
+fn end_outage_after(case: &mut Case, duration: Duration) {
+    pause_node(case, MIDDLE, duration);
+    case.client.is_offline = false;
+}
+
 #[test]
 fn paused_receiver_gets_all_that_a_departed_sender_has_written() {
     for (far_end, [get_sender, get_receiver]) in list_routes() {
@@ -86,8 +95,7 @@ fn application_may_pause_for_an_hour_after_its_server_has_left() {
     let mut case = open_stream(EXIT, LARGE_SIZE);
     get_application(&mut case).is_reading = false;
     let expected_offset = write_and_reset(&mut case, get_server, usize::MAX);
-    case.network.now += 60 * MINUTE;
-    run_for(&mut case, 10 * SECOND);
+    (0..60).for_each(|_| run_for(&mut case, MINUTE));
     assert_eq!(read_remainder(&mut case, get_application), expected_offset);
 }
 
@@ -150,9 +158,9 @@ fn last_message_and_its_end_or_reset_survive_an_outage() {
     for (far_end, [get_sender, get_receiver]) in list_routes() {
         for (size, write_limit) in [(1000, usize::MAX), (1000, 1000), (150_000, usize::MAX)] {
             let mut case = open_stream(far_end, size);
-            case.network.nodes[MIDDLE].is_paused = true;
+            start_outage(&mut case);
             let expected_offset = write_and_reset(&mut case, get_sender, write_limit);
-            pause_node(&mut case, MIDDLE, 3 * MINUTE);
+            end_outage_after(&mut case, 3 * MINUTE);
             assert_eq!(read_remainder(&mut case, get_receiver), expected_offset);
         }
     }
@@ -164,10 +172,10 @@ fn reply_to_a_half_closed_request_survives_an_outage() {
         let mut case = open_stream(far_end, size);
         get_application(&mut case).write_limit = usize::MAX;
         run_for(&mut case, 15 * SECOND);
+        start_outage(&mut case);
         get_server(&mut case).write_limit = usize::MAX;
-        case.network.nodes[CLIENT].is_paused = true;
         run_for(&mut case, 2 * MINUTE);
-        pause_node(&mut case, CLIENT, 3 * MINUTE);
+        end_outage_after(&mut case, 3 * MINUTE);
         assert_eq!(read_remainder(&mut case, get_application), size + 1);
     }
 }
@@ -188,21 +196,28 @@ fn reset_follows_the_backlog_of_a_slow_transfer() {
 
 #[test]
 fn complete_reply_ends_cleanly_although_the_server_refuses_further_bytes() {
-    for write_limit in [200, usize::MAX] {
-        let mut case = open_stream(ENDPOINT, 800_000);
-        get_application(&mut case).is_reading = false;
-        (
-            get_server(&mut case).write_limit,
-            get_server(&mut case).is_reading,
-        ) = (usize::MAX, false);
+    for size in (700_000..2_000_000).step_by(100_000) {
+        let mut case = open_stream(ENDPOINT, size);
+        for get_end in DOWNLOAD {
+            get_end(&mut case).is_reading = false;
+        }
+        get_server(&mut case).write_limit = usize::MAX;
         run_for(&mut case, 5 * SECOND);
-        assert_eq!(get_server(&mut case).count_acknowledged_bytes(), 800_001);
-        get_application(&mut case).write_limit = write_limit;
+        get_application(&mut case).end_output_at(200);
+        let expected_offset = write_and_reset(&mut case, get_server, usize::MAX);
         run_for(&mut case, 5 * SECOND);
-        get_server(&mut case).reset_connection();
-        run_for(&mut case, 5 * SECOND);
-        assert_eq!(read_remainder(&mut case, get_application), 800_001);
+        assert_eq!(read_remainder(&mut case, get_application), expected_offset);
     }
+}
+
+#[test]
+fn stream_that_only_waits_for_its_application_needs_no_circuit() {
+    let mut case = open_stream(EXIT, LARGE_SIZE);
+    get_application(&mut case).is_reading = false;
+    write_and_reset(&mut case, get_server, 400_000);
+    run_for(&mut case, SECOND);
+    let expected = StreamEvent::Failed(ResetReason::ConnectionReset);
+    assert_eq!(case.client.streams[0].last_event, Some(expected));
 }
 
 #[test]
@@ -254,4 +269,31 @@ fn client_that_shuts_down_sends_its_data_before_the_reset() {
     run_in_steps(&mut case, SECOND / 500);
     case.network.nodes[CLIENT].post_command(0, Command::ResetStreams);
     assert_eq!(read_remainder(&mut case, get_server), 200_000);
+}
+
+#[test]
+fn client_that_shuts_down_in_an_outage_sends_its_data_afterwards() {
+    for write_limit in [1000, 200_000] {
+        let mut case = open_stream(EXIT, LARGE_SIZE);
+        start_outage(&mut case);
+        get_application(&mut case).write_limit = write_limit;
+        run_for(&mut case, SECOND);
+        case.network.nodes[CLIENT].post_command(0, Command::ResetStreams);
+        end_outage_after(&mut case, 15 * SECOND);
+        assert_eq!(read_remainder(&mut case, get_server), write_limit);
+    }
+}
+
+#[test]
+fn client_that_shuts_down_resets_a_stalled_stream() {
+    for [get_sender, get_receiver] in [DOWNLOAD, UPLOAD] {
+        let mut case = open_stream(EXIT, LARGE_SIZE);
+        get_receiver(&mut case).is_reading = false;
+        get_sender(&mut case).write_limit = usize::MAX;
+        run_for(&mut case, SECOND);
+        case.network.nodes[CLIENT].post_command(0, Command::ResetStreams);
+        run_for(&mut case, 7 * SECOND);
+        assert!(!case.network.nodes[CLIENT].shared.has_streams());
+        assert_eq!(get_sender(&mut case).outcome, Some(Outcome::Reset));
+    }
 }

@@ -95,6 +95,7 @@ impl Stream {
                     self.socket.take_if(|_| self.has_opened);
                     return event;
                 }
+                StreamEvent::Failed(_) => return event,
                 _ if attach_count == self.attach_count => return event,
                 _ => {}
             }

@@ -15,8 +15,8 @@ const DRAIN_TIMEOUT: Duration = Duration::from_mins(15);
 /// An application that writes this much to a broken stream without reading a byte has not merely paused.
 const ENDLESS_WRITER_BYTES: usize = 16 << 20;
 
-/// How long a client that shuts down passes data on before it resets its streams.
-const SHUTDOWN_FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a client that shuts down passes data on before it discards the rest. This outlasts a teardown.
+const SHUTDOWN_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The progress of a stream whose other end takes no more data.
 pub(super) struct Drain {
@@ -52,6 +52,9 @@ impl StreamState {
         }
         self.update_keepalive(now);
         self.maintain_buffers(now);
+        if let Some(connection) = &mut self.connection {
+            connection.input.mark_idle_window(now);
+        }
         if let Side::Far(far_end) = &mut self.side {
             far_end.expire_reservation(self.detached_since, now);
         }
@@ -118,15 +121,27 @@ impl StreamState {
         self.shutdown_deadline = Some(now + SHUTDOWN_FLUSH_TIMEOUT);
     }
 
-    /// Returns whether the client shuts down, and has passed on all data or run out of time for it.
-    pub fn is_shutdown_due(&self, now: Instant) -> bool {
-        let (Some(deadline), Some(connection)) = (self.shutdown_deadline, &self.connection) else {
+    /// Ends the stream of a client that shuts down once its socket holds no data, so that the reset
+    /// follows what has been read. Returns whether the time for that has run out.
+    pub fn update_shutdown(&mut self, now: Instant) -> bool {
+        if self.shutdown_deadline.is_none() || self.connection.is_none() {
             return false;
-        };
-        let is_input_sent = self.drain.is_some()
-            || (self.sender.get_buffered_bytes() + connection.socket.count_unread_bytes() == 0
-                && !self.sender.has_messages());
-        now >= deadline || self.is_unopened() || (is_input_sent && self.is_output_flushed())
+        }
+        if self.detached_since.is_some() && self.drain.is_none() {
+            self.start_shutdown(now);
+        }
+        if self.is_output_flushed()
+            && let Some(connection) = &mut self.connection
+            && (connection.is_read_finished()
+                || (!connection.is_read_closed() && connection.socket.count_unread_bytes() == 0))
+        {
+            connection.finish_reads();
+            connection.record_failure();
+        }
+        self.is_unopened()
+            || self
+                .shutdown_deadline
+                .is_some_and(|deadline| now >= deadline)
     }
 
     /// A far end keeps firewalls open and notices a lost server. An application may be suspended, so
@@ -134,7 +149,7 @@ impl StreamState {
     fn update_keepalive(&mut self, now: Instant) {
         let is_blocked = self.sender.get_buffered_bytes() > 0
             && now - self.last_progress_at >= BLOCKED_STREAM_DELAY;
-        if (matches!(self.side, Side::Far(_)) || self.sender.is_finished() || is_blocked)
+        if (matches!(self.side, Side::Far(_)) || self.sender.is_ended() || is_blocked)
             && let Some(connection) = &mut self.connection
         {
             connection.enable_keepalive();
