@@ -13,6 +13,7 @@ mod fixture;
 mod guards;
 mod liars;
 mod majority;
+mod message_memory;
 mod network;
 mod network_limits;
 mod partitions;
