@@ -1,0 +1,36 @@
+# F47: false teardowns, and F52's gaps after faults
+
+**Found by** the sweeps in [failover](../failover.md), and finding 26 of [the release's check](../promise-check-release.md).
+
+## Fixed
+
+**`fault-short-cuts`** had false teardowns in 3 of 4 runs on `6cee33f`, and gaps of 2.3 to 3 s. [Stall notices](../stall-notices.md) and
+[moving transfers](../moving-transfers.md) describe the fixes. On seeds 31001 and 31002, on both kernels, it now has none, and gaps of at most 0.58 s.
+
+**A client that was paused for 2 s tore a circuit down.** By the code, a process that wakes can run its timers before it reads the receipt that is waiting. Links checked for unread
+input, and probes did not. A teardown now needs a second check, 20 ms after the first. `process_reads_its_input_after_a_pause_before_it_tears_down` fails without that.
+The original run could not be repeated, so this cause is inferred.
+
+## Open: a relay that falls to 1% of its rate
+
+In `degraded-relay`, a middle's uplink falls from 20 Mbit/s to 200 kbit/s, and its FIFO of 100 ms becomes one of 10 s. Streams move within 0.8 s. The circuits that they leave
+are then torn down, 10 to 17 a run, and the relay's neighbours sometimes wait over 1 s to write to it.
+
+| Two runs each | False teardowns | Longest write wait, s |
+|---|---|---|
+| As it is | 11, 11 | 0.5, 0.9 |
+| No stall notice while a link delivers old input, and no teardown without a notice | 10, 11 | 3.0, 1.8 |
+
+With the change, links timed out instead of probes: the FIFO overflows, and single links deliver nothing for over 2.75 s. To its neighbour, such a link equals
+one that was cut, for which P2 requires a teardown within 5 s. The link's round trip, which would earn an allowance, is known only after that silence. We see no timer that satisfies both, and removed the change.
+
+## Open: P3 just after short cuts
+
+`fault-short-cuts` adds 126 to 371 ms at p99, against 19 on `6cee33f`. Its only middle is cut for about 1 s, so every stream stalls on both of its circuits.
+A trace of each cell that waited over 150 ms showed the cause. For 1.5 s after its links have recovered, the middle's uplink is full of low-rate cells, which wait up to 1 s. They are the
+chats' backlog, the first flights of about 40 moves, and probes. Links leave TCP's backoff at different times, so the checker's 500 ms after a stream's own recovery do not cover it.
+
+We guessed that the moves to an equally dead standby were the excess, and let low-rate streams move only to a standby that has answered, as transfers do. Five runs added 39, 135, 308, 782 and 852 ms.
+That is no better, and costs every failover time, so we removed it. `fault-random-moves` adds 0.2 to 1.5 s in the same way.
+
+Untried: fewer probes after a notice on circuits that share a link, and ranking a moved transfer's first flight as bulk.
