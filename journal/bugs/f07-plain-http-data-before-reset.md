@@ -29,3 +29,10 @@ EPIPE, which means that the FIN came first.
 **Cost.** A reset waits for the reader. An application that writes over 16 MiB and reads nothing for 15 minutes is reset, as in the data path.
 A close-delimited response is no longer converted to chunks, so it ends the application's connection. A 200 MB download took 2.0 s against
 2.2 s (median of 5, on busy cores).
+
+## A bug of this fix
+
+A model that tested the change found that a complete close-delimited response ended in a reset after a pause of 105 s, for 15 of 21 sizes. The exit's
+keepalive draws a reset from the closed server, which follows the FIN onto the internal socket. The proxy took any failure of that socket to mean
+that the request was incomplete. It now decides that when the request ends, and forwards a response's end of file at once.
+`plain_http::reset_after_a_complete_response_leaves_its_end_of_file` fails without this. The table had missed it, since only some sizes put the tail there.

@@ -88,6 +88,34 @@ fn complete_response_arrives_although_the_next_pipelined_request_fails() {
     assert_receives(&exchange.application, body, Err(ErrorKind::ConnectionReset));
 }
 
+/// The exit's keepalive draws such a reset from a socket that its server closed a minute before.
+#[test]
+fn reset_after_a_complete_response_leaves_its_end_of_file() {
+    let testnet = Testnet::start_minimal();
+    // For one of these, the tail lies between the application's socket and the data path.
+    let lengths = Vec::from_iter((1..=32).map(|index| index * 250_000));
+    thread::scope(|scope| {
+        for length in lengths {
+            let (mut exchange, body) = (start_exchange(&testnet, GET), &PAYLOAD[..length]);
+            let server = scope.spawn(move || {
+                exchange
+                    .server
+                    .write_all(b"HTTP/1.0 200 OK\r\n\r\n")
+                    .unwrap();
+                exchange.server.write_all(body).unwrap();
+                exchange.server.shutdown(Shutdown::Write).unwrap();
+                reset_after_delivery(exchange.server);
+            });
+            scope.spawn(move || {
+                thread::sleep(4 * PAUSE);
+                read_http_head(&exchange.application).unwrap();
+                assert_receives(&exchange.application, body, Ok(()));
+                server.join().unwrap();
+            });
+        }
+    });
+}
+
 /// Linux discards the unsent bytes of a closed socket whose peer pauses for minutes.
 #[test]
 fn socket_stays_open_while_it_holds_part_of_the_last_response() {

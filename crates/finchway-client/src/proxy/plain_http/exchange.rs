@@ -3,8 +3,7 @@
 use std::{io, pin::pin, time::Duration};
 
 use futures_util::{FutureExt, future::FusedFuture};
-use tokio::time::sleep;
-use tokio_util::sync::CancellationToken;
+use tokio::{sync::SetOnce, time::sleep};
 
 use super::{
     body::{BodyScanner, Framing},
@@ -27,16 +26,18 @@ pub async fn run_exchange(
     server: &Connection,
     request: &RequestHead,
 ) -> io::Result<Reuse> {
-    let request_end = CancellationToken::new();
+    let request_end = SetOnce::new();
     let mut upload =
         pin!(forward_request(application, input, server, request, &request_end).fuse());
     let download = async {
         let mut reuse = forward_response(server, application, request).await?;
-        if !request_end.is_cancelled() {
+        if !request_end.initialized() {
             reuse.is_server_reusable = false;
-            let server_end = forward_server_end(server, application);
-            let failure = request_end.run_until_cancelled(server_end).await;
-            failure.map_or(Ok(()), Err)?;
+            tokio::select! {
+                biased;
+                _ = request_end.wait() => {}
+                error = forward_server_end(server, application) => return Err(error),
+            }
         }
         Ok(reuse)
     };
@@ -55,22 +56,25 @@ pub async fn run_exchange(
         server.run_until_stalled(rest).await;
     }
     let reuse = result?;
-    if server.has_failed() {
+    // A later failure, such as the reset of a socket that the server has closed, has lost nothing.
+    if request_end.get() != Some(&true) {
         return Err(io::Error::other("the request was reset before its end"));
     }
     Ok(Reuse {
         is_application_reusable: reuse.is_application_reusable && application.is_output_open(),
-        is_server_reusable: reuse.is_server_reusable && server.is_output_open(),
+        is_server_reusable: reuse.is_server_reusable
+            && server.is_output_open()
+            && !server.has_failed(),
     })
 }
 
-/// Cancels `request_end` after the request's last byte, and then forwards an end of file.
+/// Sets `request_end` to whether `server` has taken the whole request, and then forwards an end of file.
 async fn forward_request(
     application: &Connection,
     input: &mut Vec<u8>,
     server: &Connection,
     request: &RequestHead,
-    request_end: &CancellationToken,
+    request_end: &SetOnce<bool>,
 ) -> io::Result<()> {
     // A server that has failed may have responded first. The download finds out.
     let _ = server.write_all(&request.bytes).await;
@@ -84,7 +88,7 @@ async fn forward_request(
             break is_complete;
         }
     };
-    request_end.cancel();
+    let _ = request_end.set(!server.has_failed());
     if !is_complete || (input.is_empty() && !application.read_more(input).await?) {
         server.close_output();
     }
@@ -119,7 +123,11 @@ async fn forward_response(
         }
         if !server.read_more(&mut input).await? {
             return match response.framing {
-                Framing::UntilClose => Ok(response.reuse),
+                Framing::UntilClose => {
+                    // The response is complete, even if the rest of the request fails.
+                    application.close_output();
+                    Ok(response.reuse)
+                }
                 _ => Err(io::Error::other("the response ends within its body")),
             };
         }
