@@ -46,6 +46,9 @@ pub trait Reservation: Send + Sync {
         true
     }
 
+    /// Called on a stream's permit when the stream resets a connection that its destination still has.
+    fn record_reset(&mut self) {}
+
     /// Called when a forwarded circuit has lost its link to the next hop, or else to the previous one.
     fn record_link_failure(&self, _is_next_link: bool) {}
 }

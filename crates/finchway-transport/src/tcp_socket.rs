@@ -66,7 +66,7 @@ pub async fn connect_node(address: SocketAddr, source: Option<IpAddr>) -> io::Re
     }
 }
 
-fn start_connect(
+pub(crate) fn start_connect(
     socket: Socket,
     address: SocketAddr,
     source: Option<IpAddr>,

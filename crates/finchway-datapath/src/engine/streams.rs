@@ -88,8 +88,14 @@ impl Engine {
             &mut self.history,
             result.map_or_else(StreamChange::Reset, |()| StreamChange::Finished),
         );
-        if let (Some(connection), Ok(())) = (stream.connection.take(), result) {
-            connection.close_gracefully();
+        match (stream.connection.take(), result, &mut stream.side) {
+            (Some(connection), Ok(()), _) => connection.close_gracefully(),
+            (Some(connection), Err(_), Side::Far(far_end)) if connection.socket.is_connected() => {
+                if let Some(permit) = &mut far_end.permit {
+                    permit.record_reset();
+                }
+            }
+            _ => {}
         }
         let mut registry = self.shared.streams.lock();
         match &stream.side {

@@ -112,7 +112,7 @@ impl InitialWindow {
     pub fn prepare_socket(&self, socket: &dyn SocketIo) -> io::Result<()> {
         // A crash right after the handshake must not look like an empty request.
         socket.set_option(SocketOption::ResetOnClose(true))?;
-        // Before Linux 5.14, a buffer whose size has been set cannot be unlocked.
+        // Before Linux 5.15, a buffer whose size has been set cannot be unlocked.
         if self.downlink.is_none()
             || socket
                 .set_option(SocketOption::ReceiveBufferLock(false))

@@ -38,7 +38,7 @@ pub struct ReceiveBuffer {
 
 impl ReceiveBuffer {
     /// Ends autotuning, and keeps the first ACKs from extending the handshake's window. Fails without
-    /// an effect before Linux 5.14.
+    /// an effect before Linux 5.15.
     pub fn take_control(&mut self, socket: &dyn SocketIo) -> io::Result<()> {
         socket.set_option(SocketOption::ReceiveBufferLock(false))?;
         if std::mem::replace(&mut self.is_controlled, true) {
@@ -60,7 +60,7 @@ impl ReceiveBuffer {
         self.is_growth_stopped = is_stopped;
         self.is_size_fixed = (socket.set_option(SocketOption::ReceiveBufferLock(false))).is_err();
         if self.is_size_fixed {
-            // Before Linux 5.14, only setting a buffer's size ends its autotuning.
+            // Before Linux 5.15, only setting a buffer's size ends its autotuning.
             let _ = (socket.read_receive_buffer_size())
                 .and_then(|size| socket.set_option(SocketOption::ReceiveBufferSize(size / 2)));
         }

@@ -33,6 +33,8 @@ pub struct Exit {
     policy: ExitPolicy,
     advertised_addresses: Vec<IpAddr>,
     source_addresses: Vec<IpAddr>,
+    /// The operator has listed `source_addresses`, so the kernel must choose no other.
+    has_only_listed_sources: bool,
     host: Arc<ExitHost>,
 }
 
@@ -58,6 +60,10 @@ impl Exit {
                 .exit_source_addresses
                 .clone()
                 .unwrap_or_else(|| settings.listen.iter().map(SocketAddr::ip).collect()),
+            has_only_listed_sources: settings
+                .exit_source_addresses
+                .as_ref()
+                .is_some_and(|sources| !sources.is_empty()),
             host: host.clone(),
         })))
     }
@@ -109,10 +115,23 @@ impl Exit {
             .map(|address| SocketAddr::new(address.to_canonical(), port))
             .filter(|&address| self.policy.allows_destination(address, &own_networks))
             .partition(SocketAddr::is_ipv4);
-        let addresses = ipv4.into_iter().interleave(ipv6).collect_vec();
-        (!addresses.is_empty())
-            .then_some(addresses)
-            .ok_or(ResetReason::NotPermitted)
+        let failure = match (ipv4.is_empty(), ipv6.is_empty()) {
+            (true, true) => ResetReason::NotPermitted,
+            (true, false) => ResetReason::Ipv6Unavailable,
+            (false, _) => ResetReason::EgressFailed,
+        };
+        let mut addresses = ipv4.into_iter().interleave(ipv6).collect_vec();
+        addresses.retain(|address| self.has_source(address.ip()));
+        (!addresses.is_empty()).then_some(addresses).ok_or(failure)
+    }
+
+    fn has_source(&self, destination: IpAddr) -> bool {
+        let is_wildcard =
+            |source: &IpAddr| source.is_unspecified() && source.is_ipv4() == destination.is_ipv4();
+        !self.has_only_listed_sources
+            || destination.is_loopback()
+            || self.select_source(destination).is_some()
+            || self.source_addresses.iter().any(is_wildcard)
     }
 
     /// `None` leaves the choice to the kernel.
@@ -199,13 +218,12 @@ impl From<LookupError> for ResetReason {
 mod tests {
     use super::*;
 
-    /// Opens no socket: the hosts are addresses, and only the policy is applied.
-    #[tokio::test]
-    async fn the_default_policy_rejects_advertised_and_listed_addresses() {
-        let exit = Exit {
+    fn create_exit() -> Exit {
+        Exit {
             policy: ExitPolicy::default(),
             advertised_addresses: vec![[11, 0, 0, 1].into()],
             source_addresses: Vec::new(),
+            has_only_listed_sources: false,
             host: Arc::new(ExitHost::register_in(
                 &mut Default::default(),
                 Arc::new(finchway_transport::Downlink::new(
@@ -213,7 +231,31 @@ mod tests {
                     std::time::Instant::now(),
                 )),
             )),
-        };
+        }
+    }
+
+    #[tokio::test]
+    async fn a_family_that_the_listed_sources_lack_is_not_used() {
+        for (source, expected) in [
+            ("11.0.0.1", [None, Some(ResetReason::Ipv6Unavailable)]),
+            ("::", [Some(ResetReason::EgressFailed), None]),
+        ] {
+            let exit = Exit {
+                source_addresses: vec![source.parse().unwrap()],
+                has_only_listed_sources: true,
+                ..create_exit()
+            };
+            for (host, expected) in ["11.0.0.3", "2a00:1::1"].into_iter().zip(expected) {
+                let result = exit.resolve_allowed_addresses(host, 443, &[]).await;
+                assert_eq!(result.err(), expected, "{source} to {host}");
+            }
+        }
+    }
+
+    /// Opens no socket: the hosts are addresses, and only the policy is applied.
+    #[tokio::test]
+    async fn the_default_policy_rejects_advertised_and_listed_addresses() {
+        let exit = create_exit();
         let listed_addresses = [[11, 0, 0, 2].into()];
         for host in [
             "11.0.0.1",

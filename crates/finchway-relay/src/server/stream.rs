@@ -1,10 +1,10 @@
 //! Connects a client's stream to its destination.
 
-use std::time::Duration;
+use std::{net::SocketAddr, time::Duration};
 
 use finchway_protocol::reason::ResetReason;
-use finchway_transport::{Pacing, PendingStream, Permit, Reservation};
-use tokio::{net::TcpStream, time::timeout};
+use finchway_transport::{Pacing, PendingStream, Permit, Reservation, reset_check::confirm_reset};
+use tokio::{net::TcpStream, runtime::Handle, time::timeout};
 
 use super::Server;
 use crate::admission::{Holder, Lease, StreamLeases};
@@ -13,11 +13,27 @@ use crate::admission::{Holder, Lease, StreamLeases};
 const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
 
 struct StreamPermit {
-    _leases: [Lease; 2],
+    _uplink_share: Lease,
+    descriptor: Option<Lease>,
     _registration: Permit,
+    /// The connection's local and remote address, if a network can lose its packets.
+    addresses: Option<(SocketAddr, SocketAddr)>,
+    runtime: Handle,
 }
 
-impl Reservation for StreamPermit {}
+impl Reservation for StreamPermit {
+    fn record_reset(&mut self) {
+        if let Some((local, peer)) = self.addresses {
+            let descriptor = self.descriptor.take();
+            self.runtime.spawn(async move {
+                if let Err(error) = confirm_reset(local, peer).await {
+                    tracing::debug!("cannot confirm a destination's reset: {error}");
+                }
+                drop(descriptor);
+            });
+        }
+    }
+}
 
 /// Answers `stream`, a request of `circuit`, with the result of `connect`. `registration` is dropped
 /// when the stream closes.
@@ -35,20 +51,26 @@ pub fn open_stream(
     server.demand_increased.notify_one();
     server.check_descriptors();
     let StreamLeases {
-        lasting,
+        lasting: [uplink_share, descriptor],
         connecting,
     } = match server.admission.admit_stream(circuit) {
         Ok(leases) => leases,
         Err(_) if server.sweep_detached_streams() => return stream.reject(ResetReason::Busy),
         Err(reason) => return stream.reject(reason),
     };
-    let permit = StreamPermit {
-        _leases: lasting,
-        _registration: registration,
-    };
     server.tasks.spawn_control(async move {
         match timeout(OPEN_TIMEOUT, connect).await {
             Ok(Ok(socket)) => {
+                let addresses = socket.local_addr().ok().zip(socket.peer_addr().ok());
+                let permit = StreamPermit {
+                    _uplink_share: uplink_share,
+                    descriptor: Some(descriptor),
+                    _registration: registration,
+                    addresses: addresses.filter(|(local, peer)| {
+                        local.ip() != peer.ip() && !peer.ip().is_loopback()
+                    }),
+                    runtime: Handle::current(),
+                };
                 if let Err(error) = stream.accept(socket, pacing, Box::new(permit)) {
                     tracing::debug!("cannot hand a destination socket to the data path: {error}");
                 }

@@ -12,6 +12,7 @@ use std::{
 
 use finchway_testnet::up::ManifestEntry;
 use rustix::process::Signal;
+use socket2::SockRef;
 
 use crate::support::*;
 
@@ -315,5 +316,38 @@ fn an_endpoints_bandwidth_rate_covers_uploads_to_another_address() {
         let mut server = set_timeouts(listener.accept().unwrap().0);
         server.read_exact(&mut [0; 3 * RATE as usize]).unwrap();
         assert!(started_at.elapsed() > Duration::from_secs(2));
+    });
+}
+
+#[test]
+fn a_server_learns_of_a_reset_whose_packet_was_lost() {
+    run_in_namespaces(|| {
+        run_script("ip address add 192.0.2.1/32 dev lo; ip address add 192.0.2.2/32 dev lo");
+        let listener = TcpListener::bind("192.0.2.1:0").unwrap();
+        let testnet = Testnet::start_minimal();
+        let changes = "exit_policy = ['accept 192.0.2.1:*']\nexit_source_addresses = ['192.0.2.2']";
+        reload_config(testnet.get_node("exit0"), changes, 0);
+        wait_for_policy(&testnet.get_proxy_address().to_string());
+        let address = listener.local_addr().unwrap();
+        let stream = testnet.open_stream(address);
+        let mut server = set_timeouts(listener.accept().unwrap().0);
+
+        run_script(&format!(
+            "nft 'table ip cut {{ chain input {{ type filter hook input priority 0
+                tcp dport {port} tcp flags rst counter; tcp dport {port} drop; }}; }}'",
+            port = address.port()
+        ));
+        SockRef::from(&stream)
+            .set_linger(Some(Duration::ZERO))
+            .unwrap();
+        drop(stream);
+        wait_until("the exit's RST has been dropped", || {
+            !String::from_utf8(run_script("nft list ruleset"))
+                .unwrap()
+                .contains("packets 0")
+        });
+        run_script("nft flush ruleset");
+        let error = server.read(&mut [0]).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::ConnectionReset);
     });
 }

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod applications;
+mod boundary_values;
 mod circuits;
 mod client_errors;
 mod config;
