@@ -52,6 +52,7 @@ pub enum SocketOption {
     ResetOnClose(bool),
     /// Starts keepalive probes after this idle time, and repeats a lost one after a third of it.
     Keepalive(Duration),
+    NoKeepalive,
     MaxSegmentSize(usize),
     /// `TCP_NOTSENT_LOWAT`.
     UnsentLowWater(usize),

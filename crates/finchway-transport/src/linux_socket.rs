@@ -69,6 +69,7 @@ impl<T: AsFd + Debug + Send + Sync> SocketIo for LinuxSocket<T> {
                     .with_time(idle_time)
                     .with_interval(idle_time / 3),
             ),
+            SocketOption::NoKeepalive => socket.set_keepalive(false),
             SocketOption::MaxSegmentSize(size) => set_integer(IPPROTO_TCP, libc::TCP_MAXSEG, size),
             SocketOption::UnsentLowWater(size) => {
                 set_integer(IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, size)

@@ -24,6 +24,9 @@ const UNPACED_READ_SIZE: usize = 64 * 1024;
 /// peer acknowledges that amount promptly.
 const MIN_RESEND_BUFFER: usize = ACKNOWLEDGEMENT_THRESHOLD as usize;
 
+/// The time of the line that discarded input may take in each 200 ms, for all streams together.
+const DISCARD_SECONDS: f64 = 0.05;
+
 impl Engine {
     /// Sends the announcements and the requests, and opens the windows, that are due.
     pub(super) fn serve_ingress(&mut self) {
@@ -116,6 +119,20 @@ impl Engine {
             if length == 0 || !connection.read_into(sender, buffer, is_peek) || is_peek {
                 return;
             }
+        }
+    }
+
+    /// Discards input that the stream's other end no longer takes.
+    pub(super) fn drain_stream(&mut self, key: StreamKey) {
+        let limit = self.egress.get_shard_rate() as f64 * DISCARD_SECONDS;
+        let limit = (limit as usize).div_ceil(self.streams.len());
+        let stream = &mut *self.streams[key];
+        if let byte_count @ 1.. = stream.update_drain(&mut self.read_buffer, limit, self.now)
+            && let Some(connection) = &stream.connection
+            && let Some((index, Some(_))) = connection.registration
+        {
+            self.statistics.received_bytes += byte_count as u64;
+            self.egress.record_read(index, byte_count, self.now);
         }
     }
 

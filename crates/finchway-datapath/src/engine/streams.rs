@@ -369,11 +369,12 @@ impl Engine {
 
     /// Runs the stream's timers and releases its unused memory.
     pub(super) fn maintain_stream(&mut self, key: StreamKey) {
-        let (now, stream) = (self.now, &mut *self.streams[key]);
+        let (now, stream) = (self.now, &self.streams[key]);
         if stream.has_expired(|| self.shared.get_resume_timeout(), now) {
             return self.fail_stream(key, ResetReason::ResumeTimeout);
         }
-        stream.update_drain(&mut self.read_buffer, now);
+        self.drain_stream(key);
+        let stream = &mut *self.streams[key];
         if stream.has_drain_timed_out(now) {
             return self.evict_stream(key, EvictionReason::DrainTimeout);
         }

@@ -6,7 +6,7 @@ use finchway_protocol::cell::CellSize;
 
 use super::{
     SEGMENT_PAYLOAD_BYTES,
-    initial_window::IDLE_WINDOW_DELAY,
+    initial_window::{IDLE_WINDOW_DELAY, ORDINARY_WINDOW_BYTES},
     paced_stream::{PacedStream, Request},
     receive_buffer::ReceiveBuffer,
 };
@@ -107,7 +107,7 @@ impl StreamInput {
     pub fn stop_counting(&mut self, socket: &dyn SocketIo) {
         // Pacing may have left the window closed.
         if std::mem::take(&mut self.buffer).get_size() > 0 {
-            let _ = socket.set_option(SocketOption::ReceiveBufferSize(KERNEL_BUFFER_BYTES / 2));
+            let _ = socket.set_option(SocketOption::ReceiveBufferSize(ORDINARY_WINDOW_BYTES / 2));
         }
     }
 

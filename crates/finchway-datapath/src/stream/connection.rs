@@ -16,9 +16,6 @@ use crate::{
 /// Below the 60 s after which some firewalls forget an idle connection.
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
 
-/// Bounds the CPU time that an endless writer to a broken stream takes.
-const MAX_DISCARDED_BYTES_PER_CALL: usize = 4 << 20;
-
 pub(crate) struct Connection {
     pub socket: Socket,
     pub pacing: Pacing,
@@ -30,6 +27,7 @@ pub(crate) struct Connection {
     is_read_closed: bool,
     is_read_finished: bool,
     has_keepalive: bool,
+    has_sent_end: bool,
     /// The socket takes no more data. Its unread bytes, and a FIN behind them, are still valid.
     has_failed: bool,
     /// A write has consumed the socket's error, so an end of file is an artefact of the failure.
@@ -49,6 +47,7 @@ impl Connection {
             is_read_closed: false,
             is_read_finished: false,
             has_keepalive: false,
+            has_sent_end: false,
             has_failed: false,
             is_input_truncated: false,
         }
@@ -85,11 +84,12 @@ impl Connection {
 
     /// Drops input after [`Self::finish_reads`], because a peer that is blocked in a write may not
     /// read what it is still owed. Returns the byte count.
-    pub fn discard_input(&mut self, buffer: &mut [u8]) -> usize {
+    pub fn discard_input(&mut self, buffer: &mut [u8], limit: usize) -> usize {
         self.input.stop_counting(&*self.socket);
         let mut total_bytes = 0;
-        while total_bytes < MAX_DISCARDED_BYTES_PER_CALL {
-            match allow_would_block(self.socket.read(buffer)) {
+        while total_bytes < limit {
+            let length = buffer.len().min(limit - total_bytes);
+            match allow_would_block(self.socket.read(&mut buffer[..length])) {
                 Ok(Some(byte_count @ 1..)) => total_bytes += byte_count,
                 Ok(_) => break,
                 Err(_) => {
@@ -101,12 +101,26 @@ impl Connection {
         total_bytes
     }
 
-    pub fn enable_keepalive(&mut self) {
-        self.has_keepalive = self.has_keepalive
-            || self
-                .socket
-                .set_option(SocketOption::Keepalive(KEEPALIVE_IDLE_TIME))
-                .is_ok();
+    pub fn set_keepalive(&mut self, is_enabled: bool) {
+        let option = match is_enabled {
+            true => SocketOption::Keepalive(KEEPALIVE_IDLE_TIME),
+            false => SocketOption::NoKeepalive,
+        };
+        if is_enabled != self.has_keepalive && self.socket.set_option(option).is_ok() {
+            self.has_keepalive = is_enabled;
+        }
+    }
+
+    pub fn write_end(&mut self) {
+        self.has_sent_end = self.socket.shut_down_writes().is_ok();
+        if !self.has_sent_end {
+            self.record_failure();
+        }
+    }
+
+    /// Returns whether the peer's TCP has acknowledged all data, and at most the FIN behind it remains.
+    pub fn has_delivered_all_data(&self) -> bool {
+        self.has_sent_end && self.read_unconfirmed_bytes() <= 1
     }
 
     pub fn close_gracefully(self) {

@@ -144,11 +144,11 @@ impl StreamState {
 
     /// Neither end acknowledges what it can no longer deliver.
     fn may_acknowledge(&self) -> bool {
-        self.is_confirmed() && !self.has_socket_failed()
+        self.is_confirmed() && (!self.has_socket_failed() || self.has_server_finished())
     }
 
     fn needs_stop(&self) -> bool {
-        self.is_confirmed() && self.has_socket_failed()
+        self.is_confirmed() && !self.may_acknowledge()
     }
 
     pub fn write_messages(&mut self, writer: &mut PayloadWriter<'_>, now: Instant) {
@@ -180,8 +180,8 @@ impl StreamState {
         {
             // The far end acknowledges only what the destination's TCP has acknowledged.
             let unconfirmed_bytes = match self.side {
-                Side::Client(_) => 0,
-                Side::Far(_) => connection.read_unconfirmed_bytes(),
+                Side::Far(_) if !connection.has_failed() => connection.read_unconfirmed_bytes(),
+                _ => 0,
             };
             self.receiver
                 .write_acknowledgement(id, unconfirmed_bytes, writer);
@@ -270,11 +270,8 @@ impl StreamState {
                 .record_delivered(byte_count, spare_memory, now);
             self.last_progress_at = now;
         }
-        if !connection.has_failed()
-            && self.receiver.take_end()
-            && connection.socket.shut_down_writes().is_err()
-        {
-            connection.record_failure();
+        if !connection.has_failed() && self.receiver.take_end() {
+            connection.write_end();
         }
         byte_count
     }

@@ -77,7 +77,7 @@ fn end_outage_after(case: &mut Case, duration: Duration) {
 #[test]
 fn paused_receiver_gets_all_that_a_departed_sender_has_written() {
     for (far_end, [get_sender, get_receiver]) in list_routes() {
-        for size in [300_000, 550_000, 700_000, 900_000, LARGE_SIZE] {
+        for size in [300_000, 550_000, 700_000, 900_000, 2_000_000, LARGE_SIZE] {
             let mut case = open_stream(far_end, size);
             get_receiver(&mut case).is_reading = false;
             let expected_offset = write_and_reset(&mut case, get_sender, usize::MAX);
@@ -196,17 +196,59 @@ fn reset_follows_the_backlog_of_a_slow_transfer() {
 
 #[test]
 fn complete_reply_ends_cleanly_although_the_server_refuses_further_bytes() {
-    for size in (700_000..2_000_000).step_by(100_000) {
+    let fill_buffers = |size| {
         let mut case = open_stream(ENDPOINT, size);
         for get_end in DOWNLOAD {
             get_end(&mut case).is_reading = false;
         }
         get_server(&mut case).write_limit = usize::MAX;
         run_for(&mut case, 5 * SECOND);
-        get_application(&mut case).end_output_at(200);
-        let expected_offset = write_and_reset(&mut case, get_server, usize::MAX);
-        run_for(&mut case, 5 * SECOND);
-        assert_eq!(read_remainder(&mut case, get_application), expected_offset);
+        case
+    };
+    // The end of the reply then lies in the endpoint's kernel buffer.
+    let size = get_server(&mut fill_buffers(10 * LARGE_SIZE)).count_acknowledged_bytes() - 100_000;
+    let mut case = fill_buffers(size);
+    get_application(&mut case).end_output_at(200);
+    assert_eq!(write_and_reset(&mut case, get_server, usize::MAX), size + 1);
+    run_for(&mut case, 5 * SECOND);
+    assert_eq!(read_remainder(&mut case, get_application), size + 1);
+}
+
+#[test]
+fn stream_finishes_although_the_socket_of_its_closed_server_has_expired() {
+    let mut case = open_stream(EXIT, 100);
+    let wire = case.network.wires.last().unwrap().clone();
+    assert!(wire.has_keepalive(0));
+    get_server(&mut case).write_limit = usize::MAX;
+    run_for(&mut case, SECOND);
+    assert!(!wire.has_keepalive(0));
+    get_application(&mut case).write_limit = usize::MAX;
+    case.run_until(|_| wire.has_sent_end(0));
+    get_server(&mut case).is_reading = false;
+    wire.reset_both_ends();
+    run_for(&mut case, SECOND);
+    let expected = StreamEvent::Closed(Ok(()));
+    assert_eq!(case.client.streams[0].last_event, Some(expected));
+}
+
+#[test]
+fn exit_discards_the_output_of_a_server_within_its_rate() {
+    let mut case = open_stream(EXIT, 10 * LARGE_SIZE);
+    let exit = case.network.nodes[EXIT].shared.clone();
+    (exit.get_uplink()).set_bandwidth_rate(Some(400_000), case.network.now);
+    get_server(&mut case).is_reading = false;
+    write_and_reset(&mut case, get_application, 400_000);
+    get_server(&mut case).write_limit = usize::MAX;
+    run_for(&mut case, 5 * SECOND);
+    let measure_bytes = |case: &mut Case| {
+        let counted_bytes = exit.sum_statistics().received_bytes as usize;
+        [get_server(case).written_bytes, counted_bytes]
+    };
+    let initial_bytes = measure_bytes(&mut case);
+    run_for(&mut case, 10 * SECOND);
+    for (bytes, initial_bytes) in measure_bytes(&mut case).into_iter().zip(initial_bytes) {
+        let byte_count = bytes - initial_bytes;
+        assert!((300_000..1_100_000).contains(&byte_count), "{byte_count}");
     }
 }
 

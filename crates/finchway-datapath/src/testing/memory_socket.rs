@@ -53,6 +53,7 @@ struct End {
     is_closed: bool,
     resets_on_close: bool,
     quick_ack_count: usize,
+    has_keepalive: bool,
     is_reset: bool,
     error: Option<ErrorKind>,
     waits_for_space: bool,
@@ -121,6 +122,16 @@ impl Wire {
     #[cfg(test)]
     pub fn get_quick_ack_count(&self, side: usize) -> usize {
         self.0.lock()[side].quick_ack_count
+    }
+
+    #[cfg(test)]
+    pub fn has_keepalive(&self, side: usize) -> bool {
+        self.0.lock()[side].has_keepalive
+    }
+
+    #[cfg(test)]
+    pub fn has_sent_end(&self, side: usize) -> bool {
+        self.0.lock()[side].has_sent_end
     }
 
     /// Returns whether `side` has read without a lock on its receive buffer.
@@ -264,6 +275,8 @@ impl SocketIo for MemorySocket {
         self.access_end(|end, _| match option {
             SocketOption::ReceiveBufferLock(is_locked) => end.is_buffer_locked = is_locked,
             SocketOption::ResetOnClose(is_enabled) => end.resets_on_close = is_enabled,
+            SocketOption::Keepalive(_) => end.has_keepalive = true,
+            SocketOption::NoKeepalive => end.has_keepalive = false,
             SocketOption::QuickAck => end.quick_ack_count += 1,
             _ => {}
         });

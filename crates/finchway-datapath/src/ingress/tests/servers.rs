@@ -379,3 +379,16 @@ fn windows_that_short_answers_leave_unused_do_not_use_up_the_rate() {
             .all(|&key| exit.streams[key].input.buffer.get_unread_bytes() == 0)
     );
 }
+
+#[test]
+fn only_the_first_burst_of_a_near_server_is_left_undisturbed() {
+    for (round_trip_milliseconds, expected) in [(0, [true, true, false]), (10, [false; 3])] {
+        let mut exit = Exit::new();
+        let key = exit.send_request(round_trip_milliseconds, ENDLESS);
+        let input = &mut exit.streams[key].input;
+        let deferrals = [0, 500, 1000].map(|micros| {
+            (exit.servers).defers_first_read(input, exit.now + Duration::from_micros(micros))
+        });
+        assert_eq!(deferrals, expected);
+    }
+}

@@ -22,6 +22,14 @@ impl StreamState {
         self.connection.as_ref().is_some_and(Connection::has_failed)
     }
 
+    /// Returns whether the server has sent its FIN and taken all data. The reset with which its
+    /// expired socket answers a late FIN then fails nothing.
+    pub(super) fn has_server_finished(&self) -> bool {
+        matches!(self.side, Side::Far(_))
+            && self.sender.is_ended()
+            && (self.connection.as_ref()).is_some_and(Connection::has_delivered_all_data)
+    }
+
     pub fn has_failed(&self) -> bool {
         self.has_socket_failed() || self.get_failure_reason().is_some()
     }
@@ -82,8 +90,10 @@ impl StreamState {
                 && !self.sender.has_messages()
         };
         // An application that leaves before its reply expects nothing to be delivered.
-        (connection.has_failed() && (is_sent() || self.is_unopened()))
-            .then_some(ResetReason::ConnectionReset)
+        (connection.has_failed()
+            && !self.has_server_finished()
+            && (is_sent() || self.is_unopened()))
+        .then_some(ResetReason::ConnectionReset)
     }
 
     pub(super) fn is_unopened(&self) -> bool {

@@ -15,6 +15,9 @@ const DRAIN_TIMEOUT: Duration = Duration::from_mins(15);
 /// An application that writes this much to a broken stream without reading a byte has not merely paused.
 const ENDLESS_WRITER_BYTES: usize = 16 << 20;
 
+/// Bounds the CPU time that such a writer takes.
+const MAX_DISCARDED_BYTES_PER_VISIT: usize = 4 << 20;
+
 /// How long a client that shuts down passes data on before it discards the rest. This outlasts a teardown.
 const SHUTDOWN_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -84,11 +87,18 @@ impl StreamState {
     }
 
     /// Discards the input of a stream whose other end takes none, and records its output's progress.
-    pub fn update_drain(&mut self, buffer: &mut [u8], now: Instant) {
+    /// Returns the byte count, which is at most `paced_limit` if the input crosses the downlink.
+    pub fn update_drain(&mut self, buffer: &mut [u8], paced_limit: usize, now: Instant) -> usize {
         let (Some(drain), Some(connection)) = (&mut self.drain, &mut self.connection) else {
-            return;
+            return 0;
         };
-        drain.discarded_bytes += connection.discard_input(buffer);
+        let limit = if connection.get_flow().is_none() || connection.socket.has_loopback_peer() {
+            MAX_DISCARDED_BYTES_PER_VISIT
+        } else {
+            paced_limit.min(ENDLESS_WRITER_BYTES.saturating_sub(drain.discarded_bytes))
+        };
+        let byte_count = connection.discard_input(buffer, limit);
+        drain.discarded_bytes += byte_count;
         let confirmed_offset = (self.receiver.get_delivered_offset())
             .saturating_sub(connection.read_unconfirmed_bytes());
         if confirmed_offset > drain.confirmed_offset
@@ -99,6 +109,7 @@ impl StreamState {
                 ..Drain::new(now)
             };
         }
+        byte_count
     }
 
     /// Returns whether received data has waited for too long. An application may pause for any time,
@@ -144,15 +155,20 @@ impl StreamState {
                 .is_some_and(|deadline| now >= deadline)
     }
 
-    /// A far end keeps firewalls open and notices a lost server. An application may be suspended, so
-    /// a client probes only one that may have closed its socket, which looks like a half-close.
+    /// A far end keeps firewalls open and notices a lost server. After the server's FIN, a probe could
+    /// only draw a reset from its closed socket. An application may be suspended, so a client probes
+    /// only one that may have closed its socket, which looks like a half-close.
     fn update_keepalive(&mut self, now: Instant) {
         let is_blocked = self.sender.get_buffered_bytes() > 0
             && now - self.last_progress_at >= BLOCKED_STREAM_DELAY;
-        if (matches!(self.side, Side::Far(_)) || self.sender.is_ended() || is_blocked)
-            && let Some(connection) = &mut self.connection
-        {
-            connection.enable_keepalive();
+        match (&self.side, &mut self.connection) {
+            (Side::Far(_), Some(connection)) => {
+                connection.set_keepalive(!connection.is_read_closed())
+            }
+            (Side::Client(_), Some(connection)) if self.sender.is_ended() || is_blocked => {
+                connection.set_keepalive(true)
+            }
+            _ => {}
         }
     }
 
