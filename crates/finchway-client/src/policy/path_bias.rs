@@ -1,4 +1,4 @@
-//! Detects guards that fail circuits selectively.
+//! Detects guards that fail or delay circuits selectively.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -31,13 +31,32 @@ enum Outcome {
     Success,
     Failure,
     Refusal,
+    /// The handshake succeeded so late that a build through another middle was used instead.
+    Delay,
 }
+
+/// What suffices for a warning.
+struct Threshold {
+    includes_delays: bool,
+    min_count: usize,
+    min_percent: usize,
+}
+
+/// 30% is the share of failed circuits at which Tor's path bias detector gives its first notice.
+const FAILURE_THRESHOLD: Threshold = Threshold {
+    includes_delays: false,
+    min_count: 5,
+    min_percent: 30,
+};
+/// An honest guard is slow more often than it fails.
+const DELAY_THRESHOLD: Threshold = Threshold {
+    includes_delays: true,
+    min_count: 10,
+    min_percent: 50,
+};
 
 impl PathBias {
     const MAX_PAIR_COUNT: usize = 128;
-    const MIN_FAILURE_COUNT: usize = 5;
-    /// The share of failed circuits at which Tor's path bias detector gives its first notice.
-    const MIN_FAILURE_PERCENT: usize = 30;
     const MIN_FAILURE_RATIO: usize = 6;
     /// An outage of an honest guard fails many middles too, but all at once.
     const MIN_FAILURE_PERIOD_COUNT: usize = 4;
@@ -46,8 +65,8 @@ impl PathBias {
     pub fn record_success(&mut self, route: &Route) {
         self.insert_result(route, Outcome::Success);
         let guard = route.relays[GUARD_POSITION].identity;
-        let (failure_count, middle_count) = self.count_failures(|other| other == guard);
-        if 100 * failure_count < Self::MIN_FAILURE_PERCENT / 2 * middle_count {
+        let (failure_count, middle_count) = self.count_failures(true, |other| other == guard);
+        if 100 * failure_count < FAILURE_THRESHOLD.min_percent / 2 * middle_count {
             self.failure_periods.remove(&guard);
         }
     }
@@ -59,6 +78,14 @@ impl PathBias {
         } else {
             Outcome::Failure
         };
+        self.insert_failure(route, outcome, now);
+    }
+
+    pub fn record_delay(&mut self, route: &Route, now: Instant) {
+        self.insert_failure(route, Outcome::Delay, now);
+    }
+
+    fn insert_failure(&mut self, route: &Route, outcome: Outcome, now: Instant) {
         self.insert_result(route, outcome);
         let guard = route.relays[GUARD_POSITION].identity;
         let (period_count, end_time) = self.failure_periods.entry(guard).or_insert((0, now));
@@ -70,14 +97,23 @@ impl PathBias {
     /// If `guard` fails selectively, returns its numbers of failed and of all recent middles.
     /// Failing middles affect all guards alike, so it has to fail far more often than the others.
     pub fn detect_bias(&self, guard: Identity) -> Option<(usize, usize)> {
-        let (failure_count, middle_count) = self.count_failures(|other| other == guard);
-        if failure_count < Self::MIN_FAILURE_COUNT
-            || 100 * failure_count < Self::MIN_FAILURE_PERCENT * middle_count
+        [FAILURE_THRESHOLD, DELAY_THRESHOLD]
+            .iter()
+            .find_map(|threshold| self.check_threshold(guard, threshold))
+    }
+
+    fn check_threshold(&self, guard: Identity, threshold: &Threshold) -> Option<(usize, usize)> {
+        let includes_delays = threshold.includes_delays;
+        let (failure_count, middle_count) =
+            self.count_failures(includes_delays, |other| other == guard);
+        if failure_count < threshold.min_count
+            || 100 * failure_count < threshold.min_percent * middle_count
             || self.failure_periods.get(&guard)?.0 < Self::MIN_FAILURE_PERIOD_COUNT
         {
             return None;
         }
-        let (other_failure_count, other_count) = self.count_failures(|other| other != guard);
+        let (other_failure_count, other_count) =
+            self.count_failures(includes_delays, |other| other != guard);
         (failure_count * other_count
             >= Self::MIN_FAILURE_RATIO * other_failure_count * middle_count)
             .then_some((failure_count, middle_count))
@@ -102,7 +138,11 @@ impl PathBias {
 
     /// Returns the numbers of failures and of all results of the selected guards. Those after the
     /// latest success may belong to a general outage, and are left out.
-    fn count_failures(&self, is_selected: impl Fn(Identity) -> bool) -> (usize, usize) {
+    fn count_failures(
+        &self,
+        includes_delays: bool,
+        is_selected: impl Fn(Identity) -> bool,
+    ) -> (usize, usize) {
         let results = self
             .results
             .iter()
@@ -111,12 +151,13 @@ impl PathBias {
             .filter(|(_, result)| is_selected(result.guard));
         let failures = results
             .clone()
+            .filter(|(_, result)| includes_delays || result.outcome != Outcome::Delay)
             .filter(|(index, _)| self.is_guard_at_fault(*index));
         (failures.count(), results.count())
     }
 
-    /// A failure counts unless another guard has one with the same middle. A refusal counts only
-    /// if the middle has since admitted another guard's circuit.
+    /// A failure or delay counts unless another guard has one with the same middle. A refusal counts
+    /// only if the middle has since admitted another guard's circuit.
     fn is_guard_at_fault(&self, index: usize) -> bool {
         let PairResult {
             middle, outcome, ..
@@ -129,7 +170,10 @@ impl PathBias {
         };
         match outcome {
             Outcome::Success => false,
-            Outcome::Failure => count_results(self.results.len(), Outcome::Failure) == 1,
+            Outcome::Failure | Outcome::Delay => {
+                let count_all = |outcome| count_results(self.results.len(), outcome);
+                count_all(Outcome::Failure) + count_all(Outcome::Delay) == 1
+            }
             Outcome::Refusal => count_results(index, Outcome::Success) > 0,
         }
     }

@@ -7,7 +7,7 @@ use finchway_protocol::reason::RefusalReason;
 use super::{health::Health, path::Context};
 use crate::{
     error::StreamError,
-    route::{FarEnd, Relay, Route, Step},
+    route::{FarEnd, GUARD_POSITION, Relay, Route, Step},
 };
 
 /// What the next circuit of a path has to satisfy.
@@ -61,6 +61,7 @@ impl RouteRequest<'_> {
             (
                 penalty.failure_count + usize::from(is_reconnecting(&route.relays[0])),
                 self.iter_shared_counts(route).sum::<usize>(),
+                self.has_stalled_guard(route),
                 penalty,
                 self.failed_route
                     .map(|failed| route.count_shared_relays(failed)),
@@ -111,6 +112,14 @@ impl RouteRequest<'_> {
             }
         }
         routes
+    }
+
+    /// A guard that delays a middle's handshake must not get another middle for it.
+    fn has_stalled_guard(&self, route: &Route) -> bool {
+        let guard = route.relays[GUARD_POSITION].identity;
+        self.stalled_steps
+            .iter()
+            .any(|step| step.from == Some(guard))
     }
 
     fn iter_shared_counts(&self, route: &Route) -> impl Iterator<Item = usize> {

@@ -251,6 +251,11 @@ impl Policy {
         self.path_bias.record_success(route);
     }
 
+    /// Records that the middle of `route` answered, but late enough to lose to another build.
+    pub fn record_delayed_middle(&mut self, route: &Route, now: Instant) {
+        self.path_bias.record_delay(route, now);
+    }
+
     pub fn record_build_failure(
         &mut self,
         route: &Route,
@@ -343,9 +348,9 @@ impl Policy {
     pub fn get_guard_warning(&self, guard: Identity) -> Option<String> {
         let (failure_count, middle_count) = self.path_bias.detect_bias(guard)?;
         Some(format!(
-            "circuits through this guard failed for {failure_count} of the last {middle_count} \
-             middles; it may be steering the client to colluding relays. To replace it, list it \
-             in `excluded_relays`"
+            "circuits through this guard failed or were overdue for {failure_count} of the last \
+             {middle_count} middles; it may be steering the client to colluding relays. To replace \
+             it, list it in `excluded_relays`"
         ))
     }
 

@@ -96,7 +96,11 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
             }
         }
         CircuitEvent::Built { is_resume_only } => {
-            tables.policy.record_circuit(&route);
+            // A late success is no evidence in a guard's favour.
+            let build = tables.get_group_mut(group_id).find_build(id);
+            if !build.is_some_and(|build| build.is_middle_overdue()) {
+                tables.policy.record_circuit(&route);
+            }
             tables.running_builds.remove(&id);
             // The directory or the settings may have changed during the build.
             if is_resume_only || !tables.policy.allows_route(&route) {
@@ -111,10 +115,14 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
             let mut circuit = group.finish_build(id, route, now);
             circuit.is_obsolete = is_obsolete;
             for build in std::mem::take(&mut group.builds) {
-                // Only the handshake's result distinguishes a slow guard from a selective one.
-                let is_diagnostic = build
-                    .stalled_step
-                    .is_some_and(|step| step.position == MIDDLE_POSITION)
+                let is_overdue = build.is_middle_overdue();
+                let has_middle = build.hop_count > MIDDLE_POSITION;
+                if is_overdue && has_middle {
+                    tables.policy.record_delayed_middle(&build.route, now);
+                }
+                // Only the handshake's result distinguishes a delay from a failure.
+                let is_diagnostic = is_overdue
+                    && !has_middle
                     && tables
                         .diagnostics
                         .insert_build(build.id, &build.route, MIDDLE_POSITION);
@@ -245,8 +253,12 @@ fn handle_diagnostic_event(tables: &mut Tables, id: CircuitId, event: CircuitEve
     match event {
         CircuitEvent::HopOverdue { .. } => return,
         CircuitEvent::HopAdded { position, .. } if position < end_position => return,
-        CircuitEvent::HopAdded { position, .. } => {
-            tables.policy.record_circuit(&route);
+        CircuitEvent::HopAdded { position, duration } => {
+            if position == MIDDLE_POSITION && duration > tables.stall_timer.get_timeout() {
+                tables.policy.record_delayed_middle(&route, tables.now);
+            } else {
+                tables.policy.record_circuit(&route);
+            }
             if tables.policy.record_handshake(route.get_step(position)) {
                 tables.wake_blocked_groups();
             }

@@ -12,7 +12,7 @@ use super::event::{CircuitId, StreamId};
 use crate::{
     error::StreamError,
     policy::RouteRequest,
-    route::{FarEnd, Route, Step},
+    route::{FarEnd, MIDDLE_POSITION, Route, Step},
     status::{CircuitState, CircuitStatus, HopStatus},
 };
 
@@ -421,6 +421,13 @@ impl Group {
     /// Returns when an equal route replaces the standby, which relays count in full if it was active.
     fn get_replacement_time(&self) -> Option<Instant> {
         Some(self.standby.as_ref()?.active_at? + STANDBY_REPLACEMENT_DELAY)
+    }
+}
+
+impl Build {
+    pub fn is_middle_overdue(&self) -> bool {
+        self.stalled_step
+            .is_some_and(|step| step.position == MIDDLE_POSITION)
     }
 }
 

@@ -206,15 +206,20 @@ fn clients_with_the_same_configured_guards_prefer_different_caches() {
 }
 
 #[test]
-fn overdue_handshakes_cause_a_warning_only_if_they_fail() {
-    for (delay_seconds, expects_warning) in [(1, false), (60, true)] {
+fn overdue_handshakes_cause_a_warning_only_if_they_fail_or_select_middles() {
+    for (delay_ms, middle_count, expects_warning) in [
+        (250, 14, false),
+        (1000, 8, false),
+        (3000, 14, true),
+        (60_000, 14, true),
+    ] {
         let mut simulation = Simulation::start([2, 20, 5]);
         let slow_guard = get_identity(Role::Guard, 0);
-        for index in 0..14 {
+        for index in 0..middle_count {
             let link = (slow_guard, get_identity(Role::Middle, index));
             simulation
                 .link_delays
-                .insert(link, Duration::from_secs(delay_seconds));
+                .insert(link, Duration::from_millis(delay_ms));
         }
         for user_index in 0..150 {
             let index = simulation.request_stream(user_index, 443);
@@ -225,7 +230,7 @@ fn overdue_handshakes_cause_a_warning_only_if_they_fail() {
             assert_eq!(
                 guard.warning.is_some(),
                 expects_warning && guard.identity == slow_guard,
-                "{delay_seconds} s"
+                "{delay_ms} ms, {middle_count} middles"
             );
         }
     }
@@ -328,4 +333,22 @@ fn exit_that_conflicts_with_the_guards_leads_to_a_reserve_only_after_a_sampled_g
         assert!(simulation.streams[index].is_open);
         assert_eq!(simulation.dialed_guards.len(), expected);
     }
+}
+
+#[test]
+fn guard_that_delays_most_middles_gets_no_more_circuits_through_the_others() {
+    let mut simulation = Simulation::start([2, 200, 5]);
+    let guard = get_identity(Role::Guard, 0);
+    let links = (10..200).map(|index| (guard, get_identity(Role::Middle, index)));
+    simulation.link_delays = links.map(|link| (link, Duration::from_secs(5))).collect();
+    let mut guard_count = 0;
+    for user_index in 0..300 {
+        let index = simulation.request_stream(user_index, 443);
+        simulation.advance_time(0.7);
+        let is_attached = simulation.streams[index].circuit_id.is_some();
+        guard_count += usize::from(is_attached && simulation.get_relays(index)[0] == guard);
+        simulation.send_stream_event(index, StreamEvent::Closed(Ok(())));
+    }
+    // Half of the builds start at the guard, and 5% of those have a middle that it accepts.
+    assert!(guard_count < 75, "{guard_count} of 300 circuits");
 }
