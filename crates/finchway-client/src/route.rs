@@ -1,6 +1,10 @@
 //! The hops of one circuit.
 
-use std::{net::IpAddr, sync::Arc};
+use std::{
+    hash::{DefaultHasher, Hash, Hasher},
+    net::IpAddr,
+    sync::Arc,
+};
 
 use finchway_directory::RelayRecord;
 use finchway_protocol::{handshake::OnionPublicKey, identity::Identity, message::HopAddress};
@@ -18,6 +22,8 @@ pub struct Hop {
     pub identity: Identity,
     pub address: HopAddress,
     pub onion_key: OnionPublicKey,
+    /// Stands for the hop in a [`Step`]. See [`Self::for_endpoint`].
+    pub node_id: Identity,
 }
 
 /// What an exit's policy has to allow.
@@ -52,6 +58,23 @@ pub struct Step {
 }
 
 impl Hop {
+    /// Mixes `address` into `node_id`, since a failure at one address says nothing about another.
+    pub fn for_endpoint(
+        identity: Identity,
+        address: HopAddress,
+        onion_key: OnionPublicKey,
+    ) -> Self {
+        let (mut hasher, mut node_id) = (DefaultHasher::new(), identity);
+        (identity, format!("{address:?}")).hash(&mut hasher);
+        node_id.0[..8].copy_from_slice(&hasher.finish().to_le_bytes());
+        Self {
+            identity,
+            address,
+            onion_key,
+            node_id,
+        }
+    }
+
     pub fn get_exit_target(&self) -> ExitTarget {
         let (address, port) = match self.address {
             HopAddress::Socket(address) => (Some(address.ip()), address.port()),
@@ -84,11 +107,11 @@ impl ExitTarget {
 }
 
 impl FarEnd {
-    /// Returns the far end's position and identity.
+    /// Returns the far end's position, and its identity as in a [`Step`].
     pub fn get_node(&self) -> (usize, Identity) {
         match self {
             Self::Exit(exit) => (EXIT_POSITION, exit.identity),
-            Self::Endpoint(endpoint) => (ENDPOINT_POSITION, endpoint.identity),
+            Self::Endpoint(endpoint) => (ENDPOINT_POSITION, endpoint.node_id),
         }
     }
 }
@@ -117,6 +140,7 @@ impl Route {
             identity: relay.identity,
             address: HopAddress::Socket(address.expect("adjacent hops share an address family")),
             onion_key: relay.onion_key,
+            node_id: relay.identity,
         }
     }
 
@@ -124,7 +148,7 @@ impl Route {
     pub fn get_step(&self, position: usize) -> Step {
         let get_identity = |position: usize| match self.relays.get(position) {
             Some(relay) => relay.identity,
-            None => self.get_endpoint().identity,
+            None => self.get_endpoint().node_id,
         };
         let position = position.min(self.get_hop_count() - 1);
         Step {

@@ -90,11 +90,7 @@ pub(crate) fn index_endpoints(
         if hops
             .insert(
                 name,
-                Arc::new(Hop {
-                    identity,
-                    address: address.clone(),
-                    onion_key,
-                }),
+                Arc::new(Hop::for_endpoint(identity, address.clone(), onion_key)),
             )
             .is_some()
         {

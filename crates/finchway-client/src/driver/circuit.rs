@@ -123,6 +123,7 @@ impl CircuitTask {
             identity,
             address,
             onion_key,
+            ..
         } = route.get_hop(position);
         let result = circuit
             .extend_to(

@@ -236,7 +236,7 @@ impl Path {
             now,
             ..
         } = context;
-        let is_verified = |exit: &Identity| health.is_link_verified(*exit, endpoint.identity);
+        let is_verified = |exit: &Identity| health.is_link_verified(*exit, endpoint.node_id);
         let is_candidate = |exits: &[Relay], exit: &RelayRecord| {
             endpoint.get_exit_target().may_be_allowed_by(exit)
                 && exits.iter().all(|other| other.identity != exit.identity)
@@ -248,7 +248,7 @@ impl Path {
         }
         let is_usable = |exit: &RelayRecord| {
             !health.is_failing(EXIT_POSITION, exit.identity, now)
-                && !health.has_failed_link(ENDPOINT_POSITION, exit.identity, endpoint.identity, now)
+                && !health.has_failed_link(ENDPOINT_POSITION, exit.identity, endpoint.node_id, now)
         };
         if exits.iter().filter(|exit| is_usable(exit)).count() < MIN_USABLE_EXIT_COUNT
             && let Some(exit) = context.draw_relay(Role::Exit, |exit| {

@@ -1,14 +1,15 @@
 //! Which reports prove that a far end has lost its streams.
 
-use std::time::Duration;
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use finchway_directory::Role;
+use finchway_protocol::handshake::OnionPublicKey;
 
 use super::{
     network::get_identity,
     simulation::{ENDPOINT, SILENT, STOPPED, Simulation},
 };
-use crate::error::StreamError;
+use crate::{destination::Destination, error::StreamError, route::Hop};
 
 #[test]
 fn exits_with_a_rejecting_firewall_do_not_reset_the_streams_of_a_paused_endpoint() {
@@ -156,5 +157,29 @@ fn request_for_an_endpoint_survives_the_rejecting_firewalls_of_two_exits() {
         .into();
     let index = simulation.request_endpoint_stream();
     simulation.advance_time(1.0);
+    assert!(simulation.streams[index].is_open);
+}
+
+#[test]
+fn refusals_at_an_outdated_address_reset_no_stream_of_the_same_endpoint() {
+    let [current, outdated] = [9443, 9444].map(|port| {
+        let address = SocketAddr::from(([11, 9, 9, 9], port)).into();
+        Arc::new(Hop::for_endpoint(
+            ENDPOINT,
+            address,
+            OnionPublicKey([0; 32]),
+        ))
+    });
+    let mut simulation = Simulation::start([2, 3, 3]);
+    let index = simulation.request_destination(0, Destination::Endpoint(current.clone()));
+    simulation.advance_time(1.0);
+    simulation.fail_node(current.node_id, SILENT);
+    simulation.faults.insert(outdated.node_id, STOPPED);
+    for _ in 0..20 {
+        simulation.request_destination(1, Destination::Endpoint(outdated.clone()));
+        simulation.advance_time(1.0);
+    }
+    simulation.faults.clear();
+    simulation.advance_time(2.0);
     assert!(simulation.streams[index].is_open);
 }

@@ -159,6 +159,7 @@ impl Simulation {
             identity: ENDPOINT,
             address,
             onion_key: OnionPublicKey([0; 32]),
+            node_id: ENDPOINT,
         };
         self.request_destination(0, Destination::Endpoint(Arc::new(hop)))
     }
@@ -272,7 +273,7 @@ impl Simulation {
         self.execute_effects();
     }
 
-    fn request_destination(&mut self, user_index: usize, destination: Destination) -> usize {
+    pub fn request_destination(&mut self, user_index: usize, destination: Destination) -> usize {
         let credentials = Credentials::Http(user_index.to_be_bytes().into());
         let (index, key) = (
             self.streams.len(),
