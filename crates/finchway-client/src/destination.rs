@@ -21,10 +21,10 @@ impl Destination {
     pub fn from_target(target: &Target, endpoints: &HashMap<String, Arc<Hop>>) -> Option<Self> {
         match get_endpoint_name(&target.host) {
             Some(name) => endpoints.get(&name).cloned().map(Self::Endpoint),
-            None => Some(Self::Server(ExitTarget {
-                address: target.host.parse().ok(),
-                port: target.port,
-            })),
+            None => Some(Self::Server(ExitTarget::new(
+                target.host.parse().ok(),
+                target.port,
+            ))),
         }
     }
 

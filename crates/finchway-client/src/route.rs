@@ -33,6 +33,8 @@ pub struct ExitTarget {
     pub address: Option<IpAddr>,
     /// 0 for a request that only resolves.
     pub port: u16,
+    /// An exit has reported that the name has only IPv6 addresses.
+    pub is_ipv6_name: bool,
 }
 
 /// The node at which a stream's circuits end.
@@ -80,11 +82,19 @@ impl Hop {
             HopAddress::Socket(address) => (Some(address.ip()), address.port()),
             HopAddress::Name { port, .. } => (None, port),
         };
-        ExitTarget { address, port }
+        ExitTarget::new(address, port)
     }
 }
 
 impl ExitTarget {
+    pub fn new(address: Option<IpAddr>, port: u16) -> Self {
+        Self {
+            address,
+            port,
+            is_ipv6_name: false,
+        }
+    }
+
     pub fn may_be_allowed_by(self, exit: &RelayRecord) -> bool {
         match self.port {
             0 => exit.roles.exit && exit.exit_policy.has_accept_rule(),
@@ -101,6 +111,7 @@ impl ExitTarget {
                 let mut own_addresses = exit.addresses.iter();
                 own_addresses.any(|own| own.is_ipv4() == address.is_ipv4())
             }
+            None if self.is_ipv6_name && exit.addresses.iter().all(|own| own.is_ipv4()) => false,
             None => exit.exit_policy.allows_most_addresses(self.port),
         }
     }

@@ -129,7 +129,7 @@ impl ExitService {
     pub fn for_egress(target: ExitTarget) -> Self {
         Self::Egress {
             port: target.port,
-            is_ipv6: target.address.is_some_and(|address| address.is_ipv6()),
+            is_ipv6: target.is_ipv6_name || target.address.is_some_and(|address| address.is_ipv6()),
         }
     }
 }

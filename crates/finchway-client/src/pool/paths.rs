@@ -175,10 +175,7 @@ fn take_spare(tables: &mut Tables, destination: &Destination) -> Option<PathId> 
 
 fn select_spare_exit(tables: &Tables, path: &mut Path) -> Result<FarEnd, StreamError> {
     let mut select_exit = |port| {
-        let target = ExitTarget {
-            address: None,
-            port,
-        };
+        let target = ExitTarget::new(None, port);
         tables
             .policy
             .select_exit(path, target, &[], |_| false, tables.now)

@@ -198,7 +198,11 @@ fn select_exit(tables: &mut Tables, id: StreamId, path_id: PathId) -> Result<Far
                 && group.accepts_stream(&group.far_end, GroupKind::General)
         })
     };
-    let target = stream.destination.get_exit_target();
+    let mut target = stream.destination.get_exit_target();
+    target.is_ipv6_name = stream
+        .rejections
+        .iter()
+        .any(|(_, reason)| *reason == ResetReason::Ipv6Unavailable);
     let mut select_exit_except = |is_final: fn(ResetReason) -> bool| {
         let rejections = stream
             .rejections

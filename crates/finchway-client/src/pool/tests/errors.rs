@@ -426,3 +426,19 @@ fn destination_reaches_at_most_four_exits_of_a_path() {
     assert_fails(&mut simulation, index, 1.0, StreamError::ResolverFailed);
     assert_eq!(simulation.attached_far_ends.len(), 4);
 }
+
+#[test]
+fn name_with_only_ipv6_addresses_finds_the_exit_that_lists_one() {
+    let mut records = create_records([2, 3, 20]);
+    let (ipv6_exit, others) = records[5..].split_first_mut().unwrap();
+    ipv6_exit
+        .addresses
+        .push(([0x2a00, 1, 0, 0, 0, 0, 0, 1], 9001).into());
+    let failures = others
+        .iter()
+        .map(|exit| (exit.identity, ResetReason::Ipv6Unavailable))
+        .collect();
+    let mut simulation = Simulation::start_with(&records, PathSettings::default());
+    simulation.open_failures = failures;
+    (0..10).for_each(|user_index| _ = simulation.open_stream(user_index));
+}

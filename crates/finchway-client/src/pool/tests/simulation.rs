@@ -141,13 +141,7 @@ impl Simulation {
     }
 
     pub fn request_stream(&mut self, user_index: usize, port: u16) -> usize {
-        self.request_destination(
-            user_index,
-            Destination::Server(ExitTarget {
-                address: None,
-                port,
-            }),
-        )
+        self.request_destination(user_index, Destination::Server(ExitTarget::new(None, port)))
     }
 
     pub fn request_endpoint_stream(&mut self) -> usize {
