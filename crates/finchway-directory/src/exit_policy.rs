@@ -78,6 +78,25 @@ impl ExitPolicy {
             .is_some_and(|rule| rule.is_accept)
     }
 
+    /// Like [`Self::allows_destination`], for a summary, whose lost tail may have named any address.
+    pub(crate) fn may_allow_destination(
+        &self,
+        destination: SocketAddr,
+        own_networks: &[IpNet],
+    ) -> bool {
+        let is_truncated = self.rules.len() == MAX_SUMMARY_RULES
+            && self.rules.last() == Some(&ExitRule::ACCEPT_ALL);
+        let address = destination.ip().to_canonical();
+        let is_rejected_by = |rule: &ExitRule| {
+            !rule.is_accept
+                && rule
+                    .network
+                    .is_none_or(|network| network.contains(&address))
+        };
+        self.allows_destination(destination, own_networks)
+            || (is_truncated && !self.find_rules(destination.port()).any(is_rejected_by))
+    }
+
     /// Returns whether a client may learn of `address` by a lookup: it is public, or a rule names it.
     pub fn allows_lookup(&self, address: IpAddr) -> bool {
         let mut ports = self

@@ -48,7 +48,7 @@ impl RelayRecord {
                             .map(|own| own.ip().to_canonical().into()),
                     );
                     self.exit_policy
-                        .allows_destination((address, port).into(), &own_addresses)
+                        .may_allow_destination((address, port).into(), &own_addresses)
                 }
             }
     }

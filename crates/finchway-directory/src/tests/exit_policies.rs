@@ -170,3 +170,17 @@ fn long_policy_is_published_only_as_a_summary() {
     );
     transfer_policy(exit_policy).unwrap_err();
 }
+
+#[test]
+fn private_address_that_the_lost_tail_of_a_policy_names_is_left_to_the_exit() {
+    let hosts = (0..130).map(|host| format!("accept 10.0.0.{host}:*"));
+    let rules = ["reject *:25".to_owned()].into_iter().chain(hosts);
+    let exit_policy: ExitPolicy = rules.map(|rule| rule.parse().unwrap()).collect();
+    let mut record = create_record(0);
+    (record.roles.exit, record.exit_policy) = (true, exit_policy.to_summary());
+    let address = Some([10, 0, 0, 129].into());
+    assert_eq!(
+        [22, 25].map(|port| record.may_exit_to(address, port)),
+        [true, false]
+    );
+}
