@@ -31,7 +31,8 @@ enum Outcome {
     Success,
     Failure,
     Refusal,
-    /// The handshake succeeded so late that a build through another middle was used instead.
+    /// The handshake lost to another build, or the guard tore the circuit down later. A guard or
+    /// middle that is short of CPU time causes both.
     Delay,
 }
 

@@ -384,7 +384,9 @@ impl Policy {
         // The guard's list may be older than the client's.
         let may_be_unlisted = cause == Cause::Build(ExtendFailure::NotPermitted)
             && self.relays.view.is_newly_listed(&step.to);
-        if step.position == MIDDLE_POSITION
+        if step.position == MIDDLE_POSITION && cause == Cause::Teardown {
+            self.path_bias.record_delay(route, now);
+        } else if step.position == MIDDLE_POSITION
             && !refusal.is_some_and(RefusalReason::is_momentary)
             && !may_be_unlisted
         {

@@ -3,8 +3,12 @@
 use std::{collections::HashSet, time::Duration};
 
 use finchway_directory::Role;
-use finchway_protocol::reason::ExtendFailure;
+use finchway_protocol::{
+    onion::Report,
+    reason::{ExtendFailure, TeardownReason},
+};
 use finchway_transport::StreamEvent;
+use rand::RngExt;
 
 use super::{
     network::{START_TIME, create_records, create_view, get_identity},
@@ -12,6 +16,7 @@ use super::{
 };
 use crate::{
     pool::{CircuitEvent, Event, GuardEvent},
+    random::create_rng,
     settings::PathSettings,
 };
 
@@ -351,4 +356,46 @@ fn guard_that_delays_most_middles_gets_no_more_circuits_through_the_others() {
     }
     // Half of the builds start at the guard, and 5% of those have a middle that it accepts.
     assert!(guard_count < 75, "{guard_count} of 300 circuits");
+}
+
+/// Returns whether a warning appears while each guard loses its share of the links to middles.
+fn detect_warning_after_teardowns(loss_shares: [f64; 2], stream_count: usize) -> bool {
+    let mut simulation = Simulation::start([2, 200, 5]);
+    (0..stream_count).any(|user_index| {
+        let index = simulation.open_stream(user_index);
+        let [guard, ..] = simulation.get_relays(index);
+        if create_rng().random_bool(loss_shares[usize::from(guard.0[1])]) {
+            let report = Report {
+                position: Some(0),
+                reason: TeardownReason::LinkTimeout,
+            };
+            simulation.send_circuit_event(index, CircuitEvent::Closed(report));
+        }
+        simulation.advance_time(5.0);
+        simulation.send_stream_event(index, StreamEvent::Closed(Ok(())));
+        has_warning(&simulation)
+    })
+}
+
+#[test]
+fn link_timeouts_of_an_overloaded_guard_give_no_warning() {
+    assert!(!(0..50).any(|_| detect_warning_after_teardowns([0.5, 0.0], 40)));
+}
+
+#[test]
+fn guard_that_tears_most_circuits_down_gets_a_warning() {
+    let mut simulation = Simulation::start([2, 200, 5]);
+    let report = Report {
+        position: Some(0),
+        reason: TeardownReason::LinkTimeout,
+    };
+    let index = simulation.open_stream(0);
+    for user_index in 1..100 {
+        simulation.request_stream(user_index, 443);
+        simulation.advance_time(1.0);
+        for id in simulation.list_circuits_through(get_identity(Role::Guard, 0)) {
+            simulation.close_circuit(id, report);
+        }
+    }
+    assert!(simulation.streams[index].result.is_none() && has_warning(&simulation));
 }

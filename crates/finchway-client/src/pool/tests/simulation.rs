@@ -188,6 +188,14 @@ impl Simulation {
         builds.map(|(id, _)| *id).collect()
     }
 
+    pub fn list_circuits_through(&self, node: Identity) -> Vec<CircuitId> {
+        let circuits = self
+            .circuits
+            .iter()
+            .filter(|(_, circuit)| circuit.is_built() && circuit.order.route.contains_node(node));
+        circuits.map(|(id, _)| *id).collect()
+    }
+
     /// Returns the relays that builds have used at `position`.
     pub fn collect_hops(&self, position: usize) -> HashSet<Identity> {
         self.routes
@@ -481,7 +489,7 @@ impl Simulation {
         }
     }
 
-    fn close_circuit(&mut self, id: CircuitId, report: Report) {
+    pub fn close_circuit(&mut self, id: CircuitId, report: Report) {
         let mut events = vec![Event::Circuit(id, CircuitEvent::Closed(report))];
         for (stream, stream_id) in self.streams.iter_mut().zip(0..) {
             if stream
