@@ -528,7 +528,7 @@ fn client_closes_a_circuit_on_a_large_cell_that_other_messages_fill() {
 }
 
 /// Returns whether a client keeps its circuit after `cell_count` cells with `messages` from the far end.
-fn tolerates_cells(
+pub(super) fn tolerates_cells(
     is_stream_closed: bool,
     cell_count: usize,
     size: CellSize,

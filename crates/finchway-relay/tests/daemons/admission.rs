@@ -343,3 +343,29 @@ async fn status_names_the_reason_while_lost_circuits_keep_their_slots() {
         Some(RefusalReason::MaxCircuits)
     );
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a client without streams")]
+async fn a_client_without_streams_gets_none_of_the_reserve_for_moves() {
+    let mut network = Network::start().await;
+    network.relays[1].reload_with(|settings| settings.data_path.bandwidth_rate = Some(10 * 3584));
+    let _circuits = build_until_refused(&network, 2).await;
+    let (mut circuit, middle) = (
+        network.build_circuit(1).await,
+        network.relays[1].get_record(),
+    );
+    // Any refusal may be momentary.
+    for _ in 0..10 {
+        let extend = circuit.extend_to(
+            middle.addresses[0],
+            middle.identity,
+            &middle.onion_key,
+            CircuitPurpose::Resume,
+        );
+        assert!(
+            extend.await.is_err(),
+            "known issue: a client without streams can take the reserve"
+        );
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+}
