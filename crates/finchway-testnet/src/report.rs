@@ -25,7 +25,7 @@ use serde::Serialize;
 
 use crate::experiment::Experiment;
 use crate::records::Records;
-pub(crate) use check::check_correctness;
+pub(crate) use check::{INTEGRITY_CHECK_NAMES, check_correctness};
 pub use comparison::{PlotArguments, print_latency_plot};
 use values::FORMAT_VERSION;
 pub(crate) use values::Report;

@@ -1,12 +1,14 @@
 //! `finchway testnet sweep`: runs scenarios x variants x kernels x seeds, and summarizes them.
 
 mod executor;
+mod expectations;
 mod kernel;
 mod results;
 mod summary;
 mod variant;
 
 use std::collections::BTreeSet;
+use std::io::{self, Write};
 use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -15,12 +17,13 @@ use std::sync::Arc;
 use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
-use finchway_config::{ConfigFile, TimeSpan};
+use finchway_config::{ConfigFile, TimeSpan, load_file};
 
 use crate::random::draw_scenario;
 use crate::run::prepare_output_directory;
 use crate::scenario::{Scenario, ScenarioSource};
 use executor::{Executor, Run};
+use expectations::Expectations;
 use kernel::Kernel;
 use results::{RunKey, read_results};
 pub use summary::{SummarizeArguments, summarize_sweeps};
@@ -34,8 +37,11 @@ const MAX_SEED_COUNT: u64 = 100_000;
 pub struct SweepArguments {
     /// Scenario files, each optionally followed by :CASE or :KEY=VALUE. The name `random` draws a
     /// network from each seed
-    #[arg(value_name = "SCENARIO", required = true)]
+    #[arg(value_name = "SCENARIO", required_unless_present = "expectations")]
     scenarios: Vec<ScenarioSource>,
+    /// A table of further scenarios, each with the checks that must pass or are expected to fail
+    #[arg(long, value_name = "FILE")]
+    expectations: Option<PathBuf>,
     /// Receives results.jsonl, summary.json and each run's report
     #[arg(long, value_name = "DIR")]
     output_directory: PathBuf,
@@ -73,9 +79,13 @@ pub struct SweepArguments {
     timeout: TimeSpan,
 }
 
-/// Returns failure if a run failed a check or gave no report.
+/// Returns failure if a run failed a check that must pass, or gave no report.
 pub fn run_sweep(mut arguments: SweepArguments) -> Result<ExitCode> {
     let mut results = read_results(arguments.baseline.as_slice())?;
+    let expectations = arguments.expectations.as_ref();
+    let expectations: Option<Expectations> = expectations.map(load_file).transpose()?;
+    let listed_scenarios = expectations.iter().flat_map(Expectations::list_scenarios);
+    arguments.scenarios.extend(listed_scenarios);
     let directory = std::path::absolute(&arguments.output_directory)?;
     let runs_directory = directory.join("runs");
     let runs = arguments.list_runs()?;
@@ -100,7 +110,18 @@ pub fn run_sweep(mut arguments: SweepArguments) -> Result<ExitCode> {
         runs_directory,
     };
     results.extend(executor.execute_runs(&runs, &directory)?);
-    summary::publish_summary(&results, &[], Some(&directory.join("summary.json")))
+    let exit_code = summary::publish_summary(&results, &[], Some(&directory.join("summary.json")))?;
+    let Some(expectations) = expectations else {
+        return Ok(exit_code);
+    };
+    let verdict = expectations.judge_results(&results, &arguments.overrides);
+    let outcome = if verdict.has_passed { "met" } else { "NOT met" };
+    writeln!(
+        io::stdout(),
+        "\n{}The expectations are {outcome}",
+        verdict.text
+    )?;
+    Ok(ExitCode::from(u8::from(!verdict.has_passed)))
 }
 
 impl SweepArguments {

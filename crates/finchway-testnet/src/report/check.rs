@@ -10,6 +10,18 @@ pub const MAX_ADDED_LATENCY_MS: f64 = 50.0;
 /// How a reset appears to a reader, to a writer, and in a SOCKS reply. An end of file is none.
 const RESET_MESSAGES: [&str; 3] = ["Connection reset", "Broken pipe", "General failure"];
 
+const PAYLOAD_CHECK_NAME: &str = "every received byte is correct";
+const DAEMON_CHECK_NAME: &str = "no daemon exits";
+const CELL_CHECK_NAME: &str = "P1: cells arrive in order, once and unaltered";
+const RESUME_CHECK_NAME: &str = "P2: no acknowledged byte is lost or repeated";
+/// The checks whose failure no known bug excuses.
+pub const INTEGRITY_CHECK_NAMES: [&str; 4] = [
+    PAYLOAD_CHECK_NAME,
+    DAEMON_CHECK_NAME,
+    CELL_CHECK_NAME,
+    RESUME_CHECK_NAME,
+];
+
 const MAX_LISTED_VIOLATIONS: usize = 10;
 
 #[derive(Debug, Serialize)]
@@ -49,27 +61,21 @@ pub fn check_correctness(records: &Records, history: Option<&HistoryReport>) -> 
     );
     let mut checks = vec![
         Check::from_violations(
-            "every received byte is correct",
+            PAYLOAD_CHECK_NAME,
             corruptions.map(|(name, workload)| {
                 format!("{} streams of {name}", workload.corrupt_stream_count)
             }),
         ),
         Check::from_violations("no stream fails", errors),
-        Check::from_violations("no daemon exits", records.daemon_failures.iter().cloned()),
+        Check::from_violations(DAEMON_CHECK_NAME, records.daemon_failures.iter().cloned()),
     ];
     if let Some(HistoryReport { integrity, .. }) = history {
         checks.extend([
-            Check::from_violations(
-                "P1: cells arrive in order, once and unaltered",
-                integrity.cell_violations.clone(),
-            ),
+            Check::from_violations(CELL_CHECK_NAME, integrity.cell_violations.clone()),
             Check {
                 is_applicable: integrity.verified_resume_count > 0
                     || !integrity.stream_violations.is_empty(),
-                ..Check::from_violations(
-                    "P2: no acknowledged byte is lost or repeated",
-                    integrity.stream_violations.clone(),
-                )
+                ..Check::from_violations(RESUME_CHECK_NAME, integrity.stream_violations.clone())
             },
         ]);
     }

@@ -41,6 +41,8 @@ pub struct RunResult {
     pub wall_seconds: f64,
     /// Why the run has no report.
     pub error: Option<String>,
+    #[serde(default)]
+    pub check_names: Vec<String>,
     /// The detail of each, by name.
     pub failed_checks: BTreeMap<String, String>,
     /// The workloads to which P3 applies.
@@ -73,6 +75,7 @@ impl RunResult {
             variant_index,
             wall_seconds: wall_time.as_secs_f64(),
             error,
+            check_names: list_check_names(&report),
             failed_checks: list_failed_checks(&report),
             low_rate_workloads: list_names("low_rate_workloads"),
             bulk_workloads: list_names("bulk_workloads"),
@@ -135,6 +138,13 @@ impl fmt::Display for RunResult {
             self.failed_checks.len()
         )
     }
+}
+
+fn list_check_names(report: &Value) -> Vec<String> {
+    let checks = report["checks"].as_array().into_iter().flatten();
+    checks
+        .filter_map(|check| Some(check["name"].as_str()?.to_owned()))
+        .collect()
 }
 
 pub fn list_failed_checks(report: &Value) -> BTreeMap<String, String> {
