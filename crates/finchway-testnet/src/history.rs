@@ -9,6 +9,7 @@ mod exclusion;
 mod failover;
 mod integrity;
 mod paths;
+mod resets;
 mod standby;
 #[cfg(test)]
 mod tests;
@@ -29,7 +30,7 @@ use self::{
 pub use self::{
     disruption::FlowName, exclusion::exclude_periods, paths::FlowPaths, topology::get_backoff_end,
 };
-use crate::records::{Records, WorkloadRecords};
+use crate::records::{Records, Reset, WorkloadRecords};
 use crate::statistics::Distribution;
 
 /// The `history` object of `report.json`.
@@ -54,6 +55,9 @@ pub struct HistoryReport {
     /// For each workload that a fault hit, its records without the periods of disruption.
     #[serde(skip)]
     pub undisrupted_workloads: BTreeMap<String, WorkloadRecords>,
+    /// For each workload, the resets of streams whose own client or far end no fault had ended.
+    #[serde(skip)]
+    pub unexplained_resets: BTreeMap<String, Vec<Reset>>,
 }
 
 impl HistoryReport {
@@ -79,6 +83,7 @@ impl HistoryReport {
             standby_stall_ms: standby::measure_standby_stalls(&topology, &disruptions, records),
             links: LinkTiming::new(&topology),
             undisrupted_workloads,
+            unexplained_resets: resets::find_unexplained_resets(&topology, &disruptions, records),
         })
     }
 }

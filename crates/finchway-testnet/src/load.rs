@@ -151,7 +151,7 @@ fn start_flows(
         }
         let recorder = Arc::clone(recorder);
         handles.push(tasks.spawn(async move {
-            recorder.record_result(run_flow(flow, &recorder).await);
+            recorder.record_result(index, None, run_flow(flow, &recorder).await);
             Ok(())
         }));
     }

@@ -51,13 +51,14 @@ pub struct WorkloadRecords {
     pub transfers: Vec<Transfer>,
     /// Verified bulk payload over time.
     pub bytes_per_interval: Vec<u64>,
-    /// The number of streams on which a byte differed from the seeded sequence.
+    /// The number of streams with a wrong byte, a repeated request or an early end of file.
     pub corrupt_stream_count: u64,
     /// The exchanges of a link workload that a refusal completed.
     #[serde(default)]
     pub refusal_count: u64,
-    /// The number of failed streams by error message.
+    /// The number of failed streams by error message, without `resets`.
     pub errors: BTreeMap<String, u64>,
+    pub resets: Vec<Reset>,
     pub gaps: Vec<Gap>,
     pub connections: Vec<ProxyConnection>,
 }
@@ -69,10 +70,21 @@ pub struct Gap {
     pub period: Range<Duration>,
 }
 
+/// A reset that the client's end of a flow saw.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Reset {
+    pub flow_index: usize,
+    /// Selects among a flow's overlapping connections. `None` denotes its last one.
+    pub circuit_index: Option<usize>,
+    pub time: Duration,
+    pub message: String,
+}
+
 /// Links a flow to the stream that a client's history records for the same port.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct ProxyConnection {
     pub flow_index: usize,
+    pub circuit_index: usize,
     pub node: String,
     pub port: u16,
     pub time: Duration,

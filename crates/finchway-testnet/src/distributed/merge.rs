@@ -110,6 +110,7 @@ fn add_workload(total: &mut WorkloadRecords, addend: WorkloadRecords) {
         corrupt_stream_count,
         refusal_count,
         errors,
+        resets,
         gaps,
         connections,
     } = addend;
@@ -125,6 +126,7 @@ fn add_workload(total: &mut WorkloadRecords, addend: WorkloadRecords) {
     for (message, count) in errors {
         *total.errors.entry(message).or_default() += count;
     }
+    total.resets.extend(resets);
     total.gaps.extend(gaps);
     total.connections.extend(connections);
 }

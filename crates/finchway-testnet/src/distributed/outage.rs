@@ -11,9 +11,6 @@ use crate::records::{MachineOutage, MachineRecords, Records, Transfer, WorkloadR
 use crate::scenario::{FaultKind, Workload};
 use crate::timeline::Timeline;
 
-/// Counts against the resets that the lost streams of a run excuse.
-const LOST_CLIENT_ERROR: &str = "Connection reset: the client's machine was killed";
-
 /// The outages of one machine.
 type Outages<'a> = Vec<&'a MachineOutage>;
 
@@ -67,9 +64,6 @@ fn exclude_failed_flow_ends(
     timeline: &Timeline,
 ) {
     let last_start_time = timeline.loaded.end - Duration::from_nanos(1);
-    let last_open_time = workload
-        .start
-        .map(|_| timeline.get_transfer_start(workload, workload.count));
     let list_outages = |flow_index: usize| {
         let source_outages = sources[flow_index % sources.len()].iter();
         // The history checker excludes the cut of a client.
@@ -82,13 +76,6 @@ fn exclude_failed_flow_ends(
     let recorded_flows: HashSet<_> = transfers.map(|transfer| transfer.flow_index).collect();
     let mut periods = HashMap::new();
     for flow_index in 0..workload.count {
-        let mut kills = sources[flow_index % sources.len()]
-            .iter()
-            .copied()
-            .filter(is_kill);
-        if kills.any(|kill| Some(kill.period.start) > last_open_time) {
-            *records.errors.entry(LOST_CLIENT_ERROR.into()).or_default() += 1;
-        }
         if workload.kind.is_bulk()
             && list_outages(flow_index).any(is_kill)
             && !recorded_flows.contains(&flow_index)

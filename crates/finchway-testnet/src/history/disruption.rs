@@ -16,7 +16,7 @@ use super::{
 use crate::records::node_history::{Change, StreamRecord};
 use crate::{
     records::{FaultRecord, NEVER},
-    records::{Records, WorkloadRecords},
+    records::{ProxyConnection, Records, WorkloadRecords},
     scenario::FaultKind,
 };
 
@@ -48,6 +48,7 @@ pub struct Disruption<'a> {
     /// At a client that left the circuit: when its application got data again, or the reset.
     pub recovery_time: Option<Duration>,
     pub flow: Option<FlowName<'a>>,
+    pub connection: Option<&'a ProxyConnection>,
 }
 
 pub struct Disruptions<'a>(pub Vec<Disruption<'a>>);
@@ -141,7 +142,7 @@ impl Disruption<'_> {
         )
     }
 
-    fn is_fatal(&self) -> bool {
+    pub fn is_fatal(&self) -> bool {
         let duration = self.fault.period.end - self.fault.period.start;
         let timeout = if self.position == 0 {
             DEFAULT_RESUME_TIMEOUT
@@ -268,7 +269,7 @@ impl<'a> Attachment<'a> {
         topology: &Topology<'a>,
         load: &LoadIndex<'a>,
     ) -> Disruption<'a> {
-        let flow = load.find_flow(self.node, self.stream);
+        let (flow, connection) = load.find_connection(self.node, self.stream).unzip();
         let teardown_delay = self.measure_teardown(fault, topology);
         let has_survived = teardown_delay.is_none() && self.period.end > get_effect_end(fault);
         let is_far_end = position >= EXIT_POSITION && position + 1 == self.path.len();
@@ -288,6 +289,7 @@ impl<'a> Attachment<'a> {
                 })
                 .filter(|_| !has_survived),
             flow,
+            connection,
         }
     }
 
@@ -382,8 +384,8 @@ impl<'a> Attachment<'a> {
 /// What the applications saw.
 #[derive(Default)]
 pub struct LoadIndex<'a> {
-    /// By client node and source port: when each connection to the proxy was made, and by whom.
-    connections: HashMap<(&'a str, u16), Vec<(Duration, FlowName<'a>)>>,
+    /// By client node and source port: each connection to the proxy, and its flow.
+    connections: HashMap<(&'a str, u16), Vec<(FlowName<'a>, &'a ProxyConnection)>>,
     /// The periods in which each flow waited for data.
     waits: HashMap<FlowName<'a>, Vec<Range<Duration>>>,
 }
@@ -398,7 +400,7 @@ impl<'a> LoadIndex<'a> {
                     .connections
                     .entry(key)
                     .or_default()
-                    .push((connection.time, (name, connection.flow_index)));
+                    .push(((name, connection.flow_index), connection));
             }
             let exchange_waits = workload.exchanges.iter().filter_map(|exchange| {
                 exchange.timing.map(|timing| {
@@ -424,12 +426,20 @@ impl<'a> LoadIndex<'a> {
     }
 
     pub fn find_flow(&self, node: &'a str, stream: &StreamRecord) -> Option<FlowName<'a>> {
+        Some(self.find_connection(node, stream)?.0)
+    }
+
+    fn find_connection(
+        &self,
+        node: &'a str,
+        stream: &StreamRecord,
+    ) -> Option<(FlowName<'a>, &'a ProxyConnection)> {
         let connections = self.connections.get(&(node, stream.application_port?))?;
         let stream_time = stream.changes.first()?.time;
         connections
             .iter()
-            .min_by_key(|(time, _)| time.abs_diff(stream_time))
-            .map(|(_, flow)| *flow)
+            .min_by_key(|(_, connection)| connection.time.abs_diff(stream_time))
+            .copied()
     }
 
     /// Returns when the application that was waiting at `time` got its next byte.

@@ -21,6 +21,7 @@ use crate::{
 };
 
 mod moves;
+mod resets;
 mod teardowns;
 
 const START_UNIX_TIME: Duration = Duration::from_micros(1_799_379_402_820_526);
@@ -104,6 +105,7 @@ fn add_exchange(records: &mut Records, start_seconds: u64, latency_ms: u64) {
 fn add_connection(records: &mut Records, port: u16) {
     get_workload(records).connections.push(ProxyConnection {
         flow_index: 0,
+        circuit_index: 0,
         node: "client0".to_owned(),
         port,
         time: Duration::ZERO,
@@ -325,15 +327,6 @@ fn queued_refusal_violates_p5() {
         }
     });
     assert_failures(&records, &["P5: history.refusal_delay"]);
-}
-
-#[test]
-fn reset_is_a_failure_unless_the_far_end_was_lost() {
-    let mut records = load_records();
-    get_workload(&mut records)
-        .errors
-        .insert("Connection reset by peer".to_owned(), 1);
-    assert_failures(&records, &["no stream fails"]);
 }
 
 #[test]

@@ -26,7 +26,7 @@ const POSITION_NAMES: [&str; 5] = ["client", "guard", "middle", "exit", "endpoin
 const TOLERATED_PAUSE: Duration = Duration::from_millis(2050);
 
 /// Each machine starts its clock when it passes a barrier, so a reset can appear to precede its kill.
-const MAX_CLOCK_OFFSET: Duration = Duration::from_millis(100);
+pub(super) const MAX_CLOCK_OFFSET: Duration = Duration::from_millis(100);
 
 const MAX_LISTED_TEARDOWNS: usize = 10;
 

@@ -127,6 +127,7 @@ impl Flow {
             .connections
             .push(ProxyConnection {
                 flow_index: self.index,
+                circuit_index,
                 node: self.source.node.name.clone(),
                 port: proxy.local_addr()?.port(),
                 time: self.recorder.clock.now(),

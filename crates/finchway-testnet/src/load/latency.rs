@@ -74,8 +74,9 @@ pub async fn run_fetch_flow(mut flow: Flow, period: Range<Duration>) {
     let fetches = schedule.into_iter().zip(requests.chunks(request_count));
     let fetches: Vec<_> = fetches
         .map(|(exchange, requests)| async move {
+            let result = run_fetch(flow, exchange, requests).await;
             flow.recorder
-                .record_result(run_fetch(flow, exchange, requests).await);
+                .record_result(flow.index, Some(exchange.index), result);
         })
         .collect();
     join_all(fetches).await;
@@ -131,7 +132,7 @@ pub async fn run_link_flow(mut flow: Flow, period: Range<Duration>) {
         Ok(())
     };
     for result in join_all(schedule.into_iter().map(open_link)).await {
-        flow.recorder.record_result(result);
+        flow.recorder.record_result(flow.index, None, result);
     }
 }
 

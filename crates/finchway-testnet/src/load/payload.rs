@@ -32,6 +32,10 @@ pub struct Payload {
 #[error("received bytes differ from the seeded payload")]
 pub struct CorruptPayload;
 
+#[derive(Debug, thiserror::Error)]
+#[error("the stream ended before the payload was complete")]
+pub struct TruncatedPayload;
+
 impl Payload {
     pub fn new(seed: u64) -> Self {
         Self {

@@ -5,12 +5,16 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use super::payload::CorruptPayload;
+use super::payload::{CorruptPayload, TruncatedPayload};
 use crate::records::{
-    Exchange, ExchangeTiming, GOODPUT_INTERVAL, Gap, MIN_RECORDED_GAP, Transfer, WorkloadRecords,
+    Exchange, ExchangeTiming, GOODPUT_INTERVAL, Gap, MIN_RECORDED_GAP, Reset, Transfer,
+    WorkloadRecords,
 };
 use crate::scenario::Workload;
 use crate::timeline::{Clock, Timeline};
+
+/// How a reset appears to a reader, to a writer, and in a SOCKS reply. An end of file is none.
+const RESET_MESSAGES: [&str; 3] = ["Connection reset", "Broken pipe", "General failure"];
 
 pub struct Recorder {
     pub workload: Workload,
@@ -66,10 +70,31 @@ impl Recorder {
         });
     }
 
-    pub fn record_result(&self, result: anyhow::Result<()>) {
+    /// Records how the client's end of a flow ended, or one of its overlapping fetches.
+    pub fn record_result(
+        &self,
+        flow_index: usize,
+        circuit_index: Option<usize>,
+        result: anyhow::Result<()>,
+    ) {
         let Err(error) = result else { return };
+        let message = format!("{error:#}");
+        if !RESET_MESSAGES.iter().any(|part| message.contains(part)) {
+            return self.record_error(&error);
+        }
+        self.records.lock().resets.push(Reset {
+            flow_index,
+            circuit_index,
+            time: self.clock.now(),
+            message,
+        });
+    }
+
+    /// Records a failure that no fault excuses.
+    pub fn record_error(&self, error: &anyhow::Error) {
         let mut records = self.records.lock();
-        records.corrupt_stream_count += u64::from(error.is::<CorruptPayload>());
+        records.corrupt_stream_count +=
+            u64::from(error.is::<CorruptPayload>() || error.is::<TruncatedPayload>());
         *records.errors.entry(format!("{error:#}")).or_default() += 1;
     }
 
@@ -143,9 +168,8 @@ mod tests {
     use super::*;
     use crate::scenario::Phases;
 
-    /// Records 100 bytes at each of `seconds`. The default loaded phase spans 26 s to 56 s.
-    fn measure_transfer(seconds: impl IntoIterator<Item = u64>) -> (u64, u64) {
-        let recorder = Recorder {
+    fn create_recorder() -> Recorder {
+        Recorder {
             workload: Workload::default(),
             workload_index: 0,
             timeline: Timeline::new(&Phases::default()),
@@ -153,7 +177,23 @@ mod tests {
                 start: Instant::now(),
             },
             records: Mutex::default(),
-        };
+        }
+    }
+
+    #[test]
+    fn wrong_bytes_and_an_early_end_of_file_are_corruption_and_no_reset() {
+        let recorder = create_recorder();
+        let reset = std::io::Error::from(nix::errno::Errno::ECONNRESET);
+        for error in [CorruptPayload.into(), TruncatedPayload.into(), reset.into()] {
+            recorder.record_result(0, None, Err(error));
+        }
+        let records = recorder.records.into_inner();
+        assert_eq!((records.corrupt_stream_count, records.resets.len()), (2, 1));
+    }
+
+    /// Records 100 bytes at each of `seconds`. The default loaded phase spans 26 s to 56 s.
+    fn measure_transfer(seconds: impl IntoIterator<Item = u64>) -> (u64, u64) {
+        let recorder = create_recorder();
         let mut meter = recorder.start_transfer(0);
         for second in seconds {
             meter.record_progress(100, Duration::from_secs(second));

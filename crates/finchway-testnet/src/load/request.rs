@@ -10,7 +10,7 @@ use anyhow::{Result, bail, ensure};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 
-use super::payload::{CorruptPayload, MAX_CHUNK_BYTES, Payload};
+use super::payload::{CorruptPayload, MAX_CHUNK_BYTES, Payload, TruncatedPayload};
 
 /// The size of a body that outlasts any run.
 pub const ENDLESS: u64 = u64::MAX;
@@ -157,7 +157,7 @@ async fn receive_payload(
             match reader
                 .try_read(&mut buffer[..remaining_bytes.min(MAX_CHUNK_BYTES as u64) as usize])
             {
-                Ok(0) => bail!("the stream ended before the payload was complete"),
+                Ok(0) => bail!(TruncatedPayload),
                 Ok(length) => {
                     payload.verify_chunk(&buffer[..length])?;
                     remaining_bytes -= length as u64;

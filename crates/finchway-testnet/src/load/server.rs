@@ -31,11 +31,10 @@ pub async fn serve_connections(
             let result =
                 serve_requests(stream, &recorders, &first_seeds, &mut workload_index).await;
             // The client reports every other failure of the stream.
-            if result
-                .as_ref()
-                .is_err_and(|error| error.is::<CorruptPayload>())
+            if let Err(error) = result
+                && error.is::<CorruptPayload>()
             {
-                recorders[workload_index].record_result(result);
+                recorders[workload_index].record_error(&error);
             }
             Ok(())
         });
@@ -60,7 +59,9 @@ async fn serve_requests(
             && recorder.clock.now() >= recorder.timeline.idle.start
             && !first_seeds.lock().insert(request.seed)
         {
-            recorder.record_result(Err(anyhow!("a request reached its destination twice")));
+            recorder.record_error(
+                &anyhow!(CorruptPayload).context("a request reached its destination twice"),
+            );
         }
         let is_upload = request.request_bytes == ENDLESS;
         let mut meter = is_upload.then(|| recorder.start_transfer(request.flow_index));

@@ -7,8 +7,6 @@ use crate::records::Records;
 
 /// The bound of promise P3.
 pub const MAX_ADDED_LATENCY_MS: f64 = 50.0;
-/// How a reset appears to a reader, to a writer, and in a SOCKS reply. An end of file is none.
-const RESET_MESSAGES: [&str; 3] = ["Connection reset", "Broken pipe", "General failure"];
 
 const PAYLOAD_CHECK_NAME: &str = "every received byte is correct";
 const DAEMON_CHECK_NAME: &str = "no daemon exits";
@@ -55,10 +53,6 @@ pub fn check_correctness(records: &Records, history: Option<&HistoryReport>) -> 
         .workloads
         .iter()
         .filter(|(_, workload)| workload.corrupt_stream_count > 0);
-    let errors = list_stream_errors(
-        records,
-        history.map_or(0, |history| history.lost_stream_count),
-    );
     let mut checks = vec![
         Check::from_violations(
             PAYLOAD_CHECK_NAME,
@@ -66,7 +60,7 @@ pub fn check_correctness(records: &Records, history: Option<&HistoryReport>) -> 
                 format!("{} streams of {name}", workload.corrupt_stream_count)
             }),
         ),
-        Check::from_violations("no stream fails", errors),
+        Check::from_violations("no stream fails", list_stream_errors(records, history)),
         Check::from_violations(DAEMON_CHECK_NAME, records.daemon_failures.iter().cloned()),
     ];
     if let Some(HistoryReport { integrity, .. }) = history {
@@ -82,23 +76,22 @@ pub fn check_correctness(records: &Records, history: Option<&HistoryReport>) -> 
     checks
 }
 
-/// Returns the errors that the applications saw, except for one reset per lost stream.
-fn list_stream_errors(records: &Records, mut lost_stream_count: u64) -> Vec<String> {
+/// Returns the errors that the applications saw, except for the reset of each lost stream.
+fn list_stream_errors(records: &Records, history: Option<&HistoryReport>) -> Vec<String> {
     let mut errors = Vec::new();
     for (name, workload) in &records.workloads {
-        for (error, &count) in &workload.errors {
-            let is_reset = RESET_MESSAGES.iter().any(|message| error.contains(message));
-            let expected_count = if is_reset {
-                count.min(lost_stream_count)
-            } else {
-                0
-            };
-            lost_stream_count -= expected_count;
-            errors.extend(
-                (count > expected_count)
-                    .then(|| format!("{} of {name}: {error}", count - expected_count)),
-            );
+        let mut counts = workload.errors.clone();
+        let resets = history.map_or(&workload.resets, |history| {
+            &history.unexplained_resets[name]
+        });
+        for reset in resets {
+            *counts.entry(reset.message.clone()).or_default() += 1;
         }
+        errors.extend(
+            counts
+                .iter()
+                .map(|(error, count)| format!("{count} of {name}: {error}")),
+        );
     }
     errors
 }
