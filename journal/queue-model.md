@@ -103,7 +103,7 @@ egress, ingress, credit and grants, admission and the uplink test, or their pred
 
 ## Still open
 
-- A late second relay on one line gets a median share of 0.10 at 200 ms, and 0.3 to 0.4 at 100 ms. Under a delay that varies by 50 ms, a cold start uses 18% in its first 2 s, against a bound of 25%. Both tests are ignored.
+- A late second relay on one line gets a median share of 0.10 at 200 ms, and 0.3 to 0.4 at 100 ms. Under a delay that varies by 50 ms, a cold start uses 18% in its first 2 s, against a bound of 25%. Both tests are expected failures.
 - Ten senders that start together still compete with each other in 1 of 30 seeds (model).
 - A flow that grows slowly and builds no queue displaces the relay (model).
 - Behind a shaper with 20 ms of burst or more, a cold start overshoots by about a round trip. With long round trips and bursty load that repeats (model).

@@ -155,3 +155,14 @@ async fn an_ack_does_not_reopen_a_closed_window_whose_buffer_has_room() {
     });
     assert!(socket.count_unread_bytes() < window_bytes * 5 / 4);
 }
+
+/// A killed exit's sockets are closed in the same way, before the engine has set any option.
+#[tokio::test]
+async fn a_destination_is_reset_if_its_socket_closes_right_after_the_handshake() {
+    for window in [InitialWindow::default(), reserve_window()] {
+        let (socket, mut server) = connect_pair(window).await;
+        drop(socket);
+        let result = server.read(&mut [0]).map_err(|error| error.kind());
+        assert_eq!(result, Err(std::io::ErrorKind::ConnectionReset));
+    }
+}

@@ -531,4 +531,26 @@ mod tests {
         assert_eq!(check_at, wake_at + TEARDOWN_CHECK_DELAY);
         assert!(monitor.handle_timeout(check_at).is_some());
     }
+
+    #[test]
+    fn stalled_download_moves_only_to_a_standby_that_has_just_answered() {
+        let now = Instant::now();
+        let mut monitor = Monitor::new(true, now);
+        let key = crate::table::Table::new().insert(());
+        monitor.set_standby(Address { worker: 0, key });
+        let content = CellContent {
+            data_length: 1,
+            ..CellContent::default()
+        };
+        monitor.record_cell(content, true, now);
+        monitor.mark_slow(Duration::ZERO, now);
+        monitor.prober.declare_stall(now);
+        let later = now + 2 * VERIFICATION_LIFETIME;
+        assert_eq!(monitor.take_health_change(later), None);
+        monitor.mark_slow(Duration::ZERO, later);
+        assert_eq!(
+            monitor.take_health_change(later),
+            Some(CircuitHealth::Stalled)
+        );
+    }
 }

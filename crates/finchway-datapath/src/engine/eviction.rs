@@ -40,6 +40,16 @@ enum Owner {
 }
 
 impl Holder {
+    /// The lowest is closed first.
+    fn compute_eviction_rank(&self) -> impl Ord + use<> {
+        (
+            self.used_bytes < SMALL_HOLDING_BYTES,
+            Reverse(self.compute_excess_wait()),
+            self.transferred_bytes,
+            Reverse(self.wait),
+        )
+    }
+
     fn compute_excess_wait(&self) -> Duration {
         // `used_bytes` is a buffer's capacity, which is up to twice its content.
         let is_acknowledged_lazily = (self.used_bytes as u64) < 2 * ACKNOWLEDGEMENT_THRESHOLD;
@@ -56,14 +66,7 @@ impl Engine {
             return;
         }
         let mut holders = self.collect_holders();
-        holders.sort_by_cached_key(|holder| {
-            (
-                holder.used_bytes < SMALL_HOLDING_BYTES,
-                Reverse(holder.compute_excess_wait()),
-                holder.transferred_bytes,
-                Reverse(holder.wait),
-            )
-        });
+        holders.sort_by_cached_key(Holder::compute_eviction_rank);
         self.close_holders(holders, excess_bytes);
     }
 
@@ -136,5 +139,35 @@ impl Engine {
         }
         self.finish_event();
         self.synchronize_memory();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::table::Table;
+
+    #[test]
+    fn stalled_and_new_streams_are_evicted_before_an_established_download() {
+        let key = Table::new().insert(());
+        let holders = [
+            ("stalled upload", 1 << 20, 10_000, 1 << 30),
+            ("new download", 32 << 10, 50, 0),
+            ("established download", 1 << 20, 900, 1 << 20),
+            ("lazily acknowledged stream", 32 << 10, 3500, 1 << 30),
+            ("interactive stream", 4 << 10, 20_000, 0),
+        ];
+        let ranks = holders.map(|(name, used_bytes, wait_ms, transferred_bytes)| {
+            let holder = Holder {
+                owner: Owner::FarStream(key),
+                used_bytes,
+                wait: Duration::from_millis(wait_ms),
+                transferred_bytes,
+            };
+            (name, holder.compute_eviction_rank())
+        });
+        for [(name, rank), (next_name, next_rank)] in ranks.array_windows() {
+            assert!(rank < next_rank, "{next_name} precedes {name}");
+        }
     }
 }

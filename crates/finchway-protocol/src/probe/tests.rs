@@ -264,3 +264,16 @@ fn slow_circuit_is_probed_until_eight_samples_in_a_row_are_timely() {
     assert_eq!(check_times_ms, [250, 750, 1750, 3750]);
     assert_eq!(detector.poll_timeout(), None);
 }
+
+#[test]
+fn receiver_notices_a_loss_during_a_pause_of_the_bulk_source() {
+    let mut path = Path::new();
+    for _ in 0..300 {
+        path.send_cell(0, Some(true));
+        assert_eq!(path.find_stall(20), None);
+    }
+    // The receiver's first probe is answered.
+    assert_eq!(path.find_stall(280), None);
+    path.delay_ms = None;
+    assert!(matches!(path.find_stall(1000), Some((1, _))));
+}

@@ -1,6 +1,6 @@
 //! The rate controller in closed loop with a simulated line, over many seeds.
 //!
-//! Ignored tests hold the bounds that the controller misses; `journal/queue-model.md` has the figures.
+//! Expected failures hold the bounds that the controller misses; `journal/queue-model.md` has the figures.
 
 mod capacity;
 mod checks;
@@ -149,7 +149,7 @@ fn cold_start_grows_despite_a_foreign_delay() {
 }
 
 #[test]
-#[ignore = "known miss: the share is 0.18"]
+#[should_panic(expected = "misses min_share 0.25")] // The share is 0.18.
 fn cold_start_grows_despite_a_widely_varying_delay() {
     check_opening_burst(|line| {
         line.max_varying_delay = Duration::from_millis(50);
@@ -332,7 +332,7 @@ fn senders_share_a_link_with_a_short_queue() {
 }
 
 #[test]
-#[ignore = "known miss: a late second sender's median share is 0.38 at 100 ms, and 0.10 at 200 ms"]
+#[should_panic(expected = "misses min_share")] // The median is 0.38 at 100 ms, and 0.10 at 200 ms.
 fn second_sender_soon_gets_an_equal_share() {
     check_all_seeds(&PATHS[..3], |line| run_senders(line, 2, 0.41));
     check_all_seeds(&PATHS[3..], |line| run_senders(line, 2, 0.35));

@@ -160,3 +160,86 @@ fn get_value(values: &Value, path: &str) -> Result<f64, String> {
             .ok_or(format!("report.json has no number at {path}")),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+    use std::time::Duration;
+
+    use super::*;
+    use crate::experiment::Experiment;
+    use crate::records::{Exchange, ExchangeTiming, Transfer, WorkloadRecords};
+    use crate::scenario::Scenario;
+
+    /// Returns whether the check whose name contains `name_part` passes.
+    fn run_check(file_name: &str, name: &str, workload: WorkloadRecords, name_part: &str) -> bool {
+        let directory = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios"));
+        let experiment = Experiment {
+            scenario: Scenario::load(&directory.join(file_name)).unwrap(),
+            ..Experiment::default()
+        };
+        let mut records = Records::default();
+        for other in &experiment.scenario.workloads {
+            records.workloads.entry(other.name.clone()).or_default();
+        }
+        records.workloads.insert(name.to_owned(), workload);
+        let mut checks = Report::new(&experiment, &records)
+            .unwrap()
+            .checks
+            .into_iter();
+        checks
+            .find(|check| check.name.contains(name_part))
+            .unwrap()
+            .passed
+    }
+
+    #[test]
+    fn connection_flood_fails_if_every_connection_is_refused() {
+        let time = Duration::from_secs(8);
+        let exchange = Exchange {
+            flow_index: 0,
+            scheduled_time: time,
+            timing: Some(ExchangeTiming {
+                start_time: time,
+                first_byte_time: time,
+                end_time: time,
+            }),
+        };
+        for (refusal_count, expected) in [(5000, true), (10_000, false)] {
+            let flood = WorkloadRecords {
+                exchanges: vec![exchange; 10_000],
+                refusal_count,
+                ..WorkloadRecords::default()
+            };
+            assert_eq!(
+                run_check("connection-flood.toml", "flood", flood, "accepted_count"),
+                expected
+            );
+        }
+    }
+
+    #[test]
+    fn download_that_pauses_for_over_a_second_violates_p4() {
+        for (gap_ms, expected) in [(1000, true), (1001, false)] {
+            let transfers = (0..6).map(|flow_index| Transfer {
+                flow_index,
+                byte_count: 1,
+                longest_gap: Duration::from_millis(if flow_index == 3 { gap_ms } else { 0 }),
+                first_byte_time: Some(Duration::ZERO),
+            });
+            let download = WorkloadRecords {
+                transfers: transfers.collect(),
+                ..WorkloadRecords::default()
+            };
+            assert_eq!(
+                run_check(
+                    "fault-small.toml",
+                    "download",
+                    download,
+                    "P4: bulk.download"
+                ),
+                expected
+            );
+        }
+    }
+}

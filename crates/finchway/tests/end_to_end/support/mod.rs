@@ -59,9 +59,20 @@ pub fn assert_is_payload(bytes: &[u8]) {
 /// Asserts the checks of a `report.json` that hold however slow the machine is.
 #[track_caller]
 pub fn assert_untimed_checks_pass(report: &serde_json::Value) {
+    // A starved process misses heartbeats, and its peers then rightly tear its links down.
+    const TIMED_NAME_PARTS: [&str; 6] = [
+        "_ms",
+        "_seconds",
+        "false_teardown",
+        "emulation.",
+        "tunnel_loss",
+        "cpu_percent",
+    ];
+
+    let is_timed =
+        |name: &str| name.contains("<=") && TIMED_NAME_PARTS.iter().any(|part| name.contains(part));
     let checks = report["checks"].as_array().unwrap().iter();
-    let checks =
-        Vec::from_iter(checks.filter(|check| !check["name"].as_str().unwrap().contains("<=")));
+    let checks = Vec::from_iter(checks.filter(|check| !is_timed(check["name"].as_str().unwrap())));
     assert!(checks.len() >= 5);
     assert!(
         checks.iter().all(|check| check["passed"] == true),
