@@ -26,7 +26,7 @@ fn silent_connections_to_every_listener_disable_no_daemon() {
         ("endpoint", endpoint),
         ("client", testnet.get_node("client0")),
     ] {
-        processes.push(restart_under(&["prlimit", "--nofile=256"], kind, node));
+        processes.push(restart_under(&["prlimit", "--nofile=128"], kind, node));
         let config: toml::Table = finchway_config::load_file(&node.config).unwrap();
         let listen = config.get("listen").or(config.get("socks_listen")).unwrap();
         let _connections = [
