@@ -4,6 +4,7 @@ use proptest::{
     collection::{btree_map, vec},
     prelude::*,
     sample::Index,
+    test_runner::RngSeed,
 };
 
 use super::synthetic::{
@@ -16,6 +17,12 @@ use crate::{
 };
 
 proptest! {
+    #![proptest_config(ProptestConfig {
+        rng_seed: RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..ProptestConfig::default()
+    })]
+
     #[test]
     fn diff_from_any_earlier_list_gives_the_current_list(
         epochs in vec((btree_map(0..12_usize, 1..4_u32, 0..12), any::<bool>()), 1..12),

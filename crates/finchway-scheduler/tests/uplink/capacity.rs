@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use finchway_scheduler::{DelaySample, RateController};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::simulation::{MBIT, Simulation};
 
@@ -125,4 +126,33 @@ fn preempted_worker_may_report_an_earlier_time() {
     }
     controller.update_pacing_rate(100_000, 100_000, sent_at);
     assert!(controller.get_rate() < 500_000);
+}
+
+#[test]
+fn times_in_any_order_leave_every_result_usable() {
+    for seed in 0..200 {
+        println!("seed {seed}");
+        let (mut rng, start) = (StdRng::seed_from_u64(seed), Instant::now());
+        let mut controller = RateController::new(start);
+        let max_preemption_us = 1 << rng.random_range(10..22);
+        for step in 0..2000 {
+            let [sent_at, now, update_at] = [(); 3].map(|()| {
+                let preemption_us =
+                    rng.random_range(0..max_preemption_us) >> rng.random_range(0..10);
+                start + Duration::from_micros((step * 2000u64).saturating_sub(preemption_us))
+            });
+            let sample = DelaySample {
+                link: rng.random_range(0..4),
+                sent_at,
+                charged_bytes: step * 2000,
+                byte_count: 2000,
+                is_pacer_limited: rng.random(),
+                delay: Duration::from_micros(step % 300 * rng.random_range(0..500)),
+            };
+            controller.handle_sample(sample, now);
+            assert!(controller.update_pacing_rate(step * 2000, 0, update_at) > 0);
+            let delay = controller.get_delay().max(controller.get_foreign_delay());
+            assert!(delay < Duration::from_secs(60), "{delay:?}");
+        }
+    }
 }

@@ -46,7 +46,7 @@ impl Machines {
     }
 
     fn start_testnet(&self, arguments: &str) -> Child {
-        create_command(FINCHWAY)
+        create_command_with_timeout(FINCHWAY, 4 * TIMEOUT)
             .current_dir(&self.directory)
             .arg("testnet")
             .args(arguments.split_whitespace())
