@@ -280,8 +280,8 @@ impl Proxy {
             }
             return Err(io::Error::other(cause));
         }
-        stream.close_socket().await;
-        Ok(())
+        let result = stream.close_socket().await;
+        result.map_err(|error| io::Error::other(self.record_error(error)))
     }
 
     /// Returns the error's description.

@@ -96,6 +96,8 @@ pub struct Engine {
     now: Instant,
     /// The time for which the host has been suspended, and `now` has not advanced.
     suspended_duration: Duration,
+    /// The client shuts down. This also covers streams that arrive from another worker later.
+    is_resetting_streams: bool,
     rng: StdRng,
 
     sockets: SocketTable,
@@ -152,6 +154,7 @@ impl Engine {
             shared: shared.clone(),
             now,
             suspended_duration: Duration::ZERO,
+            is_resetting_streams: false,
             rng: StdRng::from_rng(&mut rng),
             sockets: SocketTable::default(),
             links: Table::new(),

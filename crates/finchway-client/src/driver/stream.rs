@@ -55,8 +55,9 @@ impl StreamTask {
         }
     }
 
-    pub async fn close_socket(self) {
-        self.stream.close_socket().await;
+    pub async fn close_socket(self) -> Result<(), StreamError> {
+        let result = self.stream.close_socket().await;
+        result.map_err(|reason| StreamError::from_reset(reason, false))
     }
 
     /// Resets a failed stream. Returns the application's socket if it still needs a reply.

@@ -67,13 +67,9 @@ pub fn handle_event(tables: &mut Tables, id: StreamId, attach_count: u32, event:
         return;
     };
     match event {
-        StreamEvent::Closed(result) => {
+        StreamEvent::Closed(result) | StreamEvent::Draining(result) => {
             let result = result.map_err(|reason| convert_reason(stream, reason));
             finish_stream(tables, id, result);
-        }
-        StreamEvent::Failed(reason) => {
-            let error = convert_reason(stream, reason);
-            finish_stream(tables, id, Err(error));
         }
         _ if attach_count != stream.attach_count => {}
         StreamEvent::OpenFailed(_)

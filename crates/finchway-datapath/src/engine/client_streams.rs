@@ -46,7 +46,11 @@ impl Engine {
         stream.connection = Some(Connection::new(socket, Pacing::Unpaced));
         stream.sender.push_data(&early_data);
         stream.sender.hold_end(true);
-        self.insert_stream(stream);
+        if let Some(key) = self.insert_stream(stream)
+            && self.is_resetting_streams
+        {
+            self.close_stream(key, Err(ResetReason::ConnectionReset));
+        }
     }
 
     pub(super) fn attach_client_stream(
@@ -55,7 +59,8 @@ impl Engine {
         circuit: Address,
         attach_count: u32,
     ) {
-        if let Side::Client(client) = &mut self.streams[key].side
+        if self.streams[key].needs_circuit()
+            && let Side::Client(client) = &mut self.streams[key].side
             && client.accept_attach_request(attach_count)
         {
             self.prepare_move(key);
@@ -77,8 +82,8 @@ impl Engine {
     }
 
     pub(super) fn reset_streams(&mut self) {
+        self.is_resetting_streams = true;
         for key in self.streams.collect_key_slice(0, 1) {
-            self.streams[key].start_shutdown(self.now);
             self.maintain_stream(key);
         }
     }

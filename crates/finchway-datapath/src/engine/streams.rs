@@ -35,10 +35,23 @@ impl Engine {
             self.send_reset(attachment.channel, attachment.id, reason);
         }
         self.deliver_stream_data(key);
+        self.report_draining(key, Err(reason));
+    }
+
+    /// Takes a stream whose peer has finished off its circuit. Its application may read much later.
+    fn complete_stream(&mut self, key: StreamKey) {
+        if self.streams[key].record_completion() {
+            self.detach_stream(key);
+            self.deliver_stream_data(key);
+            self.report_draining(key, Ok(()));
+        }
+    }
+
+    fn report_draining(&mut self, key: StreamKey, result: Result<(), ResetReason>) {
         if let Some(stream) = self.streams.get(key)
             && let Side::Client(client) = &stream.side
         {
-            let update = client.create_update(StreamEvent::Failed(reason));
+            let update = client.create_update(StreamEvent::Draining(result));
             self.effects.push_back(Effect::Stream(update));
         }
     }
@@ -341,6 +354,9 @@ impl Engine {
         if stream.is_finished() {
             return self.close_stream(key, Ok(()));
         }
+        if stream.is_acknowledged() && stream.needs_circuit() {
+            return self.complete_stream(key);
+        }
         if let Some(reason) = stream.find_due_reset() {
             if stream.needs_reset_confirmation() {
                 stream.request_reset(reason);
@@ -378,7 +394,7 @@ impl Engine {
         if stream.has_drain_timed_out(now) {
             return self.evict_stream(key, EvictionReason::DrainTimeout);
         }
-        if stream.update_shutdown(now) {
+        if self.is_resetting_streams && stream.update_shutdown(now) {
             return self.discard_stream(key, ResetReason::ConnectionReset);
         }
         stream.run_timers(now);
@@ -405,8 +421,8 @@ impl Engine {
                 self.effects
                     .push_back(Effect::Stream(client.report_open_failure(reason)));
             }
-            (.., ResetReason::Completed) if stream.receiver.is_end_delivered() => {
-                self.close_stream(key, Ok(()))
+            (.., ResetReason::Completed) if stream.receiver.is_end_acknowledgeable() => {
+                self.complete_stream(key)
             }
             _ => self.fail_stream(key, reason),
         }

@@ -36,9 +36,9 @@ pub enum StreamEvent {
     /// The data path no longer uses the application's socket. The stream remains only to carry its
     /// reset to the far end: keep attaching it until it closes.
     Released,
-    /// The far end has reset the stream or is given up, so the stream needs no circuit any more.
+    /// The far end has finished, has reset the stream or is given up, so it needs no circuit any more.
     /// [`Self::Closed`] follows once the application has read what was received.
-    Failed(ResetReason),
+    Draining(Result<(), ResetReason>),
     /// The last event. After an error, dropping the handle resets the application's connection.
     Closed(Result<(), ResetReason>),
 }

@@ -37,6 +37,8 @@ pub(crate) struct StreamState {
     pub attachment: Option<Attachment>,
     /// Since when the stream has been without a confirmed attachment.
     detached_since: Option<Instant>,
+    /// The other end has received everything and has finished. Only local delivery may remain.
+    is_complete: bool,
     /// The other end has reset the stream, or cannot be reached any more.
     lost_peer_reason: Option<ResetReason>,
     /// This end has given the stream up, and its reset waits for no data.
@@ -80,6 +82,7 @@ impl StreamState {
             connection: None,
             attachment: None,
             detached_since: Some(now),
+            is_complete: false,
             lost_peer_reason: None,
             abort_reason: None,
             drain: None,

@@ -137,7 +137,7 @@ impl Client {
             let stream = &self.streams[index];
             let has_ended = matches!(
                 stream.last_event,
-                Some(StreamEvent::Failed(_) | StreamEvent::Closed(_))
+                Some(StreamEvent::Draining(_) | StreamEvent::Closed(_))
             );
             if stream.needs_circuit && !has_ended && !self.is_offline {
                 self.attach_stream(network, index);

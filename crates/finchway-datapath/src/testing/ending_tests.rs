@@ -258,7 +258,7 @@ fn stream_that_only_waits_for_its_application_needs_no_circuit() {
     get_application(&mut case).is_reading = false;
     write_and_reset(&mut case, get_server, 400_000);
     run_for(&mut case, SECOND);
-    let expected = StreamEvent::Failed(ResetReason::ConnectionReset);
+    let expected = StreamEvent::Draining(Err(ResetReason::ConnectionReset));
     assert_eq!(case.client.streams[0].last_event, Some(expected));
 }
 
@@ -338,4 +338,29 @@ fn client_that_shuts_down_resets_a_stalled_stream() {
         assert!(!case.network.nodes[CLIENT].shared.has_streams());
         assert_eq!(get_sender(&mut case).outcome, Some(Outcome::Reset));
     }
+}
+
+#[test]
+fn client_that_shuts_down_opens_no_stream() {
+    let mut case = open_stream(EXIT, 200);
+    case.network.nodes[CLIENT].post_command(0, Command::ResetStreams);
+    case.client.open_stream(&mut case.network, EXIT, (100, 100));
+    case.network.server_write_limit = 0;
+    run_for(&mut case, SECOND);
+    assert_eq!((case.network.servers.len(), count_streams(&case)), (1, 0));
+}
+
+#[test]
+fn complete_exchange_succeeds_although_the_exit_dies_before_it_is_read() {
+    let mut case = open_stream(EXIT, 600_000);
+    get_application(&mut case).is_reading = false;
+    for get_end in UPLOAD {
+        get_end(&mut case).write_limit = usize::MAX;
+    }
+    run_for(&mut case, 5 * SECOND);
+    case.network.restart_node(EXIT);
+    run_for(&mut case, 10 * SECOND);
+    assert_eq!(read_remainder(&mut case, get_application), 600_001);
+    let expected = StreamEvent::Closed(Ok(()));
+    assert_eq!(case.client.streams[0].last_event, Some(expected));
 }

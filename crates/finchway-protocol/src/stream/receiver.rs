@@ -24,8 +24,6 @@ const ACKNOWLEDGEMENT_BYTES: u64 = 256 * 1024;
 pub struct StreamReceiver {
     /// Received bytes that are not yet delivered.
     buffer: VecDeque<u8>,
-    /// Received bytes that can never be delivered.
-    discarded_bytes: u64,
     received_offset: u64,
     delivered_offset: u64,
     acknowledged_offset: u64,
@@ -44,7 +42,6 @@ impl StreamReceiver {
     pub fn new(initial_window: u32, now: Instant) -> Self {
         Self {
             buffer: VecDeque::new(),
-            discarded_bytes: 0,
             received_offset: 0,
             delivered_offset: 0,
             acknowledged_offset: 0,
@@ -58,7 +55,6 @@ impl StreamReceiver {
     }
 
     /// Acknowledges undelivered data too, so that a stopped reader holds none of the peer's memory.
-    /// The end of the stream is still acknowledged only once it is delivered.
     pub fn acknowledge_on_receipt(&mut self) {
         self.acknowledges_on_receipt = true;
     }
@@ -146,7 +142,7 @@ impl StreamReceiver {
 
     /// Releases the undelivered bytes. They earn no credit, and nothing may be delivered after them.
     pub fn discard_data(&mut self) {
-        self.discarded_bytes += std::mem::take(&mut self.buffer).len() as u64;
+        self.buffer = VecDeque::new();
     }
 
     /// Returns true once, when every byte is delivered and the end of the stream is next.
@@ -162,7 +158,7 @@ impl StreamReceiver {
         let unreported_bytes = self.get_acknowledgeable_offset() - self.reported_offset;
         self.unsent_credit > 0
             || unreported_bytes >= ACKNOWLEDGEMENT_BYTES
-            || (unreported_bytes > 0 && self.is_end_delivered())
+            || (unreported_bytes > 0 && self.is_end_acknowledgeable())
     }
 
     /// Returns whether an acknowledgement should join a cell that is sent anyway.
@@ -253,9 +249,16 @@ impl StreamReceiver {
         self.is_ended && self.delivered_offset == self.received_offset
     }
 
+    pub fn is_end_acknowledgeable(&self) -> bool {
+        self.is_ended && self.get_acknowledgeable_offset() == self.received_offset
+    }
+
     fn get_acknowledgeable_offset(&self) -> u64 {
-        let undelivered_bytes = self.buffer.len() as u64 + self.discarded_bytes;
-        self.delivered_offset + u64::from(self.acknowledges_on_receipt) * undelivered_bytes
+        if self.acknowledges_on_receipt {
+            self.received_offset
+        } else {
+            self.delivered_offset
+        }
     }
 
     pub fn get_credit_limit(&self) -> u64 {

@@ -95,7 +95,7 @@ impl Stream {
                     self.socket.take_if(|_| self.has_opened);
                     return event;
                 }
-                StreamEvent::Failed(_) => return event,
+                StreamEvent::Draining(_) => return event,
                 _ if attach_count == self.attach_count => return event,
                 _ => {}
             }
@@ -111,7 +111,7 @@ impl Stream {
             self.locator,
             StreamCommand::Fail(ResetReason::ConnectionReset),
         );
-        while !matches!(self.receive_event().await, StreamEvent::Closed(_)) {}
+        let _ = self.wait_until_closed().await;
         self.take_unanswered_socket()
     }
 
@@ -130,9 +130,19 @@ impl Stream {
     }
 
     /// Closes the socket of a finished stream, once the application's TCP has acknowledged all data.
-    pub async fn close_socket(self) {
-        if let Some(socket) = &self.socket {
+    pub async fn close_socket(mut self) -> Result<(), ResetReason> {
+        let result = self.wait_until_closed().await;
+        if let (Ok(()), Some(socket)) = (result, &self.socket) {
             wait_until_delivered(&socket.0).await;
+        }
+        result
+    }
+
+    async fn wait_until_closed(&mut self) -> Result<(), ResetReason> {
+        loop {
+            if let StreamEvent::Closed(result) = self.receive_event().await {
+                return result;
+            }
         }
     }
 }

@@ -12,10 +12,25 @@ use super::{Drain, Side, StreamState};
 use crate::stream::connection::Connection;
 
 impl StreamState {
-    pub fn is_finished(&self) -> bool {
+    /// Returns whether each end has acknowledged the other's end of file.
+    pub fn is_acknowledged(&self) -> bool {
         self.sender.is_finished()
-            && self.receiver.is_end_delivered()
+            && self.receiver.is_end_acknowledgeable()
             && self.receiver.get_unacknowledged_bytes() == 0
+    }
+
+    /// Returns whether this is news.
+    pub fn record_completion(&mut self) -> bool {
+        self.sender.discard_data();
+        !std::mem::replace(&mut self.is_complete, true)
+    }
+
+    pub fn is_finished(&self) -> bool {
+        (self.is_complete || self.is_acknowledged()) && self.receiver.is_end_delivered()
+    }
+
+    pub fn needs_circuit(&self) -> bool {
+        !self.is_complete && self.lost_peer_reason.is_none()
     }
 
     pub fn has_socket_failed(&self) -> bool {
@@ -103,10 +118,10 @@ impl StreamState {
     /// Returns whether a fault could still lose the reset, or the data before it.
     pub fn needs_reset_confirmation(&self) -> bool {
         // The other end may then have finished, and would not answer.
-        let has_ended = self.sender.is_finished() && self.receiver.is_end_delivered();
+        let has_ended = self.sender.is_finished() && self.receiver.is_end_acknowledgeable();
         let has_peer =
             !matches!(&self.side, Side::Client(client) if client.get_far_end().is_none());
-        has_peer && self.lost_peer_reason.is_none() && !has_ended
+        has_peer && self.needs_circuit() && !has_ended
     }
 
     pub fn request_reset(&mut self, reason: ResetReason) {

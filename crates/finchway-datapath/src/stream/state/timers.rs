@@ -46,7 +46,7 @@ impl StreamState {
             0 => self.last_acknowledged_at = now,
             byte_count => {
                 self.is_acknowledgement_due = byte_count >= ACKNOWLEDGEMENT_THRESHOLD
-                    || self.receiver.is_end_delivered()
+                    || self.receiver.is_end_acknowledgeable()
                     || now - self.last_acknowledged_at >= ACKNOWLEDGEMENT_DELAY;
             }
         }
@@ -128,20 +128,19 @@ impl StreamState {
         (self.drain.as_ref()).is_some_and(|drain| now - drain.last_progress_at >= RESUME_WINDOW)
     }
 
-    pub fn start_shutdown(&mut self, now: Instant) {
-        self.shutdown_deadline = Some(now + SHUTDOWN_FLUSH_TIMEOUT);
-    }
-
     /// Ends the stream of a client that shuts down once its socket holds no data, so that the reset
     /// follows what has been read. Returns whether the time for that has run out.
     pub fn update_shutdown(&mut self, now: Instant) -> bool {
-        if self.shutdown_deadline.is_none() || self.connection.is_none() {
+        if self.connection.is_none() {
             return false;
         }
-        if self.detached_since.is_some() && self.drain.is_none() {
-            self.start_shutdown(now);
+        let waits_for_circuit =
+            self.detached_since.is_some() && self.needs_circuit() && self.drain.is_none();
+        if self.shutdown_deadline.is_none() || waits_for_circuit {
+            self.shutdown_deadline = Some(now + SHUTDOWN_FLUSH_TIMEOUT);
         }
         if self.is_output_flushed()
+            && !self.is_complete
             && let Some(connection) = &mut self.connection
             && (connection.is_read_finished()
                 || (!connection.is_read_closed() && connection.socket.count_unread_bytes() == 0))
