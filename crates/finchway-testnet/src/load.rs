@@ -166,7 +166,8 @@ async fn run_flow(flow: Flow, recorder: &Recorder) -> Result<()> {
         ..
     } = recorder;
     let period = if workload.kind.is_bulk() || workload.kind.is_interrupted() {
-        clock.sleep_until(timeline.warm_up.start).await;
+        let open_time = timeline.warm_up.start + workload.open_delay.as_duration();
+        clock.sleep_until(open_time).await;
         timeline.get_active_period(workload)
     } else if workload.kind == WorkloadKind::Link {
         let period = timeline.get_active_period(workload);

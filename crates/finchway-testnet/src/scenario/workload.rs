@@ -27,6 +27,8 @@ pub struct Workload {
     /// Other kinds that take `start` open their streams then.
     pub start: Option<TimeSpan>,
     pub stop: Option<TimeSpan>,
+    /// The time from the start of the warm-up until a bulk flow opens its stream.
+    pub open_delay: TimeSpan,
     /// The time after a bulk workload starts in which it is not measured.
     pub warm_up: TimeSpan,
     /// Schedules no exchange in the warm-up phase.
@@ -68,6 +70,7 @@ impl Default for Workload {
             share_circuits_with: None,
             start: None,
             stop: None,
+            open_delay: TimeSpan::default(),
             warm_up: TimeSpan::default(),
             skip_warm_up: false,
             retry_refusals: false,
