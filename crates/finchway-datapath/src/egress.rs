@@ -106,6 +106,12 @@ impl Egress {
         window.peer_rate.set_rate(rate, burst_bytes, now);
     }
 
+    /// See [`PeerRate::record_floor_wait`](finchway_scheduler::PeerRate::record_floor_wait).
+    pub fn record_floor_wait(&mut self, index: usize, wait: Duration, now: Instant) {
+        let window = &mut get_socket(&mut self.sockets, index).window;
+        window.peer_rate.record_floor_wait(wait, now);
+    }
+
     /// Reports the queueing delay of a frame from the peer. The link's ACKs share it.
     pub fn set_input_delay(&mut self, index: usize, delay: Duration, now: Instant) {
         let delay = AckDelay::new(delay, now);

@@ -1,8 +1,11 @@
 //! One token bucket over all sockets of all workers.
 
-use std::time::{Duration, Instant};
+use std::{
+    cmp::Reverse,
+    time::{Duration, Instant},
+};
 
-use crate::{TokenBucket, Urgency};
+use crate::{TokenBucket, Urgency, WindowedMinimum};
 
 /// The shortest tick of a busy relay, and the unit of the write path's timers.
 pub const TICK: Duration = Duration::from_micros(700);
@@ -19,11 +22,18 @@ pub(crate) const MIN_BATCH_BYTES: usize = 2048;
 const OVERDRAFT_BYTES: f64 = 16.0 * 1024.0;
 /// A shaper passes shorter bursts at any rate, so they must not raise the estimate.
 const MIN_LIMITED_DURATION: Duration = Duration::from_millis(10);
+/// Low-rate flows and the floor keep this share of the highest estimate of one to two such windows.
+/// In a surge, queues at downlinks halved the estimate of a 10 Mbit/s uplink for over a second.
+const URGENT_SHARE: f64 = 0.9;
+const ESTIMATE_WINDOW: Duration = Duration::from_secs(1);
 
 /// Counts bytes as the line does, with packet headers. Rates are in bytes per second.
 #[derive(Debug)]
 pub struct Pacer {
     bucket: TokenBucket,
+    /// Lets urgent writes pass an empty `bucket`. It is charged with all traffic too.
+    urgent_bucket: TokenBucket,
+    max_estimate: WindowedMinimum<Reverse<u64>>,
     /// Unpaced traffic that later writes still have to pay for.
     deferred_bytes: f64,
     charged_bytes: u64,
@@ -37,6 +47,8 @@ impl Pacer {
     pub fn new(rate: u64, now: Instant) -> Self {
         Self {
             bucket: TokenBucket::new(rate as f64, compute_depth(rate as f64), now),
+            urgent_bucket: TokenBucket::new(0.0, 0.0, now),
+            max_estimate: WindowedMinimum::new(ESTIMATE_WINDOW, now),
             deferred_bytes: 0.0,
             charged_bytes: 0,
             idle_at: now,
@@ -48,6 +60,18 @@ impl Pacer {
     pub fn set_rate(&mut self, rate: u64, now: Instant) {
         self.bucket
             .set_rate(rate as f64, compute_depth(rate as f64), now);
+    }
+
+    /// Takes the estimated `rate` of the line, which excludes pulses and drains.
+    pub fn record_estimate(&mut self, rate: u64, now: Instant) {
+        let Reverse(max_rate) = self.max_estimate.record_sample(Reverse(rate), now);
+        let rate = URGENT_SHARE * max_rate as f64;
+        self.urgent_bucket.set_rate(rate, compute_depth(rate), now);
+    }
+
+    /// Lets the next estimate apply to urgent writes at once.
+    pub fn forget_estimates(&mut self, now: Instant) {
+        self.max_estimate = WindowedMinimum::new(ESTIMATE_WINDOW, now);
     }
 
     /// Returns the total of all charges.
@@ -63,7 +87,16 @@ impl Pacer {
     /// Returns the size of the next write, or the time at which to ask again.
     pub fn check_write(&mut self, urgency: Urgency, now: Instant) -> Result<usize, Instant> {
         self.discard_idle_tokens(now);
-        let result = check_bucket(&self.bucket, self.compute_overdraft(urgency), now);
+        let mut result = check_bucket(&self.bucket, self.compute_overdraft(urgency), now);
+        if let Err(ready_at) = result
+            && urgency != Urgency::Bulk
+            && self.urgent_bucket.get_rate() > self.bucket.get_rate()
+        {
+            let overdraft =
+                self.compute_overdraft(urgency) - self.compute_overdraft(Urgency::Floor);
+            result = check_bucket(&self.urgent_bucket, overdraft, now)
+                .map_err(|time| time.min(ready_at));
+        }
         self.has_waiting_write |= result.is_err();
         result
     }
@@ -74,6 +107,10 @@ impl Pacer {
         self.deferred_bytes -= deferred_charge;
         self.bucket
             .charge_tokens(wire_bytes as f64 + deferred_charge, now);
+        if self.urgent_bucket.get_rate() > self.bucket.get_rate() {
+            let max_debt = self.compute_overdraft(Urgency::Interactive) + wire_bytes as f64;
+            self.bucket.limit_debt(max_debt, now);
+        }
     }
 
     /// Charges ACKs and retransmissions. The kernel sends them unasked, so their debt is bounded:
@@ -90,6 +127,9 @@ impl Pacer {
 
     fn count_bytes(&mut self, wire_bytes: usize, now: Instant) {
         self.charged_bytes += wire_bytes as u64;
+        self.urgent_bucket.charge_tokens(wire_bytes as f64, now);
+        self.urgent_bucket
+            .limit_debt(self.compute_overdraft(Urgency::Interactive), now);
         self.discard_idle_tokens(now);
     }
 
@@ -201,6 +241,29 @@ mod tests {
         let bursts = [Urgency::Bulk, Urgency::Floor, Urgency::Interactive]
             .map(|urgency| write_until_refused(&mut pacer, urgency, start + SECOND));
         assert_eq!(bursts, [5500, 9500, 19_000]);
+    }
+
+    #[test]
+    fn only_urgent_writes_keep_their_rate_for_a_second_after_the_estimate_falls() {
+        for (urgency, expected_shares) in [
+            (Urgency::Bulk, [20, 20, 20]),
+            (Urgency::Floor, [90, 90, 20]),
+            (Urgency::Interactive, [90, 90, 20]),
+        ] {
+            let mut now = Instant::now();
+            let mut pacer = Pacer::new(RATE / 5, now);
+            pacer.record_estimate(RATE, now);
+            let shares = [(); 3].map(|()| {
+                let mut written_bytes = 0;
+                for _ in 0..1000 {
+                    now += Duration::from_millis(1);
+                    pacer.record_estimate(RATE / 5, now);
+                    written_bytes += write_until_refused(&mut pacer, urgency, now) as u64;
+                }
+                (100 * written_bytes + RATE / 2) / RATE
+            });
+            assert_eq!(shares, expected_shares, "{urgency:?}");
+        }
     }
 
     #[test]

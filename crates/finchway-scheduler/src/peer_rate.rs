@@ -21,6 +21,10 @@ const BULK_TIMEOUT: Duration = Duration::from_millis(200);
 /// The progress floor need not wait for the tokens of the latest cell. More would be a long burst on a slow line.
 const FLOOR_OVERDRAFT_BYTES: f64 = MIN_BATCH_BYTES as f64;
 
+/// A flow that has waited this long passes the rate. A peer that took this node's own queue for its
+/// downlink's announced 16 kB/s on a gigabit line, and 30 circuits then waited for 1.4 s.
+const MAX_FLOOR_WAIT: Duration = Duration::from_millis(550);
+
 /// The rate that the peer of a link has announced. The default is unlimited.
 #[derive(Debug, Default)]
 pub struct PeerRate {
@@ -42,6 +46,15 @@ impl PeerRate {
         self.bucket = (bytes_per_second < u32::MAX).then_some(bucket);
         self.burst_bytes =
             MIN_BATCH_BYTES.max(f64::from(burst_bytes).min(rate * 0.7 * MAX_WAIT) as usize);
+    }
+
+    /// Takes the `wait` of the flow that the next write of the progress floor would serve.
+    pub fn record_floor_wait(&mut self, wait: Duration, now: Instant) {
+        if let Some(bucket) = &mut self.bucket
+            && wait >= MAX_FLOOR_WAIT
+        {
+            bucket.limit_debt(FLOOR_OVERDRAFT_BYTES / 2.0, now);
+        }
     }
 
     /// Returns the size of the next write, or the time at which to ask again.
@@ -79,11 +92,8 @@ impl PeerRate {
 }
 
 fn limit_debt(bucket: &mut TokenBucket, now: Instant) {
-    bucket.charge_tokens(
-        (bucket.get_tokens(now) + (MAX_WAIT * bucket.get_rate()).max(MIN_BATCH_BYTES as f64))
-            .min(0.0),
-        now,
-    );
+    let max_debt = (MAX_WAIT * bucket.get_rate()).max(MIN_BATCH_BYTES as f64);
+    bucket.limit_debt(max_debt, now);
 }
 
 #[cfg(test)]
@@ -131,6 +141,18 @@ mod tests {
             rate.check_write(Urgency::Bulk, now + Duration::from_millis(351)),
             Ok(2450)
         );
+    }
+
+    #[test]
+    fn only_an_overdue_flow_of_the_floor_passes_the_rate() {
+        let (mut rate, now) = (PeerRate::default(), Instant::now());
+        rate.set_rate(16_000, 0, now);
+        for (wait_ms, expected) in [(0, true), (450, false), (600, true), (600, true)] {
+            rate.record_floor_wait(Duration::from_millis(wait_ms), now);
+            assert_eq!(rate.check_write(Urgency::Floor, now).is_ok(), expected);
+            rate.charge_write(3000, now);
+            assert!(rate.check_write(Urgency::Bulk, now).is_err());
+        }
     }
 
     #[test]

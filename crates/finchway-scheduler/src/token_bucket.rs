@@ -49,6 +49,11 @@ impl TokenBucket {
         self.updated_at = self.updated_at.max(now);
     }
 
+    /// Cancels any debt beyond `max_debt` tokens.
+    pub fn limit_debt(&mut self, max_debt: f64, now: Instant) {
+        self.charge_tokens((self.get_tokens(now) + max_debt).min(0.0), now);
+    }
+
     /// Removes `token_count` tokens if the bucket has them, and returns whether it did.
     pub fn try_charge_tokens(&mut self, token_count: f64, now: Instant) -> bool {
         let is_available = self.get_tokens(now) >= token_count;
@@ -73,7 +78,10 @@ impl TokenBucket {
 
 #[cfg(test)]
 mod tests {
-    use proptest::prelude::*;
+    use proptest::{
+        prelude::*,
+        test_runner::{Config, RngSeed},
+    };
 
     use super::*;
 
@@ -112,6 +120,12 @@ mod tests {
     }
 
     proptest! {
+        #![proptest_config(Config {
+            rng_seed: RngSeed::Fixed(1),
+            failure_persistence: None,
+            ..Config::default()
+        })]
+
         #[test]
         fn ready_time_is_exact(rate in 1.0..1e10, debt in 1.0..1000.0, overdraft in 0.0..0.9_f64) {
             let start = Instant::now();

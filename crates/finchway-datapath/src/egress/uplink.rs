@@ -66,6 +66,7 @@ impl Uplink {
         let state = &mut self.state.lock();
         state.bandwidth_rate = bandwidth_rate;
         state.controller.set_ceiling(bandwidth_rate);
+        state.pacer.forget_estimates(now);
         self.update_rates(state, now);
     }
 
@@ -177,6 +178,7 @@ impl Uplink {
             (rate, rate)
         };
         state.pacer.set_rate(pacing_rate, now);
+        state.pacer.record_estimate(rate, now);
         state.updated_at = now;
         self.rate.store(rate, Relaxed);
         let delay = state.controller.get_foreign_delay();

@@ -77,6 +77,10 @@ impl Engine {
         if let SocketOwner::Link(key) = owner {
             self.links.prefetch_entry(key);
         }
+        if urgency == Urgency::Floor {
+            let wait = self.scheduler.get_socket_wait(socket, self.now);
+            self.egress.record_floor_wait(socket, wait, self.now);
+        }
         match self.egress.check_socket(socket, urgency, self.now) {
             Ok(granted_bytes) => {
                 let limit = granted_bytes.min(batch_bytes).clamp(1, IO_BUFFER_SIZE);

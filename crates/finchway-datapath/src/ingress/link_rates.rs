@@ -227,7 +227,7 @@ impl LinkRates {
             UNLIMITED_RATE
         };
         let rate = rate.min(link.limit.get_limit() / 2.0);
-        if !(0.5..4.0).contains(&(link.announced_rate / rate)) {
+        if !(0.5..2.0).contains(&(link.announced_rate / rate)) {
             let announcement =
                 link.change_rate(socket, rate.log2().round().exp2(), budget, &mut 0.0);
             self.announcements.extend(announcement);

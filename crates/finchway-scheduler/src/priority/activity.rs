@@ -70,6 +70,10 @@ impl Activity {
         self.queued_since.is_some()
     }
 
+    pub fn has_backlog(&self) -> bool {
+        self.has_backlog
+    }
+
     pub fn is_backlogged(&self, now: Micros) -> bool {
         self.has_backlog || now < self.backlogged_until
     }

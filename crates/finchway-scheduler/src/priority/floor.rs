@@ -13,8 +13,12 @@ pub(super) const MAX_SERVICE_INTERVAL: Micros = 450_000;
 /// This long after its promotion, a flow may pass low-rate flows too.
 const ESCALATION_WAIT: Micros = 100_000;
 
+/// A transfer's first cell ranks as if promoted this long ago. With 450 ms, a surge of them kept
+/// running transfers waiting for up to 0.95 s at one hop.
+const FIRST_CELL_LEAD: Micros = 250_000;
+
 /// After this long without bulk service, a flow's next cell starts a transfer.
-const TRANSFER_TIMEOUT: Micros = 2_000_000;
+pub(super) const TRANSFER_TIMEOUT: Micros = 2_000_000;
 
 /// `served_at` is the time of the flow's latest bulk service. `equal_rate` is one flow's equal share,
 /// in bytes per second.
@@ -25,7 +29,7 @@ pub(super) fn compute_promotion_time(
 ) -> Micros {
     let Some(served_at) = served_at.filter(|time| time + TRANSFER_TIMEOUT > waiting_since) else {
         // The request has used up part of the second already, so the first cell leads the floor.
-        return waiting_since.saturating_sub(MAX_SERVICE_INTERVAL);
+        return waiting_since.saturating_sub(FIRST_CELL_LEAD);
     };
     let interval = 1e6 * CellSize::Large.to_bytes() as f64 / (TARGET_SHARE * equal_rate);
     let interval = (interval as Micros).clamp(ROUND_DURATION, MAX_SERVICE_INTERVAL);
@@ -36,7 +40,7 @@ pub(super) fn compute_promotion_time(
 /// advance, it belongs to the first request or its answer, and leads the floor.
 pub(super) fn compute_setup_time(now: Micros, first_served_at: Option<Micros>) -> Micros {
     let is_built = first_served_at.is_some_and(|time| time + TRANSFER_TIMEOUT <= now);
-    now - Micros::from(is_built) * MAX_SERVICE_INTERVAL
+    now - Micros::from(is_built) * FIRST_CELL_LEAD
 }
 
 /// When low-rate flows fill the uplink or a socket, promoted flows match them byte for byte.

@@ -3,12 +3,15 @@
 use finchway_protocol::{cell::CellSize, frame::Demand};
 
 use super::{
-    ClientShare, Micros, activity::Activity, decayed_count::DecayedCount, sockets::Rank,
-    weight::FlowUsage,
+    ClientShare, Micros, activity::Activity, decayed_count::DecayedCount, floor::TRANSFER_TIMEOUT,
+    sockets::Rank, weight::FlowUsage,
 };
 
 /// Three small cells build a circuit and open its first stream.
 const SETUP_BYTES: usize = 3 * CellSize::Small.to_bytes();
+
+/// More low-rate cells than this before a transfer surely hold some of its data.
+const MAX_BYTES_BEFORE_TRANSFER: usize = 8 * CellSize::Small.to_bytes();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FlowClass {
@@ -40,6 +43,8 @@ pub(super) struct Flow<T> {
     pub last_service_bytes: usize,
     /// The bytes that still rank with the floor.
     pub setup_bytes: usize,
+    /// The queued bytes that the previous hop declared low-rate before any backlog.
+    pub declared_low_bytes: usize,
     pub has_refusal: bool,
     /// The bulk bytes that cost no virtual time.
     pub surplus_bytes: usize,
@@ -73,6 +78,7 @@ impl<T> Flow<T> {
             bulk_served_at: None,
             last_service_bytes: 0,
             setup_bytes: usize::from(class == FlowClass::Circuit) * SETUP_BYTES,
+            declared_low_bytes: 0,
             has_refusal: false,
             surplus_bytes: 0,
             entry: None,
@@ -80,8 +86,22 @@ impl<T> Flow<T> {
         }
     }
 
+    pub fn is_idle_circuit(&self, now: Micros) -> bool {
+        self.class == FlowClass::Circuit
+            && !self.activity.is_queued()
+            && (self.served_at).is_some_and(|time| time + TRANSFER_TIMEOUT <= now)
+    }
+
+    /// Returns the size of the few low-rate cells, such as receipts, that precede a transfer's first
+    /// cell in the queue. They are no progress of that transfer, here or at a later hop.
+    pub fn get_bytes_before_transfer(&self) -> Option<usize> {
+        ((1..=MAX_BYTES_BEFORE_TRANSFER).contains(&self.declared_low_bytes)
+            && self.activity.has_backlog())
+        .then_some(self.declared_low_bytes)
+    }
+
     pub fn get_demand(&self, now: Micros) -> Demand {
-        if self.activity.is_backlogged(now) {
+        if self.activity.is_backlogged(now) && self.get_bytes_before_transfer().is_none() {
             self.usage.get_demand()
         } else {
             Demand::Low

@@ -28,7 +28,14 @@ impl<T: Copy> Scheduler<T> {
         let flow = &mut self.flows[id.0];
         let (socket, entry) = (flow.socket, flow.entry);
         flow.first_served_at.get_or_insert(time);
-        if flow.activity.is_backlogged(time) || entry.is_some_and(|entry| entry.weight > 0) {
+        let is_before_transfer = flow.get_bytes_before_transfer().is_some();
+        flow.declared_low_bytes = match backlog {
+            Backlog::Empty => 0,
+            _ => flow.declared_low_bytes.saturating_sub(byte_count),
+        };
+        if !is_before_transfer
+            && (flow.activity.is_backlogged(time) || entry.is_some_and(|entry| entry.weight > 0))
+        {
             flow.bulk_served_at = Some(time);
         }
         flow.usage.advance_time(flow.activity.is_queued(), time);

@@ -3,4 +3,5 @@
 mod classes;
 mod properties;
 mod simulation;
+mod surges;
 mod weights;

@@ -1,0 +1,92 @@
+//! Many idle circuits that wake together.
+
+use std::time::{Duration, Instant};
+
+use finchway_protocol::frame::Demand;
+use finchway_scheduler::{
+    SchedulerKind, Urgency,
+    priority::{Backlog, FlowClass, FlowId, Scheduler, Source},
+};
+
+use crate::simulation::CELL_SIZE;
+
+const RATE: u64 = 1_250_000;
+
+fn enqueue_cell(scheduler: &mut Scheduler<usize>, id: FlowId, demand: Demand, now: Instant) {
+    scheduler.record_arrival(id, CELL_SIZE, Source::Declared(demand), now);
+    scheduler.mark_ready(id, now);
+}
+
+/// Returns circuits that have sent their first cells and then been idle, and the time.
+fn create_idle_circuits(count: usize) -> (Scheduler<usize>, Vec<FlowId>, Instant) {
+    let now = Instant::now();
+    let mut scheduler = Scheduler::new(SchedulerKind::Paced, now);
+    scheduler.promote_overdue_flows(RATE, now);
+    let ids: Vec<_> = (0..count)
+        .map(|index| scheduler.add_flow(0, FlowClass::Circuit, index))
+        .collect();
+    for &id in &ids {
+        scheduler.record_service(id, 3 * CELL_SIZE, Backlog::Empty, now);
+    }
+    (scheduler, ids, now + Duration::from_secs(10))
+}
+
+fn select_flow(scheduler: &mut Scheduler<usize>, now: Instant) -> (usize, Urgency) {
+    scheduler.promote_overdue_flows(RATE, now);
+    let (socket, urgency) = scheduler.select_socket().unwrap();
+    let (index, _) = scheduler.select_flow(socket, urgency, RATE).unwrap();
+    (index, urgency)
+}
+
+#[test]
+fn an_active_session_waits_for_few_of_the_circuits_that_wake_together() {
+    let (mut scheduler, ids, mut now) = create_idle_circuits(301);
+    scheduler.record_service(ids[0], CELL_SIZE, Backlog::Empty, now);
+    now += Duration::from_millis(200);
+    for &id in ids.iter().rev() {
+        enqueue_cell(&mut scheduler, id, Demand::Low, now);
+    }
+    enqueue_cell(&mut scheduler, ids[0], Demand::Low, now);
+    let mut earlier_count = 0;
+    while let (index @ 1.., _) = select_flow(&mut scheduler, now) {
+        scheduler.record_service(ids[index], CELL_SIZE, Backlog::Empty, now);
+        earlier_count += 1;
+    }
+    assert!(earlier_count < 30, "{earlier_count} cells went first");
+}
+
+#[test]
+fn circuits_that_wake_one_by_one_stay_low_rate() {
+    let (mut scheduler, ids, mut now) = create_idle_circuits(300);
+    for (index, id) in ids.into_iter().enumerate() {
+        now += Duration::from_millis(2);
+        enqueue_cell(&mut scheduler, id, Demand::Low, now);
+        assert_eq!(
+            select_flow(&mut scheduler, now),
+            (index, Urgency::Interactive)
+        );
+        scheduler.record_service(id, CELL_SIZE, Backlog::Empty, now);
+    }
+}
+
+#[test]
+fn a_receipt_that_is_queued_before_a_transfer_is_not_its_first_cell() {
+    let (mut scheduler, ids, now) = create_idle_circuits(1);
+    for demand in [Demand::Low, Demand::NEW_BACKLOG, Demand::NEW_BACKLOG] {
+        enqueue_cell(&mut scheduler, ids[0], demand, now);
+    }
+    let cells = [(); 3].map(|()| {
+        let (_, urgency) = select_flow(&mut scheduler, now);
+        let is_declared_low = scheduler.get_demand(ids[0], now) == Demand::Low;
+        scheduler.record_service(ids[0], CELL_SIZE, Backlog::Ready, now);
+        (urgency, is_declared_low)
+    });
+    assert_eq!(
+        cells,
+        [
+            (Urgency::Floor, true),
+            (Urgency::Floor, false),
+            (Urgency::Bulk, false)
+        ]
+    );
+}
