@@ -38,7 +38,7 @@ const MAX_INTERVAL: Duration = Duration::from_micros(62_500);
 /// Exceeds the timer resolution, so that a fast uplink's handshakes wait for no timer.
 const MAX_PACING_ADVANCE: Duration = Duration::from_millis(4);
 
-/// The longest backlog at a known capacity. An initiator that is refused tries another node.
+/// The longest backlog at the rate that the uplink is known to have. An initiator that is refused tries another node.
 const MAX_BACKLOG: Duration = Duration::from_secs(1);
 
 /// Ends a wait during which the uplink has proved slower than its backlog requires.
@@ -89,13 +89,9 @@ impl TlsPacer {
         holder: Option<Holder>,
         get_bound: impl Fn() -> UplinkBound,
     ) -> Result<(), RefusalReason> {
-        let max_backlog = match get_bound() {
-            UplinkBound::Capacity(rate) => {
-                let interval = compute_interval(rate, self.previous_refusal_count.load(Relaxed));
-                MAX_BACKLOG.div_duration_f64(interval) as usize
-            }
-            UplinkBound::AtLeast(_) => usize::MAX,
-        };
+        let (UplinkBound::Capacity(rate) | UplinkBound::AtLeast(rate)) = get_bound();
+        let interval = compute_interval(rate, self.previous_refusal_count.load(Relaxed));
+        let max_backlog = MAX_BACKLOG.div_duration_f64(interval) as usize;
         let _lease = self
             .waiting_handshakes
             .acquire_lease(holder, max_backlog, usize::MAX)
@@ -187,16 +183,17 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_burst_waits_for_a_lower_bound_to_rise() {
+    async fn an_unmeasured_uplink_refuses_its_excess_at_once_too() {
         let (served_delays, refused_delays) = run_burst(|_| UplinkBound::AtLeast(500_000)).await;
-        assert_eq!(served_delays.len(), 151);
-        assert_eq!(refused_delays, [1500; 2349]);
+        assert_eq!(served_delays.len(), 101);
+        assert_eq!(refused_delays, [0; 2399]);
 
         let (served_delays, _) = run_burst(|elapsed| match elapsed.as_millis() {
             ..300 => UplinkBound::AtLeast(500_000),
             _ => UplinkBound::AtLeast(125_000_000),
         })
         .await;
-        assert_eq!(served_delays.len(), 2500);
+        assert_eq!(served_delays.len(), 101);
+        assert!(served_delays.iter().all(|&delay| delay < 350));
     }
 }
