@@ -9,7 +9,7 @@ use std::{
 };
 
 use finchway_datapath::{
-    Downlink, InitialWindow, SocketIo, Uplink,
+    Downlink, InitialWindow, SocketIo, SocketOption, Uplink,
     testing::{Egress, ReceiveBuffer},
 };
 use finchway_scheduler::{SchedulerKind, Urgency, priority::Shard};
@@ -121,6 +121,16 @@ async fn a_read_opens_the_window_by_about_the_buffer_size() {
         let byte_counts = [(); 10].map(|()| open_window(size));
         assert!(byte_counts[9] <= 2 * size + 1408, "{size}: {byte_counts:?}");
     }
+}
+
+#[tokio::test]
+async fn half_of_a_closed_window_is_announced_before_its_bytes_are_read() {
+    let (socket, mut buffer) = connect_backlogged_socket().await;
+    buffer.close_window(&socket).unwrap();
+    socket.set_option(SocketOption::QuickAck).unwrap();
+    let unread_bytes = buffer.get_unread_bytes();
+    buffer.announce_half_window(&socket, 65_536).unwrap();
+    wait_until(|| socket.count_unread_bytes() >= unread_bytes + 1408);
 }
 
 #[tokio::test]

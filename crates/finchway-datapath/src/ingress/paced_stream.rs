@@ -31,6 +31,9 @@ const MAX_ACK_DELAY: Duration = Duration::from_millis(30);
 /// and the next that Linux answers after 1.4 s. So on a lossy path, windows reopen before the first.
 pub(super) const MAX_CLOSED_DURATION: Duration = Duration::from_millis(150);
 
+/// A server that cannot use the rest of its window pauses for this wait plus a round trip.
+const MAX_STEP_WAIT: Duration = Duration::from_millis(300);
+
 /// The part of a [`StreamInput`](super::StreamInput) that belongs to one worker.
 #[derive(Debug)]
 pub(super) struct PacedStream {
@@ -48,6 +51,8 @@ pub(super) struct PacedStream {
     segment_bytes: usize,
     /// The latest arrival ended in a short segment, as a message does.
     pub has_short_segment: bool,
+    /// The latest turn, with no request since, has found over half of a small window used.
+    pub has_used_small_window: bool,
     /// The most bytes that have arrived at once since the latest turn.
     max_arrival_bytes: usize,
     /// The bytes of the latest answer, and their mean over earlier ones.
@@ -91,6 +96,7 @@ impl PacedStream {
         now: Instant,
     ) -> Self {
         let window_bytes = initial_window.get_bytes().min(BURST_WINDOW_BYTES);
+        let refills = RefillTimer::new(sample.min_rtt);
         Self {
             key,
             flow,
@@ -98,8 +104,9 @@ impl PacedStream {
             initial_window: Some(initial_window),
             connected_at: now,
             first_read_at: None,
-            window: WindowSize::new(window_bytes, sample.min_rtt, now),
-            refills: RefillTimer::new(sample.min_rtt),
+            window: WindowSize::new(window_bytes, refills.get_min_rtt(), now),
+            refills,
+            has_used_small_window: false,
             segment_bytes: sample.mss,
             has_short_segment: false,
             max_arrival_bytes: 0,
@@ -157,7 +164,7 @@ impl PacedStream {
             // pacing may spread a flight over a round trip.
             return self
                 .is_step_arriving(buffer, limits.step_bytes.max(SMALL_WINDOW_BYTES))
-                .then(|| self.refills.get_timeout());
+                .then(|| self.refills.get_timeout().min(MAX_STEP_WAIT));
         }
         (self.is_step_arriving(buffer, limits.step_bytes) && (is_bulk || !self.has_short_segment))
             .then(|| Duration::from_secs_f64(limits.step_bytes as f64 / limits.rate))
@@ -172,6 +179,7 @@ impl PacedStream {
         now: Instant,
     ) {
         let backlog_bytes = unsent_bytes + buffer.get_pending_bytes() - byte_count;
+        self.window.set_min_rtt(self.refills.get_min_rtt(), now);
         self.window.record_arrival(byte_count, backlog_bytes, now);
         self.has_short_segment = !byte_count.is_multiple_of(self.segment_bytes);
         self.answer_bytes = (self.answer_bytes + byte_count).min(ORDINARY_WINDOW_BYTES);
@@ -195,6 +203,17 @@ impl PacedStream {
             if buffer.get_size() < size {
                 self.turn = Some((now, size - buffer.get_size()));
             }
+        }
+    }
+
+    /// Call in a low-rate turn. Doubles a small window of which one answer has twice used over half.
+    /// Such a window may limit the server without ever being full: Linux rounds an unscaled one down,
+    /// and the server's segments may be smaller than those that it accepts.
+    pub fn double_used_window(&mut self, buffer: &ReceiveBuffer) {
+        let size = buffer.get_size();
+        let is_used = size < BURST_WINDOW_BYTES && 2 * buffer.get_unread_bytes() > size;
+        if mem::replace(&mut self.has_used_small_window, is_used) && is_used {
+            self.window.raise_size((2 * size).min(BURST_WINDOW_BYTES));
         }
     }
 
@@ -278,12 +297,16 @@ impl PacedStream {
         buffer: &mut ReceiveBuffer,
         socket: &dyn SocketIo,
         grant_bytes: usize,
+        is_lossy: bool,
         now: Instant,
     ) -> io::Result<()> {
         let size = (buffer.get_open_bytes() + grant_bytes).max(self.get_segment_window());
         if self.is_window_full(buffer) {
             self.refills.start_sample(size, now);
             self.ack_due_at = None;
+            if is_lossy {
+                buffer.announce_half_window(socket, size)?;
+            }
         } else {
             self.refills.cancel_sample();
         }

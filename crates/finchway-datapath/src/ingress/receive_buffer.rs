@@ -13,6 +13,9 @@ pub(super) const WINDOW_UNIT_BYTES: usize = 128;
 /// The payload of a server's segments. Windows are multiples of it, and so leave no fragments.
 pub(super) const SEGMENT_BYTES: usize = 11 * WINDOW_UNIT_BYTES;
 
+/// With a window of three segments, each step is under half a segment.
+const HALF_WINDOW_STEP_COUNT: usize = 7;
+
 /// Peeking passes bytes on and keeps the window closed. Consuming them opens it by any amount.
 #[derive(Debug, Default)]
 pub struct ReceiveBuffer {
@@ -151,6 +154,30 @@ impl ReceiveBuffer {
         self.kernel_size = Some(0);
         socket.set_option(SocketOption::ReceiveBufferSize(0))?;
         socket.set_option(SocketOption::ReceiveBufferLock(false))
+    }
+
+    /// Announces up to half of `size` on a window that [`Self::close_window`] has closed. Linux announces
+    /// the rest as a doubling, so the server resumes even if one of the two updates is lost.
+    ///
+    /// The memory that the unread bytes take is unknown, so the buffer grows in steps. The first peek
+    /// that finds room for a segment sends the update.
+    pub fn announce_half_window(&mut self, socket: &dyn SocketIo, size: usize) -> io::Result<()> {
+        if self.kernel_size != Some(0) {
+            return Ok(());
+        }
+        let min_size = self.unread_bytes / 2;
+        let range_bytes = (min_size + size / 2).saturating_sub(2 * WINDOW_UNIT_BYTES);
+        for step_index in 1..=HALF_WINDOW_STEP_COUNT {
+            self.set_size(
+                socket,
+                min_size + range_bytes * step_index / HALF_WINDOW_STEP_COUNT,
+            )?;
+            socket.set_option(SocketOption::ReceiveBufferLock(true))?;
+            let result = socket.peek(&mut [0]);
+            socket.set_option(SocketOption::ReceiveBufferLock(false))?;
+            result?;
+        }
+        Ok(())
     }
 
     /// Reads into `buffer`, and returns the bytes that no peek has returned, or `None` at the end of

@@ -10,9 +10,17 @@ use super::receive_buffer::SEGMENT_BYTES;
 /// A server that uses a window this soon after one round trip had data waiting.
 const MAX_REFILL_DELAY: Duration = Duration::from_millis(30);
 
+/// A route has become longer if this many consecutive samples, over this time, exceed `min_rtt` by this much.
+/// The downlink's own queue drains sooner.
+const LONG_SAMPLE_COUNT: u32 = 8;
+const LONG_SAMPLE_DURATION: Duration = Duration::from_secs(3);
+const MIN_ROUTE_CHANGE: Duration = Duration::from_millis(10);
+
 #[derive(Debug)]
 pub(super) struct RefillTimer {
     min_rtt: Duration,
+    /// The time of the first of the consecutive long samples, their number, and the shortest of them.
+    long_round_trips: Option<(Instant, u32, Duration)>,
     /// The number of consecutive samples below `min_rtt`, and the longest of them.
     short_round_trips: (u8, Duration),
     /// When the window was opened, and how many bytes complete the sample.
@@ -20,9 +28,11 @@ pub(super) struct RefillTimer {
 }
 
 impl RefillTimer {
-    pub fn new(min_rtt: Duration) -> Self {
+    /// A `handshake_rtt` over a second includes the whole seconds after which TCP repeats a SYN-ACK.
+    pub fn new(handshake_rtt: Duration) -> Self {
         Self {
-            min_rtt,
+            min_rtt: Duration::from_nanos(handshake_rtt.subsec_nanos().into()),
+            long_round_trips: None,
             short_round_trips: (0, Duration::ZERO),
             opening: None,
         }
@@ -52,7 +62,22 @@ impl RefillTimer {
             (self.opening).take_if(|(_, byte_count)| unread_bytes >= *byte_count)?;
         let round_trip = now - opened_at;
         self.record_round_trip(round_trip);
+        self.detect_longer_route(round_trip, now);
         Some(round_trip.saturating_sub(self.min_rtt))
+    }
+
+    fn detect_longer_route(&mut self, round_trip: Duration, now: Instant) {
+        let (started_at, count, shortest) =
+            (self.long_round_trips.take()).unwrap_or((now, 0, round_trip));
+        if round_trip < self.min_rtt + MIN_ROUTE_CHANGE {
+            return;
+        }
+        let shortest = shortest.min(round_trip);
+        if count >= LONG_SAMPLE_COUNT && now - started_at >= LONG_SAMPLE_DURATION {
+            self.min_rtt = shortest;
+        } else {
+            self.long_round_trips = Some((started_at, count + 1, shortest));
+        }
     }
 
     /// The handshake may have met a queue. But one short sample may be of bytes that were in flight.
@@ -70,6 +95,14 @@ impl RefillTimer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_repeated_syn_ack_does_not_lengthen_the_minimum_rtt() {
+        for handshake_ms in [40, 1040, 3040] {
+            let timer = RefillTimer::new(Duration::from_millis(handshake_ms));
+            assert_eq!(timer.get_min_rtt().as_millis(), 40);
+        }
+    }
 
     #[test]
     fn only_consecutive_samples_lower_the_minimum_rtt() {

@@ -9,7 +9,7 @@ use std::{
 
 use finchway_protocol::frame::Demand;
 use finchway_scheduler::{
-    SchedulerKind, TcpSample,
+    SchedulerKind, TcpSample, Urgency,
     priority::{Backlog, FlowClass, Scheduler, Source},
 };
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
@@ -171,8 +171,8 @@ impl ServerWindows {
             self.turns.record_hidden_backlog(stream.flow, now);
         }
         // Among many first answers, a large one would delay the first bytes of the others.
-        let is_surge = stream.request != Request::Unpaced
-            && unread_bytes >= SMALL_WINDOW_BYTES
+        let is_surge = matches!(stream.request, Request::Released { answer_bytes, window_bytes, .. }
+            if answer_bytes >= SMALL_WINDOW_BYTES.min(window_bytes / 2))
             && self.requests.has_backlog(now);
         let source = if stream.is_window_full(buffer) || is_surge {
             BACKLOGGED
@@ -180,6 +180,10 @@ impl ServerWindows {
             Source::Local
         };
         (self.turns).record_arrival(stream.flow, byte_count, source, now);
+        if is_surge && !self.turns.is_scheduled(stream.flow) {
+            // Its first window has served it, so its turn must not pass those of running transfers.
+            (self.turns).record_service(stream.flow, 0, Backlog::Blocked, now);
+        }
         self.request_turn(stream, buffer, unsent_bytes, now);
         if now < self.lossy_until && stream.is_window_full(buffer) {
             stream.reopen_at = Some(now + MAX_CLOSED_DURATION);
@@ -208,6 +212,7 @@ impl ServerWindows {
         let rate = self.pacer.get_rate() as u64;
         self.turns.promote_overdue_flows(rate, now);
         let socket = self.turns.select_socket();
+        self.pacer.has_late_turn = socket.is_some_and(|(_, urgency)| urgency != Urgency::Bulk);
         (self.pacer.admit_turn(socket.is_some(), now))
             .then(|| self.turns.select_flow(DOWNLINK, socket?.1, rate))?
     }
@@ -244,6 +249,11 @@ impl ServerWindows {
             self.turns.is_bulk(stream.flow, now) && !stream.has_paused(&input.buffer, now);
         stream.opened_at = was_waiting.then_some(start_time);
         stream.turn = Some((start_time, grant_bytes));
+        if let Some(expires_at) = &mut stream.expires_at {
+            // The earlier time would void the charge of this turn, whose bytes would then be charged again.
+            *expires_at = start_time + stream.refills.get_timeout();
+            self.timers.push(Reverse((*expires_at, stream.key)));
+        }
         // Equal costs would keep streams at equal virtual times. A stream that returns from its round trip
         // would then wait for all of them, whatever its weight.
         let cost = self.rng.random_range(grant_bytes / 2..=grant_bytes * 3 / 2);
@@ -274,12 +284,13 @@ impl ServerWindows {
         }
         self.request_turn(stream, buffer, unsent_bytes, now);
         if let Some((_, grant_bytes)) = stream.turn.take_if(|(start_time, _)| *start_time <= now) {
-            stream.open_window(buffer, socket, grant_bytes, now)?;
+            stream.open_window(buffer, socket, grant_bytes, now < self.lossy_until, now)?;
             return Ok(Some(ReadKind::Turn));
         }
-        // Single segments fill no cell.
+        // Single segments fill no cell. But a first answer shares its cell with the request's receipt.
         let is_incomplete = || {
             self.limits.is_loaded
+                && stream.request == Request::Unpaced
                 && stream.is_step_arriving(buffer, self.limits.step_bytes)
                 && self.turns.is_bulk(stream.flow, now)
         };
@@ -296,7 +307,7 @@ impl ServerWindows {
         };
         // The server may have had nothing to send before this request.
         stream.refills.cancel_sample();
-        stream.expires_at = None;
+        (stream.expires_at, stream.has_used_small_window) = (None, false);
         // The request carries the window for its answer.
         stream.step_due_at = stream.step_due_at.map(|_| now);
         let min_rtt = stream.refills.get_min_rtt();
@@ -436,6 +447,7 @@ impl ServerWindows {
         {
             stream.resize_window(buffer, unsent_bytes, limits, Duration::ZERO, now);
         }
+        stream.double_used_window(buffer);
         stream.turn = Some((now, stream.compute_grant(buffer, unsent_bytes, limits, now)));
         (self.turns).record_service(stream.flow, buffer.get_unread_bytes(), Backlog::Empty, now);
     }

@@ -22,6 +22,9 @@ const MAX_DEBT: f64 = 0.05;
 
 /// Turns keep this fraction of the rate, whatever requests and unpaced input take.
 const MIN_TURN_FRACTION: f64 = 0.03;
+/// The same for turns that the floor has promoted. With 0.03, ten downloads on 4 Mbit/s had gaps of
+/// 1.1 s during a surge of requests.
+const LATE_TURN_FRACTION: f64 = 0.06;
 
 /// Arrivals are reserved at this multiple of the rate, so that postponed turns catch up.
 const ARRIVAL_GAIN: f64 = 1.05;
@@ -32,8 +35,10 @@ pub(super) struct TurnPacer {
     /// Added to the bucket's depth.
     extra_depth_bytes: f64,
     has_backlog: bool,
-    /// From then on, a turn passes an empty bucket.
-    overdue_at: Instant,
+    /// The time and the size of the latest turn.
+    latest_turn: (Instant, usize),
+    /// The first waiting turn belongs to the progress floor.
+    pub has_late_turn: bool,
     unpaced_input: RateMeter,
     /// Charges for bytes that never came, with a short and a long time constant.
     unused_charges: [RateMeter; 2],
@@ -49,7 +54,8 @@ impl TurnPacer {
             bucket: TokenBucket::new(rate, 0.0, now),
             extra_depth_bytes: 0.0,
             has_backlog: false,
-            overdue_at: now,
+            latest_turn: (now, 0),
+            has_late_turn: false,
             unpaced_input: RateMeter::new(RATE_TIME_CONSTANT, now),
             unused_charges: [1, 10].map(|factor| RateMeter::new(factor * RATE_TIME_CONSTANT, now)),
             reservations: VecDeque::new(),
@@ -121,8 +127,7 @@ impl TurnPacer {
         round_trip: Duration,
         now: Instant,
     ) -> Instant {
-        let min_rate = MIN_TURN_FRACTION * self.get_rate();
-        self.overdue_at = now + Duration::from_secs_f64(byte_count as f64 / min_rate);
+        self.latest_turn = (now, byte_count);
         self.charge_opening(byte_count, round_trip, now)
     }
 
@@ -137,8 +142,14 @@ impl TurnPacer {
     }
 
     pub fn compute_turn_time(&self, now: Instant) -> Instant {
-        self.compute_ready_time(0, now)
-            .min(self.overdue_at.max(now))
+        let (started_at, byte_count) = self.latest_turn;
+        let fraction = if self.has_late_turn {
+            LATE_TURN_FRACTION
+        } else {
+            MIN_TURN_FRACTION
+        };
+        let interval = Duration::from_secs_f64(byte_count as f64 / (fraction * self.get_rate()));
+        (self.compute_ready_time(0, now)).min((started_at + interval).max(now))
     }
 
     /// Returns the time from which the bucket's debt is at most `max_debt_bytes`.

@@ -48,6 +48,13 @@ impl WindowSize {
         }
     }
 
+    /// Restarts the measurements if `min_rtt` differs from their round trip by over a quarter.
+    pub fn set_min_rtt(&mut self, min_rtt: Duration, now: Instant) {
+        if self.round_trip.abs_diff(min_rtt + ROUND_TRIP_SLACK) > self.round_trip / 4 {
+            *self = Self::new(self.byte_count, min_rtt, now);
+        }
+    }
+
     pub fn get_bytes(&self) -> usize {
         self.byte_count
     }

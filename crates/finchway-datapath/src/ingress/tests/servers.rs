@@ -30,7 +30,8 @@ struct Stream {
     socket: Socket,
     server: Socket,
     round_trip: Duration,
-
+    /// The end of each window that the server cannot use.
+    unusable_bytes: usize,
     answer_bytes: usize,
     /// When segments reach the downlink.
     flights: VecDeque<(Instant, usize)>,
@@ -41,7 +42,8 @@ struct Stream {
 
 impl Stream {
     fn fill_window(&mut self, now: Instant) {
-        let window_end = self.received_bytes + self.input.buffer.predict_window();
+        let window_end = (self.received_bytes + self.input.buffer.predict_window())
+            .saturating_sub(self.unusable_bytes);
         while let length @ 1.. = (window_end.saturating_sub(self.sent_bytes))
             .min(self.answer_bytes - self.sent_bytes)
             .min(SEGMENT_BYTES)
@@ -109,6 +111,7 @@ impl Exit {
             socket,
             server,
             round_trip: sample.min_rtt,
+            unusable_bytes: 0,
             answer_bytes,
             flights: VecDeque::new(),
             sent_bytes: 0,
@@ -391,4 +394,72 @@ fn only_the_first_burst_of_a_near_server_is_left_undisturbed() {
         });
         assert_eq!(deferrals, expected);
     }
+}
+
+#[test]
+fn a_small_window_grows_for_a_server_that_never_fills_it() {
+    for unusable_bytes in [SEGMENT_BYTES, 432] {
+        let mut exit = Exit::new();
+        let key = exit.send_request(40, ENDLESS);
+        exit.streams[key].unusable_bytes = unusable_bytes;
+        exit.run_for(3000);
+        let (utilization, _) = exit.measure_second();
+        assert!(utilization > 0.5, "{unusable_bytes}: {utilization}");
+    }
+}
+
+/// Asserts that `stream_count` downloads fill the line after their route has become 55 ms longer.
+fn check_longer_route(stream_count: usize) {
+    let mut exit = Exit::new();
+    let keys = Vec::from_iter((0..stream_count).map(|_| exit.send_request(10, ENDLESS)));
+    exit.run_for(2000);
+    for key in keys {
+        exit.streams[key].round_trip += Duration::from_millis(55);
+    }
+    exit.run_for(6000);
+    let (utilization, _) = exit.measure_second();
+    assert!(utilization > 0.9, "the line is not full: {utilization}");
+}
+
+#[test]
+fn downloads_fill_the_line_again_after_their_route_has_become_longer() {
+    check_longer_route(12);
+}
+
+/// Known issue: a window that never closes gives no sample of its round trip.
+#[test]
+#[should_panic(expected = "the line is not full")]
+fn a_single_download_fills_the_line_again_after_its_route_has_become_longer() {
+    check_longer_route(1);
+}
+
+#[test]
+fn running_downloads_move_during_a_surge_of_requests() {
+    let mut exit = Exit::new();
+    let keys = [(); 20].map(|()| exit.send_request(10, ENDLESS));
+    exit.run_for(3000);
+    for _ in 0..20 {
+        (0..30).for_each(|_| _ = exit.send_request(10, ENDLESS));
+        exit.run_for(5);
+    }
+    let previous_bytes = keys.map(|key| exit.streams[key].received_bytes);
+    exit.run_for(750);
+    for (key, byte_count) in keys.into_iter().zip(previous_bytes) {
+        assert!(exit.streams[key].received_bytes > byte_count);
+    }
+}
+
+#[test]
+fn the_expiry_of_an_earlier_charge_leaves_that_of_the_next_turn() {
+    let mut exit = Exit::new();
+    let key = exit.send_request(10, ENDLESS);
+    exit.circuit_rate = 0;
+    exit.run_for(1000);
+    let stream = &mut exit.streams[key];
+    stream.input.pacing.as_mut().unwrap().expires_at = Some(exit.now);
+    stream.unsent_bytes = 0;
+    exit.run_for(5);
+    let stream = &exit.streams[key];
+    assert!(!stream.flights.is_empty());
+    assert!(stream.input.pacing.as_ref().unwrap().precharged_bytes > 0);
 }
