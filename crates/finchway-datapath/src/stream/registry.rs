@@ -1,5 +1,6 @@
 //! Finds a stream by its token, and remembers closed tokens so that no request runs twice.
 
+mod forgotten_tokens;
 mod repeated_opens;
 
 use std::{
@@ -9,7 +10,7 @@ use std::{
 
 use finchway_protocol::{message::StreamToken, reason::ResetReason, stream::RESUME_WINDOW};
 
-use self::repeated_opens::RepeatedOpens;
+use self::{forgotten_tokens::ForgottenTokens, repeated_opens::RepeatedOpens};
 use crate::{history::ChannelName, table::StreamKey};
 
 /// The limit for each kind of [`Retention`]. Beyond it, the oldest token is forgotten early.
@@ -43,8 +44,9 @@ pub(crate) struct StreamRegistry {
     /// Closed tokens in order of expiry, by [`Retention`].
     closed_tokens: [VecDeque<(Instant, StreamToken)>; 3],
     repeated_opens: RepeatedOpens,
-    /// Every required token that closed after this time is still known, or has expired.
-    complete_since: Instant,
+    forgotten_tokens: ForgottenTokens,
+    /// An earlier process may have had any token.
+    started_at: Instant,
 }
 
 impl StreamRegistry {
@@ -53,7 +55,8 @@ impl StreamRegistry {
             entries: HashMap::new(),
             closed_tokens: Default::default(),
             repeated_opens: RepeatedOpens::default(),
-            complete_since: now,
+            forgotten_tokens: ForgottenTokens::default(),
+            started_at: now,
         }
     }
 
@@ -74,10 +77,11 @@ impl StreamRegistry {
         unused_before: Instant,
         now: Instant,
     ) -> bool {
-        let is_unused = unused_before >= self.complete_since
+        let is_unused = unused_before >= self.started_at
             && now - unused_before < MAX_OPEN_AGE
             && !self.entries.contains_key(&token)
-            && !self.repeated_opens.contains(token);
+            && !self.repeated_opens.contains(token)
+            && !self.forgotten_tokens.may_contain(token, unused_before);
         if is_unused {
             self.record_transfer(token, worker);
         }
@@ -136,7 +140,7 @@ impl StreamRegistry {
         {
             self.entries.remove(&oldest);
             if matches!(retention, Retention::Required) {
-                self.complete_since = closed_at;
+                self.forgotten_tokens.insert(oldest, closed_at);
             }
         }
     }
@@ -151,6 +155,7 @@ impl StreamRegistry {
 
     pub fn remove_expired_tokens(&mut self, now: Instant) {
         self.repeated_opens.remove_expired_tokens(now);
+        self.forgotten_tokens.remove_expired_tokens(now);
         for closed_tokens in &mut self.closed_tokens {
             while let Some((_, token)) =
                 closed_tokens.pop_front_if(|(closed_at, _)| now - *closed_at >= TOKEN_LIFETIME)
@@ -166,7 +171,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn forgetting_a_required_token_rejects_only_older_claims() {
+    fn forgetting_a_required_token_rejects_only_its_older_claims() {
         for (retention, is_old_claim_accepted) in
             [(Retention::Required, false), (Retention::Optional, true)]
         {
@@ -184,6 +189,7 @@ mod tests {
                 registry.claim_token(tokens[0], 0, started_at, closed_at),
                 is_old_claim_accepted
             );
+            assert!(registry.claim_token(StreamToken([8; 16]), 0, started_at, closed_at));
 
             let later = closed_at + TOKEN_LIFETIME;
             assert!(registry.claim_token(StreamToken([9; 16]), 0, later, later));
