@@ -115,11 +115,14 @@ async fn relay_stays_listed_while_its_download_waits_for_a_silent_authority() {
     wait_until("the relay is listed", || relay.publisher.is_listed()).await;
     drop(authority);
     network.finish_authority(0, false).await;
+    // The relay's own cache would answer, and end the round early.
+    let publisher = relay.publisher.clone();
+    relay.shut_down().await;
     let _silent_authority = TcpListener::bind(network.authority_hosts[0].address).unwrap();
     // One handshake times out after 10 s, and lists count as current for 6 s.
     let deadline = Instant::now() + Duration::from_secs(9);
     wait_until("the period has ended", || {
-        assert!(relay.publisher.is_listed());
+        assert!(publisher.is_listed());
         Instant::now() > deadline
     })
     .await;
