@@ -127,3 +127,14 @@ async fn relay_stays_listed_while_its_download_waits_for_a_silent_authority() {
     })
     .await;
 }
+
+/// A known miss: these test results are the same as those of a permanent outage of nine relays.
+#[test]
+#[should_panic(expected = "a partitioned authority has unlisted relays")]
+fn partition_of_over_an_hour_with_a_relay_of_another_subnet_unlists_nobody() {
+    let relay_count = Tester::new(10, 0).run_rounds(100, 0..1, 1..10, ErrorKind::TimedOut);
+    assert_eq!(
+        relay_count, 10,
+        "a partitioned authority has unlisted relays"
+    );
+}
