@@ -41,9 +41,9 @@ const TEARDOWN_TIMEOUT: Duration = Duration::from_millis(2800);
 /// The part of that timeout which a pause of 2 s leaves for the round trip.
 const COVERED_ROUND_TRIP: Duration = Duration::from_millis(750);
 
-/// After a stall notice, a cell defers the teardown only by the longest gap that P4 permits. It may
-/// have been queued at a relay since before the fault.
-const MAX_CELL_GAP: Duration = Duration::from_secs(1);
+/// After a stall notice, a cell defers the teardown only by a tolerated pause. It may have been
+/// queued at a relay since before the fault.
+const MAX_CELL_GAP: Duration = Duration::from_millis(2050);
 
 /// On a path with a longer round trip, a teardown without a notice also waits for several loss recoveries.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(300);

@@ -497,15 +497,18 @@ mod tests {
     #[test]
     fn neither_queued_cells_nor_a_long_path_defer_a_teardown_beyond_five_seconds() {
         let notice_at = Instant::now() + Duration::from_secs(1);
-        let fault_at = notice_at - Duration::from_millis(1900);
+        let fault_at = notice_at - Duration::from_millis(650);
         let mut monitor = receive_notice(Duration::from_millis(600), notice_at);
         let content = CellContent {
             data_length: 1,
             ..CellContent::default()
         };
-        monitor.record_cell(content, true, notice_at + Duration::from_secs(2));
-        let delay = monitor.get_teardown_time().unwrap() - fault_at;
-        assert!(delay < Duration::from_secs(5), "{delay:?}");
+        // The relay that sent the notice fails just before its own timeout.
+        let last_cell_at = fault_at + Duration::from_millis(2850);
+        monitor.record_cell(content, true, last_cell_at);
+        let teardown_at = monitor.get_teardown_time().unwrap();
+        assert!(teardown_at - fault_at < Duration::from_secs(5));
+        assert!(teardown_at - last_cell_at > Duration::from_secs(2));
     }
 
     #[test]

@@ -97,6 +97,8 @@ pub(crate) struct Multiplexer {
     /// At a client, this includes the time for which the host had been suspended.
     handshake_at: Instant,
     pub last_used_at: Instant,
+    /// Unlike `last_used_at`, this ignores cells with only probes and receipts.
+    last_stream_cell_at: Instant,
     /// How long the circuit was blocked before its latest grant, if it has had one.
     pub last_credit_wait: Option<Duration>,
 }
@@ -119,6 +121,7 @@ impl Multiplexer {
             far_end: None,
             handshake_at: now,
             last_used_at: now,
+            last_stream_cell_at: now,
             last_credit_wait: None,
         }
     }
@@ -258,6 +261,9 @@ impl Multiplexer {
 
     /// Writes the messages that belong to no attached stream.
     pub fn start_cell(&mut self, writer: &mut PayloadWriter<'_>, now: Instant) {
+        if !self.send_queue.is_empty() || self.has_resets() {
+            self.last_stream_cell_at = now;
+        }
         self.monitor.start_cell(writer, now);
         while let Some(&(id, reason)) = self.resets.front()
             && writer.append_message(&Message::Stream(id, StreamMessage::Reset(reason)))
@@ -295,7 +301,7 @@ impl Multiplexer {
             return now - *self.emptied_at.get_or_insert(now) >= LINGER_DURATION;
         }
         let is_unused = self.far_end.is_some() && self.next_stream_id == 0;
-        !has_backlog && (is_unused || now - self.last_used_at >= LINGER_DURATION)
+        !has_backlog && (is_unused || now - self.last_stream_cell_at >= LINGER_DURATION)
     }
 
     /// Checks that a stream may be attached as `id`.
@@ -340,5 +346,21 @@ mod tests {
         assert!(!multiplexer.poll_abandonment(true, now));
         multiplexer.last_used_at = now + LINGER_DURATION;
         assert!(multiplexer.poll_abandonment(true, now + LINGER_DURATION));
+    }
+
+    #[test]
+    fn probes_do_not_prolong_a_released_circuit_at_a_client() {
+        let now = Instant::now();
+        let mut multiplexer = Multiplexer::new(true, now);
+        let id = multiplexer.allocate_stream_id();
+        multiplexer.mark_released();
+        multiplexer.queue_reset(id, ResetReason::ConnectionReset);
+        let reset_at = now + LINGER_DURATION;
+        for time in [reset_at, reset_at + LINGER_DURATION / 2] {
+            multiplexer.last_used_at = time;
+            multiplexer.start_cell(&mut PayloadWriter::new(&mut [0; 64]), time);
+            assert!(!multiplexer.poll_abandonment(false, time));
+        }
+        assert!(multiplexer.poll_abandonment(false, reset_at + LINGER_DURATION));
     }
 }
