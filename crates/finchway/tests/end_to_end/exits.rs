@@ -270,10 +270,11 @@ fn one_silent_host_is_no_blocked_port_and_is_reached_if_it_answers_late() {
         thread::scope(|scope| {
             let request = scope.spawn(|| testnet.open_stream(server));
             wait_until("the first attempt has timed out", || count_failures() > 0.0);
-            // Three attempts of 4 s each would have sent their last SYN by then.
-            thread::sleep(Duration::from_secs(9));
-            let status = fetch_status(exit);
+            // A second attempt of 4 s would have failed by then.
+            thread::sleep(Duration::from_secs(6));
+            let (failure_count, status) = (count_failures(), fetch_status(exit));
             run_script("ip rule del priority 1");
+            assert_eq!(failure_count, 1.0);
             assert_eq!(
                 status["relay"]["exit"]["blocked_ports"],
                 serde_json::json!([])
