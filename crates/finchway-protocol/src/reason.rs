@@ -129,7 +129,8 @@ pub enum ResetReason {
     /// The stream stayed detached for the whole resume window.
     ResumeTimeout,
     MemoryLimit,
-    /// The far end had finished both directions; only its last acknowledgement was lost.
+    /// The far end had finished both directions; only its last acknowledgement was lost. From a
+    /// client: the application has closed its socket after its FIN, and has refused no byte.
     Completed,
     /// Like `Overloaded`, but the same far end may have room within about a second.
     Busy,

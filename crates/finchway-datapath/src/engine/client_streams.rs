@@ -98,6 +98,7 @@ impl Engine {
     pub(super) fn release_application(&mut self, key: StreamKey) {
         self.deregister_connection(key);
         let stream = &mut *self.streams[key];
+        let is_graceful = stream.may_close_gracefully();
         if let Side::Client(client) = &mut stream.side
             && let Some(mut connection) = stream.connection.take()
         {
@@ -107,6 +108,9 @@ impl Engine {
             ];
             self.effects
                 .extend(updates.into_iter().flatten().map(Effect::Stream));
+            if is_graceful {
+                connection.close_gracefully();
+            }
         }
     }
 

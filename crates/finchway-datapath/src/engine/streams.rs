@@ -101,9 +101,10 @@ impl Engine {
             &mut self.history,
             result.map_or_else(StreamChange::Reset, |()| StreamChange::Finished),
         );
-        match (stream.connection.take(), result, &mut stream.side) {
-            (Some(connection), Ok(()), _) => connection.close_gracefully(),
-            (Some(connection), Err(_), Side::Far(far_end)) if connection.socket.is_connected() => {
+        let is_graceful = result.is_ok() || stream.may_close_gracefully();
+        match (stream.connection.take(), &mut stream.side) {
+            (Some(connection), _) if is_graceful => connection.close_gracefully(),
+            (Some(connection), Side::Far(far_end)) if connection.socket.is_connected() => {
                 if let Some(permit) = &mut far_end.permit {
                     permit.record_reset();
                 }
@@ -405,6 +406,7 @@ impl Engine {
     }
 
     fn handle_reset(&mut self, key: StreamKey, reason: ResetReason) {
+        self.streams[key].record_peer_reset(reason);
         if let Some(attachment) = &mut self.streams[key].attachment {
             attachment.is_reset_by_peer = true;
         }
@@ -421,7 +423,9 @@ impl Engine {
                 self.effects
                     .push_back(Effect::Stream(client.report_open_failure(reason)));
             }
-            (.., ResetReason::Completed) if stream.receiver.is_end_acknowledgeable() => {
+            (Side::Client(_), ResetReason::Completed)
+                if stream.receiver.is_end_acknowledgeable() =>
+            {
                 self.complete_stream(key)
             }
             _ => self.fail_stream(key, reason),

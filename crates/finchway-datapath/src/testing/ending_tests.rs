@@ -364,3 +364,18 @@ fn complete_exchange_succeeds_although_the_exit_dies_before_it_is_read() {
     let expected = StreamEvent::Closed(Ok(()));
     assert_eq!(case.client.streams[0].last_event, Some(expected));
 }
+
+#[test]
+fn server_gets_a_reset_after_a_complete_upload_only_if_the_application_has_aborted() {
+    for (delay, expects_reset) in [(SECOND, true), (MINUTE, false)] {
+        let mut case = open_stream(EXIT, 100_000);
+        let wire = case.network.wires.last().unwrap().clone();
+        get_server(&mut case).is_reading = false;
+        get_application(&mut case).write_limit = usize::MAX;
+        run_for(&mut case, delay);
+        get_application(&mut case).reset_connection();
+        run_for(&mut case, 2 * SECOND);
+        assert_eq!((count_streams(&case), wire.is_reset(1)), (0, expects_reset));
+        assert_eq!(read_remainder(&mut case, get_server), 100_001);
+    }
+}

@@ -134,6 +134,11 @@ impl Wire {
         self.0.lock()[side].has_sent_end
     }
 
+    #[cfg(test)]
+    pub fn is_reset(&self, side: usize) -> bool {
+        self.0.lock()[side].is_reset
+    }
+
     /// Returns whether `side` has read without a lock on its receive buffer.
     #[cfg(test)]
     pub fn is_autotuned(&self, side: usize) -> bool {

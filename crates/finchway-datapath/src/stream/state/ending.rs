@@ -56,6 +56,7 @@ impl StreamState {
 
     /// Discards the input, which the other end can no longer deliver.
     pub fn stop_sending(&mut self, now: Instant) {
+        self.needs_socket_reset |= self.sender.get_buffered_bytes() > 0;
         self.sender.discard_data();
         self.drain.get_or_insert(Drain::new(now));
         if let Some(connection) = &mut self.connection {
@@ -66,6 +67,19 @@ impl StreamState {
     pub fn record_lost_peer(&mut self, reason: ResetReason, now: Instant) {
         self.lost_peer_reason.get_or_insert(reason);
         self.stop_sending(now);
+    }
+
+    pub fn record_peer_reset(&mut self, reason: ResetReason) {
+        self.needs_socket_reset |= reason == ResetReason::ConnectionReset;
+    }
+
+    /// Returns whether the socket of a failed stream has got its end of file, and has lost no input.
+    /// A reset would make some programs drop what they have not read, and their next write draws one anyway.
+    pub fn may_close_gracefully(&self) -> bool {
+        self.receiver.is_end_delivered()
+            && !self.needs_socket_reset
+            && self.sender.get_buffered_bytes() == 0
+            && (matches!(self.side, Side::Client(_)) || self.is_output_flushed())
     }
 
     /// Gives the stream up, although the other end may still have it.
@@ -105,10 +119,20 @@ impl StreamState {
                 && !self.sender.has_messages()
         };
         // An application that leaves before its reply expects nothing to be delivered.
-        (connection.has_failed()
-            && !self.has_server_finished()
-            && (is_sent() || self.is_unopened()))
-        .then_some(ResetReason::ConnectionReset)
+        if !connection.has_failed()
+            || self.has_server_finished()
+            || !(is_sent() || self.is_unopened())
+        {
+            return None;
+        }
+        let has_refused_nothing = self.receiver.get_delivered_offset()
+            == self.receiver.get_received_offset()
+            && connection.read_unconfirmed_bytes() == 0;
+        let is_closed = self.is_close_orderly && self.sender.is_ended() && has_refused_nothing;
+        Some(match self.side {
+            Side::Client(_) if is_closed => ResetReason::Completed,
+            _ => ResetReason::ConnectionReset,
+        })
     }
 
     pub(super) fn is_unopened(&self) -> bool {

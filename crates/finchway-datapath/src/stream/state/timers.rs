@@ -9,6 +9,9 @@ use super::{Side, StreamState};
 /// A client looks for its application's socket once the stream has not moved for this long.
 const BLOCKED_STREAM_DELAY: Duration = Duration::from_secs(20);
 
+/// A reset this long after a FIN answers a keepalive probe, the first of which takes 30 s.
+const MIN_PROBE_DELAY: Duration = Duration::from_secs(20);
+
 /// How long received data waits without any progress once the application that sent it is gone.
 const DRAIN_TIMEOUT: Duration = Duration::from_mins(15);
 
@@ -99,6 +102,7 @@ impl StreamState {
         };
         let byte_count = connection.discard_input(buffer, limit);
         drain.discarded_bytes += byte_count;
+        self.needs_socket_reset |= byte_count > 0;
         let confirmed_offset = (self.receiver.get_delivered_offset())
             .saturating_sub(connection.read_unconfirmed_bytes());
         if confirmed_offset > drain.confirmed_offset
@@ -145,6 +149,7 @@ impl StreamState {
             && (connection.is_read_finished()
                 || (!connection.is_read_closed() && connection.socket.count_unread_bytes() == 0))
         {
+            self.is_close_orderly |= !connection.has_failed();
             connection.finish_reads();
             connection.record_failure();
         }
@@ -158,6 +163,12 @@ impl StreamState {
     /// only draw a reset from its closed socket. An application may be suspended, so a client probes
     /// only one that may have closed its socket, which looks like a half-close.
     fn update_keepalive(&mut self, now: Instant) {
+        if let Some(connection) = &self.connection
+            && connection.is_read_closed()
+            && !connection.has_failed()
+        {
+            self.is_close_orderly = now - *self.end_seen_at.get_or_insert(now) >= MIN_PROBE_DELAY;
+        }
         let is_blocked = self.sender.get_buffered_bytes() > 0
             && now - self.last_progress_at >= BLOCKED_STREAM_DELAY;
         match (&self.side, &mut self.connection) {
