@@ -180,7 +180,11 @@ impl Client {
 
     /// Stops accepting connections, and resets the open streams at both ends.
     pub async fn shut_down(&self) {
-        self.0.stop_accepting.cancel();
+        {
+            // Each request thus either has its stream before the resets start, or is rejected.
+            let _routing = self.0.routing.lock();
+            self.0.stop_accepting.cancel();
+        }
         let resets = self.0.services.data_path.reset_streams();
         if timeout(SHUTDOWN_TIMEOUT, resets).await.is_err() {
             tracing::warn!(
@@ -259,19 +263,31 @@ impl Routing {
 impl Proxy {
     async fn serve_request(self: Arc<Self>, socket: TcpStream, request: Request) -> io::Result<()> {
         let protocol = request.protocol;
-        let Some((key, destination)) = self.routing.lock().route_request(&request) else {
-            let error = StreamError::UnknownEndpoint;
-            let reply = protocol.encode_failure(classify_error(error), self.record_error(error));
-            proxy::reject_request(socket, &reply).await;
-            return Ok(());
+        let result = {
+            let routing = self.routing.lock();
+            match routing.route_request(&request) {
+                _ if self.stop_accepting.is_cancelled() => Err((socket, StreamError::ShuttingDown)),
+                None => Err((socket, StreamError::UnknownEndpoint)),
+                Some((key, destination)) => {
+                    let stream = self.services.data_path.create_stream(
+                        socket,
+                        request.target,
+                        request.early_data,
+                        protocol.encode_success(),
+                    )?;
+                    Ok(self.driver.add_stream(stream, key, destination))
+                }
+            }
         };
-        let stream = self.services.data_path.create_stream(
-            socket,
-            request.target,
-            request.early_data,
-            protocol.encode_success(),
-        )?;
-        let mut stream = self.driver.add_stream(stream, key, destination);
+        let mut stream = match result {
+            Ok(stream) => stream,
+            Err((socket, error)) => {
+                let reply =
+                    protocol.encode_failure(classify_error(error), self.record_error(error));
+                proxy::reject_request(socket, &reply).await;
+                return Ok(());
+            }
+        };
         if let Err(error) = stream.wait_for_result().await {
             let cause = self.record_error(error);
             let reply = protocol.encode_failure(classify_error(error), &cause);

@@ -27,6 +27,8 @@ pub enum StreamError {
     Offline,
     #[error("the client was suspended before the request was answered")]
     Suspended,
+    #[error("the client is shutting down")]
+    ShuttingDown,
     #[error("{} refuses new circuits: {reason}", POSITION_NAMES[*.position])]
     Refused {
         position: usize,

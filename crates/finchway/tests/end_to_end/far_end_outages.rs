@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    io::{ErrorKind, Read},
+    io::{ErrorKind, Read, Write},
     net::TcpStream,
     sync::mpsc,
     thread,
@@ -119,6 +119,26 @@ fn client_that_shuts_down_during_an_outage_still_resets_its_streams() {
         thread::sleep(Duration::from_secs(5));
     });
     assert_is_reset(&server);
+}
+
+#[test]
+fn client_that_shuts_down_rejects_the_request_of_an_earlier_connection() {
+    let testnet = Testnet::start_minimal();
+    let mut late_stream = testnet.connect_to_proxy();
+    let _connection = open_connection(&testnet);
+    pause_node(testnet.get_node("exit0"), || {
+        send_signal(testnet.manifest.clients[0].pid, Signal::TERM);
+        wait_until("the proxy's port is closed", || {
+            TcpStream::connect(testnet.get_proxy_address()).is_err()
+        });
+        write!(
+            late_stream,
+            "CONNECT {} HTTP/1.1\r\n\r\n",
+            start_echo_server()
+        )
+        .unwrap();
+        assert_contains(&read_http_head(&late_stream).unwrap(), " 503 ");
+    });
 }
 
 #[test]
