@@ -20,6 +20,7 @@ mod plain_http;
 mod proxies;
 mod real_transfers;
 mod signals;
+mod stall_limits;
 mod stalled_disk;
 mod startup_errors;
 mod stream_ends;
