@@ -1,6 +1,6 @@
 # The client's retry rules and rate limits
 
-These are the details behind [paths](../docs/paths.md) in 0.2.0. [Paths and guards](paths-and-guards.md),
+These are the details behind [paths](../docs/paths.md) in 0.2.0. The entries in [bugs](bugs) for F14, F15, F23, F24 and F28 have changed some. [Paths and guards](paths-and-guards.md),
 [standbys](standbys.md) and [circuit building](circuit-building.md) give the reasons.
 
 | Case | Rule |

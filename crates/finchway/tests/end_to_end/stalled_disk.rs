@@ -77,3 +77,17 @@ fn lists_are_signed_and_downloaded_on_a_stalled_disk() {
         command.read_text().contains("renamed")
     });
 }
+
+#[test]
+fn client_with_new_guards_serves_streams_on_a_stalled_disk() {
+    let testnet = Testnet::start_minimal();
+    let client = testnet.get_node("client0");
+    let path = client.config.with_file_name("data").join("guards.json");
+    wait_until("the guards are stored", || fs::remove_file(&path).is_ok());
+    edit_config(
+        client,
+        &format!("socks_listen = '{}'", testnet.get_proxy_address()),
+    );
+    let _process = restart_on_stalled_disk("client", client);
+    assert_echoes(&testnet.open_stream(start_echo_server()), b"open");
+}

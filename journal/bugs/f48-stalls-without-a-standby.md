@@ -1,0 +1,35 @@
+# F48 and finding 25: stalls of seconds where no standby can serve
+
+## A draining exit: fixed
+
+**Found by** an independent model's test of faults. After an exit's SIGTERM, the second pause of a middle stalled a stream for 2.99 s. After: 0.09 s.
+
+A draining exit admits no standby, and a stalled group built its next circuit as a normal one, which is refused too. So the streams waited for the teardown. A stalled group with open streams now
+builds as a resume. The client still declares that only to a hop that has refused. Test: `stalled_stream_without_a_standby_resumes_at_a_relay_that_admits_only_resumes`, which failed with 30 of 30 seeds before.
+Cost: a false stall can use a full relay's move reserve.
+
+## Both guards: open
+
+**Found by** the [large network](../whole-network.md), with up to 6 s. On loopback, with one guard killed and the other then paused, the stall is 2.8 s: the link's timeout, and almost nothing else. On long routes the
+reconnect, the test of the local network and a build add their round trips.
+
+| Option | Verdict |
+|---|---|
+| Contact a third guard when the circuits stall | A pause of 2 s, a short local outage or an exit that stalls the circuits would then draw one. The threat model rules out all three |
+| Keep a standby through a third guard while one is down | Every restart of a guard would show the client to a third, although one works |
+| Test the local network during the stall | Shows the client to an authority while its guard works, which is F22 |
+
+Each meets P4 only by breaking a security promise, so we built none. `stream_progresses_within_a_second_when_its_last_guard_is_paused` is expected to fail.
+
+## A position at `max_circuits` (finding 25): open
+
+**Found by** the [promise check](../promise-check-release.md). With the only middle at `max_circuits` and a guard paused, a transfer moves to its standby, is torn down after 16 KiB with `activation_refused`, and stalls for
+2.7 s, until the paused guard's circuits free their slots.
+
+| Option | Verdict |
+|---|---|
+| Let a refused standby continue for the 5 s of a teardown | A middle cannot verify a move, so any client could exceed `max_circuits` for good by changing standbys |
+| Free the slots at the stall notice | That comes after 0.95 s, so the stall would still exceed a second, and a guard that returns would put the relay over its limit |
+| Let the refused standby continue at a low rate | Keeps both promises, but needs a rate limit per circuit in the scheduler. Not built |
+
+We reproduced it, and tried none of these in code. `transfer_progresses_within_a_second_of_a_pause_while_the_middle_is_at_max_circuits` is expected to fail.
