@@ -110,9 +110,9 @@ pub fn run_sweep(mut arguments: SweepArguments) -> Result<ExitCode> {
         runs_directory,
     };
     results.extend(executor.execute_runs(&runs, &directory)?);
-    let exit_code = summary::publish_summary(&results, &[], Some(&directory.join("summary.json")))?;
+    summary::publish_summary(&results, &[], Some(&directory.join("summary.json")))?;
     let Some(expectations) = expectations else {
-        return Ok(exit_code);
+        return summary::print_failures(&results);
     };
     let verdict = expectations.judge_results(&results, &arguments.overrides);
     let outcome = if verdict.has_passed { "met" } else { "NOT met" };

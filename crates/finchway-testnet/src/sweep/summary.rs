@@ -53,15 +53,15 @@ struct MetricSummary {
 
 pub fn summarize_sweeps(arguments: &SummarizeArguments) -> Result<ExitCode> {
     let results = read_results(&arguments.paths)?;
-    publish_summary(&results, &arguments.metrics, arguments.json.as_deref())
+    publish_summary(&results, &arguments.metrics, arguments.json.as_deref())?;
+    print_failures(&results)
 }
 
-/// Prints the summary, and returns failure if any run failed.
 pub(super) fn publish_summary(
     results: &[RunResult],
     metric_paths: &[String],
     json_path: Option<&Path>,
-) -> Result<ExitCode> {
+) -> Result<()> {
     let metric_names: Vec<_> = match metric_paths {
         [] => DEFAULT_METRICS.iter().map(|(name, _)| *name).collect(),
         paths => paths.iter().map(String::as_str).collect(),
@@ -72,7 +72,20 @@ pub(super) fn publish_summary(
         fs::write(path, format!("{summary:#}\n"))
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    io::stdout().write_all(format_groups(&groups, &metric_names).as_bytes())?;
+    Ok(io::stdout().write_all(format_groups(&groups, &metric_names).as_bytes())?)
+}
+
+/// Returns failure if any run failed.
+pub(super) fn print_failures(results: &[RunResult]) -> Result<ExitCode> {
+    for group in summarize_groups(results, &[]) {
+        for (name, seeds) in &group.failures {
+            writeln!(
+                io::stdout(),
+                "FAILED {}: {name}: seeds {seeds:?}",
+                format_label(&group)
+            )?;
+        }
+    }
     Ok(ExitCode::from(u8::from(
         !results.iter().all(RunResult::has_passed),
     )))
@@ -186,9 +199,11 @@ fn summarize_group<'a>(
     }
 }
 
+fn format_label(group: &Group) -> String {
+    format!("{} {} {}", group.scenario, group.kernel, group.variant)
+}
+
 fn format_groups(groups: &[Group], metric_names: &[&str]) -> String {
-    let format_label =
-        |group: &Group| format!("{} {} {}", group.scenario, group.kernel, group.variant);
     let tabulate = |title, format_cell: fn(&MetricSummary) -> Option<String>, keeps_empty_rows| {
         let rows = groups.iter().filter_map(|group| {
             let cells = metric_names
@@ -215,11 +230,6 @@ fn format_groups(groups: &[Group], metric_names: &[&str]) -> String {
         |metric| metric.change.map(format_interval),
         false,
     );
-    for group in groups {
-        for (name, seeds) in &group.failures {
-            text += &format!("FAILED {}: {name}: seeds {seeds:?}\n", format_label(group));
-        }
-    }
     text
 }
 
