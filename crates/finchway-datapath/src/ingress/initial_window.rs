@@ -173,6 +173,21 @@ mod tests {
         assert_eq!(downlink.reserve_window().byte_count, BURST_WINDOW_BYTES);
     }
 
+    /// Known issue: a server that closes with unread input loses the part of its first flight that
+    /// the window does not admit. If this no longer panics, remove the issue from the README.
+    #[test]
+    #[should_panic(expected = "admits less than a first flight")]
+    fn simultaneous_streams_on_a_slow_line_each_admit_a_first_flight() {
+        let downlink = Arc::new(Downlink::new(1, Instant::now()));
+        for window in [(); 30].map(|()| downlink.reserve_window()) {
+            assert!(
+                window.byte_count >= 10 * SEGMENT_PAYLOAD_BYTES,
+                "a window of {} bytes admits less than a first flight",
+                window.byte_count
+            );
+        }
+    }
+
     #[test]
     fn a_single_stream_after_a_near_server_gets_the_ordinary_window() {
         let downlink = Arc::new(Downlink::new(1, Instant::now()));

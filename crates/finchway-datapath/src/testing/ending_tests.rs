@@ -379,3 +379,24 @@ fn server_gets_a_reset_after_a_complete_upload_only_if_the_application_has_abort
         assert_eq!(read_remainder(&mut case, get_server), 100_001);
     }
 }
+
+#[test]
+fn sender_keeps_moving_after_its_reader_has_slowed_down() {
+    for [get_sender, get_receiver] in [DOWNLOAD, UPLOAD] {
+        let mut case = open_stream(ENDPOINT, 10 * LARGE_SIZE);
+        get_sender(&mut case).write_limit = usize::MAX;
+        case.run_until(|case| get_receiver(case).read_bytes > 2 * LARGE_SIZE);
+        get_receiver(&mut case).is_reading = false;
+        run_for(&mut case, 5 * SECOND);
+        let written_bytes = get_sender(&mut case).written_bytes;
+        for _ in 0..20 {
+            let receiver = get_receiver(&mut case);
+            receiver.is_reading = true;
+            receiver.exchange_bytes(30_000);
+            receiver.is_reading = false;
+            run_for(&mut case, SECOND);
+        }
+        let byte_count = get_sender(&mut case).written_bytes - written_bytes;
+        assert!(byte_count > 300_000, "{byte_count}");
+    }
+}

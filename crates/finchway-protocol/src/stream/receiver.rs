@@ -36,6 +36,8 @@ pub struct StreamReceiver {
     window: ReceiveWindow,
     /// Credit that `window` has granted and no message has carried yet.
     unsent_credit: u32,
+    /// `delivered_offset` at the latest grant.
+    granted_at_offset: u64,
 }
 
 impl StreamReceiver {
@@ -51,6 +53,7 @@ impl StreamReceiver {
             acknowledges_on_receipt: false,
             window: ReceiveWindow::new(initial_window, now),
             unsent_credit: 0,
+            granted_at_offset: 0,
         }
     }
 
@@ -135,8 +138,11 @@ impl StreamReceiver {
         self.window
             .record_drained(byte_count, WINDOW_ROUND_TRIP, now);
         if !self.is_ended {
-            let grant = self.window.take_grant(spare_memory).unwrap_or(0);
-            self.unsent_credit = self.unsent_credit.saturating_add(grant);
+            let drained_bytes = (self.delivered_offset - self.granted_at_offset) as usize;
+            if let Some(grant) = self.window.take_stream_grant(spare_memory, drained_bytes) {
+                self.unsent_credit = self.unsent_credit.saturating_add(grant);
+                self.granted_at_offset = self.delivered_offset;
+            }
         }
     }
 
