@@ -25,6 +25,7 @@ mod stalled_disk;
 mod startup_errors;
 mod stream_ends;
 mod support;
+mod tcp_parity;
 mod testnet_peers;
 mod testnet_run;
 mod testnet_up;
