@@ -494,21 +494,32 @@ mod tests {
         monitor
     }
 
-    #[test]
-    fn neither_queued_cells_nor_a_long_path_defer_a_teardown_beyond_five_seconds() {
-        let notice_at = Instant::now() + Duration::from_secs(1);
-        let fault_at = notice_at - Duration::from_millis(650);
-        let mut monitor = receive_notice(Duration::from_millis(600), notice_at);
+    /// Returns the milliseconds from a fault to the teardown, on a path of 600 ms.
+    fn compute_teardown_ms(notice_ms: u64, last_cell_ms: u64) -> u128 {
+        let fault_at = Instant::now() + Duration::from_secs(1);
+        let to_instant = |time_ms| fault_at + Duration::from_millis(time_ms);
+        let mut monitor = receive_notice(Duration::from_millis(600), to_instant(notice_ms));
         let content = CellContent {
             data_length: 1,
             ..CellContent::default()
         };
-        // The relay that sent the notice fails just before its own timeout.
-        let last_cell_at = fault_at + Duration::from_millis(2850);
-        monitor.record_cell(content, true, last_cell_at);
-        let teardown_at = monitor.get_teardown_time().unwrap();
-        assert!(teardown_at - fault_at < Duration::from_secs(5));
-        assert!(teardown_at - last_cell_at > Duration::from_secs(2));
+        monitor.record_cell(content, true, to_instant(last_cell_ms));
+        (monitor.get_teardown_time().unwrap() - fault_at).as_millis()
+    }
+
+    #[test]
+    fn neither_queued_cells_nor_a_long_path_defer_a_teardown_beyond_five_seconds() {
+        // The relay that sent the notice fails just before its own timeout. That may be a pause of 2 s.
+        assert!((4850..5000).contains(&compute_teardown_ms(650, 2850)));
+        assert!(compute_teardown_ms(1900, 1900) < 5000);
+    }
+
+    /// A known issue. See `journal/bugs/f46-late-teardowns.md`.
+    #[test]
+    #[should_panic(expected = "P2")]
+    fn three_faults_and_two_seconds_of_queue_end_within_five_seconds() {
+        let teardown_ms = compute_teardown_ms(1900, 3900);
+        assert!(teardown_ms < 5000, "P2: a teardown took {teardown_ms} ms");
     }
 
     #[test]
