@@ -364,6 +364,12 @@ impl Admission {
         )
     }
 
+    /// Returns whether the uplink's capacity, or one circuit's share of it, may refuse a stream.
+    pub fn is_uplink_scarce_for_streams(&self) -> bool {
+        (self.get_resources().compute_flow_capacity())
+            .is_some_and(|capacity| self.streams.get_used_count() >= capacity / 2)
+    }
+
     pub fn get_incoming_count(&self) -> usize {
         self.incoming_connections.get_used_count()
     }

@@ -18,10 +18,11 @@ use finchway_protocol::{
 };
 use finchway_storage::DataDirectory;
 use finchway_transport::{
-    Circuit, CircuitEvent, DataPathSettings, DataPathStatus, Pacing, PendingStream, tls::Accepted,
+    Circuit, CircuitEvent, DataPathSettings, DataPathStatus, Link, Pacing, PendingStream,
+    tls::Accepted,
 };
 use futures_util::TryFutureExt;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -37,7 +38,7 @@ use crate::{
     position,
     server::{
         Hop, HopOwner, Peer, Server, add_link, bind_listeners, connect_destination, open_stream,
-        start_accepting,
+        retest_full_uplink, start_accepting,
     },
 };
 
@@ -99,6 +100,8 @@ struct EndpointState {
     settings: RwLock<EndpointSettings>,
     reloaded: Notify,
     stream_owners: StreamOwners,
+    /// Oldest first. Closed ones leave when the next is added.
+    links: Mutex<Vec<Link>>,
 }
 
 impl Endpoint {
@@ -122,11 +125,13 @@ impl Endpoint {
             settings: RwLock::new(settings),
             reloaded: Notify::new(),
             stream_owners: StreamOwners::default(),
+            links: Mutex::default(),
         });
         state
             .server
             .data_path
             .set_resume_timeout(state.settings.read().get_resume_timeout());
+        (state.server.tasks).spawn_control(retest_full_uplink(state.clone()));
         start_accepting(&state, listeners, &identity_key);
         Ok(Self(HopOwner(state)))
     }
@@ -223,9 +228,17 @@ impl Hop for EndpointState {
             identity: connection.peer_identity,
             holder,
         };
-        add_link(&self, connection.stream, peer, descriptor)
-            .await
-            .ok();
+        if let Ok(link) = add_link(&self, connection.stream, peer, descriptor).await {
+            let mut links = self.links.lock();
+            links.retain(|link| !link.is_closed());
+            links.push(link);
+        }
+    }
+
+    fn list_relay_links(&self, max_count: usize) -> Vec<Link> {
+        let links = self.links.lock();
+        let open_links = links.iter().filter(|link| !link.is_closed());
+        open_links.take(max_count).cloned().collect()
     }
 
     fn authorize_circuit(&self, _: &Peer, request: &CreateRequest) -> Result<(), RefusalReason> {

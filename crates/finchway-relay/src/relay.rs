@@ -38,7 +38,7 @@ use self::{
 };
 use crate::{
     AdmissionStatus, DaemonError,
-    server::{HopOwner, Server, bind_listeners, start_accepting},
+    server::{HopOwner, Server, bind_listeners, retest_full_uplink, start_accepting},
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -113,7 +113,7 @@ impl Relay {
         tasks.spawn_control(state.clone().follow_directory());
         tasks.spawn_control(state.clone().enforce_quota());
         tasks.spawn_control(state.clone().test_uplink_on_demand());
-        tasks.spawn_control(state.clone().retest_full_uplink());
+        tasks.spawn_control(retest_full_uplink(state.clone()));
         tasks.spawn_control(state.exit_host.clone().check_resolver());
         start_accepting(&state, listeners, &identity_key);
         Ok(Self(HopOwner(state)))

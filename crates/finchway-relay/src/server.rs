@@ -7,6 +7,7 @@ mod idle_link;
 mod stream;
 mod tasks;
 mod tls_pacer;
+mod uplink_retest;
 
 use std::{
     collections::VecDeque,
@@ -25,7 +26,7 @@ use finchway_protocol::{
     message::ControlMessage,
     reason::RefusalReason,
 };
-use finchway_transport::{Circuit, DataPath, DataPathSettings, tls::Accepted};
+use finchway_transport::{Circuit, DataPath, DataPathSettings, Link, tls::Accepted};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::{
@@ -40,6 +41,7 @@ pub use self::{
     destination::{connect_destination, lacks_ipv6_route, report_shortage},
     stream::open_stream,
     tls_pacer::charge_outgoing_handshake,
+    uplink_retest::{RESULT_LIFETIME, retest_full_uplink, send_padding},
 };
 use crate::{
     AdmissionStatus, DaemonError,
@@ -64,6 +66,9 @@ pub trait Hop: Send + Sync + 'static {
         address: Holder,
         descriptor: LinkLeases,
     ) -> impl Future<Output = ()> + Send;
+
+    /// Returns up to `max_count` links that may carry the padding of an uplink test.
+    fn list_relay_links(&self, max_count: usize) -> Vec<Link>;
 
     fn is_listed_relay(&self, _identity: &Identity) -> bool {
         false
@@ -112,7 +117,7 @@ pub struct Server {
     pub tasks: Tasks,
     /// Notified when [`Self::compute_required_rate`] may have risen.
     pub demand_increased: Notify,
-    /// Notified when a circuit is refused for the uplink's capacity.
+    /// Notified when a circuit or stream is refused for the uplink's capacity.
     pub uplink_exhausted: Notify,
     descriptors_scarce: Notify,
     stream_sweeps: Throttle,

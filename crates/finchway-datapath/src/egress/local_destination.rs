@@ -21,7 +21,7 @@ impl Egress {
     pub fn bypasses_uplink(&self, index: usize) -> bool {
         self.get_min_rtt(index) < MAX_LOCAL_RTT
             && self.local_queue_score <= 0
-            && !self.uplink.has_ceiling()
+            && self.uplink.get_ceiling().is_none()
     }
 
     /// Like [`record_write`](Self::record_write). A destination's writes are not timed: its `min_rtt`

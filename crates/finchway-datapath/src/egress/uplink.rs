@@ -105,8 +105,9 @@ impl Uplink {
         Duration::from_micros(self.foreign_delay_micros.load(Relaxed))
     }
 
-    pub(super) fn has_ceiling(&self) -> bool {
-        self.state.lock().bandwidth_rate.is_some()
+    /// Returns `bandwidth_rate`.
+    pub fn get_ceiling(&self) -> Option<u64> {
+        self.state.lock().bandwidth_rate
     }
 
     /// See [`Pacer::check_write`].

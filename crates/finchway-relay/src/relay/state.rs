@@ -16,7 +16,7 @@ use finchway_protocol::{
     stream::{DEFAULT_RESUME_TIMEOUT, RESUME_WINDOW},
 };
 use finchway_transport::{
-    Circuit,
+    Circuit, Link,
     tls::{Accepted, Connector},
 };
 use parking_lot::RwLock;
@@ -117,6 +117,10 @@ impl RelayState {
 impl Hop for RelayState {
     fn get_server(&self) -> &Server {
         &self.server
+    }
+
+    fn list_relay_links(&self, max_count: usize) -> Vec<Link> {
+        self.links.list_relay_links(max_count)
     }
 
     async fn serve_link(

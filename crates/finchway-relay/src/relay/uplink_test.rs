@@ -5,10 +5,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::state::RelayState;
-use crate::admission::UplinkBound;
+use crate::{
+    admission::UplinkBound,
+    server::{RESULT_LIFETIME, send_padding},
+};
 
 /// A test ends once the uplink has delivered this multiple of the required rate. The first test
 /// thus saturates a 10 Mbit/s uplink, well before its circuits reach the limit.
@@ -20,18 +23,6 @@ const TEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// An estimate that has filled the link, and has not grown by half for this long, limits TLS handshakes.
 /// It limits circuits only if the estimator has confirmed no capacity by the timeout.
 const PLATEAU_DURATION: Duration = Duration::from_millis(300);
-
-/// As long as a measured capacity lasts.
-const RESULT_LIFETIME: Duration = Duration::from_secs(3600);
-
-/// Enough that each peer receives a small part of the uplink's rate.
-const MAX_LINK_COUNT: usize = 32;
-
-/// The first pause between two tests of a full uplink. It quadruples unless a test finds more capacity.
-const MIN_RETEST_DELAY: Duration = Duration::from_secs(1);
-const RETEST_DURATION: Duration = Duration::from_secs(2);
-
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl RelayState {
     pub async fn test_uplink_on_demand(self: Arc<Self>) {
@@ -46,37 +37,6 @@ impl RelayState {
                 let _ = timeout(TEST_TIMEOUT, self.measure_uplink(tested_rate)).await;
                 self.server.admission.set_testing(false);
             }
-        }
-    }
-
-    /// A capacity that is too low would otherwise last, since refusals keep away the load that corrects it.
-    pub async fn retest_full_uplink(self: Arc<Self>) {
-        let get_capacity = || match self.server.admission.get_uplink_bound() {
-            UplinkBound::AtLeast(rate) | UplinkBound::Capacity(rate) => rate,
-        };
-        let get_sent_bytes = || self.server.data_path.get_status().sent_bytes;
-        let mut delay = MIN_RETEST_DELAY;
-        loop {
-            self.server.uplink_exhausted.notified().await;
-            let previous_bytes = get_sent_bytes();
-            sleep(MIN_RETEST_DELAY).await;
-            let rate = (get_sent_bytes() - previous_bytes) / MIN_RETEST_DELAY.as_secs();
-            let capacity = get_capacity();
-            if 2 * rate > capacity
-                || self.settings.read().data_path.bandwidth_rate == Some(capacity)
-            {
-                continue;
-            }
-            let end_time = Instant::now() + RETEST_DURATION;
-            while Instant::now() < end_time {
-                self.send_padding().await;
-            }
-            delay = if get_capacity() > capacity + capacity / 8 {
-                MIN_RETEST_DELAY
-            } else {
-                RESULT_LIFETIME.min(4 * delay)
-            };
-            sleep(delay).await;
         }
     }
 
@@ -100,17 +60,9 @@ impl RelayState {
                 UplinkBound::AtLeast(estimate)
             };
             self.server.admission.set_tested_bound(bound);
-            self.send_padding().await;
+            send_padding(self).await;
         }
         let bound = UplinkBound::AtLeast(uplink.get_rate());
         self.server.admission.set_tested_bound(bound);
-    }
-
-    /// Returns after `POLL_INTERVAL`, because in a burst of new circuits most links are still opening.
-    async fn send_padding(&self) {
-        for link in self.links.list_relay_links(MAX_LINK_COUNT) {
-            link.send_padding(2 * POLL_INTERVAL);
-        }
-        sleep(POLL_INTERVAL).await;
     }
 }

@@ -50,10 +50,14 @@ pub fn open_stream(
     }
     server.demand_increased.notify_one();
     server.check_descriptors();
+    let result = server.admission.admit_stream(circuit);
+    if result.is_err() && server.admission.is_uplink_scarce_for_streams() {
+        server.uplink_exhausted.notify_waiters();
+    }
     let StreamLeases {
         lasting: [uplink_share, descriptor],
         connecting,
-    } = match server.admission.admit_stream(circuit) {
+    } = match result {
         Ok(leases) => leases,
         Err(_) if server.sweep_detached_streams() => return stream.reject(ResetReason::Busy),
         Err(reason) => return stream.reject(reason),
