@@ -34,6 +34,9 @@ const MAX_WRITES_PER_SECOND: f64 = 500.0;
 const BURST_DURATION: f64 = 0.0001;
 const IDLE_BURST_DURATION: f64 = 0.003;
 
+/// Links may send this multiple of `bandwidth_rate`. Their ACKs, about 2% of the input, then take under half of it.
+const INPUT_PER_CEILING: f64 = 20.0;
+
 /// A [`Frame::Rate`] to be written to `socket`. Unless it is urgent, it waits for another write.
 pub(crate) struct Announcement {
     pub socket: usize,
@@ -52,6 +55,8 @@ pub(super) struct LinkRates {
     announcement_writes: TokenBucket,
     /// The input of the links that have reached a limit of their own.
     pub limited_rate: f64,
+    /// What all links may send together, whatever the downlink carries.
+    max_rate: f64,
 }
 
 struct LinkInput {
@@ -76,7 +81,13 @@ impl LinkRates {
             announcements: Vec::new(),
             announcement_writes: TokenBucket::new(0.0, f64::INFINITY, now),
             limited_rate: 0.0,
+            max_rate: f64::INFINITY,
         }
+    }
+
+    /// Takes the configured limit of the uplink, which the kernel's ACKs do not obey.
+    pub fn set_uplink_ceiling(&mut self, ceiling: Option<u64>) {
+        self.max_rate = ceiling.map_or(f64::INFINITY, |rate| INPUT_PER_CEILING * rate as f64);
     }
 
     pub fn add_link(&mut self, socket: usize, now: Instant) {
@@ -191,6 +202,7 @@ impl LinkRates {
         let write_rate = (budget.rate / BYTES_PER_WRITE).min(MAX_WRITES_PER_SECOND);
         self.announcement_writes
             .set_rate(write_rate, write_rate / 2.0, now);
+        let total_share: f64 = shares.iter().take(self.bulk_sockets.len()).sum();
         for (&socket, share) in self.bulk_sockets.iter().zip(shares) {
             let link = get_link(&mut self.links, socket);
             // The peer counts its low-rate writes too, so that bulk yields to their bursts.
@@ -199,7 +211,8 @@ impl LinkRates {
             } else {
                 UNLIMITED_RATE
             };
-            let rate = rate.min(link.limit.get_limit());
+            let rate =
+                (rate.min(link.limit.get_limit())).min(self.max_rate * (share / total_share));
             let Some(mut announcement) = link.change_rate(socket, rate, budget, &mut total_error)
             else {
                 continue;
@@ -226,7 +239,7 @@ impl LinkRates {
         } else {
             UNLIMITED_RATE
         };
-        let rate = rate.min(link.limit.get_limit() / 2.0);
+        let rate = rate.min(link.limit.get_limit().min(self.max_rate) / 2.0);
         if !(0.5..2.0).contains(&(link.announced_rate / rate)) {
             let announcement =
                 link.change_rate(socket, rate.log2().round().exp2(), budget, &mut 0.0);
@@ -322,6 +335,26 @@ mod tests {
                 .pop_announcement()
                 .is_some_and(|announcement| !announcement.is_urgent)
         );
+    }
+
+    #[test]
+    fn the_acks_of_all_links_fit_the_uplinks_ceiling() {
+        let now = Instant::now();
+        let mut links = create_links(now);
+        links.set_uplink_ceiling(Some(32_000));
+        (0..2).for_each(|socket| _ = links.record_bulk(socket, None, 2200.0, Demand::MAX, now));
+        let budget = Budget {
+            is_measured: false,
+            ..BUDGET
+        };
+        links.assign_shares(&[750e3, 250e3], &budget, now);
+        let rates = std::iter::from_fn(|| match links.pop_announcement()?.frame {
+            Frame::Rate {
+                bytes_per_second, ..
+            } => Some(bytes_per_second),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(rates), [160_000, 480_000]);
     }
 
     #[test]
