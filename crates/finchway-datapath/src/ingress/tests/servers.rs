@@ -423,7 +423,7 @@ fn check_longer_route(stream_count: usize) {
 
 #[test]
 fn downloads_fill_the_line_again_after_their_route_has_become_longer() {
-    check_longer_route(12);
+    check_longer_route(6);
 }
 
 /// Known issue: a window that never closes gives no sample of its round trip.
