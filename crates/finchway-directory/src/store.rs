@@ -46,6 +46,8 @@ pub struct ListStore {
     /// Replaced as a whole. Expired lists stay, as the base of the next diff and to bar older ones.
     /// Lists from the future stay until they are replaced, since the local clock may be the wrong one.
     lists: Mutex<Arc<[SignedList]>>,
+    /// The time of each authority's verified list from the future that has not replaced its held one.
+    future_times: Mutex<BTreeMap<Identity, UnixTime>>,
     /// The hashes of the lists behind `view`. Every writer holds this lock throughout, so that
     /// readers of `lists` never wait for verification.
     view_sources: Mutex<Vec<[u8; 32]>>,
@@ -78,6 +80,7 @@ impl ListStore {
             own_identity,
             established_serial: AtomicU32::new(0),
             lists: Mutex::default(),
+            future_times: Mutex::default(),
             view_sources: Mutex::default(),
             reported_relay_count: AtomicUsize::new(0),
             clock_warning: Mutex::default(),
@@ -108,13 +111,18 @@ impl ListStore {
         })
     }
 
-    /// Returns the time that a majority of the held lists has reached, valid or not, or 0.
+    /// Returns the time that a majority of the verified lists has reached, valid or not, or 0.
     pub fn get_signed_time(&self) -> UnixTime {
         let (lists, settings) = (self.get_lists(), self.get_settings());
-        let lists = lists
-            .iter()
-            .filter(|list| settings.is_authority(&list.header.authority));
-        find_majority_time(lists, settings.get_majority()).unwrap_or(0)
+        let future_times = self.future_times.lock();
+        let times = settings
+            .get_identities()
+            .into_iter()
+            .filter_map(|identity| {
+                let held_time = find_list(&lists, &identity).map(|list| list.header.signed_at);
+                held_time.max(future_times.get(&identity).copied())
+            });
+        select_majority_value(times, settings.get_majority()).unwrap_or(0)
     }
 
     pub fn get_lists(&self) -> Arc<[SignedList]> {
@@ -230,16 +238,20 @@ impl ListStore {
                     || trusted_predecessors.contains(&header.authority);
                 let held_list = find_list(lists, &header.authority);
                 let base = held_list.filter(|list| list.is_transferable(now));
-                let is_superseded = if header.is_from_future(now) {
-                    held_list.is_some()
-                } else {
-                    base.is_some_and(|base| base.header.signed_at >= header.signed_at)
-                };
+                let is_deferred = header.is_from_future(now) && held_list.is_some();
+                let is_superseded =
+                    base.is_some_and(|base| base.header.signed_at >= header.signed_at);
                 if !is_trusted || is_superseded {
                     continue;
                 }
                 match diff.apply_to(base, &records) {
-                    Ok(list) => replace_list(lists, list),
+                    Ok(_) if is_deferred => {
+                        (self.future_times.lock()).insert(header.authority, header.signed_at);
+                    }
+                    Ok(list) => {
+                        self.future_times.lock().remove(&header.authority);
+                        replace_list(lists, list);
+                    }
                     Err(error) => failures.push((header.authority, error)),
                 }
             }

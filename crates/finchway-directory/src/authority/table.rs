@@ -64,8 +64,8 @@ struct ReachableRelay {
     /// The first failure of this series at which other relays passed.
     isolated_since: Option<Instant>,
     scope: Scope,
-    /// The counts of `scope` at the end of this relay's last test.
-    previous_counts: TestCounts,
+    /// The table's `test_counts` at the end of this relay's last test.
+    previous_counts: [TestCounts; 2],
 }
 
 impl RelayTable {
@@ -190,7 +190,7 @@ impl RelayTable {
             is_failing: false,
             isolated_since: None,
             scope,
-            previous_counts: self.test_counts[scope as usize],
+            previous_counts: self.test_counts,
         };
         self.relays.insert(identity, relay);
         Ok(())
@@ -218,7 +218,8 @@ impl RelayTable {
     ///
     /// A failure counts only if another relay of its [`Scope`] has passed since this relay's last
     /// test, and a silent one only if most of them pass. Otherwise an outage of the authority's own
-    /// network would empty its list.
+    /// network would empty its list. If only relays of the authority's subnet pass, an answer such
+    /// as a reset may come from its own firewall, and likewise counts only if most relays pass.
     pub fn record_failure(&mut self, identity: &Identity, kind: ErrorKind, now: Instant) {
         let Some(relay) = self.relays.get_mut(identity) else {
             if let Some(failures) = &mut self.startup_failures {
@@ -233,13 +234,23 @@ impl RelayTable {
                 counts.outage_total += 1;
             }
         }
-        let counts = self.test_counts[relay.scope as usize];
-        let previous_counts = std::mem::replace(&mut relay.previous_counts, counts);
-        if counts.has_success_since(&previous_counts) {
+        let previous_counts = std::mem::replace(&mut relay.previous_counts, self.test_counts);
+        let get_counts = |scope| {
+            (
+                self.test_counts[scope as usize],
+                previous_counts[scope as usize],
+            )
+        };
+        let (mut counts, mut earlier_counts) = get_counts(relay.scope);
+        let is_conclusive = is_host_reachable(kind) && counts.has_success_since(&earlier_counts);
+        if is_host_reachable(kind) {
+            (counts, earlier_counts) = get_counts(Scope::All);
+        }
+        if counts.has_success_since(&earlier_counts) {
             let duration = now - *relay.isolated_since.get_or_insert(now);
             relay.failure_count += u32::from(
-                is_host_reachable(kind)
-                    || counts.is_majority_reachable(&previous_counts)
+                is_conclusive
+                    || counts.is_majority_reachable(&earlier_counts)
                     || duration >= MAX_SHARED_OUTAGE,
             );
         }
@@ -287,18 +298,37 @@ impl RelayTable {
 
     /// Records whether the relay of `record`, which is running, answers at `address`. Returns
     /// whether the authority has connectivity over that IP version.
+    ///
+    /// Anybody can advertise a silent address. While a remote relay passes over its IP version, it
+    /// is therefore no evidence unless it has answered before, and it admits no new relay.
     pub fn record_address_test(
         &mut self,
         record: &RelayRecord,
         address: IpAddr,
         has_answered: bool,
     ) -> bool {
+        let listed_relay = (self.relays.get(&record.identity))
+            .filter(|relay| relay.claim.record.addresses == record.addresses);
+        let is_version_verified = || {
+            self.relays.values().any(|relay| {
+                let mut addresses = relay.verified_addresses.iter();
+                matches!(relay.scope, Scope::Remote)
+                    && !relay.is_failing
+                    && addresses.any(|verified| verified.is_ipv6() == address.is_ipv6())
+            })
+        };
         let health = &mut self.version_health[usize::from(address.is_ipv6())];
         let mut subnets = record.addresses.iter().map(|own| get_subnet(own.ip()));
-        if !has_answered {
+        if has_answered {
+            if !subnets.any(|subnet| self.own_subnets.contains(&subnet)) {
+                *health = IpVersionHealth::default();
+            }
+        } else if listed_relay.is_some_and(|relay| relay.verified_addresses.contains(&address))
+            || !is_version_verified()
+        {
             health.record_silence(record.identity);
-        } else if !subnets.any(|subnet| self.own_subnets.contains(&subnet)) {
-            *health = IpVersionHealth::default();
+        } else if listed_relay.is_none() {
+            return true;
         }
         !health.is_down()
     }

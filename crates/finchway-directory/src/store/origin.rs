@@ -1,10 +1,11 @@
 //! Decides between a node's configured authorities and the successors that it has saved.
 //!
-//! An unsigned set has no serial. The node therefore records when its operator last changed it: that
-//! set is newer than the successors that were saved by then, and older than later ones.
+//! An unsigned set has no serial. The node therefore records when its operator last changed it: the
+//! changed addresses are newer than the successors that were saved by then, and older than later ones.
 
-use std::path::Path;
+use std::{collections::BTreeSet, path::Path};
 
+use finchway_protocol::identity::Identity;
 use finchway_storage::DataDirectory;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,8 @@ pub struct Origin {
     configured_serial: u32,
     /// The last successor that the node had when it first read these settings.
     adopted_serial: u32,
+    /// The authorities whose addresses the operator has changed since that successor.
+    edited_authorities: BTreeSet<Identity>,
 }
 
 impl Origin {
@@ -33,21 +36,37 @@ impl Origin {
     pub fn new(settings: &DirectorySettings, previous: Option<&Self>, chain: &[Successor]) -> Self {
         let mut authorities = settings.authorities.clone();
         authorities.sort_unstable_by_key(|server| (server.identity, server.address));
-        let configured_serial = settings.get_serial();
-        let adopted_serial = previous.map_or(0, |previous| {
-            if previous.authorities == authorities
-                && previous.configured_serial == configured_serial
-            {
-                previous.adopted_serial
-            } else {
-                chain.last().map_or(0, |successor| successor.serial)
-            }
-        });
-        Self {
+        let mut origin = Self {
             authorities,
-            configured_serial,
-            adopted_serial,
+            configured_serial: settings.get_serial(),
+            adopted_serial: 0,
+            edited_authorities: BTreeSet::new(),
+        };
+        let Some(previous) = previous else {
+            return origin;
+        };
+        if previous.authorities == origin.authorities
+            && previous.configured_serial == origin.configured_serial
+        {
+            return previous.clone();
         }
+        origin.adopted_serial = chain.last().map_or(0, |successor| successor.serial);
+        if settings.successor.is_none() {
+            let is_edited = |identity: &Identity| {
+                origin.adopted_serial == previous.adopted_serial
+                    && previous.edited_authorities.contains(identity)
+                    || !origin
+                        .find_addresses(*identity)
+                        .eq(previous.find_addresses(*identity))
+            };
+            let identities = settings.get_identities().into_iter();
+            origin.edited_authorities = identities.filter(is_edited).collect();
+        }
+        origin
+    }
+
+    fn find_addresses(&self, identity: Identity) -> impl Iterator<Item = &AuthorityAddress> {
+        (self.authorities.iter()).filter(move |server| server.identity == identity)
     }
 
     pub fn save_to(&self, data_directory: &DataDirectory) {
@@ -56,7 +75,7 @@ impl Origin {
         }
     }
 
-    /// Returns `settings` after the successors of `chain` that are newer.
+    /// Returns `settings` after the successors of `chain`, with the edits that are newer than those.
     ///
     /// Unsigned settings take the serial of an older successor with the same identities. Peers
     /// would otherwise send that successor again, and a signature would reuse its serial.
@@ -70,10 +89,24 @@ impl Origin {
             let is_superseded = |successor: &&Successor| {
                 successor.serial <= self.adopted_serial && successor.get_identities() == identities
             };
-            settings.successor = chain.iter().rfind(is_superseded).cloned();
+            if let Some(successor) = chain.iter().rfind(is_superseded) {
+                settings.authorities = successor.authorities.clone();
+                settings.successor = Some(successor.clone());
+            }
         }
-        chain.iter().fold(settings, |settings, successor| {
+        let mut settings = chain.iter().fold(settings, |settings, successor| {
             settings.apply_successor(successor).unwrap_or(settings)
-        })
+        });
+        if (1..=self.adopted_serial).contains(&settings.get_serial()) {
+            for &identity in &self.edited_authorities {
+                let is_edited = |server: &AuthorityAddress| server.identity == identity;
+                let authorities = &mut settings.authorities;
+                if let Some(index) = authorities.iter().position(is_edited) {
+                    authorities.retain(|server| !is_edited(server));
+                    authorities.splice(index..index, self.find_addresses(identity).copied());
+                }
+            }
+        }
+        settings
     }
 }

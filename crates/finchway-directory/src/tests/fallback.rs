@@ -33,6 +33,8 @@ const ROUNDS_BEYOND_FALLBACK: usize = 8;
 struct Guard {
     /// The network's time minus the client's.
     clock_offset_seconds: i64,
+    /// The age of the client's saved lists, on the network's clock.
+    saved_age_seconds: i64,
     /// The number of authorities that sign.
     list_count: usize,
     handshake_delay: Duration,
@@ -40,6 +42,7 @@ struct Guard {
 
 const HEALTHY_GUARD: Guard = Guard {
     clock_offset_seconds: 0,
+    saved_age_seconds: 100,
     list_count: 3,
     handshake_delay: Duration::ZERO,
 };
@@ -78,7 +81,8 @@ impl Guard {
         let served_count = Arc::new(AtomicUsize::new(0));
         let _guard = JoinSet::from_iter([self.serve_lists(network.clone(), served_count.clone())]);
         tokio::task::yield_now().await;
-        let saved_at = get_unix_time().saturating_add_signed(self.clock_offset_seconds - 100);
+        let saved_at = get_unix_time()
+            .saturating_add_signed(self.clock_offset_seconds - self.saved_age_seconds);
         let client = start_client(&network, &network.sign_lists(0, saved_at));
         let mut has_connected = false;
         wait_until("the client has run its rounds", || {
@@ -126,6 +130,19 @@ async fn client_whose_clock_is_hours_behind_warns_and_avoids_the_authorities() {
     assert!(!has_connected);
     let warning = client.get_status().clock_warning.unwrap();
     assert!(warning.contains(" s behind "), "{warning}");
+}
+
+#[tokio::test]
+async fn client_whose_slow_clock_has_passed_its_saved_lists_avoids_the_authorities() {
+    let guard = Guard {
+        clock_offset_seconds: 3 * HOUR_SECONDS as i64,
+        saved_age_seconds: 4 * HOUR_SECONDS as i64,
+        ..HEALTHY_GUARD
+    };
+    let (client, has_connected) = guard.run_client(ROUNDS_BEYOND_FALLBACK).await;
+    assert!(!has_connected);
+    assert_eq!(client.get_view().get_relay_count(), 3);
+    assert!(client.get_status().clock_warning.is_some());
 }
 
 #[tokio::test]

@@ -70,9 +70,39 @@ impl Tester {
 
 #[test]
 fn relays_on_the_host_of_an_authority_never_prove_its_connectivity() {
-    for kind in [ErrorKind::TimedOut, ErrorKind::ConnectionRefused] {
-        assert_eq!(Tester::new(10, 8).run_rounds(1000, 0..8, 8..10, kind), 10);
+    let relay_count = Tester::new(10, 8).run_rounds(1000, 0..8, 8..10, ErrorKind::TimedOut);
+    assert_eq!(relay_count, 10);
+}
+
+#[test]
+fn killed_minority_is_unlisted_although_no_remote_relay_passes() {
+    let kind = ErrorKind::ConnectionRefused;
+    assert_eq!(Tester::new(10, 8).run_rounds(3, 0..8, 8..10, kind), 8);
+}
+
+/// The cause may be a firewall that rejects every connection that leaves the authority's subnet.
+#[test]
+fn refusing_majority_stays_for_an_hour_if_no_remote_relay_passes() {
+    let (mut tester, kind) = (Tester::new(10, 2), ErrorKind::ConnectionRefused);
+    assert_eq!(tester.run_rounds(35, 0..2, 2..10, kind), 10);
+    assert_eq!(tester.run_rounds(5, 0..2, 2..10, kind), 2);
+}
+
+#[test]
+fn silent_address_of_a_new_relay_fails_until_its_ip_version_fails_for_all() {
+    let mut tester = Tester::new(4, 0);
+    let is_failure = |tester: &mut Tester, index| {
+        let record = create_record(index);
+        (tester.table).record_address_test(&record, record.addresses[0].ip(), false)
+    };
+    for index in 4..10 {
+        assert!(is_failure(&mut tester, index), "relay {index}");
     }
+    assert!(is_failure(&mut tester, 0));
+    assert!(!is_failure(&mut tester, 1));
+    assert!(is_failure(&mut tester, 4));
+    tester.run_rounds(1, 0..0, 0..4, ErrorKind::TimedOut);
+    assert!(!is_failure(&mut tester, 4));
 }
 
 #[test]

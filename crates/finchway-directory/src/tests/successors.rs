@@ -186,3 +186,23 @@ fn inline_authorities_keep_the_serial_of_the_successor_that_established_them() {
         1
     );
 }
+
+#[test]
+fn edited_address_keeps_a_successors_moves_of_the_other_authorities() {
+    let ((signers, mut configured), host) = (create_signers(3), Host::new());
+    let mut expected = configured.clone();
+    expected.authorities[0].address.set_port(2);
+    let successor = sign_successor(&configured, &expected, &signers);
+    assert!(
+        open_store(&configured, &host)
+            .network
+            .adopt_successors(&[successor])
+    );
+    for (index, port) in [(1, 3), (2, 4), (2, 4), (0, 5)] {
+        configured.authorities[index].address.set_port(port);
+        expected.authorities[index].address.set_port(port);
+        let settings = open_store(&configured, &host).get_settings();
+        assert_eq!(settings.authorities, expected.authorities, "port {port}");
+        assert_eq!(settings.get_serial(), 1);
+    }
+}

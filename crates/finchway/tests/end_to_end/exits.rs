@@ -268,18 +268,22 @@ fn one_silent_host_is_no_blocked_port_and_is_reached_if_it_answers_late() {
             metrics.sum_samples("finchway_exit_stream_failures_total")
         };
         thread::scope(|scope| {
-            let request = scope.spawn(|| testnet.open_stream(server));
-            wait_until("the first attempt has timed out", || count_failures() > 0.0);
+            let requests = [(); 3].map(|()| scope.spawn(|| testnet.open_stream(server)));
+            wait_until("the first attempts have timed out", || {
+                count_failures() >= 3.0
+            });
             // A second attempt of 4 s would have failed by then.
             thread::sleep(Duration::from_secs(6));
             let (failure_count, status) = (count_failures(), fetch_status(exit));
             run_script("ip rule del priority 1");
-            assert_eq!(failure_count, 1.0);
+            assert_eq!(failure_count, 3.0);
             assert_eq!(
                 status["relay"]["exit"]["blocked_ports"],
                 serde_json::json!([])
             );
-            assert_echoes(&request.join().unwrap(), b"hello");
+            for request in requests {
+                assert_echoes(&request.join().unwrap(), b"hello");
+            }
         });
     });
 }

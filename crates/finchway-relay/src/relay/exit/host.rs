@@ -138,7 +138,7 @@ impl ExitHost {
                 .lock()
                 .has_connected_since(destination, started_at)
         };
-        let timed_out_at = self.timeouts.lock().pop(&(circuit, destination));
+        let timed_out_at = self.timeouts.lock().peek(&(circuit, destination)).copied();
         let is_repeated = timed_out_at.is_some_and(|time| started_at - time < REPEAT_WINDOW);
         let duration = if is_repeated {
             REPEATED_EGRESS_TIMEOUT

@@ -17,6 +17,7 @@ use std::{
     time::Duration,
 };
 
+use futures_util::future::select_ok;
 use hickory_proto::rr::{Name, RData, RecordType};
 use parking_lot::Mutex;
 use tokio::{
@@ -33,7 +34,7 @@ use self::{
     negative_answers::NegativeAnswers,
     system::SystemConfig,
 };
-use super::racing::race_attempts;
+use super::racing::{MAX_ADDRESSES, race_limited_attempts};
 
 /// How long a name server that has answered in place of an earlier one is asked first.
 const FAILOVER_DURATION: Duration = Duration::from_secs(30);
@@ -60,6 +61,8 @@ pub struct Resolver {
     /// The name server to ask first, and until when.
     failover: Mutex<Option<(SocketAddr, Instant)>>,
     health_check_due: Notify,
+    /// The latest failed or slow lookup, which the next health check repeats.
+    unanswered_question: Mutex<Option<(Name, &'static [RecordType])>>,
     outage: Mutex<Option<String>>,
 }
 
@@ -119,12 +122,21 @@ impl Resolver {
     }
 
     /// After a failed or slow lookup, tells a broken domain from a broken name server by a query for the root.
+    ///
+    /// Some working servers refuse that query, so the lookup must fail again too. Its repeat has no
+    /// [`OUTAGE_TIMEOUT`], and so lets a slow server end an outage.
     pub async fn check_health(&self) {
         loop {
-            if self.get_outage().is_none() {
+            let question = self.unanswered_question.lock().take();
+            if question.is_none() && self.get_outage().is_none() {
                 self.health_check_due.notified().await;
+                continue;
             }
-            if let Err(cause) = self.query_servers(&Name::root(), &[RecordType::NS]).await
+            let questions = [Some((Name::root(), &[RecordType::NS][..])), question];
+            let queries = questions.iter().flatten();
+            let queries = queries.map(|(name, types)| Box::pin(self.query_servers(name, types)));
+            let result = select_ok(Vec::from_iter(queries)).await.map(drop);
+            if let Err(cause) = result
                 && self.outage.lock().replace(cause.clone()).is_none()
             {
                 tracing::warn!(
@@ -134,6 +146,11 @@ impl Resolver {
             }
             sleep(HEALTH_CHECK_INTERVAL).await;
         }
+    }
+
+    fn request_health_check(&self, name: &Name, types: &'static [RecordType]) {
+        *self.unanswered_question.lock() = Some((name.clone(), types));
+        self.health_check_due.notify_one();
     }
 
     fn get_config(&self) -> Arc<SystemConfig> {
@@ -152,7 +169,7 @@ impl Resolver {
                 Ok(result) => result.ok(),
                 Err(_) if self.get_outage().is_some() => None,
                 Err(_) => {
-                    self.health_check_due.notify_one();
+                    self.request_health_check(&name, types);
                     query.await.ok()
                 }
             }
@@ -162,7 +179,7 @@ impl Resolver {
             .get_or_query((name.clone(), types[0]), query)
             .await;
         records.ok_or_else(|| {
-            self.health_check_due.notify_one();
+            self.request_health_check(&name, types);
             LookupError::NoAnswer
         })
     }
@@ -199,7 +216,8 @@ impl Resolver {
             biased;
             server = negative_answers.wait_for_server(false) => (server, Answer::default()),
             server = wait_for_late_denial => (server, Answer::default()),
-            result = race_attempts(servers, query) => result.or_else(|causes| {
+            // An attempt that made room for a later one would lose its claim to `denial_delay`.
+            result = race_limited_attempts(servers, MAX_ADDRESSES, query) => result.or_else(|causes| {
                 let server = negative_answers.find_server(true).ok_or_else(|| causes.join("; "))?;
                 Ok::<_, String>((server, Answer::default()))
             })?,

@@ -27,6 +27,8 @@ enum Mode {
     Filtering,
     /// Denies the root and `missing.test`, like a server with a fixed list of names.
     Rootless,
+    /// Refuses queries for the root.
+    RefusingRoot,
     NotRecursive,
     Silent,
     SilentForIpv6,
@@ -94,6 +96,7 @@ impl NameServer {
         match (*self.mode.lock(), &*query.name.to_ascii(), query.query_type) {
             (Mode::Silent, ..) | (Mode::SilentForIpv6, _, RecordType::AAAA) => return None,
             (Mode::Failing(code), ..) => metadata.response_code = code,
+            (Mode::RefusingRoot, ".", _) => metadata.response_code = ResponseCode::Refused,
             (Mode::NotRecursive, ..) => metadata.recursion_available = false,
             (Mode::Truncating, ..) if is_udp => metadata.truncation = true,
             (_, "missing.test.", _) | (Mode::Rootless, ".", _) => {
@@ -348,6 +351,46 @@ async fn an_answer_after_six_seconds_is_accepted() {
     *server.udp_delay.lock() = Duration::from_secs(6);
     let result = create_resolver(&[&server]).resolve_host("a.test").await;
     assert_eq!(result, Ok(vec![ADDRESS.into()]));
+}
+
+#[tokio::test]
+async fn slow_server_that_refuses_the_root_is_no_outage_and_ends_one() {
+    let server = NameServer::start(Mode::RefusingRoot).await;
+    *server.udp_delay.lock() = Duration::from_millis(1500);
+    let resolver = create_resolver(&[&server]);
+    let look_up_names = async {
+        for host in ["a.test", "b.test", "c.test"] {
+            assert!(resolver.resolve_host(host).await.is_ok(), "{host}");
+            assert_eq!(resolver.get_outage(), None, "{host}");
+        }
+        *resolver.outage.lock() = Some("an earlier failure".into());
+        while resolver.resolve_host("d.test").await.is_err() {}
+    };
+    tokio::select! {
+        () = resolver.check_health() => {}
+        result = timeout(Duration::from_secs(60), look_up_names) => result.unwrap(),
+    }
+}
+
+#[tokio::test]
+async fn first_of_three_servers_keeps_its_whole_timeout() {
+    let first_server = NameServer::start(Mode::Answering).await;
+    *first_server.udp_delay.lock() = Duration::from_secs(5);
+    let check_lookup = async |second_mode| {
+        let second_server = NameServer::start(second_mode).await;
+        let third_server = NameServer::start(Mode::Filtering).await;
+        let mut config = SystemConfig::parse("options timeout:15", "");
+        config.name_servers = vec![
+            first_server.address,
+            second_server.address,
+            third_server.address,
+        ];
+        let resolver = Resolver::default();
+        *resolver.config.lock() = Arc::new(config);
+        let result = resolver.resolve_host("filtered.test").await;
+        assert_eq!(result, Ok(vec![ADDRESS.into()]), "{second_mode:?}");
+    };
+    tokio::join!(check_lookup(Mode::Filtering), check_lookup(Mode::Silent));
 }
 
 #[test]

@@ -1,0 +1,13 @@
+# A slow lookup disabled an exit's working resolver
+
+Found by an independent model's test of this round's fixes. It was a regression of [F31's fix](f31-name-server-denials.md).
+
+**How it showed.** The name server took 1.5 s for each name and refused queries for the root. 8 of 10 requests failed, and the exit reported an outage.
+
+**Cause.** A lookup of over 1 s started the health check, whose one query was for the root. In an outage lookups end after 1 s, so no slow answer could end it.
+
+**Fix.** The health check also repeats the latest slow or failed lookup, without that limit. Both queries must fail.
+
+**Test.** `slow_server_that_refuses_the_root_is_no_outage_and_ends_one` fails without the fix.
+
+**Cost and rest.** At most one repeated lookup in 5 s. At such a server a broken domain still starts an outage, which the next answer or the next check of a working name ends.
