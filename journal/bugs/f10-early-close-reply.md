@@ -28,6 +28,7 @@ just before, by [leaving its window to the kernel](../server-windows.md#a-reply-
 | The bound of 1; the first stream always gets 64 kB | 960 against 913; 1,309 against 1,104 |
 
 The rest is about what one unused 64 kB window takes on those lines, hence the condition in 3. A distant server cannot use it anyway.
+The final version had 847 ms at 10 Mbit/s on 6.1 and 875 on 6.12 (two seeds each); 4 Mbit/s and `surge` were not rerun.
 
 ## Still open
 
