@@ -39,7 +39,7 @@ Runs are in virtual time, with the debug build.
 | No bound on refusals, admissions, write waits or upload gaps in `bloated-client-line` | Another program keeps 4 s in the client's FIFO, which every such figure includes. The bound relative to plain TCP on the same line measures what a daemon controls |
 | `retry_refusals` (4e653ca, 0e6eb25) | The client used to retry. P5 requires these refusals, so they are no failed streams. The other workloads of `fault-full-exit` do not retry |
 | No gap bound on its late downloads | Most are rightly refused for the whole run. `write_wait` and the gaps of the 20 other downloads still bound the same links |
-| `wake-all` with 325 downloads (32cbae1) | It wakes as many as a relay admits, and that limit fell |
+| `wake-all` with 325 downloads (32cbae1) | The count follows the relay's admission limit, which that commit lowered |
 | `mass-resume` with 8 s of setup (8b56cf2) | The fault, the streams and the bounds are the same |
 | Warm-up phases of 4 to 8 s | Shorter than the default of 10 s. `cold-wake`, `surge` and `young-duplex` measure the start of a load |
 | One `Busy` in `the_uplink_limits_the_streams_of_an_exit` (e82bc93) | It is a protocol answer that the client retries. The test still requires `Overloaded` next |
@@ -47,13 +47,14 @@ Runs are in virtual time, with the debug build.
 | A cut exit's stall is excused for the cut's length (12ac055, 97146b8), plus an eighth after a machine's pause (817a373) | The server's own TCP doubles its timeout and counts the pause as a round trip. Only that period is excused, and a test shows a longer stall failing |
 | 100 ms of clock offset (e1bd950, c1298cb) | Only between machines, and only for a link that a killed peer has reset. Tests cover both sides of the limit |
 | No teardown is expected of a circuit built after a fault's end (31a2005, af27cf4, 37eb4f5, e9ee503) | The fault never hit that circuit. af27cf4 and 37eb4f5 made the checker stricter |
-| A client's buffer counts as delivered (e4a8afe) | Only while the stream is open or the application has reset it, as with a kernel's buffer. The applications verify every byte as well |
+| A client's buffer counts as delivered (e4a8afe) | A client acknowledges on receipt, and a run ends with bytes in its buffer, as in a kernel's. The applications verify every byte as well |
 | The checker excuses most exchanges of `fault-random` | Only flows whose own circuit a fault hit, until 500 ms after their recovery. P3 fails there all the same |
 
 ## Still weaker than the original or the promise
 
 - `failover-mass` has 9,600 circuits instead of 10,000, since the load generator has 20,000 descriptors.
 - A standby counts as intact only if all candidates are (6e1a9c4). The old rule blamed streams whose real standby had failed; the new one misses some stalls. Histories do not name the standby.
+- That rule for a client's buffer also applies at a reset, whose history does not say which application caused it. Data before a server's reset is checked by the engine's and the end-to-end tests instead.
 - P3 has no bound where packets are lost (`false-teardown`, `failover-no-fault:loss`, `saturated-path:lossy`) or another program fills the FIFO (`greedy-flow`). Where the uplink falls (`rate-change`, `degraded-relay`), a recovery time replaces it.
   The README names these exceptions. CI prints the P3 of `degraded-relay`: 23 and 158 ms.
 - The overload benchmark measures refusals at 50 Mbit/s, and without the guard's pauses (d9d029a).
