@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Context, Result};
 use finchway_storage::DataDirectory;
 use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
     net::{UnixListener, UnixStream},
@@ -102,7 +103,9 @@ async fn accept_connections(
         if result.is_err() || connections.len() >= MAX_CONNECTIONS {
             // Connections that have sent a request finish in the meantime.
             time::sleep(ACCEPT_RETRY_INTERVAL).await;
-            for connection in connections.drain(..) {
+            let keeps_newest = result.is_err() && !has_waiting_connection(&listener);
+            let evicted_count = connections.len().saturating_sub(keeps_newest.into());
+            for connection in connections.drain(..evicted_count) {
                 connection.abort();
                 let _ = connection.await;
             }
@@ -115,6 +118,12 @@ async fn accept_connections(
             }));
         }
     }
+}
+
+/// At the descriptor limit, `accept` also fails if no connection waits.
+fn has_waiting_connection(listener: &UnixListener) -> bool {
+    let descriptors = &mut [PollFd::new(listener, PollFlags::IN)];
+    poll(descriptors, Some(&Timespec::default())) == Ok(1)
 }
 
 async fn serve_request(mut stream: UnixStream, handler: Handler) -> io::Result<()> {

@@ -104,24 +104,47 @@ fn blocked_log_stops_nothing_and_repeated_warnings_are_limited() {
     daemon.wait().unwrap();
 }
 
-#[test]
-fn status_and_reload_work_at_the_descriptor_limit() {
-    let testnet = Testnet::start_minimal();
-    let authority = testnet.get_node("authority0");
+/// Returns the path of the status socket, and the connections that hold the descriptors.
+fn exhaust_descriptors(
+    authority: &finchway_testnet::up::ManifestEntry,
+) -> (std::path::PathBuf, [TcpStream; 40]) {
     let limit = Rlimit {
         current: Some(24),
         maximum: Some(24),
     };
     prlimit(Pid::from_raw(authority.pid as i32), Resource::Nofile, limit).unwrap();
-    let _silent_peers = [(); 40].map(|()| TcpStream::connect(authority.address.unwrap()).unwrap());
+    let silent_peers = [(); 40].map(|()| TcpStream::connect(authority.address.unwrap()).unwrap());
     wait_until("no descriptor remains", || {
         read_log(authority).contains("Too many open files")
     });
     let socket_path = authority.config.with_file_name("data/status.sock");
+    (socket_path, silent_peers)
+}
+
+#[test]
+fn status_and_reload_work_at_the_descriptor_limit() {
+    let testnet = Testnet::start_minimal();
+    let authority = testnet.get_node("authority0");
+    let (socket_path, _silent_peers) = exhaust_descriptors(authority);
     let _silent_operators = [(); 20].map(|()| UnixStream::connect(&socket_path).unwrap());
     for _ in 0..5 {
         assert_eq!(fetch_status(authority)["pid"], authority.pid);
         create_reload_command(&authority.config).read_output();
+    }
+}
+
+#[test]
+fn status_command_that_is_slow_to_send_its_request_is_answered_at_the_descriptor_limit() {
+    let testnet = Testnet::start_minimal();
+    let (socket_path, _silent_peers) = exhaust_descriptors(testnet.get_node("authority0"));
+    // The descriptors run out after each of these counts in turn.
+    for silent_count in 0..6 {
+        let connect = |_| UnixStream::connect(&socket_path).unwrap();
+        let mut operators = Vec::from_iter((0..=silent_count).map(connect));
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        let operator = operators.last_mut().unwrap();
+        operator.write_all(b"\"status\"\n").unwrap();
+        assert_contains(&std::io::read_to_string(operator).unwrap(), "\"pid\"");
     }
 }
 
