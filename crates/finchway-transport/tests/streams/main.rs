@@ -210,7 +210,13 @@ async fn stopped_reader_does_not_block_its_circuit() {
     let download = generate_payload(3, 24 << 20);
     let payload = download.clone();
     tokio::spawn(async move { exchange_payload(server, &payload).await });
-    wait_until(|| network.client.get_status().queue_memory_bytes >= 256 << 10).await;
+    // The window is at most 256 KiB, and shrinks as memory fills. It is full once the buffer stops growing.
+    let mut samples = Vec::new();
+    wait_until(|| {
+        samples.push(network.client.get_status().queue_memory_bytes);
+        matches!(samples.last_chunk::<10>(), Some([first, .., last]) if first == last && *last >= 128 << 10)
+    })
+    .await;
 
     let (_other, application, server) = network.open_stream(&circuit).await;
     let exchanged = tokio::join!(

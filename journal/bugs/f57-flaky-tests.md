@@ -1,0 +1,19 @@
+# F57: flaky tests
+
+**Found by** a model that looped the tests on two cores, which also ran sweeps.
+
+| Test | How it showed | Cause | Change |
+|---|---|---|---|
+| `stopped_reader_does_not_block_its_circuit` | A timeout in 5 of 197 runs | The test was wrong. It waited for 256 KiB in the client's buffer, but the window shrinks below that as memory fills: it stopped at 221,550 and 261,425 bytes | It waits until the buffer holds 128 KiB and has stopped growing, which shows a full window. 120 of 120 runs pass |
+| `status_and_reload_work_at_the_descriptor_limit` | `Broken pipe`, once | [A bug](n-status-at-descriptor-limit.md) | Fixed |
+| `seeded_random_faults_lose_and_repeat_nothing` | Failure replies in 3 of 5 runs on overloaded cores, and in none of 18 on busy ones | See below | See below |
+| `fault-small` in `scripts/check-promises` | No failure yet | Three to five seconds after its kill, up to four exchanges take 55 ms longer, and a fifth would fail P3. The release shows the same p99. Not traced | P3 is printed there, and required in `fault-small-cuts` and `-kills`, whose slowest exchange in eight runs added 34 ms |
+| `shares_of_a_generated_network_merge_into_one_checked_report` | Killed after 90 s, once | Starting 34 relays took 60 s on overloaded cores | The timeout, which only bounds a failing test, is 6 minutes |
+
+**The random faults.** In the two failed runs that we kept, the emulated network released packets 0.95 s late at p99. Relays measured that as a queue, lowered their estimates from 4 to under 1 Mbit/s,
+and refused circuits, as P5 requires. No byte was lost. By the testnet's own rule such a run is no result. We found no change to the daemon that would be right, since it cannot tell this delay from a real one.
+The test now accepts failure replies, which precede a stream's first byte, if packets were over 25 ms late at p99. That is the lag at which a relay must refuse. Resets, wrong bytes and streams that do not resume fail it on any host.
+On a starved host this is less strict than before; elsewhere it is the same.
+
+**Seeds.** The client's pool prints its seed, and so do the engine's cases. Property tests have a fixed seed; those of the directory's diffs got one after 30,000 random cases each had passed. Other tests draw only
+payloads and tokens, whose values decide nothing. Daemons in end-to-end tests draw their own paths, which no seed replays.
