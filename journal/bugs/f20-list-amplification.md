@@ -27,7 +27,9 @@ costliest 4 MiB responses take 28.6 MB (exit rules), 16.4 MB (records), 13.5 MB 
 
 **After.** 25 MiB of RSS or less, from 19, and 0.1 CPU seconds; the control is the same.
 
-**Remains.** An authority may send 24 MB to a node without lists or to its peers, because the network may have 100,000 relays. At the measured factor of 7,
-a lying authority so costs about 170 MB for a moment. A guard's limit is 4 MiB plus 200 bytes per known relay.
+**A lying authority** could still send 24 MB to a node without lists or to its peers, because the network may have 100,000 relays: about 170 MB at the measured factor of 7. Such a node now accepts the 8.2 MB
+of 20,000 relays, about 57 MB, until a second authority has sent more or has referred it to a larger network. `largest_responses_need_a_second_authority` fails without that. An honest network of
+100,000 relays needs the higher limit, so two liars still reach it, and a restarting authority accepts 10 MiB for a peer's histories. In a network whose lists exceed 8.2 MB, a node without lists
+needs two reachable authorities, and discards two responses. A guard's limit is 4 MiB plus 200 bytes per known relay.
 
 **Cost.** One more pass over a changed list, and one more decoding of its changes. Not measured. The format is unchanged.

@@ -11,8 +11,11 @@ ACK for 200 ms, so closing at once sends an RST instead and the server's applica
 **Not built.** A FIN would be a false end of file. Raw sockets and `TCP_REPAIR` need privileges. `SO_REUSEADDR` would let the check bind a port that other connections share, but as we read the kernel it
 then takes that port out of automatic selection, which could exhaust a busy exit's ports.
 
+**A shared port.** On a busy exit other connections have the port, and `bind` fails. `IP_LOCAL_PORT_RANGE` with that one port makes `connect` select it instead, which shares it and takes it from nobody.
+`the_check_shares_its_port_with_a_connection_to_another_server` fails without that.
+
 **Tests.** `exits::a_server_learns_of_a_reset_whose_packet_was_lost` fails without the fix. `a_server_that_has_had_the_reset_accepts_no_new_connection` checks the held ACK.
 
 **Cost.** Three packets per reset to another host, and the stream's descriptor for a round trip, or two minutes if the server is silent. A stall of 200 ms at that moment shows the server an empty connection.
 
-**Rest.** There is no check if another socket has the port, which is common on a busy exit, or if the far end itself exits. A NAT may give the SYN another port.
+**Rest.** There is no check if another socket has the port before Linux 6.3, or if the far end itself exits. A NAT may give the SYN another port.

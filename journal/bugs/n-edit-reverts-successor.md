@@ -11,3 +11,8 @@ Found by an independent model's test of this round's fixes. It was a regression 
 **Test.** `edited_address_keeps_a_successors_moves_of_the_other_authorities` fails without the fix.
 
 **Cost.** None. The file's format was not released.
+
+## A reload of the signed file kept a mistyped address
+
+The same test found that `reload` accepted the signed file of the serial in effect, and changed nothing, since only a higher serial was adopted. A reload now derives the addresses as a start does.
+`reload_of_the_signed_file_ends_an_edit` fails without that.

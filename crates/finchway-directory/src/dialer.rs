@@ -6,7 +6,11 @@ use finchway_transport::tls::Connector;
 use prometheus_client::metrics::counter::Counter;
 use tokio::{task::JoinSet, time::timeout};
 
-use crate::{message::Connection, settings::ServerAddress, store::ListStore};
+use crate::{
+    message::{Connection, SERVER_FULL_KIND},
+    settings::ServerAddress,
+    store::ListStore,
+};
 
 /// The next attempt starts after this delay, so a paused or unreachable server costs no timeout.
 const ATTEMPT_DELAY: Duration = Duration::from_secs(1);
@@ -14,6 +18,8 @@ const ATTEMPT_DELAY: Duration = Duration::from_secs(1);
 pub struct Dialer {
     connector: Connector,
     pub servers: VecDeque<ServerAddress>,
+    /// Set once a server has refused a connection for lack of capacity.
+    pub has_full_server: bool,
     attempts: JoinSet<io::Result<Connection>>,
     traffic_counter: Option<Counter>,
 }
@@ -23,6 +29,7 @@ impl Dialer {
         Self {
             connector: connector.clone(),
             servers: servers.into_iter().collect(),
+            has_full_server: false,
             attempts: JoinSet::new(),
             traffic_counter: None,
         }
@@ -56,7 +63,10 @@ impl Dialer {
                         .retain(|server| server.identity != connection.server.identity);
                     return Ok(connection);
                 }
-                Err(error) => last_error = error,
+                Err(error) => {
+                    self.has_full_server |= error.kind() == SERVER_FULL_KIND;
+                    last_error = error;
+                }
             }
         }
         Err(last_error)

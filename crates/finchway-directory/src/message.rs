@@ -34,6 +34,8 @@ pub const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(120);
 pub const MAX_SMALL_MESSAGE_SIZE: usize = 16 * 1024;
 /// The kind of error when a server refuses a connection for lack of capacity.
 pub const SERVER_FULL_KIND: io::ErrorKind = io::ErrorKind::QuotaExceeded;
+/// The kind of error when a message exceeds its `max_size`, or does not decompress.
+pub const OVERSIZE_KIND: io::ErrorKind = io::ErrorKind::FileTooLarge;
 pub const REFERRAL_CACHE_COUNT: usize = 8;
 const MAX_REASON_LENGTH: usize = 300;
 /// Level 1 is 20% larger; level 9 saves 6% at five times the CPU (`journal/directory-format.md`).
@@ -200,7 +202,8 @@ pub fn encode_message(message: &impl Serialize) -> Vec<u8> {
 }
 
 pub fn decode_frame<T: DeserializeOwned>(frame: &[u8], max_size: usize) -> io::Result<T> {
-    decode_value(&zstd::bulk::decompress(frame, max_size)?)
+    let bytes = zstd::bulk::decompress(frame, max_size);
+    decode_value(&bytes.map_err(|cause| io::Error::new(OVERSIZE_KIND, cause))?)
 }
 
 pub async fn read_request(stream: &mut TlsStream) -> io::Result<Request> {
@@ -240,9 +243,10 @@ async fn read_frame(
 ) -> io::Result<Vec<u8>> {
     let size = limit_time(first_byte_timeout, stream.read_u32()).await? as usize;
     if size > max_size {
-        return Err(io::Error::other(format!(
-            "message size {size} exceeds max_size {max_size}"
-        )));
+        return Err(io::Error::new(
+            OVERSIZE_KIND,
+            format!("message size {size} exceeds max_size {max_size}"),
+        ));
     }
     let mut frame = Vec::with_capacity(size);
     let mut reader = stream.take(size as u64);

@@ -21,7 +21,11 @@ use finchway_storage::DataDirectory;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-pub use self::{download::Download, network::load_current_settings, status::DirectoryStatus};
+pub use self::{
+    download::{Download, MAX_UNCONFIRMED_RELAY_COUNT},
+    network::load_current_settings,
+    status::DirectoryStatus,
+};
 use self::{network::Network, persistence::ListFile, status::Metrics};
 use crate::{
     DirectoryError, DirectorySettings, NetworkView,
@@ -56,6 +60,8 @@ pub struct ListStore {
     established_serial: AtomicU32,
     /// An unverified size of the network, which only sets the request rate while the view is empty.
     reported_relay_count: AtomicUsize,
+    /// The authorities that have reported a network of over [`MAX_UNCONFIRMED_RELAY_COUNT`] relays.
+    large_network_reporters: Mutex<BTreeSet<Identity>>,
     /// The lists' time at the last download from an authority.
     authority_time: Mutex<Option<(UnixTime, Instant)>>,
     clock_warning: Mutex<Option<String>>,
@@ -83,6 +89,7 @@ impl ListStore {
             future_times: Mutex::default(),
             view_sources: Mutex::default(),
             reported_relay_count: AtomicUsize::new(0),
+            large_network_reporters: Mutex::default(),
             clock_warning: Mutex::default(),
             download_error: Mutex::default(),
             file: data_directory.map(ListFile::new),

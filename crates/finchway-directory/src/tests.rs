@@ -19,6 +19,7 @@ mod network_limits;
 mod partitions;
 mod position_weights;
 mod reachability;
+mod response_size;
 mod restarts;
 mod saved_lists;
 mod scale;

@@ -256,8 +256,19 @@ impl Admission {
             ceiling.admit_circuit(self.circuits.get_whole_count(), true, Instant::now())?;
             compute_reserve(capacity, MOVE_RESERVE_PERCENT)
         } else {
-            // All streams of a far end may move at once, and no other node can take them.
-            resources.load.stream_count.min(capacity)
+            // All streams of a far end may move at once, and no other node can take them. An exit
+            // cannot count those that it forwards to an endpoint.
+            let forwarded_reserve = match position {
+                position::EXIT if reason != RefusalReason::Memory => {
+                    compute_reserve(capacity, MOVE_RESERVE_PERCENT)
+                }
+                _ => 0,
+            };
+            resources
+                .load
+                .stream_count
+                .min(capacity)
+                .max(forwarded_reserve)
         };
         lease
             .grow_to_unit(capacity + reserve)

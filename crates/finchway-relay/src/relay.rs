@@ -86,7 +86,7 @@ impl Relay {
             settings.directory.clone(),
             settings.to_descriptor_settings(),
             &identity_key,
-            Some(data_directory),
+            Some(data_directory.clone()),
             uplink.clone(),
         )?;
         publisher.get_subscriber().register_metrics(registry);
@@ -98,7 +98,7 @@ impl Relay {
         let state = Arc::new(RelayState {
             identity: identity_key.get_identity(),
             connector: Connector::new(Some(&identity_key)),
-            known_relays: KnownRelays::new(publisher.get_subscriber().get_view()),
+            known_relays: KnownRelays::load(publisher.get_subscriber().get_view(), data_directory),
             links: LinkTable::default(),
             exit: RwLock::new(Exit::from_settings(&settings, &exit_host)?),
             exit_host,

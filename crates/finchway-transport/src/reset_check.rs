@@ -7,33 +7,53 @@
 use std::{
     io::{self, ErrorKind},
     net::SocketAddr,
+    os::fd::AsFd,
     time::Duration,
 };
 
 use socket2::{Domain, Socket, Type};
 use tokio::time::sleep;
 
-use crate::tcp_socket::start_connect;
+use crate::{tcp_info::set_signed_option, tcp_socket::start_connect};
+
+/// From `linux/in.h`, since Linux 6.3.
+const IP_LOCAL_PORT_RANGE: libc::c_int = 51;
 
 /// The data path closes the old socket within this time, unless its worker is stalled.
 const BIND_DELAY: Duration = Duration::from_millis(100);
 const MAX_BIND_ATTEMPTS: usize = 10;
 
 /// Returns once `peer` has no connection with `local`, or TCP has given up on reaching it. Fails if
-/// another socket has the port of `local`.
+/// another socket has both addresses, or, before Linux 6.3, the port of `local`.
 pub async fn confirm_reset(local: SocketAddr, peer: SocketAddr) -> io::Result<()> {
-    let socket = Socket::new(Domain::for_address(peer), Type::STREAM.nonblocking(), None)?;
-    // Linux then holds the handshake's last ACK for 200 ms, and the close sends an RST in its
-    // place. So the server's application sees no new connection.
-    socket.set_tcp_quickack(false)?;
-    socket.set_linger(Some(Duration::ZERO))?;
     for _ in 0..MAX_BIND_ATTEMPTS {
         sleep(BIND_DELAY).await;
+        let socket = Socket::new(Domain::for_address(peer), Type::STREAM.nonblocking(), None)?;
+        // Linux then holds the handshake's last ACK for 200 ms, and the close sends an RST in its
+        // place. So the server's application sees no new connection.
+        socket.set_tcp_quickack(false)?;
+        socket.set_linger(Some(Duration::ZERO))?;
         if socket.bind(&local.into()).is_ok() {
             return start_connect(socket, peer, None)?.writable().await;
         }
+        if pin_local_port(&socket, local.port()).is_ok()
+            && let Ok(stream) = start_connect(socket, peer, Some(local.ip()))
+        {
+            return stream.writable().await;
+        }
     }
     Err(ErrorKind::AddrInUse.into())
+}
+
+/// Makes `connect` select `port`. Unlike `bind`, that shares it with connections to other servers.
+fn pin_local_port(socket: &Socket, port: u16) -> io::Result<()> {
+    let range = u32::from(port) << 16 | u32::from(port);
+    set_signed_option(
+        socket.as_fd(),
+        libc::IPPROTO_IP,
+        IP_LOCAL_PORT_RANGE,
+        range.cast_signed(),
+    )
 }
 
 #[cfg(test)]
@@ -59,5 +79,22 @@ mod tests {
             }
         }
         panic!("the server has accepted a connection in every attempt");
+    }
+
+    #[tokio::test]
+    async fn the_check_shares_its_port_with_a_connection_to_another_server() {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        if pin_local_port(&socket, 50_000).is_err() {
+            return eprintln!("skipped: IP_LOCAL_PORT_RANGE needs Linux 6.3");
+        }
+        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let [connected, other] = listeners
+            .each_ref()
+            .map(|listener| listener.local_addr().unwrap());
+        let connection = std::net::TcpStream::connect(connected).unwrap();
+        let local = connection.local_addr().unwrap();
+        confirm_reset(local, other).await.unwrap();
+        // Any other port would reach this server too.
+        confirm_reset(local, connected).await.unwrap_err();
     }
 }

@@ -7,6 +7,8 @@ use std::io::ErrorKind;
 
 use finchway_protocol::identity::Identity;
 
+use crate::message::OVERSIZE_KIND;
+
 /// Returns whether a test that failed with `kind` had an answer from the relay's host.
 pub fn is_host_reachable(kind: ErrorKind) -> bool {
     matches!(
@@ -15,6 +17,7 @@ pub fn is_host_reachable(kind: ErrorKind) -> bool {
             | ErrorKind::ResourceBusy
             | ErrorKind::InvalidData
             | ErrorKind::Other
+            | OVERSIZE_KIND
     )
 }
 

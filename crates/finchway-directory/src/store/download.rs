@@ -2,10 +2,12 @@
 
 use std::{io, sync::Arc, time::Instant};
 
+use finchway_protocol::identity::Identity;
+
 use super::ListStore;
 use crate::{
     list::{MAX_RELAYS, find_majority_time},
-    message::{Connection, Request, Response},
+    message::{Connection, OVERSIZE_KIND, Request, Response},
     run_blocking,
     settings::ServerAddress,
     time::get_unix_time,
@@ -15,6 +17,9 @@ use crate::{
 /// A response may have this size, which holds 25,000 relays, plus an allowance per known relay.
 const BASE_RESPONSE_SIZE: usize = 4 * 1024 * 1024;
 const RESPONSE_SIZE_PER_RELAY: usize = 200;
+/// The largest network that a node without lists believes one authority. A decoded response takes up
+/// to seven times its size.
+pub const MAX_UNCONFIRMED_RELAY_COUNT: usize = 20_000;
 
 pub enum Download {
     Complete {
@@ -40,7 +45,8 @@ impl ListStore {
         expected_relay_count: usize,
     ) -> io::Result<Download> {
         let relay_count = match self.get_view().get_relay_count() {
-            0 => expected_relay_count.min(MAX_RELAYS),
+            0 if self.is_large_network_confirmed() => expected_relay_count.min(MAX_RELAYS),
+            0 => expected_relay_count.min(MAX_UNCONFIRMED_RELAY_COUNT),
             relay_count => relay_count,
         };
         let max_size = BASE_RESPONSE_SIZE + RESPONSE_SIZE_PER_RELAY * relay_count;
@@ -55,7 +61,12 @@ impl ListStore {
                 network: settings.get_version(),
             };
             let requested_at = get_unix_time();
-            let response = connection.send_request(&request, max_size).await?;
+            let response = connection.send_request(&request, max_size).await;
+            let response = response.inspect_err(|error| {
+                if error.kind() == OVERSIZE_KIND {
+                    self.report_large_network(server);
+                }
+            })?;
             self.metrics
                 .downloaded_bytes
                 .inc_by(connection.response_size as u64);
@@ -120,6 +131,18 @@ impl ListStore {
             }
             known = KnownLists::default();
         }
+    }
+
+    /// Returns whether `server` is an authority that had not made this report before.
+    pub fn report_large_network(&self, server: Identity) -> bool {
+        self.get_settings().is_authority(&server)
+            && self.large_network_reporters.lock().insert(server)
+    }
+
+    /// One report suffices if no majority could outvote its authority.
+    pub fn is_large_network_confirmed(&self) -> bool {
+        let authority_count = self.get_settings().get_identities().len();
+        self.large_network_reporters.lock().len() >= if authority_count > 2 { 2 } else { 1 }
     }
 
     fn record_authority_time(&self) {

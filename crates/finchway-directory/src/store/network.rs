@@ -207,7 +207,8 @@ impl Network {
         })
     }
 
-    /// Adopts the successor in `settings` if it follows the present authorities.
+    /// Adopts the successor in `settings` if it follows the present authorities. A signed file also
+    /// ends the edits of addresses.
     pub fn reload_settings(&self, settings: &DirectorySettings) {
         self.adopt_successors(settings.successor.as_slice());
         *self.configured_settings.lock() = settings.clone();
@@ -219,6 +220,14 @@ impl Network {
             new_origin.save_to(directory);
         }
         *origin = new_origin;
+        let chain = self.chain.lock();
+        let new_settings = origin.apply_chain(settings.clone(), &chain);
+        let current = self.get_settings();
+        if new_settings.get_version() == current.get_version()
+            && new_settings.authorities != current.authorities
+        {
+            self.settings.send_replace(Arc::new(new_settings));
+        }
     }
 }
 

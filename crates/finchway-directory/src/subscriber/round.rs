@@ -19,7 +19,7 @@ use crate::{
     list::MAX_RELAYS,
     message::{Connection, EXCHANGE_TIMEOUT, limit_time},
     settings::ServerAddress,
-    store::Download,
+    store::{Download, MAX_UNCONFIRMED_RELAY_COUNT},
     time::{MAX_CLOCK_SKEW_SECONDS, get_unix_time},
 };
 
@@ -89,7 +89,10 @@ impl<'a> Rounds<'a> {
         while !self.is_round_complete(answer_count) {
             if dialer.is_exhausted() {
                 // Only a majority is worth an authority's learning the address.
-                if fallback_servers.is_empty() || answer_count > 0 && self.has_current_majority() {
+                if fallback_servers.is_empty()
+                    || answer_count > 0 && self.has_current_majority()
+                    || prefers_caches && dialer.has_full_server
+                {
                     break;
                 }
                 dialer.servers.append(&mut fallback_servers);
@@ -137,6 +140,14 @@ impl<'a> Rounds<'a> {
                         caches,
                     },
                 )) => {
+                    // The caches' responses would be too large before a second authority agrees.
+                    if relay_count > MAX_UNCONFIRMED_RELAY_COUNT
+                        && store.report_large_network(authority.identity)
+                        && !store.is_large_network_confirmed()
+                    {
+                        dialer.servers.push_back(authority);
+                        continue;
+                    }
                     self.store_referral(relay_count, caches);
                     // A network that is starting has no caches yet.
                     if !self.referred_caches.is_empty() {

@@ -9,7 +9,8 @@ use std::{
     time::Duration,
 };
 
-use finchway_transport::tls::Acceptor;
+use finchway_protocol::reason::RefusalReason;
+use finchway_transport::{connection_refusal::refuse_connection, tls::Acceptor};
 use tokio::{task::JoinSet, time::sleep};
 
 use super::{
@@ -38,6 +39,8 @@ struct Guard {
     /// The number of authorities that sign.
     list_count: usize,
     handshake_delay: Duration,
+    /// Refuses every connection for lack of capacity.
+    is_full: bool,
 }
 
 const HEALTHY_GUARD: Guard = Guard {
@@ -45,6 +48,7 @@ const HEALTHY_GUARD: Guard = Guard {
     saved_age_seconds: 100,
     list_count: 3,
     handshake_delay: Duration::ZERO,
+    is_full: false,
 };
 
 impl Guard {
@@ -53,6 +57,11 @@ impl Guard {
         let listener = tokio::net::TcpListener::bind(host.address).await.unwrap();
         loop {
             let (socket, _) = listener.accept().await.unwrap();
+            if self.is_full {
+                refuse_connection(socket, RefusalReason::Descriptors);
+                round_count.fetch_add(1, Ordering::Relaxed);
+                continue;
+            }
             sleep(self.handshake_delay).await;
             let mut accepted = Acceptor::new(&host.key).accept(socket).await.unwrap();
             while let Ok(Request::GetLists { known, .. }) = read_request(&mut accepted.stream).await
@@ -152,6 +161,16 @@ async fn client_waits_for_the_handshake_of_a_slow_guard() {
         ..HEALTHY_GUARD
     };
     assert!(!guard.run_client(1).await.1);
+}
+
+#[tokio::test]
+async fn client_asks_a_full_guard_again_before_the_authorities() {
+    let guard = Guard {
+        is_full: true,
+        ..HEALTHY_GUARD
+    };
+    assert!(!guard.run_client(2).await.1);
+    assert!(guard.run_client(usize::MAX).await.1);
 }
 
 #[tokio::test]

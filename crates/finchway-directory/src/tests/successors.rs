@@ -206,3 +206,16 @@ fn edited_address_keeps_a_successors_moves_of_the_other_authorities() {
         assert_eq!(settings.get_serial(), 1);
     }
 }
+
+#[test]
+fn reload_of_the_signed_file_ends_an_edit() {
+    let ((_, chain), host) = (create_chain(), Host::new());
+    open_store(&chain[1], &host);
+    let mut edited = DirectorySettings::new(chain[1].authorities.clone(), false);
+    edited.authorities[0].address.set_port(2);
+    let network = &open_store(&edited, &host).network;
+    assert_eq!(network.get_settings().authorities, edited.authorities);
+    network.check_reloadable(&chain[1]).unwrap();
+    network.reload_settings(&chain[1]);
+    assert_eq!(network.get_settings().authorities, chain[1].authorities);
+}

@@ -139,12 +139,11 @@ impl RelayState {
         identity: Identity,
         requested_address: SocketAddr,
     ) -> Option<SocketAddr> {
-        let record = self
+        let addresses = self
             .find_relay(&identity)
             .filter(|_| identity != self.identity)?;
-        let addresses = record.addresses.iter();
         addresses
-            .copied()
+            .into_iter()
             .max_by_key(|address| address.is_ipv4() == requested_address.is_ipv4())
     }
 
@@ -201,12 +200,8 @@ impl RelayState {
 
     /// Returns this relay's addresses as the authorities see them, which NAT hides from the host.
     fn get_listed_addresses(&self) -> Vec<IpAddr> {
-        let record = self.known_relays.get_relay(&self.identity);
-        record
-            .iter()
-            .flat_map(|record| &record.addresses)
-            .map(SocketAddr::ip)
-            .collect()
+        let addresses = self.known_relays.get_addresses(&self.identity);
+        addresses.iter().flatten().map(SocketAddr::ip).collect()
     }
 }
 

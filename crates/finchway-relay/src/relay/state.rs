@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_directory::{Publisher, RelayRecord};
+use finchway_directory::Publisher;
 use finchway_protocol::{
     frame::{CircuitPurpose, CreateRequest},
     handshake::{HandshakeError, HandshakeReply, HopKeys, answer_handshake},
@@ -54,13 +54,13 @@ pub struct RelayState {
 }
 
 impl RelayState {
-    /// Looks up a relay. A miss may mean that a client has a newer list, so it starts a download.
-    pub fn find_relay(&self, identity: &Identity) -> Option<Arc<RelayRecord>> {
-        let record = self.known_relays.get_relay(identity);
-        if record.is_none() {
+    /// Looks up a relay's addresses. A miss may mean that a client has a newer list, so it starts a download.
+    pub fn find_relay(&self, identity: &Identity) -> Option<Vec<SocketAddr>> {
+        let addresses = self.known_relays.get_addresses(identity);
+        if addresses.is_none() {
             self.publisher.get_subscriber().request_refresh();
         }
-        record
+        addresses
     }
 
     pub fn get_exit_status(&self) -> Option<ExitStatus> {
@@ -140,7 +140,7 @@ impl Hop for RelayState {
     }
 
     fn is_listed_relay(&self, identity: &Identity) -> bool {
-        self.known_relays.get_relay(identity).is_some()
+        self.known_relays.get_addresses(identity).is_some()
     }
 
     fn is_authority_address(&self, address: IpAddr) -> bool {

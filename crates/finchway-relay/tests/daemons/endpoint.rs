@@ -349,3 +349,29 @@ async fn a_stream_resumes_through_a_full_exit_within_its_reserve() {
         .await
         .unwrap_err();
 }
+
+#[tokio::test]
+async fn a_standby_to_an_endpoint_activates_at_a_full_exit_without_streams() {
+    let mut fixture = Fixture::start().await;
+    let (network, purpose) = (&fixture.network, CircuitPurpose::Standby);
+    let _idle_circuits = [
+        network.build_circuit(3).await,
+        network.build_circuit(3).await,
+    ];
+    let (mut standby, exit) = (
+        network.build_circuit(2).await,
+        network.relays[2].get_record(),
+    );
+    let extend = standby.extend_to(exit.addresses[0], exit.identity, &exit.onion_key, purpose);
+    extend.await.unwrap();
+    let transcript_hash = extend_circuit(&mut standby, &fixture.record).await.unwrap();
+    standby.send_message(ControlMessage::Authenticate {
+        identity: fixture.client_key.get_identity(),
+        signature: fixture
+            .client_key
+            .sign_message(AUTHENTICATION_CONTEXT, &transcript_hash),
+    });
+    fixture.network.relays[2].reload_with(|settings| settings.max_circuits = Some(2));
+    let mut stream = fixture.open_stream(&standby).await.unwrap();
+    stream.check_echo(100_000).await;
+}

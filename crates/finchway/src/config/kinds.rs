@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Config, KindConfig,
-    sections::{check_minimum, locate_invalid_setting},
+    sections::{check_minimum, check_ports, locate_invalid_setting},
     warn_unless_loopback,
 };
 
@@ -76,6 +76,12 @@ impl KindConfig for RelayConfig {
             directory: config.common.create_directory_settings(file)?,
             data_path: config.data_path.create_settings(),
         };
+        for (key, addresses) in [
+            ("listen", &settings.listen),
+            ("advertised_addresses", &settings.advertised_addresses),
+        ] {
+            check_ports(file, key, addresses.iter().map(SocketAddr::port))?;
+        }
         locate_invalid_setting(file, settings.validate())?;
         Ok(settings)
     }
@@ -127,6 +133,11 @@ impl KindConfig for ClientConfig {
             },
             identity: entry.identity,
         };
+        let ports = client.endpoints.iter().map(|entry| match &entry.address {
+            RemoteAddress::Socket(address) => address.port(),
+            RemoteAddress::Name { port, .. } => *port,
+        });
+        check_ports(file, "endpoints", ports)?;
         let endpoints: Vec<_> = client.endpoints.iter().map(convert_entry).collect();
         EndpointAddress::validate_list(&endpoints)
             .map_err(|cause| file.reject_key("endpoints", cause))?;
@@ -185,6 +196,7 @@ impl KindConfig for AuthorityConfig {
             },
             directory: config.common.create_directory_settings(&config.file)?,
         };
+        check_ports(&config.file, "listen", [settings.listen.port()])?;
         let data_directory = &config.common.data_directory;
         // The file may be checked on another host, or by a user who cannot read the key.
         if let Ok(Some(key)) = finchway_storage::load_identity_key(data_directory) {
@@ -227,6 +239,11 @@ impl KindConfig for EndpointConfig {
             testing_network: config.common.testing_network,
             data_path: config.data_path.create_settings(),
         };
+        check_ports(
+            &config.file,
+            "listen",
+            settings.listen.iter().map(SocketAddr::port),
+        )?;
         locate_invalid_setting(&config.file, settings.validate())?;
         Ok(settings)
     }

@@ -8,7 +8,7 @@ use finchway_protocol::identity::Identity;
 use serde::{Deserialize, Serialize};
 use serde_aux::serde_introspection::serde_introspect;
 
-use super::sections::locate_invalid_setting;
+use super::sections::{check_authority_addresses, locate_invalid_setting};
 
 const FORMAT_VERSION: u32 = 1;
 const HEADER: &str =
@@ -29,7 +29,10 @@ pub struct NetworkFile {
 impl NetworkFile {
     /// Reads a file whose signatures may be incomplete.
     pub fn load_draft(path: &Path) -> Result<Self, ConfigError> {
-        Self::parse(&ConfigFile::read(path)?)
+        let file = ConfigFile::read(path)?;
+        let draft = Self::parse(&file)?;
+        check_authority_addresses(&file, &draft.authorities)?;
+        Ok(draft)
     }
 
     pub fn load_settings(
@@ -44,6 +47,10 @@ impl NetworkFile {
             signatures,
             ..
         } = Self::parse(&file)?;
+        // The file may be signed, so this node's operator cannot correct it.
+        if let Err(error) = check_authority_addresses(&file, &authorities) {
+            tracing::warn!("{error}");
+        }
         let settings = DirectorySettings {
             authorities: authorities.clone(),
             testing_network,

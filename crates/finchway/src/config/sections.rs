@@ -62,6 +62,7 @@ impl CommonConfig {
         }
         let settings = DirectorySettings::new(self.authorities.clone(), self.testing_network);
         locate_invalid_setting(file, settings.validate())?;
+        check_authority_addresses(file, &self.authorities)?;
         Ok(settings)
     }
 }
@@ -164,6 +165,43 @@ pub fn check_minimum<T: Ord + Display>(
             format!("expected at least {minimum}, found {value}; omit the key for the default"),
         )),
         _ => Ok(()),
+    }
+}
+
+/// The kernel would replace port 0 with one that no peer knows.
+pub fn check_ports(
+    file: &ConfigFile,
+    key: &str,
+    ports: impl IntoIterator<Item = u16>,
+) -> Result<(), ConfigError> {
+    if ports.into_iter().any(|port| port == 0) {
+        return Err(file.reject_key(key, "has port 0, expected a port from 1 to 65535"));
+    }
+    Ok(())
+}
+
+pub fn check_authority_addresses(
+    file: &ConfigFile,
+    authorities: &[AuthorityAddress],
+) -> Result<(), ConfigError> {
+    check_ports(
+        file,
+        "authorities",
+        authorities.iter().map(|server| server.address.port()),
+    )?;
+    let is_shared = |server: &&AuthorityAddress| {
+        let mut others = authorities.iter();
+        others.any(|other| other.address == server.address && other.identity != server.identity)
+    };
+    match authorities.iter().find(is_shared) {
+        Some(server) => Err(file.reject_key(
+            "authorities",
+            format!(
+                "has two identities at {}, expected one authority per address and port",
+                server.address
+            ),
+        )),
+        None => Ok(()),
     }
 }
 

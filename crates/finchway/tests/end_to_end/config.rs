@@ -93,6 +93,53 @@ fn errors_name_file_line_key_and_cause() {
 }
 
 #[test]
+fn addresses_that_no_peer_can_reach_are_rejected() {
+    let (directory, relay_text) = (TempDir::new().unwrap(), format_relay_config(""));
+    let other_identity = finchway_protocol::identity::IdentityKey::generate().get_identity();
+    let second_entry =
+        format!("}}, {{ address = '192.0.2.1:9030', identity = '{other_identity}' }}]");
+    let client_text = format!(
+        "data_directory = 'data'\n{}endpoints = [{{ hostname = 'a.finch', address = 'a.test:0', identity = '{IDENTITY}' }}]",
+        format_authorities()
+    );
+    let endpoint_text = format!(
+        "data_directory = 'data'\nlisten = '[::]:0'\nforward = '127.0.0.1:22'\nauthorized_clients = ['{IDENTITY}']"
+    );
+    for (kind, text, expected_message) in [
+        (
+            "relay",
+            relay_text.replace(":9001", ":0"),
+            "2: listen: has port 0",
+        ),
+        (
+            "directory",
+            relay_text.replace(":9001", ":0"),
+            "2: listen: has port 0",
+        ),
+        ("endpoint", endpoint_text, "2: listen: has port 0"),
+        ("client", client_text, "3: endpoints: has port 0"),
+        (
+            "relay",
+            format_relay_config("advertised_addresses = '192.0.2.2:0'"),
+            "4: advertised_addresses: has port 0",
+        ),
+        (
+            "relay",
+            relay_text.replace(":9030", ":0"),
+            "3: authorities: has port 0",
+        ),
+        (
+            "relay",
+            relay_text.replace("}]", &second_entry),
+            "3: authorities: has two identities at 192.0.2.1:9030",
+        ),
+    ] {
+        let message = create_check_command(&directory, kind, &text).read_error(2);
+        assert_contains(&message, &format!("node.toml:{expected_message}"));
+    }
+}
+
+#[test]
 fn authority_must_list_itself() {
     let directory = TempDir::new().unwrap();
     let key = finchway_storage::load_or_create_identity_key(&directory.path().join("data"));

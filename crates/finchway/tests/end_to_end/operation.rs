@@ -55,10 +55,12 @@ fn client_with_a_blocked_log_serves_streams_and_obeys_sigterm() {
 #[test]
 fn blocked_log_stops_nothing_and_repeated_warnings_are_limited() {
     let (directory, port) = (TempDir::new().unwrap(), ReservedPort::reserve().unwrap());
+    let listen_port = ReservedPort::reserve().unwrap();
     let config_path = directory.path().join("relay.toml");
     let config = format!(
-        "data_directory = 'data'\nlisten = '127.0.0.1:0'\nexit_policy = []\n\
+        "data_directory = 'data'\nlisten = '{}'\nexit_policy = []\n\
          authorities = [{{ address = '{}', identity = '{}' }}]\n",
+        listen_port.address,
         port.address,
         "1".repeat(64)
     );

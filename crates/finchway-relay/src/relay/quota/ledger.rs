@@ -153,9 +153,11 @@ impl Ledger {
     fn enter_period(&mut self, period_start: Date, today: Date) {
         let usage = &mut self.usage;
         let previous_start = std::mem::replace(&mut usage.month_start, period_start);
-        let has_start_day_changed =
-            self.start_day.find_period_start(previous_start, 0) != previous_start;
-        if has_start_day_changed && today < previous_start.saturating_add(1.month()) {
+        // A period may have begun on another `start_day`.
+        let is_current = |start: Date| {
+            start == period_start || (start..start.saturating_add(1.month())).contains(&today)
+        };
+        if is_current(previous_start) {
             return;
         }
         // A clock that returns by a jump was wrong in the past, so the traffic since belongs here.
@@ -167,12 +169,16 @@ impl Ledger {
         let origin = usage.carried_count.take();
         let periods = &mut usage.other_periods;
         if let Some((origin_start, carried_bytes)) = origin
-            && origin_start == period_start
+            && is_current(origin_start)
             && has_jumped
         {
             let new_bytes = usage.byte_count.saturating_sub(carried_bytes);
+            // The origin has kept the count that was carried over from it.
+            let origin_periods = periods.iter().filter(|period| period.0 == origin_start);
+            let origin_bytes =
+                origin_periods.fold(0_u64, |sum, period| sum.saturating_add(period.1));
             periods.push((period_start, new_bytes));
-            usage.byte_count -= new_bytes;
+            usage.byte_count = (usage.byte_count - new_bytes).saturating_sub(origin_bytes);
         }
         if usage.byte_count > 0 {
             periods.push((previous_start, usage.byte_count));
@@ -181,7 +187,7 @@ impl Ledger {
         if period_start > previous_start {
             (usage.byte_count, usage.unconfirmed_bytes, usage.crash_count) = (0, 0, 0);
         }
-        for (_, byte_count) in periods.extract_if(.., |period| period.0 == period_start) {
+        for (_, byte_count) in periods.extract_if(.., |period| is_current(period.0)) {
             usage.byte_count = usage.byte_count.saturating_add(byte_count);
         }
         periods.drain(..periods.len().saturating_sub(MAX_OTHER_PERIODS));
@@ -364,6 +370,39 @@ mod tests {
             ledger.record_traffic(1500, wrong_date);
             ledger.record_traffic(1500, TODAY);
             assert_eq!(get_count(&ledger), (1500, date(2028, 1, 1)));
+        }
+    }
+
+    #[test]
+    fn a_new_start_day_under_a_wrong_clock_keeps_the_count() {
+        for wrong_date in [date(1970, 1, 1), date(2040, 1, 1)] {
+            for change_step in 0..3 {
+                let mut ledger = create_ledger();
+                ledger.record_traffic(1000, TODAY);
+                for (step, today) in [wrong_date, wrong_date, TODAY].into_iter().enumerate() {
+                    if step == change_step {
+                        ledger.start_day = 15.try_into().unwrap();
+                    }
+                    ledger.record_traffic(1500, today);
+                }
+                let expected = (1500, date(2028, 1, 15));
+                assert_eq!(
+                    get_count(&ledger),
+                    expected,
+                    "{wrong_date}, step {change_step}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn repeated_boots_with_a_clock_in_the_past_count_each_byte_once() {
+        let mut ledger = create_ledger();
+        ledger.record_traffic(1000, TODAY);
+        let dates = [date(1970, 1, 1), TODAY].into_iter().cycle();
+        for (process_bytes, today) in (1001..1010).zip(dates) {
+            ledger.record_traffic(process_bytes, today);
+            assert_eq!(get_count(&ledger).0, process_bytes, "{today}");
         }
     }
 
