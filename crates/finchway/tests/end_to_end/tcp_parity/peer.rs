@@ -126,6 +126,13 @@ impl Peer {
         head
     }
 
+    pub fn take_error(&self) -> Option<io::Error> {
+        match &self.owner {
+            Owner::Socket(socket) => socket.take_error().unwrap(),
+            Owner::Command(_) => None,
+        }
+    }
+
     pub fn get_output(&mut self) -> &mut Output {
         self.output.as_mut().unwrap()
     }

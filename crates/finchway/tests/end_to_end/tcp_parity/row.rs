@@ -152,6 +152,12 @@ impl Row {
         }
         if self.reading == Reading::Paused {
             sleep(LONG_PAUSE).await;
+            // A program that polls, such as netcat, reads nothing once its socket has an error.
+            if self.ending != Ending::Reset
+                && let Some(error) = peer.take_error()
+            {
+                return Err(format!("the paused socket has failed: {error}"));
+            }
         }
         let (mut remaining, mut receipt) = (self.get_data(), Some(receipt));
         let mut buffer = vec![0; (self.length / SLOW_READ_SECONDS).max(3000)];
