@@ -18,3 +18,6 @@ accepted its bytes. The internal stream now reports its opening with an empty li
 `close_waits_for_a_paused_peer_unless_it_is_bounded` covers the bound.
 
 **After.** 0 of 10. **Cost.** A request that its application abandons at once still reaches its server, as over plain TCP.
+
+A model that tested the change found 8 of 8 abandoned, blocked uploads open after 23 minutes: the proxy waited for a stall twice, and then the far end once. The proxy now waits
+once. The far end cannot know of that wait, so the bound for plain HTTP is 30 minutes. We checked this in the unit test only.

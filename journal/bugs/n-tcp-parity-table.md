@@ -22,7 +22,7 @@ everything. Then plain TCP must deliver every byte, which its rows assert, and s
 | Before the fixes | 82 | 82 | 134 |
 | After | 0 | 0 | 0 |
 
-No plain TCP row failed. Three runs side by side on four cores all passed, in 373 s.
+No plain TCP row failed. The last six runs, three at a time on four cores, all passed, in 373-380 s.
 
 ## What it found in the fixes
 

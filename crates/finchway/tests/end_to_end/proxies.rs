@@ -102,7 +102,7 @@ fn plain_requests_on_one_connection_reach_their_own_hosts_without_proxy_headers(
             format!("first|GET /1 HTTP/1.1|Host: {first}|"),
             format!("second|GET /?2 HTTP/1.1|Host: {second}|"),
             format!("second|GET / HTTP/1.1|Host: {second}|"),
-            format!("first|GET /4 HTTP/1.1|Host: {first}|"),
+            format!("first|GET /4 HTTP/1.1|Host: {first}|Connection: close|"),
         ]
     );
 }

@@ -95,7 +95,9 @@ impl BodyScanner {
         let is_empty = matches!(&self.line[..], b"\r\n" | b"\n");
         match self.state {
             State::ChunkSize if self.line[0].is_ascii_hexdigit() => {
-                match httparse::parse_chunk_size(&self.line) {
+                // Some servers end the line with a bare LF.
+                let line = [self.line.trim_ascii_end(), b"\r\n"].concat();
+                match httparse::parse_chunk_size(&line) {
                     Ok(httparse::Status::Complete((_, 0))) => State::Trailer,
                     Ok(httparse::Status::Complete((_, remaining_bytes))) => {
                         State::ChunkData { remaining_bytes }
@@ -121,6 +123,7 @@ mod tests {
             (Framing::Length(0), ""),
             (Framing::Length(5), "hello"),
             (Framing::Chunked, "0\r\n\r\n"),
+            (Framing::Chunked, "1\nx\n0\n\n"),
             (
                 Framing::Chunked,
                 "2;a=b\r\n\r\n\r\nA\r\n0\r\n\r\n56789\r\n0\r\nSum: 1\r\n\r\n",
@@ -140,7 +143,7 @@ mod tests {
     #[test]
     fn stops_before_a_malformed_line() {
         let long_line = format!("1;{}", "x".repeat(MAX_LINE_BYTES));
-        for line in ["\r\n", "x\r\n", "1\n", "10000000000000000\r\n", &long_line] {
+        for line in ["\r\n", "x\r\n", "1x\n", "10000000000000000\r\n", &long_line] {
             let mut scanner = BodyScanner::new(Framing::Chunked);
             let input = format!("1\r\nx\r\n{line}");
             assert_eq!(scanner.scan_bytes(input.as_bytes()), 6, "{line:.20}");

@@ -40,6 +40,7 @@ pub struct Connection {
     /// The kernel reports a reset once, to a read or a write. Later reads return an end of file.
     is_input_broken: AtomicBool,
     is_output_closed: AtomicBool,
+    has_stalled: AtomicBool,
     input_byte_count: AtomicU64,
 }
 
@@ -50,6 +51,7 @@ impl Connection {
             failure: CancellationToken::new(),
             is_input_broken: AtomicBool::new(false),
             is_output_closed: AtomicBool::new(false),
+            has_stalled: AtomicBool::new(false),
             input_byte_count: AtomicU64::new(0),
         }
     }
@@ -179,13 +181,21 @@ impl Connection {
         wait_until_delivered(&self.socket).await;
     }
 
-    /// Runs `task` for as long as the peer's TCP acknowledges a byte every [`STALL_TIMEOUT`].
+    /// Runs `task` for as long as the peer's TCP acknowledges a byte every [`STALL_TIMEOUT`]. After one
+    /// stall, no further task runs.
     pub async fn run_until_stalled(&self, task: impl Future) {
-        let mut task = std::pin::pin!(task);
+        if !self.has_stalled.load(Relaxed) {
+            tokio::select! {
+                _ = task => {}
+                () = self.wait_for_stall() => self.has_stalled.store(true, Relaxed),
+            }
+        }
+    }
+
+    async fn wait_for_stall(&self) {
         let (mut acknowledged_bytes, mut progress_time) = (0, Instant::now());
-        while progress_time.elapsed() < STALL_TIMEOUT
-            && timeout(STATE_POLL_INTERVAL, &mut task).await.is_err()
-        {
+        while progress_time.elapsed() < STALL_TIMEOUT {
+            sleep(STATE_POLL_INTERVAL).await;
             let byte_count = read_tcp_info(&self.socket).map_or(0, |sample| sample.acked_bytes);
             if byte_count > acknowledged_bytes {
                 (acknowledged_bytes, progress_time) = (byte_count, Instant::now());
@@ -197,7 +207,7 @@ impl Connection {
     pub async fn wait_for_endless_input(&self) {
         loop {
             let initial_count = self.input_byte_count.load(Relaxed);
-            self.run_until_stalled(pending::<()>()).await;
+            self.wait_for_stall().await;
             if self.input_byte_count.load(Relaxed) - initial_count > MAX_STALLED_INPUT_BYTES {
                 return;
             }
@@ -250,6 +260,8 @@ mod tests {
         let start_time = Instant::now();
         connection.run_until_stalled(connection.close(false)).await;
         assert!(start_time.elapsed() >= STALL_TIMEOUT);
+        let second_wait = connection.run_until_stalled(connection.close(false));
+        assert!(second_wait.now_or_never().is_some());
     }
 
     #[tokio::test]

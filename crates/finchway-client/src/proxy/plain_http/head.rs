@@ -99,6 +99,10 @@ pub fn parse_request(head: &[u8]) -> io::Result<RequestHead> {
         bytes = format!("{method} {path} HTTP/1.{minor_version}\r\nHost: {host}\r\n").into();
         let is_kept = |header: &&Header| !header.name.eq_ignore_ascii_case("host");
         append_headers(&mut bytes, list_end_to_end_headers(headers).filter(is_kept));
+        // Some servers end a body without a length only if they are asked to close.
+        if minor_version == 1 && !is_persistent(minor_version, headers) {
+            bytes.extend(b"Connection: close\r\n");
+        }
         bytes.extend(b"\r\n");
     }
     Ok(RequestHead {
