@@ -20,12 +20,15 @@ With a wrong clock the view is empty or unchanged, and the last three make no co
 
 ## The third guard (K1)
 
-One document said that no third guard is contacted while one works, and another that a reserve serves an exit which conflicts with both. Configured `guards` now follow the first
-without exception, and so do sampled guards while both work. One case remains: one sampled guard is down, and the stream's exit is the other guard, or in its family or subnet.
+One document said that no third guard is contacted while one works, and another that a reserve serves an exit which conflicts with both. The first now holds while all guards in use work,
+and for new streams with configured `guards`. One case remains: a guard is down, and the stream's exit is the other guard, or in its family or subnet.
 Without the reserve that stream is lost, which P2 forbids. Exits are drawn to avoid the guards, so this takes a network with almost no choice of exit.
 
+Our first version made no exception for configured guards. A tester then showed a stream that neither resumed nor was reset: without a route the client connected to no guard, counted as offline, and ran no timeout.
+Resumes may now use the reserve, and the timeout runs while no route exists (`stream_whose_exit_conflicts_with_the_last_configured_guard_resumes_or_is_reset`, which failed before).
+
 **Tests**, each of which failed before: `stored_guards_that_are_excluded_serve_as_no_cache_at_start`, `connection_attempt_ends_when_its_guard_is_excluded`,
-`stored_list_that_lacks_the_configured_guard_leads_to_no_other_server`, `exit_that_conflicts_with_the_guards_leads_to_a_reserve_only_after_a_sampled_guard_has_failed`,
+`stored_list_that_lacks_the_configured_guard_leads_to_no_other_server`, `exit_that_conflicts_with_the_guards_leads_to_a_reserve_only_after_a_guard_has_failed`,
 `client_without_guards_downloads_from_no_excluded_relay`.
 
 **Cost.** With configured `guards`, a request fails if its only exit cannot share a circuit with any working one.

@@ -22,4 +22,6 @@ the simulation. Cancelling it is not needed for the bound.
 **Test.** `admissions_of_another_path_do_not_delay_the_search_for_capacity` failed with 100 of 100 seeds before the fix, and
 with none of 1,000 after it. The original test is unchanged, and still takes a random seed. It passed with 20,000 of 20,000 seeds.
 
+**The other tests.** 96 tests of the pool and the policy passed with 3,000 seeds each, seven slower ones with 1,000, and the four slowest with 500. None failed.
+
 **Cost.** A client with several paths sends a capacity query slightly more often, still at most every 2 s.

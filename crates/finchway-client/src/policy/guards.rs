@@ -161,17 +161,17 @@ impl Guards {
         !matches!(state, Some(LinkState::Down | LinkState::Unavailable))
     }
 
-    /// Returns whether a sampled primary guard is down or unlisted. Configured guards are replaced
-    /// only if all are down.
-    pub fn may_use_reserve(&self, relays: &Relays) -> bool {
+    /// Returns whether a preferred guard is down or unlisted. Only a resume may then leave the
+    /// configured guards while one of them works, because its streams would be lost.
+    pub fn may_use_reserve(&self, relays: &Relays, is_resume: bool) -> bool {
         let preferred = self.iter_preferred(relays);
         let working = preferred.filter(|guard| self.is_working(&guard.identity));
-        working.count()
-            < if relays.settings.guards.is_empty() {
-                PRIMARY_COUNT
-            } else {
-                1
-            }
+        let required_count = match relays.settings.guards.len() {
+            0 => PRIMARY_COUNT,
+            count if is_resume => count,
+            _ => 1,
+        };
+        working.count() < required_count
     }
 
     /// Returns the first listed member of the sample that `is_suitable`.

@@ -183,7 +183,7 @@ impl Policy {
         if exits
             .iter()
             .all(|exit| context.conflicts_with_all_guards(exit))
-            && self.guards.may_use_reserve(relays)
+            && self.guards.may_use_reserve(relays, request.is_resume)
         {
             reserve = self.guards.find_reserve(relays, |guard| {
                 relays.view.are_independent(guard, &exits[0])

@@ -347,7 +347,9 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
                 .unwrap_or_default(),
         );
     let deadline = if stream.has_opened || stream.abandoned_at.is_some() {
-        let Some(online_since) = tables.policy.get_online_since() else {
+        // Without a route the client connects to no guard, which is no sign of an outage.
+        let routeless_since = (error == StreamError::NoPath).then_some(waiting_since);
+        let Some(online_since) = tables.policy.get_online_since().or(routeless_since) else {
             return Ok(None);
         };
         let start_time = waiting_since.max(online_since);

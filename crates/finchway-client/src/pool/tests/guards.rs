@@ -15,6 +15,7 @@ use super::{
     simulation::{FULL, SILENT, STOPPED, Simulation},
 };
 use crate::{
+    error::StreamError,
     pool::{CircuitEvent, Event, GuardEvent},
     random::create_rng,
     settings::PathSettings,
@@ -310,9 +311,9 @@ fn stored_list_that_lacks_the_configured_guard_leads_to_no_other_server() {
 }
 
 #[test]
-fn exit_that_conflicts_with_the_guards_leads_to_a_reserve_only_after_a_sampled_guard_has_failed() {
+fn exit_that_conflicts_with_the_guards_leads_to_a_reserve_only_after_a_guard_has_failed() {
     for (is_configured, has_failure, expected) in
-        [(false, false, 2), (false, true, 3), (true, true, 2)]
+        [(false, false, 2), (false, true, 3), (true, true, 3)]
     {
         let mut records = create_records([10, 3, 1]);
         let mut simulation = Simulation::start_with(&records, PathSettings::default());
@@ -398,4 +399,26 @@ fn guard_that_tears_most_circuits_down_gets_a_warning() {
         }
     }
     assert!(simulation.streams[index].result.is_none() && has_warning(&simulation));
+}
+
+#[test]
+fn stream_whose_exit_conflicts_with_the_last_configured_guard_resumes_or_is_reset() {
+    for (guard_count, expected) in [(3, None), (2, Some(Err(StreamError::NoPath)))] {
+        let mut records = create_records([guard_count, 3, 1]);
+        records.last_mut().unwrap().addresses = records[1].addresses.clone();
+        let guards = [0, 1].map(|index| get_identity(Role::Guard, index));
+        let settings = PathSettings {
+            guards: guards.into(),
+            ..PathSettings::default()
+        };
+        let mut simulation = Simulation::start_with(&records, settings);
+        let index = simulation.open_stream(0);
+        simulation.fail_node(guards[0], STOPPED);
+        simulation.advance_time(60.0);
+        let stream = &simulation.streams[index];
+        assert_eq!(
+            (stream.result, stream.is_open),
+            (expected, expected.is_none())
+        );
+    }
 }
