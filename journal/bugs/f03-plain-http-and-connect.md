@@ -25,3 +25,6 @@ The same mistake was in three more places of `connect`, which reading it for the
 **After.** 0 of 20 truncated.
 
 **Cost.** A paused application holds its descriptor for as long as it pauses.
+
+**One unexplained run.** At a load average near 90, one `connect` download of 20 had 1,646,432 of 2,000,000 bytes. Three reruns lost nothing. The script's server closes its
+socket at `connect`'s half-close, so its own kernel discards whatever the exit has not yet taken, as it would over plain TCP. That fits, but we did not confirm it.

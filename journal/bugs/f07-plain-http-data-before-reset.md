@@ -36,3 +36,6 @@ A model that tested the change found that a complete close-delimited response en
 keepalive draws a reset from the closed server, which follows the FIN onto the internal socket. The proxy took any failure of that socket to mean
 that the request was incomplete. It now decides that when the request ends, and forwards a response's end of file at once.
 `plain_http::reset_after_a_complete_response_leaves_its_end_of_file` fails without this. The table had missed it, since only some sizes put the tail there.
+
+The first reproduction script also failed once at a load average near 90, with 188-267 kB. It kills the exit after a fixed 2 s. On a starved core it failed in 4 of 6
+runs and its CONNECT control in 2 of 6, so the bytes had probably not reached the client. With less load it passed 4 of 4.
