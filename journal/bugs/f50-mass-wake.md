@@ -1,0 +1,41 @@
+# F50: streams that wake together had gaps over 1 s, and delayed chat
+
+**Found by** the release sweep. On the reworked rate controllers, 4 of 8 runs of `wake-all:symmetric-10` and `:symmetric-4` had gaps of
+1.0-1.1 s, and a shortened run 1.37 s. `cold-wake` added 70-89 ms against a bound of 150, which is now the promised 50.
+
+We logged every cell at every hop, and printed the path of the latest first bytes. The line is nearly full for 0.8 s with requests, receipts
+and first windows alone, so each of these causes was enough.
+
+| Cause | Fix |
+|---|---|
+| An idle circuit has no recent traffic and ranks first. At the client and the guard, chat waited behind all 300 requests | Circuits that wake beyond a quarter of the uplink rank with the floor for two cells |
+| If the answer arrived while the request's receipt was still queued, the receipt counted as the transfer's first cell. The data then waited 450 ms, at each hop | Cells that were declared low-rate before a backlog stay so, and are no progress of the transfer |
+| The exit sent a receipt marked as bulk while it held back half a window of data | A first answer is read at once |
+| The first half of a least window was low-rate and took three cells. One stream with a 17 kB window got 23 kB more in unpaced turns | In a surge, an answer is bulk from half of its window, or from three segments in all |
+| Uplink estimates fell by half when a downlink held a queue | [The floor keeps its rate](f49-many-links.md) |
+| Running downloads got no turn for a second: requests took 97% of the exit's downlink, and woken streams' turns went first | A first window counts as service, and late turns get 6% |
+| First cells led the floor by 450 ms, so running transfers waited up to 0.95 s at one hop | 250 ms |
+| An idle link could keep four times its rate, and the requests overflowed the guard's FIFO | Twice. The FIFO still reaches about 100 ms |
+
+A stale expiry time also voided a turn's charge, so that its bytes were [charged twice](../server-windows.md#open). It now moves with the turn.
+
+**Failed attempts.**
+
+- The first rule, with a draft of the floor's rate, fixed `cold-wake`, and left `wake-all` at 1.04-1.32 s.
+- Admitting a quarter of the wake-ups during a surge: escalation matched them byte for byte, so the guard still wrote most as low-rate.
+- Not counting the first small service after a pause: 1.15-1.30 s in 7 of 8 runs at 10 Mbit/s, because some answers follow two receipts.
+- Holding requests for 450 or 550 ms instead of 700: no clear gain, and the overdue ones put 100 ms into the exit's FIFO.
+- 12% for late turns: first bytes at 4 Mbit/s took 0.84-1.03 s, against 0.78-0.95 s with 6% (8 and 4 runs).
+
+**Tests.** `an_active_session_waits_for_few_of_the_circuits_that_wake_together`, `a_receipt_that_is_queued_before_a_transfer_is_not_its_first_cell`,
+`running_downloads_move_during_a_surge_of_requests` and `the_expiry_of_an_earlier_charge_leaves_that_of_the_next_turn`. Each fails without its rule.
+The other rules are covered only by the scenarios.
+
+**Results**, in virtual time, with unused seeds on both kernels. `wake-all` ran until 3 s after the wake.
+
+RESULTS
+
+The margin at 4 Mbit/s is thin, and 20 seeds were not run.
+
+**Cost.** A keystroke after a pause of 2 s cannot be told from a surge, and waits with it, as before. `surge` moved 6-13 Mbit/s, against
+about 10 in the release sweep.

@@ -1,0 +1,19 @@
+# F53: gaps on busy relays, distant links and random networks
+
+**Found by** the release sweep of 0.2.0. The reworked rate controllers and the fixes of [F49](f49-many-links.md) and [F50](f50-mass-wake.md) apply here too.
+
+| Scenario, virtual time, both kernels | Runs | Result |
+|---|--:|---|
+| `random`, 6 unused seeds | 12 | Gaps up to 0.69 s, and at most 19 ms added |
+| `slow-relays`, before those two fixes | 4 | 0.54 s; 24 ms |
+| `failover-no-fault:jitter`, likewise | 4 | 0.41 s; 12 ms |
+| `distant-links`, likewise | 4 | One gap of 1.05 s |
+
+Twelve runs cannot show that the 5 of 200 random networks which broke P3 in the last sweep are fixed.
+
+**The gap of `distant-links` was the scenario's.** It had no warm-up, so its first download asked for its stream and started in the same instant. The history shows the
+stream open after 0.82 s, and its first byte 0.23 s later. P4 is about open circuits, and the other scenarios open their transfers in advance. This one now has a warm-up of 2 s, in which
+only the probes send. DISTANT
+
+**Open.** `busy-middle:symmetric`, `busy-exit:symmetric` and the network of 640 relays need real time and many idle cores, which we did not have. They were not run again, so
+their last figures stand: gaps of 1.0-1.4 s, and 38 and 519 ms added.
