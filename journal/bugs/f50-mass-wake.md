@@ -33,9 +33,14 @@ The other rules are covered only by the scenarios.
 
 **Results**, in virtual time, with unused seeds on both kernels. `wake-all` ran until 3 s after the wake.
 
-RESULTS
+| Scenario | Seeds, runs | Before | After |
+|---|--:|---|---|
+| `wake-all:symmetric-10`, longest gap | 6, 12 | 906-1,071 ms | 793-892 ms |
+| `wake-all:symmetric-4` | 6, 12 | 846-1,089 ms | 847-951 ms |
+| `cold-wake`, added p99 | 3, 6 | 70-89 ms | 9-22 ms |
+| `surge`, longest gap; added p99 | 4, 8 | 815-885; 17-25 ms | 780-827; 19-24 ms |
 
-The margin at 4 Mbit/s is thin, and 20 seeds were not run.
+The margin at 4 Mbit/s is thin, and neither 20 seeds nor real time were run.
 
 **Cost.** A keystroke after a pause of 2 s cannot be told from a surge, and waits with it, as before. `surge` moved 6-13 Mbit/s, against
 about 10 in the release sweep.

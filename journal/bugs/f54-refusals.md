@@ -7,7 +7,7 @@
 In 2 of 4 runs of `fault-full-exit`, 1 and 8 of the 20 downloads failed. We expected a leaked slot. But the exit's history shows that it had admitted 290 circuits, standbys included, at its
 first refusal, with `max_circuits = 250`. The scenario was wrong: `start` delays only a transfer, so the 300 "late" users opened their streams in the same instant as the downloads, and raced them.
 
-Workloads now have `open_delay`, and the late users open a second later, against an exit that is already loaded. No check changed. FULLEXIT
+Workloads now have `open_delay`, and the late users open a second later, against an exit that is already loaded. No check changed. All 8 runs on 4 unused seeds passed, with a refusal p99 of 2-4 ms.
 
 ## A connection flood
 
