@@ -365,7 +365,11 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
             .map_or(start_time, |time| time.max(start_time))
             + timeout
     } else if has_circuit {
-        error = StreamError::Timeout;
+        // A name that earlier exits could not resolve probably holds up this one too.
+        error = match stream.obstacle {
+            StreamError::ResolverFailed => StreamError::ResolverFailed,
+            _ => StreamError::Timeout,
+        };
         waiting_since + open_timeout
     } else if let Some(time) = full_since.filter(|_| !stream.is_pinned) {
         (stream.start_time + REFUSAL_TIMEOUT).max(time + MIN_REFUSAL_TIMEOUT)

@@ -442,3 +442,19 @@ fn name_with_only_ipv6_addresses_finds_the_exit_that_lists_one() {
     simulation.open_failures = failures;
     (0..10).for_each(|user_index| _ = simulation.open_stream(user_index));
 }
+
+#[test]
+fn resolver_failures_are_reported_when_the_last_exit_outlasts_the_request() {
+    let mut simulation = Simulation::start([2, 3, 10]);
+    let exits = (0..10).map(|index| get_identity(Role::Exit, index));
+    simulation.open_failures = exits
+        .map(|exit| (exit, ResetReason::ResolverFailed))
+        .collect();
+    let index = simulation.request_stream(0, 443);
+    while simulation.attached_far_ends.len() < 3 {
+        assert_eq!(simulation.streams[index].result, None);
+        simulation.advance_time(0.05);
+    }
+    simulation.answers_opens = false;
+    assert_fails(&mut simulation, index, 40.0, StreamError::ResolverFailed);
+}
