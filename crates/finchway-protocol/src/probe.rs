@@ -70,6 +70,8 @@ pub struct Prober {
     /// Since when a cell has been waiting to be written. A failed link may accept none.
     blocked_since: Option<Instant>,
     is_probe_due: bool,
+    /// Only [`Self::request_idle_probe`] has caused the unanswered probes.
+    is_idle_wait: bool,
     /// The last cell sent was bulk, so the peer notices if no more arrive.
     is_sending_bulk: bool,
     /// The probes that follow bulk cells, which may keep them queued for seconds.
@@ -103,6 +105,7 @@ impl Prober {
             timed_probes: VecDeque::new(),
             blocked_since: None,
             is_probe_due: false,
+            is_idle_wait: false,
             is_sending_bulk: false,
             queued_probes: 0..0,
             sent_data_bytes: 0,
@@ -162,6 +165,7 @@ impl Prober {
 
     /// Records that other messages wait for a cell.
     pub fn expect_write(&mut self, now: Instant) {
+        self.is_idle_wait = false;
         if !self.is_sending_bulk {
             self.blocked_since.get_or_insert(now);
         }
@@ -186,10 +190,19 @@ impl Prober {
 
     /// Sends a probe, unless one is unanswered.
     pub fn request_probe(&mut self, now: Instant) {
+        self.is_idle_wait = false;
         if self.timed_probes.is_empty() {
             self.is_probe_due = true;
             self.blocked_since.get_or_insert(now);
         }
+    }
+
+    /// Like [`Self::request_probe`], but its timeout is no stall until a message waits too. Otherwise
+    /// a short pause of a relay would move all of its idle streams at once.
+    pub fn request_idle_probe(&mut self, now: Instant) {
+        let is_idle_wait = self.is_idle_wait || self.get_oldest_wait().is_none();
+        self.request_probe(now);
+        self.is_idle_wait = is_idle_wait;
     }
 
     /// Ends the current or next cell with a probe, even among bulk, and returns its number.
@@ -270,6 +283,7 @@ impl Prober {
                 content.needs_receipt
             };
         self.blocked_since = None;
+        self.is_idle_wait &= !content.needs_receipt;
         self.sent_data_bytes += content.data_length as u64;
         if needs_probe && writer.append_message(&Message::Probe) {
             self.sent_probe_count += 1;
@@ -299,7 +313,7 @@ impl Prober {
         self.is_receipt_due |= !content.needs_receipt;
     }
 
-    /// Returns the probe's round trip, if it was timed and had no bulk cells to wait behind.
+    /// Returns the probe's round trip, if it was timed, not idle, and had no bulk cells to wait behind.
     pub fn handle_receipt(
         &mut self,
         probe_count: u64,
@@ -337,7 +351,7 @@ impl Prober {
             self.stall_count += 1;
             self.request_probe(now);
         }
-        Ok((!is_near_bulk).then_some(sample))
+        Ok((!is_near_bulk && !self.is_idle_wait).then_some(sample))
     }
 
     pub fn record_cell(&mut self, content: CellContent, is_backlogged: bool, now: Instant) {
@@ -425,6 +439,9 @@ impl Prober {
 
     pub fn get_stall_time(&self) -> Option<Instant> {
         let silent_since = self.get_silence_start().filter(|_| !self.is_stalled)?;
+        if self.is_idle_wait && !self.is_receiving_bulk() {
+            return None;
+        }
         // The peer notices if the bulk cells stop. With bulk in both directions, one end has to act.
         if self.is_behind_bulk() && !self.is_receiving_bulk() {
             return None;

@@ -30,8 +30,12 @@ const VERIFICATION_LEAD: Duration = Duration::from_millis(60);
 const VERIFICATION_LIFETIME: Duration = Duration::from_millis(250);
 
 /// The last of a stall notice's probes follows every fault whose notice a relay defers.
-const PROBES_PER_NOTICE: u8 =
-    1 + (STALL_NOTICE_INTERVAL.as_secs() / NOTICE_PROBE_INTERVAL.as_secs()) as u8;
+const PROBES_PER_NOTICE: u8 = 1
+    + (STALL_NOTICE_INTERVAL.as_millis() + NOTICE_PROBE_SPREAD.as_millis())
+        .div_ceil(NOTICE_PROBE_INTERVAL.as_millis()) as u8;
+
+/// All circuits of a relay get their notices at once. Their second probes come up to this much earlier.
+const NOTICE_PROBE_SPREAD: Duration = Duration::from_secs(1);
 
 /// A slowdown of 300 ms justifies a route that is 100 ms longer after about a second.
 const MEAN_DELAY_TIME_CONSTANT: Duration = Duration::from_secs(2);
@@ -210,8 +214,15 @@ impl Monitor {
             } else {
                 PROBES_PER_NOTICE
             };
+            let is_new_series = self.remaining_notice_probes == 0;
+            // The time since the previous series, or the handshake, differs between circuits.
+            let lead_ms = (now - self.next_notice_probe_at).as_micros()
+                % NOTICE_PROBE_SPREAD.as_millis();
             self.remaining_notice_probes = self.remaining_notice_probes.max(probe_count);
             self.request_notice_probe(now);
+            if is_new_series {
+                self.next_notice_probe_at -= Duration::from_millis(lead_ms as u64);
+            }
         }
     }
 
@@ -232,7 +243,7 @@ impl Monitor {
             self.remaining_notice_probes -= 1;
             self.suspect_since.get_or_insert(now);
             self.next_notice_probe_at = now + NOTICE_PROBE_INTERVAL;
-            self.prober.request_probe(now);
+            self.prober.request_idle_probe(now);
             // The receipt for the previous one may be queued behind that bulk.
             if self.prober.is_receiving_bulk() {
                 self.prober.require_probe();
@@ -533,6 +544,19 @@ mod tests {
             assert!(monitor.has_messages());
             send_probe(&mut monitor, now);
         }
+    }
+
+    #[test]
+    fn probe_of_a_notice_stalls_a_circuit_only_once_a_message_waits() {
+        let notice_at = Instant::now() + Duration::from_secs(1);
+        let mut monitor = receive_notice(Duration::from_millis(80), notice_at);
+        let now = notice_at + Duration::from_millis(2500);
+        monitor.handle_timeout(now);
+        assert!(!monitor.prober.is_stalled());
+        assert!(monitor.get_teardown_time().unwrap() < notice_at + Duration::from_secs(3));
+        monitor.prober.expect_write(now);
+        monitor.handle_timeout(now);
+        assert!(monitor.prober.is_stalled());
     }
 
     #[test]
