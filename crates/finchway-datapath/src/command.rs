@@ -165,7 +165,12 @@ pub(crate) enum FailoverCommand {
     /// From a client's standby, which has received that request.
     HandleMoveRequest(MoveRequest),
     /// To a client's standby, which answers `MarkSlow` if its round trip is shorter.
-    Compare(Duration),
+    Compare {
+        round_trip: Duration,
+        primary: Address,
+    },
+    /// The answer to `Compare` if that standby has closed.
+    ForgetStandby(Address),
     MarkSlow {
         standby_round_trip: Duration,
     },

@@ -41,10 +41,6 @@ const TEARDOWN_TIMEOUT: Duration = Duration::from_millis(2800);
 /// The part of that timeout which a pause of 2 s leaves for the round trip.
 const COVERED_ROUND_TRIP: Duration = Duration::from_millis(750);
 
-/// After a stall notice, a cell defers the teardown only by a tolerated pause. It may have been
-/// queued at a relay since before the fault.
-const MAX_CELL_GAP: Duration = Duration::from_millis(2050);
-
 /// On a path with a longer round trip, a teardown without a notice also waits for several loss recoveries.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(300);
 
@@ -410,16 +406,12 @@ impl Prober {
         )
     }
 
-    /// Like [`Self::get_teardown_time`], if no receipt has followed the stall notice of `notice_at`.
-    pub fn get_notice_teardown_time(&self, notice_at: Instant) -> Option<Instant> {
+    /// Like [`Self::get_teardown_time`], after a stall notice. A relay's link has missed a heartbeat
+    /// despite its own allowance, so the circuit gets none.
+    pub fn get_notice_teardown_time(&self) -> Option<Instant> {
         let round_trip = self.round_trip.get_measured_mean().unwrap_or_default();
-        let receipt_deadline = self.get_oldest_wait()?.max(notice_at)
-            + TEARDOWN_TIMEOUT
-            + round_trip.saturating_sub(COVERED_ROUND_TRIP);
-        Some(
-            receipt_deadline.max(self.last_input_at + MAX_CELL_GAP)
-                + compute_delay_allowance(round_trip),
-        )
+        let timeout = TEARDOWN_TIMEOUT + round_trip.saturating_sub(COVERED_ROUND_TRIP);
+        Some(self.get_silence_start()? + timeout)
     }
 
     pub fn is_receiving_bulk(&self) -> bool {

@@ -39,6 +39,10 @@ impl Engine {
     pub(super) fn run_failover_command(&mut self, key: ChannelKey, command: FailoverCommand) {
         let now = self.now;
         let Some(multiplexer) = self.get_multiplexer(key) else {
+            if let FailoverCommand::Compare { primary, .. } = command {
+                let standby = self.to_address(key);
+                self.send_failover_command(primary, FailoverCommand::ForgetStandby(standby));
+            }
             return;
         };
         let send_time_ms = multiplexer.encode_send_time(now);
@@ -54,7 +58,10 @@ impl Engine {
             FailoverCommand::HandleMoveRequest(request) => {
                 monitor.handle_move_request(request, now)
             }
-            FailoverCommand::Compare(round_trip) => monitor.start_comparison(round_trip, now),
+            FailoverCommand::Compare { round_trip, .. } => {
+                monitor.start_comparison(round_trip, now)
+            }
+            FailoverCommand::ForgetStandby(standby) => monitor.forget_standby(standby),
             FailoverCommand::MarkSlow { standby_round_trip } => {
                 monitor.mark_slow(standby_round_trip, now)
             }
@@ -110,7 +117,7 @@ impl Engine {
             monitor.get_standby(),
         ) {
             (Some(Finding::Slowdown(limit)), Some(standby)) => {
-                self.send_failover_command(standby, FailoverCommand::Compare(limit))
+                self.request_comparison(key, standby, limit)
             }
             (Some(Finding::Slowdown(_)), None) => self.request_move(key, false),
             (Some(Finding::FasterThan(primary, standby_round_trip)), _) => self
@@ -214,7 +221,7 @@ impl Engine {
                 && let Some(standby) = monitor.get_standby()
             {
                 let limit = 2 * monitor.prober.get_round_trip() + STANDBY_MARGIN;
-                self.send_failover_command(standby, FailoverCommand::Compare(limit));
+                self.request_comparison(key, standby, limit);
             } else if monitor.prober.is_stalled() {
                 self.request_move(key, true);
             }
@@ -242,6 +249,17 @@ impl Engine {
             };
             self.send_failover_command(standby, FailoverCommand::RequestMove(request));
         }
+    }
+
+    fn request_comparison(&mut self, key: ChannelKey, standby: Address, round_trip: Duration) {
+        let primary = self.to_address(key);
+        self.send_failover_command(
+            standby,
+            FailoverCommand::Compare {
+                round_trip,
+                primary,
+            },
+        );
     }
 
     fn send_failover_command(&mut self, circuit: Address, command: FailoverCommand) {

@@ -6,7 +6,7 @@ use finchway_protocol::{
     cell::CellSize,
     frame::{CircuitId, Demand},
     message::{ControlMessage, Message, ResumePoint, StreamId, StreamMessage},
-    reason::{ExtendFailure, ResetReason},
+    reason::{ExtendFailure, ResetReason, TeardownReason},
     stream::DEFAULT_RESUME_TIMEOUT,
 };
 
@@ -18,7 +18,7 @@ use super::{
     peer::PeerLink,
     tests::run_for,
 };
-use crate::{CircuitHealth, Command, StreamCommand};
+use crate::{CircuitCommand, CircuitHealth, Command, StreamCommand};
 
 /// The first circuit's relays. The second has them in the other order, and the third only the guard.
 pub(super) const GUARD: usize = 1;
@@ -109,6 +109,20 @@ fn moved_download_stays_on_a_circuit_whose_first_receipt_is_delayed() {
     case.network.nodes[EXIT].is_paused = false;
     finish_stream(&mut case);
     case.check_outcomes();
+}
+
+#[test]
+fn download_whose_standby_has_closed_is_reported_as_stalled_before_the_teardown() {
+    let mut case = open_idle_stream(EXIT, 3, (200, 5_000_000));
+    let command = CircuitCommand::Close(TeardownReason::Finished);
+    let standby = case.client.circuits.remove(1).address;
+    case.network.nodes[CLIENT].post_to_circuit(standby, command);
+    case.client.ignores_health = true;
+    get_server(&mut case).write_limit = usize::MAX;
+    case.run_until(|case| get_application(case).read_bytes > 500_000);
+    case.network.nodes[MIDDLE].is_paused = true;
+    run_in_steps(&mut case, 2 * SECOND);
+    assert_eq!(case.client.circuits[0].health, CircuitHealth::Stalled);
 }
 
 #[test]
