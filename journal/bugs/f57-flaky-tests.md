@@ -15,5 +15,7 @@ and refused circuits, as P5 requires. No byte was lost. By the testnet's own rul
 The test now accepts failure replies, which precede a stream's first byte, if packets were over 25 ms late at p99. That is the lag at which a relay must refuse. Resets, wrong bytes and streams that do not resume fail it on any host.
 On a starved host this is less strict than before; elsewhere it is the same.
 
+A second model checked these five changes. It accepts the weaker case of the random faults: a refusal is the promised answer of a starved relay, and every check of data stays.
+
 **Seeds.** The client's pool prints its seed, and so do the engine's cases. Property tests have a fixed seed; those of the directory's diffs got one after 30,000 random cases each had passed. Other tests draw only
 payloads and tokens, whose values decide nothing. Daemons in end-to-end tests draw their own paths, which no seed replays.

@@ -1,0 +1,48 @@
+# F46: teardowns later than 5 s
+
+**Found by** the sweeps in [failover](../failover.md), and [the promise checks](../promise-check-failover.md). Overlapping faults took up to 6.2 s, and
+`docs/failure.md` had been relaxed to 6 s. Figures are from virtual time.
+
+## Causes and fixes
+
+| Cause | Change | Test, seen to fail without it |
+|---|---|---|
+| A one-way cut lets one more heartbeat out. With two swallowed warnings, the timers added up to 6.2 s | A heartbeat every 0.4 s instead of 0.8, a warning after 0.55 s, and a timeout of 2.75 s. The sum is 4.8 s | `one_way_cut_and_two_swallowed_warnings_end_within_five_seconds` |
+| A circuit without streams got one probe per notice, so it missed a fault whose notice was deferred | Every circuit gets three | `circuit_without_streams_is_probed_until_the_next_notice_can_arrive` |
+| After a notice, a circuit waited four more round trips, and got the allowance of a slow link by its own round trip | It waits only for what a pause of 2 s needs | `long_path_of_ordinary_links_defers_no_teardown_beyond_five_seconds` |
+
+`fault-chain` and `fault-chain-one-way` took at most 3.7 s in 20 runs each. We could not script the one-way chain so that the old timers failed it: in 18 tries
+the cut relay's own notice still got out. That cause is therefore shown by the arithmetic alone.
+
+## What the fix broke
+
+An independent model's test of the change found the second and third.
+
+| New bug | Cause | Repair |
+|---|---|---|
+| Opens failed in 5 of 10 runs of `fault-random-moves`, because a guard held 400 circuits for 50 streams | Each probe restarted the 3 s for which a released circuit lingers | Only streams' cells do. None failed in the same ten runs, but 2 failed in a later one. `probes_do_not_prolong_a_released_circuit_at_a_client` |
+| A pause of 0.6 s moved every idle stream of a relay | [Its own entry](n-idle-streams-after-pause.md) | |
+| A pause of 2 s tore slow transfers down | The attempt below | Undone |
+
+## Open: cells that a relay has queued
+
+Any cell restarts an end's wait. If a relay's queue outlasts a second fault that swallows the `Destroy`, the teardown is late: 5.5 s in `fault-behind-queue`. On a path of
+1.2 s the same two faults take 5.2 s.
+
+We let a cell defer the deadline only briefly after a notice:
+
+| A cell defers it by | Late teardowns | False teardowns |
+|---|---|---|
+| 1 s | None in 18 random-fault runs; at most 4.7 s | In 5 of 10 runs of `fault-random-moves` |
+| 2.05 s | 5.4 s in 1 of 10 runs, and 5.2 to 5.4 s behind a queue | None there, but 15 after three pauses of 2 s beside slow duplex streams, whose usual gaps add to the pause |
+| 2.8 s, as before | 5.5 s behind a queue | None in those |
+
+To an end, a late receipt followed by a pause looks the same as a queue followed by a second fault. One ordinary pause is likelier than two faults, and streams move long before either teardown, so we went back.
+
+Untried: relays hold a circuit's queue from a notice until its link recovers. That needs a second frame, which is one more signal across a middle.
+
+`queued_cells_defer_no_teardown_beyond_five_seconds` and `fault-behind-queue` are the expected failures.
+
+## Cost
+
+Twice the heartbeats: by calculation 3.3 kbit/s on each idle link with circuits, and twice the wake-ups of an idle client. A link survives 2.75 s of silence instead of 2.95. Stall notices may come every 3 s instead of 4.
