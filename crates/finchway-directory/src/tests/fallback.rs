@@ -6,7 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use finchway_protocol::reason::RefusalReason;
@@ -26,7 +26,8 @@ use crate::{
     update::Update,
 };
 
-/// Rounds are at least 0.5 s apart, and the fallback starts after 3 s.
+const FALLBACK_DELAY: Duration = Duration::from_secs(3);
+/// Rounds are at least 0.5 s apart.
 const ROUNDS_BEYOND_FALLBACK: usize = 8;
 
 /// The first relay host, as a cache.
@@ -169,8 +170,9 @@ async fn client_asks_a_full_guard_again_before_the_authorities() {
         is_full: true,
         ..HEALTHY_GUARD
     };
-    assert!(!guard.run_client(2).await.1);
+    let start_time = Instant::now();
     assert!(guard.run_client(usize::MAX).await.1);
+    assert!(start_time.elapsed() >= FALLBACK_DELAY);
 }
 
 #[tokio::test]

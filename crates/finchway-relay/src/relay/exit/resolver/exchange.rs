@@ -94,10 +94,13 @@ impl Exchange {
         while !self.udp_queries.is_empty() {
             match timeout_at(deadline, socket.recv(&mut buffer)).await {
                 Ok(length) => self.handle_datagram(&buffer[..length?]),
-                Err(_) if self.has_ipv4_address() => return Err(ErrorKind::TimedOut.into()),
+                Err(_) if self.has_ipv4_answer() => {
+                    self.failure = Some(ErrorKind::TimedOut.into());
+                    break;
+                }
                 Err(_) => deadline = self.send_datagrams(&socket).await?,
             }
-            if self.has_ipv4_address() {
+            if self.has_ipv4_answer() {
                 deadline = deadline.min(Instant::now() + RESOLUTION_DELAY);
             }
         }
@@ -178,11 +181,11 @@ impl Exchange {
         }
     }
 
-    fn has_ipv4_address(&self) -> bool {
-        self.answer
-            .records
-            .iter()
-            .any(|record| matches!(record, RData::A(_)))
+    /// A truncated answer counts, since TCP then gives the addresses.
+    fn has_ipv4_answer(&self) -> bool {
+        let (mut records, mut tcp_queries) = (self.answer.records.iter(), self.tcp_queries.iter());
+        records.any(|record| matches!(record, RData::A(_)))
+            || tcp_queries.any(|query| query.queries[0].query_type == RecordType::A)
     }
 }
 

@@ -33,6 +33,7 @@ enum Mode {
     Silent,
     SilentForIpv6,
     Truncating,
+    TruncatingAndSilentForIpv6,
 }
 
 struct NameServer {
@@ -94,11 +95,16 @@ impl NameServer {
         let metadata = &mut response.metadata;
         metadata.recursion_available = true;
         match (*self.mode.lock(), &*query.name.to_ascii(), query.query_type) {
-            (Mode::Silent, ..) | (Mode::SilentForIpv6, _, RecordType::AAAA) => return None,
+            (Mode::Silent, ..)
+            | (Mode::SilentForIpv6 | Mode::TruncatingAndSilentForIpv6, _, RecordType::AAAA) => {
+                return None;
+            }
             (Mode::Failing(code), ..) => metadata.response_code = code,
             (Mode::RefusingRoot, ".", _) => metadata.response_code = ResponseCode::Refused,
             (Mode::NotRecursive, ..) => metadata.recursion_available = false,
-            (Mode::Truncating, ..) if is_udp => metadata.truncation = true,
+            (Mode::Truncating | Mode::TruncatingAndSilentForIpv6, ..) if is_udp => {
+                metadata.truncation = true
+            }
             (_, "missing.test.", _) | (Mode::Rootless, ".", _) => {
                 metadata.response_code = ResponseCode::NXDomain
             }
@@ -236,7 +242,11 @@ async fn one_faulty_server_fails_no_lookup_and_delays_only_the_first() {
 
 #[tokio::test]
 async fn truncation_and_a_lost_ipv6_answer_fail_no_lookup() {
-    for mode in [Mode::Truncating, Mode::SilentForIpv6] {
+    for mode in [
+        Mode::Truncating,
+        Mode::SilentForIpv6,
+        Mode::TruncatingAndSilentForIpv6,
+    ] {
         let resolver = create_resolver(&[&*NameServer::start(mode).await]);
         assert_eq!(
             resolver.resolve_host("a.test").await,
