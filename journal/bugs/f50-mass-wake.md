@@ -17,7 +17,8 @@ and first windows alone, so each of these causes was enough.
 | First cells led the floor by 450 ms, so running transfers waited up to 0.95 s at one hop | 250 ms |
 | An idle link could keep four times its rate, and the requests overflowed the guard's FIFO | Twice. The FIFO still reaches about 100 ms |
 
-A stale expiry time also voided a turn's charge, so that its bytes were [charged twice](../server-windows.md#open). It now moves with the turn.
+A stale expiry time also voids a turn's charge, so that its bytes are [charged twice](../server-windows.md#open). We fixed that and [undid the fix](f53-busy-and-random-networks.md).
+`the_expiry_of_an_earlier_charge_leaves_that_of_the_next_turn` is an expected failure.
 
 **Failed attempts.**
 
@@ -27,19 +28,20 @@ A stale expiry time also voided a turn's charge, so that its bytes were [charged
 - Holding requests for 450 or 550 ms instead of 700: no clear gain, and the overdue ones put 100 ms into the exit's FIFO.
 - 12% for late turns: first bytes at 4 Mbit/s took 0.84-1.03 s, against 0.78-0.95 s with 6% (8 and 4 runs).
 
-**Tests.** `an_active_session_waits_for_few_of_the_circuits_that_wake_together`, `a_receipt_that_is_queued_before_a_transfer_is_not_its_first_cell`,
-`running_downloads_move_during_a_surge_of_requests` and `the_expiry_of_an_earlier_charge_leaves_that_of_the_next_turn`. Each fails without its rule.
+**Tests.** `an_active_session_waits_for_few_of_the_circuits_that_wake_together`, `a_receipt_that_is_queued_before_a_transfer_is_not_its_first_cell`
+and `running_downloads_move_during_a_surge_of_requests`. Each fails without its rule.
 The other rules are covered only by the scenarios.
 
 **Results**, in virtual time, with unused seeds on both kernels. `wake-all` ran until 3 s after the wake.
 
 | Scenario | Seeds, runs | Before | After |
 |---|--:|---|---|
-| `wake-all:symmetric-10`, longest gap | 6, 12 | 906-1,071 ms | 793-892 ms |
-| `wake-all:symmetric-4` | 6, 12 | 846-1,089 ms | 847-951 ms |
+| `wake-all:symmetric-10`, longest gap | 8, 16 | 906-1,071 ms | 793-892 ms |
+| `wake-all:symmetric-4` | 8, 16 | 846-1,089 ms | 847-951 ms |
 | `cold-wake`, added p99 | 3, 6 | 70-89 ms | 9-22 ms |
-| `surge`, longest gap; added p99 | 4, 8 | 815-885; 17-25 ms | 780-827; 19-24 ms |
+| `surge`, longest gap; added p99 | 6, 12 | 815-885; 17-25 ms | 780-827; 15-26 ms |
 
+"Before" has four runs. Only the last two seeds of `wake-all` and `surge`, and none of `cold-wake`, ran after the expiry's fix was undone.
 The margin at 4 Mbit/s is thin, and neither 20 seeds nor real time were run.
 
 **Cost.** A keystroke after a pause of 2 s cannot be told from a surge, and waits with it, as before. `surge` moved 6-13 Mbit/s, against

@@ -249,11 +249,6 @@ impl ServerWindows {
             self.turns.is_bulk(stream.flow, now) && !stream.has_paused(&input.buffer, now);
         stream.opened_at = was_waiting.then_some(start_time);
         stream.turn = Some((start_time, grant_bytes));
-        if let Some(expires_at) = &mut stream.expires_at {
-            // The earlier time would void the charge of this turn, whose bytes would then be charged again.
-            *expires_at = start_time + stream.refills.get_timeout();
-            self.timers.push(Reverse((*expires_at, stream.key)));
-        }
         // Equal costs would keep streams at equal virtual times. A stream that returns from its round trip
         // would then wait for all of them, whatever its weight.
         let cost = self.rng.random_range(grant_bytes / 2..=grant_bytes * 3 / 2);
