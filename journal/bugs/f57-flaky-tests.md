@@ -9,6 +9,7 @@
 | `seeded_random_faults_lose_and_repeat_nothing` | Failure replies in 3 of 5 runs on overloaded cores, and in none of 18 on busy ones | See below | See below |
 | `fault-small` in `scripts/check-promises` | No failure yet | Three to five seconds after its kill, up to four exchanges take 55 ms longer, and a fifth would fail P3. The release shows the same p99. Not traced | P3 is printed there, and required in `fault-small-cuts` and `-kills`, whose slowest exchange in eight runs added 34 ms |
 | `shares_of_a_generated_network_merge_into_one_checked_report` | Killed after 90 s, once | Starting 34 relays took 60 s on overloaded cores | The timeout, which only bounds a failing test, is 6 minutes |
+| The same test | Its p90 was not above 80 ms, once | Inferred, since the value was not printed: a tenth of the exchanges outlasted the drain of 10 s, which gives no percentile | The drain may last 120 s, and the value is printed |
 
 **The random faults.** In the two failed runs that we kept, the emulated network released packets 0.95 s late at p99. Relays measured that as a queue, lowered their estimates from 4 to under 1 Mbit/s,
 and refused circuits, as P5 requires. No byte was lost. By the testnet's own rule such a run is no result. We found no change to the daemon that would be right, since it cannot tell this delay from a real one.
@@ -16,6 +17,8 @@ The test now accepts failure replies, which precede a stream's first byte, if pa
 On a starved host this is less strict than before; elsewhere it is the same.
 
 A second model checked these five changes. It accepts the weaker case of the random faults: a refusal is the promised answer of a starved relay, and every check of data stays.
+
+The unit tests ran 13 times in full, and the end-to-end tests twice, on those two cores. That is far short of the 200 and 10 runs that we had planned.
 
 **Seeds.** The client's pool prints its seed, and so do the engine's cases. Property tests have a fixed seed; those of the directory's diffs got one after 30,000 random cases each had passed. Other tests draw only
 payloads and tokens, whose values decide nothing. Daemons in end-to-end tests draw their own paths, which no seed replays.

@@ -22,7 +22,11 @@ struct Machines {
 
 impl Machines {
     /// The loaded phase starts 13 s into the measurement.
-    fn start(generate_options: &str, loaded_seconds: u32) -> (Self, [Child; 3]) {
+    fn start(
+        generate_options: &str,
+        loaded_seconds: u32,
+        drain_seconds: u32,
+    ) -> (Self, [Child; 3]) {
         let machines = Self {
             directory: TempDir::new().unwrap(),
             ports: [(); 3].map(|()| ReservedPort::reserve().unwrap()),
@@ -37,7 +41,8 @@ impl Machines {
         }
         let processes = [0, 1, 2].map(|index| {
             machines.start_testnet(&format!(
-                "run scenario.toml:workloads.*.start=none:workloads.*.start_spread=none \
+                "run scenario.toml:workloads.*.start=none:workloads.*.start_spread=none\
+                 :phases.drain={drain_seconds}s \
                  --machines=machines --machine-index={index} \
                  --output-directory={index} --idle=2s --warm-up=1s --loaded={loaded_seconds}s"
             ))
@@ -87,7 +92,8 @@ fn wait_for_success(processes: impl IntoIterator<Item = Child>) -> bool {
 
 #[test]
 fn shares_of_a_generated_network_merge_into_one_checked_report() {
-    let (machines, processes) = Machines::start("", 3);
+    // The drain ends with the last exchange, which a starved host can delay for many seconds.
+    let (machines, processes) = Machines::start("", 3, 120);
     if !wait_for_success(processes) {
         return;
     }
@@ -112,7 +118,8 @@ fn shares_of_a_generated_network_merge_into_one_checked_report() {
         assert!(report.pointer(path).unwrap().as_f64() > Some(0.0), "{path}");
     }
     // Four clients in ten are outside Europe, and the shortest regional round trip is 80 ms.
-    assert!(report["latency"]["chat"]["loaded_ms"]["p90"].as_f64() > Some(80.0));
+    let latencies = &report["latency"]["chat"]["loaded_ms"];
+    assert!(latencies["p90"].as_f64() > Some(80.0), "{latencies}");
     let slowest_path = &report["network"]["outliers"]["exchanges"][0]["path"];
     assert!(slowest_path[3].as_str().unwrap().contains("exit"));
     assert!(slowest_path[4].as_str().unwrap().contains("server"));
@@ -120,7 +127,7 @@ fn shares_of_a_generated_network_merge_into_one_checked_report() {
 
 #[test]
 fn killed_machine_is_recovered_and_reported_as_a_fault() {
-    let (machines, [first, second, mut third]) = Machines::start("--external-failures", 8);
+    let (machines, [first, second, mut third]) = Machines::start("--external-failures", 8, 10);
     let mut log_lines = BufReader::new(third.stderr.as_mut().unwrap()).lines();
     if log_lines.any(|line| line.unwrap().contains("measuring")) {
         thread::sleep(Duration::from_secs(14));

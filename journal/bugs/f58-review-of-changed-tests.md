@@ -1,0 +1,22 @@
+# F58: review of the tests that this round's fixes changed
+
+A model that wrote none of these changes read every removed or altered line of the tests, scenarios and scripts since `2c2ac9e`.
+Changes that only follow a signature, a helper or a constant are not listed. The reviewer's own changes are in [F57](f57-flaky-tests.md) and [F58](f58-loosened-checks.md).
+
+| Change | Verdict |
+|---|---|
+| `neither_queued_cells_nor_a_long_path_defer_a_teardown_beyond_five_seconds` got an earlier notice (31402a2) | **Less strict.** Its old input gave a teardown after 5.95 s. Queued cells are now an expected failure, `queued_cells_defer_no_teardown_beyond_five_seconds` |
+| `a_reset_does_not_wait_for_the_unsent_part_of_a_slow_download` is gone | It asserted the loss of data before a reset. `reset_follows_the_backlog_of_a_slow_transfer` asserts the opposite |
+| A finished stream without its last acknowledgement lasts for the resume timeout | The old test asserted the early release. The new one bounds it on both sides |
+| A guard that delays 14 of 20 middles by 1 s no longer has to go without a warning | The old case asserted that a guard may select middles unnoticed. Two new cases still forbid a false warning |
+| Liveness tests and the stall benchmark use shorter silences | They follow the heartbeat's interval, and still contain a pause of 2 s |
+| A blocked port needs three hosts, in the unit and end-to-end tests | The old tests let one host block a port. A new one forbids that |
+| A cold relay serves 101 of a burst of 2,500 connections, and refuses the rest at once | The old test asserted a wait of 1.5 s, against P5. The cost: it no longer serves all if its estimate rises |
+| A failed write of state shows in `flush_writes`; alert tests have three authorities | As strict |
+| Refused connections may unlist a minority although no remote relay passes | A change of behaviour. New tests bound both a minority and a majority |
+| With configured guards, a resume may use a third guard (04239d3) | A change of behaviour, and documented. The stream used to hang |
+| A chunk size may end in a bare line feed | A change of behaviour. Another malformed line replaces that one |
+| The late users of `fault-full-exit` open 1 s later | The old scenario could fail by a correct refusal. The burst and the bounds are the same |
+| `distant-links` has 2 s of warm-up | As strict: its transfers start later, and P4 concerns open circuits |
+| `stale-capacity` gains streams that do not retry | Stricter |
+| Six downloads instead of twelve on a longer route | Twelve pass too. One is an expected failure |
