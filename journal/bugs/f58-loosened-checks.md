@@ -22,7 +22,7 @@ Runs are in virtual time, with the debug build.
 | Check | Result |
 |---|---|
 | False teardowns in `degraded-relay` (70349b0) | **Fails**: 15 and 18. Expected failure; see [F47](f47-false-teardowns.md) |
-| P3 at 50 ms instead of 150 in `cold-wake` (a89dc5f) | **Fails**: 53 and 80 ms. Expected failure |
+| P3 at 50 ms instead of 150 in `cold-wake` (a89dc5f) | **Fails**: 53 and 80 ms, and 9, 11 and 69 ms after [F50](f50-mass-wake.md). Expected failure |
 | Downloads in the first 8 s of competing load in `browsers-8` | P4 holds in two runs. **Goodput is 5.0 and 5.1 Mbit/s against the target of 5.4** |
 | The same for 10 s in `many-circuits` | Passes, in one run |
 | P3 in `failover-no-fault:jitter` | Passes with 14 ms, in one run of 60 s |

@@ -20,3 +20,4 @@ Changes that only follow a signature, a helper or a constant are not listed. The
 | `distant-links` has 2 s of warm-up | As strict: its transfers start later, and P4 concerns open circuits |
 | `stale-capacity` gains streams that do not retry | Stricter |
 | Six downloads instead of twelve on a longer route | Twelve pass too. One is an expected failure |
+| `client_asks_a_full_guard_again_before_the_authorities` measures the delay of the fallback (9e6b071) | As strict about contacting authorities early. It no longer shows that the guard is asked a second time |
