@@ -10,6 +10,8 @@ Found by an independent model's test of this round's fixes. It was a regression 
 
 **Test.** `edited_address_keeps_a_successors_moves_of_the_other_authorities` fails without the fix.
 
+**After.** The reproduction script and its control pass.
+
 **Cost.** None. The file's format was not released.
 
 ## A reload of the signed file kept a mistyped address

@@ -11,5 +11,7 @@ Found by an independent model's test of this round's fixes. It was a regression 
 **Tests.** `killed_minority_is_unlisted_although_no_remote_relay_passes` and `refusing_majority_stays_for_an_hour_if_no_remote_relay_passes` fail without the fix. They replace the half of
 `relays_on_the_host_of_an_authority_never_prove_its_connectivity` that asserted this bug.
 
+**After.** The reproduction script and its control pass.
+
 **Cost and rest.** A firewall that answers with resets now unlists the remote relays of an authority that has most relays in its own subnet, and those of any other after an hour.
 If every remote relay is *silent*, they stay listed, because that is exactly what a partition looks like.

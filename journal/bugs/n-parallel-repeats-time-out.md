@@ -8,6 +8,8 @@ Found by an independent model's test of this round's fixes. [The fix for slow se
 
 **Fix.** The record applies to every attempt of that circuit for 30 s.
 
-**Test.** `exits::one_silent_host_is_no_blocked_port_and_is_reached_if_it_answers_late` now makes three requests.
+**Test.** `exits::one_silent_host_is_no_blocked_port_and_is_reached_if_it_answers_late` now makes three requests, and fails without the fix.
+
+**After.** The reproduction script and its control pass.
 
 **Cost.** In those 30 s, a new request of that circuit to a dead host waits 16 s at that exit instead of 4.

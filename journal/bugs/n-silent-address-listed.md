@@ -11,4 +11,6 @@ The second rule keeps two relays from answering once, falling silent, and so adm
 
 **Test.** `silent_address_of_a_new_relay_fails_until_its_ip_version_fails_for_all` fails without the fix.
 
+**After.** The reproduction script and its control pass.
+
 **Cost.** After one IP version has failed, an authority admits no new dual-stack relay until it has retested the others, for up to 38 minutes in a large network (calculated).

@@ -10,4 +10,6 @@ Found by an independent model's test of this round's fixes. [F22's fix](f22-clie
 
 **Test.** `client_whose_slow_clock_has_passed_its_saved_lists_avoids_the_authorities` fails without the fix.
 
+**After.** The reproduction script and its control pass.
+
 **Cost.** One verification per list and round while the clock is wrong. If a majority of the authorities has ever signed a time in the future, guards that all replay those lists can keep a client from the authorities.

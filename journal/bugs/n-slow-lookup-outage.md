@@ -10,4 +10,6 @@ Found by an independent model's test of this round's fixes. It was a regression 
 
 **Test.** `slow_server_that_refuses_the_root_is_no_outage_and_ends_one` fails without the fix.
 
+**After.** The reproduction script and its control pass.
+
 **Cost and rest.** At most one repeated lookup in 5 s. At such a server a broken domain still starts an outage, which the next answer or the next check of a working name ends.

@@ -10,4 +10,6 @@ Found by an independent model's test of this round's fixes. [F31's fix](f31-name
 
 **Tests.** `first_of_three_servers_keeps_its_whole_timeout` and `a_slow_attempt_continues_if_no_address_waits_for_it` fail without the fix.
 
+**After.** The reproduction script and its control pass.
+
 **Cost.** A lookup holds one socket per silent name server, up to eight, instead of two.

@@ -10,4 +10,6 @@ Found by an independent model's test of this round's fixes. It was a regression 
 
 **Test.** `resolver_failures_are_reported_when_the_last_exit_outlasts_the_request` fails without the fix.
 
+**After.** The reproduction script and its control pass.
+
 **Cost and rest.** The answer takes 30 s, where `6cee33f` took 15. If an earlier exit's resolver failed and a later exit's connect outlasts the request, the error names the resolver.

@@ -1,0 +1,33 @@
+# F43: unknown and unfinished streams in a large network that is short of CPU time
+
+**Found by** the [run of 6,500 relays](../whole-network.md): 123 streams that their far end no longer knew, and one with an intact standby that never finished.
+[Its false guard warnings](f43-false-guard-warnings.md) are fixed. **The other two did not recur here, and nothing was changed for them.**
+
+**Attempt.** Generated networks ran as real processes on cores that compilers and other tests also used. For 75 s relays were killed, terminated, paused and cut for 3 to 12 s.
+Runs B to E then had up to 90 s to finish. Besides the checker, we matched each stream's last record at the client with its far end's records and restarts.
+
+| | A | B | C | D | E |
+|---|--:|--:|--:|--:|--:|
+| Relays; clients | 34; 100 | 40; 100 | 80; 200 | 70; 140 | 100; 300 |
+| Cores | 2 | 2 | 5 | 5 | 5 |
+| Mean CPU, % | 94.5 | 99.8 | 99.8 | 97.7 | 99.6 |
+| The emulated network's lateness p99, ms | 2,613 | 6,369 | 7,855 | 2.6 | 639 |
+| Faults; exits killed or terminated | 14; 2 | 17; 0 | 18; 0 | 16; 0 | 15; 1 |
+| Verified resumes | 69 | 51 | 107 | 245 | 797 |
+| Teardowns without a fault | 503 | 441 | 1,347 | 0 | 75 |
+| Streams unknown to their far end | 16 | 0 | 0 | 0 | 0 |
+| Of those, without a restart of the far end | 0 | | | | |
+| Streams that a live far end gave up after 60 s | 0 | 16 | 15 | 0 | 0 |
+| Longest stall with an intact standby, s | | | | 1.6 | 29.8 |
+| Warnings about a guard | 0 | 0 | 0 | 0 | 0 |
+
+On two cores, networks of 150 and 60 relays with three authorities were not ready after 5 minutes.
+
+- Every unknown stream had a far end that had restarted. The large run had killed far ends too.
+- In B and C the emulated network itself was seconds late and dropped packets, so many streams had no circuit for over a minute, and failed or were unfinished at the end. A live exit forgets such a stream by design,
+  which is a second possible cause of the 123. These runs say nothing about standbys.
+- In D and E the `delay-line` threads had a higher priority, so that mainly the daemons were starved. No stream failed or was unfinished, except the 9 of E's killed exit. Three opens in E, without data, have no record of their end.
+- E's stall of 30 s with a standby that no fault had hit would look like a stream that never finishes in a run that waits only 10 s, as a generated scenario does. We did not trace it.
+  With 75 teardowns that had no fault, the standby may not have been intact.
+
+**Rest.** Without enough CPU time the limits of P2 to P5 on delay do not hold. No run reported a wrong or repeated byte. The largest network here has a 65th of the original's relays.
