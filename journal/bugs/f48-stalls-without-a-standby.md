@@ -19,7 +19,11 @@ reconnect, the test of the local network and a build add their round trips.
 | Keep a standby through a third guard while one is down | Every restart of a guard would show the client to a third, although one works |
 | Test the local network during the stall | Shows the client to an authority while its guard works, which is F22 |
 
-Each meets P4 only by breaking a security promise, so we built none. `stream_progresses_within_a_second_when_its_last_guard_is_paused` is expected to fail.
+Each meets P4 only by breaking a security promise. We built the first as an experiment: a stalled group without a sound circuit marked its guard as down and took a substitute at once.
+The stall fell from 2.8 s to under 1 s in 3 of 3 runs, so the link's timeout is the whole cause. But the client cannot tell which hop stalls a circuit, so any exit or middle
+could have shown it to further guards, and we discarded the change. Two pool tests of failover failed with it, and no test of guard selection did.
+
+`stream_progresses_within_a_second_when_its_last_guard_is_paused` is expected to fail.
 
 ## A position at `max_circuits` (finding 25): open
 
@@ -32,4 +36,8 @@ Each meets P4 only by breaking a security promise, so we built none. `stream_pro
 | Free the slots at the stall notice | That comes after 0.95 s, so the stall would still exceed a second, and a guard that returns would put the relay over its limit |
 | Let the refused standby continue at a low rate | Keeps both promises, but needs a rate limit per circuit in the scheduler. Not built |
 
-We reproduced it, and tried none of these in code. `transfer_progresses_within_a_second_of_a_pause_while_the_middle_is_at_max_circuits` is expected to fail.
+We tried a fourth option in code, which needs no change at relays: after `activation_refused` the client blamed no relay, and built each resume as another standby, to carry 16 KiB more.
+The stall stayed at 2.6 to 2.8 s in 3 of 3 runs, and we discarded it. We did not establish why; the 10% reserve for standbys may be too small at 3 circuits. At best it would cost
+three handshakes per 16 KiB at a relay that is already full.
+
+`transfer_progresses_within_a_second_of_a_pause_while_the_middle_is_at_max_circuits` is expected to fail.
