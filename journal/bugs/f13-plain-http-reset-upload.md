@@ -20,4 +20,7 @@ accepted its bytes. The internal stream now reports its opening with an empty li
 **After.** 0 of 10. **Cost.** A request that its application abandons at once still reaches its server, as over plain TCP.
 
 A model that tested the change found 8 of 8 abandoned, blocked uploads open after 23 minutes: the proxy waited for a stall twice, and then the far end once. The proxy now waits
-once. The far end cannot know of that wait, so the bound for plain HTTP is 30 minutes. We checked this in the unit test only.
+once, which left 30 minutes, because the far end could not know of that wait. So the proxy also tells the data path at once that its application has gone. The stream then
+sends `StopSending` while it still takes the proxy's bytes, and the two timeouts run concurrently. The protocol is unchanged.
+Tests: `upload_is_released_fifteen_minutes_after_its_application_stops_receiving` (simulated; both ends remained without the fix) and
+`plain_http_reports_the_departure_of_an_application_whose_upload_is_blocked`. We did not run the 15 minutes on real processes.

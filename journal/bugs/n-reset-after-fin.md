@@ -12,4 +12,6 @@ An application's own abort is still passed on as a reset.
 
 **Results.** netcat: 30 of 32 truncated before, 0 of 16 after. Plain HTTP: 15 of 21 resets before, 0 of 21 after.
 
+The 20 s were later replaced by the kernel's probe count: see [the gaps in this fix](n-resets-at-shutdown.md).
+
 **Cost.** Such a receiver notices the close at its second write, as with plain TCP.

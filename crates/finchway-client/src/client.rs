@@ -38,6 +38,8 @@ use crate::{
 /// How long a shutdown waits for the far ends to confirm the resets of open streams. A reset waits
 /// behind its circuit's queue at a slow relay, or for the end of an outage.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long the plain HTTP proxy passes on the responses that it holds when the client shuts down.
+const RESPONSE_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -173,6 +175,9 @@ impl Client {
         let mut current_routing = self.0.routing.lock();
         if *current_routing != routing {
             self.0.driver.reload_paths(routing.paths.clone());
+            for (previous, current) in current_routing.list_address_changes(&routing) {
+                self.0.driver.replace_endpoint(previous, current);
+            }
             *current_routing = routing;
         }
         Ok(())
@@ -186,7 +191,14 @@ impl Client {
             self.0.stop_accepting.cancel();
         }
         let resets = self.0.services.data_path.reset_streams();
-        if timeout(SHUTDOWN_TIMEOUT, resets).await.is_err() {
+        let responses = timeout(
+            RESPONSE_FLUSH_TIMEOUT,
+            self.0.tasks.wait_for_shutdown_tokens(),
+        );
+        if tokio::join!(timeout(SHUTDOWN_TIMEOUT, resets), responses)
+            .0
+            .is_err()
+        {
             tracing::warn!(
                 "not all resets of open streams were confirmed within {SHUTDOWN_TIMEOUT:?}"
             );
@@ -244,6 +256,21 @@ impl Routing {
         })
     }
 
+    /// Pairs each endpoint whose address `next` no longer lists with an entry that has its identity,
+    /// preferably under the same hostname.
+    fn list_address_changes(&self, next: &Self) -> Vec<(Arc<Hop>, Arc<Hop>)> {
+        let removed = (self.endpoints.iter())
+            .filter(|(_, previous)| next.endpoints.values().all(|hop| hop != *previous));
+        removed
+            .filter_map(|(name, previous)| {
+                let mut hops =
+                    (next.endpoints.get(name).into_iter()).chain(next.endpoints.values());
+                let current = hops.find(|hop| hop.identity == previous.identity)?;
+                Some((previous.clone(), current.clone()))
+            })
+            .collect()
+    }
+
     /// Returns `None` if `request` names an endpoint that is not configured.
     fn route_request(&self, request: &Request) -> Option<(IsolationKey, Destination)> {
         let Request {
@@ -262,7 +289,7 @@ impl Routing {
 
 impl Proxy {
     async fn serve_request(self: Arc<Self>, socket: TcpStream, request: Request) -> io::Result<()> {
-        let protocol = request.protocol;
+        let (protocol, departure) = (request.protocol, request.departure.clone());
         let result = {
             let routing = self.routing.lock();
             match routing.route_request(&request) {
@@ -288,6 +315,12 @@ impl Proxy {
                 return Ok(());
             }
         };
+        if let Some(departure) = departure {
+            tokio::select! {
+                _ = stream.wait_for_result() => {}
+                is_orderly = departure.wait() => stream.stop_receiving(*is_orderly),
+            }
+        }
         if let Err(error) = stream.wait_for_result().await {
             let cause = self.record_error(error);
             let reply = protocol.encode_failure(classify_error(error), &cause);

@@ -70,12 +70,17 @@ impl Credentials {
     }
 }
 
+/// Set once the application has gone, to whether it has closed its socket instead of aborting.
+pub type Departure = std::sync::Arc<tokio::sync::SetOnce<bool>>;
+
 pub struct Request {
     pub protocol: Protocol,
     pub credentials: Credentials,
     pub target: Target,
     /// Stream bytes that the application sent without waiting for the reply.
     pub early_data: Vec<u8>,
+    /// Present if the proxy writes to the stream on the application's behalf.
+    pub departure: Option<Departure>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -148,6 +153,7 @@ pub async fn read_request(
         credentials,
         target,
         early_data: socket.buffer().to_vec(),
+        departure: None,
     })
 }
 

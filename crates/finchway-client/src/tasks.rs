@@ -1,12 +1,16 @@
 //! The background tasks of one client.
 
-use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use tokio_util::{
+    sync::CancellationToken,
+    task::{TaskTracker, task_tracker::TaskTrackerToken},
+};
 
 /// A clone refers to the same group.
 #[derive(Clone, Default)]
 pub struct TaskGroup {
     cancellation: CancellationToken,
     tracker: TaskTracker,
+    shutdown_tokens: TaskTracker,
 }
 
 impl TaskGroup {
@@ -18,6 +22,16 @@ impl TaskGroup {
         let task = Box::pin(task);
         self.tracker
             .spawn(self.cancellation.clone().run_until_cancelled_owned(task))
+    }
+
+    /// Makes [`Self::wait_for_shutdown_tokens`] wait until the token is dropped.
+    pub fn delay_shutdown(&self) -> TaskTrackerToken {
+        self.shutdown_tokens.token()
+    }
+
+    pub async fn wait_for_shutdown_tokens(&self) {
+        self.shutdown_tokens.close();
+        self.shutdown_tokens.wait().await;
     }
 
     /// Cancels the current tasks and any that are spawned later.

@@ -83,6 +83,12 @@ pub enum StreamCommand {
     Fail(ResetReason),
     /// Like `Fail`, and a client keeps the stream until its far end has confirmed the reset.
     Abandon,
+    /// The application has gone, and a proxy still writes its last bytes to the socket. The far end
+    /// sends no more, and starts its drain timeout.
+    StopReceiving {
+        /// The application has closed its socket, and has not aborted.
+        is_orderly: bool,
+    },
     /// Resets the stream at once.
     Close(ResetReason),
 }

@@ -125,6 +125,8 @@ pub struct Engine {
     teardowns: TeardownPacer<Teardown>,
     /// Streams that received messages from the link being read.
     updated_streams: Vec<StreamKey>,
+    /// The streams that share the rate at which input is discarded.
+    draining_streams: BTreeSet<StreamKey>,
     /// The channel whose cells are being written. Its monitor is updated once, after the last of them.
     served_channel: Option<ChannelKey>,
     read_buffer: Box<[u8]>,
@@ -175,6 +177,7 @@ impl Engine {
             deferred_links: BTreeSet::new(),
             teardowns: TeardownPacer::new(now),
             updated_streams: Vec::new(),
+            draining_streams: BTreeSet::new(),
             served_channel: None,
             read_buffer: vec![0; IO_BUFFER_SIZE].into(),
             frame_buffer: PlaintextBuffer::default(),

@@ -39,6 +39,8 @@ pub trait SocketIo: Debug + Send + Sync {
     fn count_unread_bytes(&self) -> usize;
     /// Returns the written bytes, and the FIN, that the peer has not acknowledged, sent or not.
     fn count_unacknowledged_bytes(&self) -> io::Result<usize>;
+    /// Returns whether no ACK has followed the latest keepalive or window probe. A reset is no ACK.
+    fn has_unanswered_probe(&self) -> bool;
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -104,6 +104,10 @@ impl<T: AsFd + Debug + Send + Sync> SocketIo for LinuxSocket<T> {
         rustix::io::ioctl_fionread(&self.0).unwrap_or(0) as usize
     }
 
+    fn has_unanswered_probe(&self) -> bool {
+        tcp_info::has_unanswered_probe(&self.0)
+    }
+
     fn count_unacknowledged_bytes(&self) -> io::Result<usize> {
         tcp_info::read_unacknowledged_bytes(self.0.as_fd())
     }

@@ -32,7 +32,7 @@ use crate::{
     guard_file::save_guards,
     policy::Outage,
     pool::{BuildOrder, CircuitId, Effect, Event, IsolationKey, Pool, StreamId},
-    route::{GUARD_POSITION, Relay},
+    route::{GUARD_POSITION, Hop, Relay},
     services::ClientServices,
     settings::PathSettings,
     tasks::TaskGroup,
@@ -122,6 +122,11 @@ impl Driver {
 
     pub fn reload_paths(&self, settings: PathSettings) {
         self.sender.send_event(Event::Reload(settings));
+    }
+
+    pub fn replace_endpoint(&self, previous: Arc<Hop>, current: Arc<Hop>) {
+        self.sender
+            .send_event(Event::EndpointAddress { previous, current });
     }
 
     pub fn inspect_pool<T>(&self, inspect: impl FnOnce(&Pool) -> T) -> T {

@@ -45,7 +45,7 @@ impl StreamTask {
         }
     }
 
-    /// Returns once the stream has closed, or the pool has given up on it.
+    /// Returns once the stream has closed, or the pool has given up on it. Cancel-safe.
     pub async fn wait_for_result(&mut self) -> Result<(), StreamError> {
         loop {
             match self.result {
@@ -53,6 +53,10 @@ impl StreamTask {
                 None => self.relay_event().await,
             }
         }
+    }
+
+    pub fn stop_receiving(&self, is_orderly: bool) {
+        self.stream.stop_receiving(is_orderly);
     }
 
     pub async fn close_socket(self) -> Result<(), StreamError> {

@@ -71,6 +71,9 @@ impl Pool {
                 paths::retire_paths(tables);
                 self.handle_relay_change();
             }
+            Event::EndpointAddress { previous, current } => {
+                paths::replace_endpoint(tables, &previous, &current)
+            }
             Event::Suspend => {
                 tables.suspend_end_time = Some(now);
                 tables.effects.push_back(Effect::RefreshDirectory);

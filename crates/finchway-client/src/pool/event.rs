@@ -16,7 +16,7 @@ use crate::{
     error::StreamError,
     policy::{GuardSample, Outage},
     proxy::Credentials,
-    route::{Relay, Route},
+    route::{Hop, Relay, Route},
     settings::PathSettings,
 };
 
@@ -39,6 +39,11 @@ pub enum Event {
     },
     /// New streams get new paths. Open streams keep their circuits.
     Reload(PathSettings),
+    /// An endpoint has a new address. Its streams keep their circuits, and later ones go to `current`.
+    EndpointAddress {
+        previous: Arc<Hop>,
+        current: Arc<Hop>,
+    },
     /// The machine has been suspended since the previous event.
     Suspend,
     Guard(Identity, GuardEvent),

@@ -1,6 +1,6 @@
 //! Maps isolation keys to paths, keeps spares ready, and expires both.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use finchway_protocol::frame::CircuitPurpose;
 
@@ -13,7 +13,7 @@ use crate::{
     destination::Destination,
     error::StreamError,
     policy::Path,
-    route::{ExitTarget, FarEnd, Route},
+    route::{ExitTarget, FarEnd, Hop, Route},
 };
 
 /// Bounds for how long an exit can link the streams of one isolation key.
@@ -81,6 +81,27 @@ pub fn replace_spare_exit(tables: &mut Tables, id: GroupId) {
         for build in std::mem::take(&mut group.builds) {
             tables.release_circuit(build.id);
         }
+    }
+}
+
+/// Keeps finished circuits, so that a wrong address in `current` interrupts no stream.
+pub fn replace_endpoint(tables: &mut Tables, previous: &Arc<Hop>, current: &Arc<Hop>) {
+    for stream in tables.streams.values_mut() {
+        if matches!(&stream.destination, Destination::Endpoint(hop) if hop == previous) {
+            stream.destination = Destination::Endpoint(current.clone());
+        }
+    }
+    let (far_end, now) = (FarEnd::Endpoint(previous.clone()), tables.now);
+    let groups = tables.groups.iter();
+    let ids = groups.filter_map(|(id, group)| (group.far_end == far_end).then_some(*id));
+    for id in Vec::from_iter(ids) {
+        let group = tables.get_group_mut(id);
+        group.far_end = FarEnd::Endpoint(current.clone());
+        (group.failure_count, group.retry_time, group.obstacle) = (0, now, None);
+        for build in std::mem::take(&mut group.builds) {
+            tables.release_circuit(build.id);
+        }
+        tables.request_build(id);
     }
 }
 

@@ -12,6 +12,7 @@ use std::{io, sync::Arc};
 
 use http::StatusCode;
 use tokio::{net::TcpStream, time::sleep};
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use self::{
     connection::Connection,
@@ -19,7 +20,7 @@ use self::{
     head::{RequestHead, Route, parse_request, read_head},
 };
 use super::{
-    Protocol, REQUEST_TIMEOUT, Request,
+    Departure, Protocol, REQUEST_TIMEOUT, Request,
     http::{MAX_HEAD_BYTES, encode_error},
     router::{InternalDescriptor, Router},
 };
@@ -28,6 +29,7 @@ use super::{
 struct Upstream {
     route: Route,
     server: Connection,
+    departure: Departure,
     _descriptor: InternalDescriptor,
 }
 
@@ -37,6 +39,8 @@ struct Session {
     /// Bytes that have been read from `application`, and not yet forwarded.
     input: Vec<u8>,
     upstream: Option<Upstream>,
+    /// Present while the end of the process would discard part of a response.
+    shutdown_token: Option<TaskTrackerToken>,
 }
 
 /// `received` are the bytes that have already been read from `socket`.
@@ -50,6 +54,7 @@ pub async fn serve_plain_http(
         application: Connection::new(socket),
         input: received,
         upstream: None,
+        shutdown_token: None,
     };
     let result = session.serve_requests().await;
     session.close_upstream(result.is_ok());
@@ -122,11 +127,22 @@ impl Session {
                 }
             },
         };
-        let server = &self.upstream.insert(upstream).server;
+        let Upstream {
+            server, departure, ..
+        } = self.upstream.insert(upstream);
         // If this process ends during the response, that must not look like the end of its body.
         self.application.set_reset_on_close(true);
-        let reuse = run_exchange(&self.application, &mut self.input, server, &request).await?;
+        self.shutdown_token = Some(self.router.tasks.delay_shutdown());
+        let reuse = run_exchange(
+            &self.application,
+            &mut self.input,
+            server,
+            &request,
+            departure,
+        )
+        .await?;
         self.application.set_reset_on_close(false);
+        self.shutdown_token = None;
         if !reuse.is_server_reusable {
             self.close_upstream(true);
         }
@@ -148,11 +164,13 @@ impl Session {
     /// Does not wait for the stream to open. If it fails, the proxy's error is the response.
     async fn open_upstream(&self, route: Route) -> io::Result<Upstream> {
         let (credentials, target) = route.clone();
+        let departure = Departure::default();
         let request = Request {
             protocol: Protocol::PlainHttp,
             credentials,
             target,
             early_data: Vec::new(),
+            departure: Some(departure.clone()),
         };
         let (socket, descriptor) = self.router.open_internal_stream(request).await?;
         let server = Connection::new(socket);
@@ -160,12 +178,19 @@ impl Session {
         Ok(Upstream {
             route,
             server,
+            departure,
             _descriptor: descriptor,
         })
     }
 
     fn close_upstream(&mut self, is_complete: bool) {
         if let Some(upstream) = self.upstream.take() {
+            if !is_complete {
+                let _ = upstream.departure.set(false);
+            }
+            // A request that ended with a FIN stays complete when its sender's socket expires.
+            let is_complete = is_complete
+                || (upstream.departure.get() == Some(&true) && !upstream.server.is_output_open());
             self.router.tasks.spawn_task(async move {
                 let server = &upstream.server;
                 let close = async {

@@ -155,3 +155,36 @@ async fn socks4_reads_addresses_names_and_the_user_id() {
         assert_eq!(request.early_data, b"hello");
     }
 }
+
+#[tokio::test]
+async fn plain_http_reports_the_departure_of_an_application_whose_upload_is_blocked() {
+    use std::time::Duration;
+
+    use tokio::{io::AsyncWriteExt, net, sync::mpsc, time::timeout};
+
+    let listener = net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let (sender, mut streams) = mpsc::unbounded_channel();
+    tokio::spawn(serve_proxy(
+        listener,
+        Default::default(),
+        move |socket, request| {
+            assert!(sender.send((socket, request)).is_ok());
+            std::future::pending()
+        },
+    ));
+    let mut application = net::TcpStream::connect(address).await.unwrap();
+    let head = b"PUT http://example.org/ HTTP/1.1\r\nContent-Length: 999999999\r\n\r\n";
+    application.write_all(head).await.unwrap();
+    let (_socket, request) = streams.recv().await.unwrap();
+    let (chunk, write_timeout) = ([0; 65536], Duration::from_millis(200));
+    while let Ok(result) = timeout(write_timeout, application.write_all(&chunk)).await {
+        result.unwrap();
+    }
+    let departure = request.departure.unwrap();
+    assert!(!departure.initialized());
+    application.set_zero_linger().unwrap();
+    drop(application);
+    let is_orderly = timeout(Duration::from_secs(60), departure.wait()).await;
+    assert_eq!(is_orderly, Ok(&false));
+}

@@ -94,11 +94,16 @@ impl Engine {
         self.deliver_stream_data(key);
     }
 
+    pub(super) fn stop_receiving(&mut self, key: StreamKey, is_orderly: bool) {
+        self.streams[key].stop_receiving(is_orderly);
+        self.update_stream(key);
+    }
+
     /// Gives up the socket of a stream that remains only to carry its reset.
     pub(super) fn release_application(&mut self, key: StreamKey) {
         self.deregister_connection(key);
         let stream = &mut *self.streams[key];
-        let is_graceful = stream.may_close_gracefully();
+        stream.update_close_mode();
         if let Side::Client(client) = &mut stream.side
             && let Some(mut connection) = stream.connection.take()
         {
@@ -108,9 +113,6 @@ impl Engine {
             ];
             self.effects
                 .extend(updates.into_iter().flatten().map(Effect::Stream));
-            if is_graceful {
-                connection.close_gracefully();
-            }
         }
     }
 

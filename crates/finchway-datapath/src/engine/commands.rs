@@ -147,6 +147,7 @@ impl Engine {
             } => self.connect_far_stream(key, socket, pacing, permit),
             StreamCommand::Fail(reason) => self.fail_stream(key, reason),
             StreamCommand::Abandon => self.abandon_stream(key),
+            StreamCommand::StopReceiving { is_orderly } => self.stop_receiving(key, is_orderly),
             StreamCommand::Close(reason) => self.reject_stream(key, reason),
         }
     }

@@ -124,8 +124,12 @@ impl Engine {
 
     /// Discards input that the stream's other end no longer takes.
     pub(super) fn drain_stream(&mut self, key: StreamKey) {
+        if !self.streams[key].is_draining() {
+            return;
+        }
+        self.draining_streams.insert(key);
         let limit = self.egress.get_shard_rate() as f64 * DISCARD_SECONDS;
-        let limit = (limit as usize).div_ceil(self.streams.len());
+        let limit = (limit as usize).div_ceil(self.draining_streams.len());
         let stream = &mut *self.streams[key];
         if let byte_count @ 1.. = stream.update_drain(&mut self.read_buffer, limit, self.now)
             && let Some(connection) = &stream.connection

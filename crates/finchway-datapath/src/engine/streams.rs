@@ -101,6 +101,7 @@ impl Engine {
             &mut self.history,
             result.map_or_else(StreamChange::Reset, |()| StreamChange::Finished),
         );
+        stream.update_close_mode();
         let is_graceful = result.is_ok() || stream.may_close_gracefully();
         match (stream.connection.take(), &mut stream.side) {
             (Some(connection), _) if is_graceful => connection.close_gracefully(),
@@ -352,6 +353,7 @@ impl Engine {
         let stream = &mut *self.streams[key];
         stream.release_held_end();
         stream.discard_undeliverable_data();
+        stream.update_close_mode();
         if stream.is_finished() {
             return self.close_stream(key, Ok(()));
         }
@@ -418,16 +420,13 @@ impl Engine {
             self.send_reset(attachment.channel, attachment.id, reason);
         }
         let stream = &mut *self.streams[key];
+        let is_completion = stream.accepts_completion();
         match (&mut stream.side, reason) {
             (Side::Client(client), ..) if reason.is_open_failure() && !client.has_opened() => {
                 self.effects
                     .push_back(Effect::Stream(client.report_open_failure(reason)));
             }
-            (Side::Client(_), ResetReason::Completed)
-                if stream.receiver.is_end_acknowledgeable() =>
-            {
-                self.complete_stream(key)
-            }
+            (Side::Client(_), ResetReason::Completed) if is_completion => self.complete_stream(key),
             _ => self.fail_stream(key, reason),
         }
     }
@@ -435,7 +434,12 @@ impl Engine {
     /// The stream must be detached.
     pub(super) fn remove_stream(&mut self, key: StreamKey) -> Box<StreamState> {
         self.deregister_connection(key);
+        self.draining_streams.remove(&key);
         let mut stream = self.streams.remove(key);
+        if let Some(connection) = &mut stream.connection {
+            // The registration on another worker restores this default.
+            connection.set_reset_on_close(true);
+        }
         self.memory
             .replace_charge(&mut stream.charge, Charge::default());
         stream

@@ -27,6 +27,7 @@ pub(crate) struct Connection {
     is_read_closed: bool,
     is_read_finished: bool,
     has_keepalive: bool,
+    resets_on_close: bool,
     has_sent_end: bool,
     /// The socket takes no more data. Its unread bytes, and a FIN behind them, are still valid.
     has_failed: bool,
@@ -47,6 +48,7 @@ impl Connection {
             is_read_closed: false,
             is_read_finished: false,
             has_keepalive: false,
+            resets_on_close: true,
             has_sent_end: false,
             has_failed: false,
             is_input_truncated: false,
@@ -123,9 +125,17 @@ impl Connection {
         self.has_sent_end && self.read_unconfirmed_bytes() <= 1
     }
 
-    pub fn close_gracefully(self) {
-        // If this fails the socket is already broken, and closing it is all that is left.
-        let _ = self.socket.set_option(SocketOption::ResetOnClose(false));
+    pub fn close_gracefully(mut self) {
+        self.set_reset_on_close(false);
+    }
+
+    pub fn set_reset_on_close(&mut self, is_enabled: bool) {
+        if std::mem::replace(&mut self.resets_on_close, is_enabled) != is_enabled {
+            // If this fails the socket is already broken, and closing it is all that is left.
+            let _ = self
+                .socket
+                .set_option(SocketOption::ResetOnClose(is_enabled));
+        }
     }
 
     pub fn bound_send_buffer(&self) -> io::Result<()> {

@@ -46,12 +46,12 @@ pub(crate) struct StreamState {
     /// Present once the other end takes no more data.
     drain: Option<Drain>,
     shutdown_deadline: Option<Instant>,
-    /// When the socket was first seen working with its peer's FIN.
-    end_seen_at: Option<Instant>,
-    /// A failure of the socket comes from this node's probe or shutdown, not from an abort by its peer.
+    /// A failure of the socket comes from this node's shutdown or an application's close, not from an abort.
     is_close_orderly: bool,
     /// The socket's peer must learn that its input was lost, or that the other application has aborted.
     needs_socket_reset: bool,
+    /// The application has gone, although the socket still works.
+    has_stopped_receiving: bool,
     /// Sent on each attachment until the peer answers it.
     pending_reset: Option<ResetReason>,
     /// When a byte last left one of the buffers.
@@ -93,9 +93,9 @@ impl StreamState {
             abort_reason: None,
             drain: None,
             shutdown_deadline: None,
-            end_seen_at: None,
             is_close_orderly: false,
             needs_socket_reset: false,
+            has_stopped_receiving: false,
             pending_reset: None,
             last_progress_at: now,
             last_acknowledged_at: now,
@@ -156,7 +156,9 @@ impl StreamState {
 
     /// Neither end acknowledges what it can no longer deliver.
     fn may_acknowledge(&self) -> bool {
-        self.is_confirmed() && (!self.has_socket_failed() || self.has_server_finished())
+        self.is_confirmed()
+            && !self.has_stopped_receiving
+            && (!self.has_socket_failed() || self.has_server_finished())
     }
 
     fn needs_stop(&self) -> bool {

@@ -74,6 +74,11 @@ impl Application {
         }
     }
 
+    #[cfg(test)]
+    pub fn is_connected(&self) -> bool {
+        (self.socket.as_ref()).is_some_and(|socket| socket.is_connected())
+    }
+
     /// Returns the written bytes, and the FIN, that the stream's socket has acknowledged.
     #[cfg(test)]
     pub fn count_acknowledged_bytes(&self) -> usize {

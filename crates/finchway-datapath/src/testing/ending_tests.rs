@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use finchway_protocol::{reason::ResetReason, stream::DEFAULT_RESUME_TIMEOUT};
+use finchway_protocol::{
+    reason::ResetReason,
+    stream::{ACKNOWLEDGEMENT_DELAY, DEFAULT_RESUME_TIMEOUT},
+};
 
 use super::{
     application::{Application, Outcome},
@@ -233,7 +236,22 @@ fn stream_finishes_although_the_socket_of_its_closed_server_has_expired() {
 
 #[test]
 fn exit_discards_the_output_of_a_server_within_its_rate() {
+    assert_discard_rate(0);
+}
+
+#[test]
+fn idle_streams_take_no_share_of_the_discard_rate() {
+    assert_discard_rate(30);
+}
+
+fn assert_discard_rate(idle_stream_count: usize) {
     let mut case = open_stream(EXIT, 10 * LARGE_SIZE);
+    case.network.server_write_limit = 0;
+    for _ in 0..idle_stream_count {
+        case.client.open_stream(&mut case.network, EXIT, (100, 100));
+    }
+    run_for(&mut case, SECOND);
+    assert_eq!(count_streams(&case), 2 * (1 + idle_stream_count));
     let exit = case.network.nodes[EXIT].shared.clone();
     (exit.get_uplink()).set_bandwidth_rate(Some(400_000), case.network.now);
     get_server(&mut case).is_reading = false;
@@ -367,12 +385,20 @@ fn complete_exchange_succeeds_although_the_exit_dies_before_it_is_read() {
 
 #[test]
 fn server_gets_a_reset_after_a_complete_upload_only_if_the_application_has_aborted() {
-    for (delay, expects_reset) in [(SECOND, true), (MINUTE, false)] {
+    for (delay, expects_reset) in [(SECOND, true), (MINUTE, true), (MINUTE, false)] {
         let mut case = open_stream(EXIT, 100_000);
         let wire = case.network.wires.last().unwrap().clone();
         get_server(&mut case).is_reading = false;
         get_application(&mut case).write_limit = usize::MAX;
         run_for(&mut case, delay);
+        if !expects_reset {
+            let application_wire = case
+                .network
+                .wires
+                .iter()
+                .find(|other| other.has_keepalive(0) || other.has_keepalive(1));
+            application_wire.unwrap().send_keepalive_probes();
+        }
         get_application(&mut case).reset_connection();
         run_for(&mut case, 2 * SECOND);
         assert_eq!((count_streams(&case), wire.is_reset(1)), (0, expects_reset));
@@ -399,4 +425,94 @@ fn sender_keeps_moving_after_its_reader_has_slowed_down() {
         let byte_count = get_sender(&mut case).written_bytes - written_bytes;
         assert!(byte_count > 300_000, "{byte_count}");
     }
+}
+
+#[test]
+fn client_that_shuts_down_sends_no_reset_after_a_complete_download() {
+    let mut case = open_stream(EXIT, 100_000);
+    get_application(&mut case).is_reading = false;
+    get_server(&mut case).write_limit = usize::MAX;
+    run_for(&mut case, 2 * ACKNOWLEDGEMENT_DELAY);
+    case.network.nodes[CLIENT].post_command(0, Command::ResetStreams);
+    run_for(&mut case, 2 * SECOND);
+    assert_eq!(count_streams(&case), 0);
+    assert!(get_application(&mut case).is_connected());
+    assert_eq!(read_remainder(&mut case, get_application), 100_001);
+}
+
+#[test]
+fn client_that_shuts_down_reports_no_success_for_an_unacknowledged_upload() {
+    let mut case = open_idle_stream(EXIT, 1, (400_000, 200));
+    get_server(&mut case).write_limit = usize::MAX;
+    run_for(&mut case, SECOND);
+    get_server(&mut case).is_reading = false;
+    get_application(&mut case).write_limit = usize::MAX;
+    run_for(&mut case, 5 * SECOND);
+    case.network.nodes[CLIENT].post_command(0, Command::ResetStreams);
+    run_for(&mut case, 2 * SECOND);
+    let event = case.client.streams[0].last_event;
+    assert!(
+        matches!(event, Some(StreamEvent::Closed(Err(_)))),
+        "{event:?}"
+    );
+}
+
+#[test]
+fn killed_node_resets_a_socket_with_its_end_of_file_only_if_input_is_lost() {
+    for (node, [get_sender, get_receiver]) in [(EXIT, UPLOAD), (CLIENT, DOWNLOAD)] {
+        for has_lost_input in [false, true] {
+            let mut case = open_stream(EXIT, 100_000);
+            get_receiver(&mut case).is_reading = false;
+            get_sender(&mut case).write_limit = usize::MAX;
+            run_for(&mut case, 2 * ACKNOWLEDGEMENT_DELAY);
+            if has_lost_input {
+                case.network.nodes[MIDDLE].is_paused = true;
+                get_receiver(&mut case).write_limit = 1000;
+                run_for(&mut case, SECOND / 10);
+            }
+            case.network.restart_node(node);
+            run_for(&mut case, SECOND / 10);
+            let is_reset = !get_receiver(&mut case).is_connected();
+            assert_eq!(is_reset, has_lost_input, "node {node}");
+        }
+    }
+}
+
+#[test]
+fn upload_is_released_fifteen_minutes_after_its_application_stops_receiving() {
+    for is_server_resuming in [false, true] {
+        let mut case = open_stream(EXIT, LARGE_SIZE);
+        get_server(&mut case).is_reading = false;
+        get_application(&mut case).write_limit = LARGE_SIZE;
+        run_for(&mut case, 5 * SECOND);
+        let locator = case.client.streams[0].locator;
+        case.network.nodes[CLIENT]
+            .post_to_stream(locator, StreamCommand::StopReceiving { is_orderly: false });
+        (0..14).for_each(|_| run_for(&mut case, MINUTE));
+        if is_server_resuming {
+            get_server(&mut case).is_reading = true;
+            case.run_until(|case| get_server(case).read_bytes == LARGE_SIZE);
+        } else {
+            run_for(&mut case, 2 * MINUTE);
+            assert_eq!(count_streams(&case), 0);
+        }
+    }
+}
+
+#[test]
+fn upload_whose_proxy_reports_an_orderly_close_ends_without_a_reset() {
+    let mut case = open_stream(EXIT, 100_000);
+    let (wire, locator) = (
+        case.network.wires.last().unwrap().clone(),
+        case.client.streams[0].locator,
+    );
+    get_server(&mut case).is_reading = false;
+    run_for(&mut case, 2 * ACKNOWLEDGEMENT_DELAY);
+    let command = StreamCommand::StopReceiving { is_orderly: true };
+    case.network.nodes[CLIENT].post_to_stream(locator, command);
+    run_for(&mut case, SECOND);
+    get_application(&mut case).write_limit = usize::MAX;
+    run_for(&mut case, 5 * SECOND);
+    assert_eq!((count_streams(&case), wire.is_reset(1)), (0, false));
+    assert_eq!(read_remainder(&mut case, get_server), 100_001);
 }

@@ -54,6 +54,7 @@ struct End {
     resets_on_close: bool,
     quick_ack_count: usize,
     has_keepalive: bool,
+    has_unanswered_probe: bool,
     is_reset: bool,
     error: Option<ErrorKind>,
     waits_for_space: bool,
@@ -156,6 +157,14 @@ impl Wire {
     #[cfg(test)]
     pub fn reject_buffer_locks(&self, side: usize) {
         self.0.lock()[side].rejects_buffer_locks = true;
+    }
+
+    /// Each end with keepalive sends a probe, which its peer does not acknowledge.
+    #[cfg(test)]
+    pub fn send_keepalive_probes(&self) {
+        for end in self.0.lock().iter_mut() {
+            end.has_unanswered_probe = end.has_keepalive;
+        }
     }
 
     pub fn reset_both_ends(&self) {
@@ -312,6 +321,10 @@ impl SocketIo for MemorySocket {
 
     fn count_unread_bytes(&self) -> usize {
         self.access_end(|end, _| end.unread.len())
+    }
+
+    fn has_unanswered_probe(&self) -> bool {
+        self.access_end(|end, _| end.has_unanswered_probe)
     }
 
     fn count_unacknowledged_bytes(&self) -> io::Result<usize> {

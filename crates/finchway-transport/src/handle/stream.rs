@@ -122,6 +122,12 @@ impl Stream {
             .post_to_stream(self.locator, StreamCommand::Abandon);
     }
 
+    /// Reports that the application has gone, although its last bytes are still being written to the socket.
+    pub fn stop_receiving(&self, is_orderly: bool) {
+        self.inboxes
+            .post_to_stream(self.locator, StreamCommand::StopReceiving { is_orderly });
+    }
+
     /// Returns the socket of a released or closed stream that never opened, for a failure reply.
     pub fn take_unanswered_socket(&mut self) -> Option<tokio::net::TcpStream> {
         let socket = self.socket.take_if(|_| !self.has_opened)?;

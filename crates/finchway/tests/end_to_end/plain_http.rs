@@ -77,6 +77,22 @@ fn reset_follows_the_body_that_a_paused_application_has_yet_to_read() {
 }
 
 #[test]
+fn client_that_shuts_down_passes_on_the_response_that_it_holds() {
+    let (testnet, body) = (Testnet::start_minimal(), &PAYLOAD[..QUEUED_BODY_LENGTH]);
+    let exchange = start_exchange(&testnet, GET);
+    write_response(&exchange.server, body.len() + 1, body);
+    reset_after_delivery(exchange.server);
+    wait_until("the stream has left the data path", || {
+        let circuits = testnet.fetch_client_status().circuits;
+        circuits.iter().all(|circuit| circuit.stream_count == 0)
+    });
+    send_signal(testnet.get_node("client0").pid, Signal::TERM);
+    thread::sleep(PAUSE);
+    read_http_head(&exchange.application).unwrap();
+    assert_receives(&exchange.application, body, Err(ErrorKind::ConnectionReset));
+}
+
+#[test]
 fn complete_response_arrives_although_the_next_pipelined_request_fails() {
     let (testnet, body) = (Testnet::start_minimal(), &PAYLOAD[..QUEUED_BODY_LENGTH]);
     let exchange = start_exchange(&testnet, &GET.repeat(2));

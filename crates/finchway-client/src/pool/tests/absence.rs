@@ -9,7 +9,7 @@ use super::{
     network::get_identity,
     simulation::{ENDPOINT, SILENT, STOPPED, Simulation},
 };
-use crate::{destination::Destination, error::StreamError, route::Hop};
+use crate::{destination::Destination, error::StreamError, pool::Event, route::Hop};
 
 #[test]
 fn exits_with_a_rejecting_firewall_do_not_reset_the_streams_of_a_paused_endpoint() {
@@ -160,16 +160,65 @@ fn request_for_an_endpoint_survives_the_rejecting_firewalls_of_two_exits() {
     assert!(simulation.streams[index].is_open);
 }
 
-#[test]
-fn refusals_at_an_outdated_address_reset_no_stream_of_the_same_endpoint() {
-    let [current, outdated] = [9443, 9444].map(|port| {
+/// Returns two addresses of one endpoint.
+fn create_endpoint_hops() -> [Arc<Hop>; 2] {
+    [9443, 9444].map(|port| {
         let address = SocketAddr::from(([11, 9, 9, 9], port)).into();
         Arc::new(Hop::for_endpoint(
             ENDPOINT,
             address,
             OnionPublicKey([0; 32]),
         ))
+    })
+}
+
+#[test]
+fn stream_resumes_at_the_new_address_of_its_endpoint() {
+    for outage_seconds in [0.0, 120.0] {
+        let [previous, current] = create_endpoint_hops();
+        let mut simulation = Simulation::start([2, 3, 3]);
+        let index = simulation.request_destination(0, Destination::Endpoint(previous.clone()));
+        simulation.advance_time(1.0);
+        simulation.fail_node(previous.node_id, SILENT);
+        simulation.advance_time(outage_seconds);
+        assert!(!simulation.streams[index].is_open);
+        simulation.send_event(Event::EndpointAddress { previous, current });
+        simulation.advance_time(3.0);
+        assert!(simulation.streams[index].is_open);
+    }
+}
+
+#[test]
+fn stream_survives_a_reload_with_a_wrong_endpoint_address() {
+    let [correct, wrong] = create_endpoint_hops();
+    let mut simulation = Simulation::start([2, 3, 3]);
+    let index = simulation.request_destination(0, Destination::Endpoint(correct.clone()));
+    simulation.advance_time(1.0);
+    simulation.faults.insert(wrong.node_id, STOPPED);
+    simulation.send_event(Event::EndpointAddress {
+        previous: correct.clone(),
+        current: wrong.clone(),
     });
+    simulation.advance_time(20.0);
+    assert!(simulation.streams[index].is_open);
+    simulation.fail_node(correct.node_id, SILENT);
+    simulation.advance_time(20.0);
+    simulation.faults.remove(&correct.node_id);
+    simulation.send_event(Event::EndpointAddress {
+        previous: wrong,
+        current: correct,
+    });
+    simulation.advance_time(3.0);
+    assert!(
+        simulation.streams[index].is_open,
+        "{:?}",
+        simulation.streams[index].result
+    );
+}
+
+#[test]
+fn refusals_at_an_outdated_address_reset_no_stream_of_the_same_endpoint() {
+    let [current, outdated] = create_endpoint_hops();
     let mut simulation = Simulation::start([2, 3, 3]);
     let index = simulation.request_destination(0, Destination::Endpoint(current.clone()));
     simulation.advance_time(1.0);

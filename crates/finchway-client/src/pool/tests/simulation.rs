@@ -363,7 +363,8 @@ impl Simulation {
 
     fn get_far_end(&self, id: CircuitId) -> Identity {
         assert!(self.circuits[&id].is_built());
-        self.circuits[&id].order.route.get_step(3).to
+        let route = &self.circuits[&id].order.route;
+        route.get_hop(route.get_hop_count() - 1).identity
     }
 
     fn advance_link(&mut self, guard: Identity) {

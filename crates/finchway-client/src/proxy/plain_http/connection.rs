@@ -8,7 +8,10 @@ use std::{
     time::Duration,
 };
 
-use finchway_transport::{tcp_info::read_tcp_info, tcp_socket::wait_until_delivered};
+use finchway_transport::{
+    tcp_info::{has_unanswered_probe, read_tcp_info},
+    tcp_socket::wait_until_delivered,
+};
 use futures_util::FutureExt;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
@@ -105,6 +108,11 @@ impl Connection {
 
     pub fn has_failed(&self) -> bool {
         self.failure.is_cancelled()
+    }
+
+    /// After a failure, returns whether a keepalive probe drew it from a socket that had been closed.
+    pub fn has_unanswered_probe(&self) -> bool {
+        has_unanswered_probe(&self.socket)
     }
 
     /// Leaves the bytes that preceded the failure readable.

@@ -10,6 +10,7 @@ use super::{
     connection::Connection,
     head::{RequestHead, Reuse, read_head},
 };
+use crate::proxy::Departure;
 
 /// Above the limits of curl and browsers.
 const MAX_RESPONSE_HEAD_BYTES: usize = 512 * 1024;
@@ -25,6 +26,7 @@ pub async fn run_exchange(
     input: &mut Vec<u8>,
     server: &Connection,
     request: &RequestHead,
+    departure: &Departure,
 ) -> io::Result<Reuse> {
     let request_end = SetOnce::new();
     let mut upload =
@@ -50,6 +52,10 @@ pub async fn run_exchange(
             Err(io::Error::other("the application does not read the response"))
         }
     };
+    if application.has_failed() && result.is_err() {
+        // The far end's drain timeout then runs concurrently with the stall timeout.
+        let _ = departure.set(application.has_unanswered_probe());
+    }
     if application.has_failed() && !upload.is_terminated() {
         // What the application sent before it left is still due to the server.
         let rest = server.discard_input_during(upload);

@@ -64,13 +64,35 @@ impl StreamState {
         }
     }
 
+    pub fn stop_receiving(&mut self, is_orderly: bool) {
+        self.is_close_orderly |= is_orderly;
+        self.has_stopped_receiving = true;
+    }
+
     pub fn record_lost_peer(&mut self, reason: ResetReason, now: Instant) {
         self.lost_peer_reason.get_or_insert(reason);
         self.stop_sending(now);
     }
 
     pub fn record_peer_reset(&mut self, reason: ResetReason) {
-        self.needs_socket_reset |= reason == ResetReason::ConnectionReset;
+        let is_echo = (self.attachment.as_ref()).is_some_and(|attachment| attachment.is_reset);
+        self.needs_socket_reset |= reason == ResetReason::ConnectionReset && !is_echo;
+    }
+
+    /// Returns whether a `Completed` from the far end shows that it has delivered everything. Once
+    /// the socket has failed, it may only be the echo of this end's reset.
+    pub fn accepts_completion(&self) -> bool {
+        let has_undelivered_input = self.sender.get_buffered_bytes() > 0 || self.needs_socket_reset;
+        self.receiver.is_end_acknowledgeable()
+            && !(self.has_socket_failed() && has_undelivered_input)
+    }
+
+    /// Chooses between a reset and a graceful close in advance, since the process may be killed.
+    pub fn update_close_mode(&mut self) {
+        let is_graceful = self.may_close_gracefully();
+        if let Some(connection) = &mut self.connection {
+            connection.set_reset_on_close(!is_graceful);
+        }
     }
 
     /// Returns whether the socket of a failed stream has got its end of file, and has lost no input.
@@ -128,7 +150,9 @@ impl StreamState {
         let has_refused_nothing = self.receiver.get_delivered_offset()
             == self.receiver.get_received_offset()
             && connection.read_unconfirmed_bytes() == 0;
-        let is_closed = self.is_close_orderly && self.sender.is_ended() && has_refused_nothing;
+        // The expired socket of an application that has closed answers a keepalive probe with a reset.
+        let is_orderly = self.is_close_orderly || connection.socket.has_unanswered_probe();
+        let is_closed = is_orderly && self.sender.is_ended() && has_refused_nothing;
         Some(match self.side {
             Side::Client(_) if is_closed => ResetReason::Completed,
             _ => ResetReason::ConnectionReset,

@@ -9,9 +9,6 @@ use super::{Side, StreamState};
 /// A client looks for its application's socket once the stream has not moved for this long.
 const BLOCKED_STREAM_DELAY: Duration = Duration::from_secs(20);
 
-/// A reset this long after a FIN answers a keepalive probe, the first of which takes 30 s.
-const MIN_PROBE_DELAY: Duration = Duration::from_secs(20);
-
 /// How long received data waits without any progress once the application that sent it is gone.
 const DRAIN_TIMEOUT: Duration = Duration::from_mins(15);
 
@@ -89,6 +86,10 @@ impl StreamState {
             || ((is_abandoned || has_only_reset) && self.is_expendable(now))
     }
 
+    pub fn is_draining(&self) -> bool {
+        self.drain.is_some()
+    }
+
     /// Discards the input of a stream whose other end takes none, and records its output's progress.
     /// Returns the byte count, which is at most `paced_limit` if the input crosses the downlink.
     pub fn update_drain(&mut self, buffer: &mut [u8], paced_limit: usize, now: Instant) -> usize {
@@ -163,11 +164,13 @@ impl StreamState {
     /// only draw a reset from its closed socket. An application may be suspended, so a client probes
     /// only one that may have closed its socket, which looks like a half-close.
     fn update_keepalive(&mut self, now: Instant) {
-        if let Some(connection) = &self.connection
-            && connection.is_read_closed()
-            && !connection.has_failed()
+        // A proxy has probed its application already, so its end of file is final.
+        if self.has_stopped_receiving
+            && self.is_close_orderly
+            && self.sender.is_ended()
+            && let Some(connection) = &mut self.connection
         {
-            self.is_close_orderly = now - *self.end_seen_at.get_or_insert(now) >= MIN_PROBE_DELAY;
+            connection.record_failure();
         }
         let is_blocked = self.sender.get_buffered_bytes() > 0
             && now - self.last_progress_at >= BLOCKED_STREAM_DELAY;
