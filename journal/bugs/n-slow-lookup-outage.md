@@ -6,10 +6,11 @@ Found by an independent model's test of this round's fixes. It was a regression 
 
 **Cause.** A lookup of over 1 s started the health check, whose one query was for the root. In an outage lookups end after 1 s, so no slow answer could end it.
 
-**Fix.** The health check also repeats the latest slow or failed lookup, without that limit. Both queries must fail.
+**Fix.** The health check also repeats the latest slow or failed lookup, without that limit. With only that, another test showed that one broken domain still started an outage at such a server.
+The check therefore also asks for the latest name that has resolved, or for `a.root-servers.net` before there is one. All three queries must fail.
 
-**Test.** `slow_server_that_refuses_the_root_is_no_outage_and_ends_one` fails without the fix.
+**Test.** `slow_server_that_refuses_the_root_is_no_outage_and_ends_one` fails without the fix, and `only_a_broken_server_is_an_outage` without the third query.
 
 **After.** The reproduction script and its control pass.
 
-**Cost and rest.** At most one repeated lookup in 5 s. At such a server a broken domain still starts an outage, which the next answer or the next check of a working name ends.
+**Cost.** At most two more lookups in 5 s. A forwarder that has lost its upstream is no outage while it has the latest name in its cache.

@@ -44,6 +44,11 @@ const OUTAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
+/// The health check asks for this name until a lookup has succeeded.
+const EXISTING_HOST: &str = "a.root-servers.net";
+
+type Question = (Name, &'static [RecordType]);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LookupError {
     /// The name is invalid, or a name server has stated that it has no such record.
@@ -62,7 +67,9 @@ pub struct Resolver {
     failover: Mutex<Option<(SocketAddr, Instant)>>,
     health_check_due: Notify,
     /// The latest failed or slow lookup, which the next health check repeats.
-    unanswered_question: Mutex<Option<(Name, &'static [RecordType])>>,
+    unanswered_question: Mutex<Option<Question>>,
+    /// The latest lookup that gave records.
+    resolved_question: Mutex<Option<Question>>,
     outage: Mutex<Option<String>>,
 }
 
@@ -123,8 +130,8 @@ impl Resolver {
 
     /// After a failed or slow lookup, tells a broken domain from a broken name server by a query for the root.
     ///
-    /// Some working servers refuse that query, so the lookup must fail again too. Its repeat has no
-    /// [`OUTAGE_TIMEOUT`], and so lets a slow server end an outage.
+    /// Some working servers refuse that query, so that lookup and a working one must fail too. They
+    /// have no [`OUTAGE_TIMEOUT`], and so let a slow server end an outage.
     pub async fn check_health(&self) {
         loop {
             let question = self.unanswered_question.lock().take();
@@ -132,7 +139,14 @@ impl Resolver {
                 self.health_check_due.notified().await;
                 continue;
             }
-            let questions = [Some((Name::root(), &[RecordType::NS][..])), question];
+            let resolved_question = self.resolved_question.lock().clone();
+            let working_question = resolved_question
+                .or_else(|| Some((parse_name(EXISTING_HOST)?, &[RecordType::A][..])));
+            let questions = [
+                working_question,
+                Some((Name::root(), &[RecordType::NS][..])),
+                question,
+            ];
             let queries = questions.iter().flatten();
             let queries = queries.map(|(name, types)| Box::pin(self.query_servers(name, types)));
             let result = select_ok(Vec::from_iter(queries)).await.map(drop);
@@ -178,6 +192,9 @@ impl Resolver {
             .cache
             .get_or_query((name.clone(), types[0]), query)
             .await;
+        if records.as_ref().is_some_and(|records| !records.is_empty()) {
+            *self.resolved_question.lock() = Some((name.clone(), types));
+        }
         records.ok_or_else(|| {
             self.request_health_check(&name, types);
             LookupError::NoAnswer

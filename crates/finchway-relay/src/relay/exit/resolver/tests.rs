@@ -259,6 +259,7 @@ async fn truncation_and_a_lost_ipv6_answer_fail_no_lookup() {
 async fn only_a_broken_server_is_an_outage() {
     for (mode, is_outage) in [
         (Mode::Answering, false),
+        (Mode::RefusingRoot, false),
         (Mode::Failing(ResponseCode::Refused), true),
     ] {
         let server = NameServer::start(mode).await;
