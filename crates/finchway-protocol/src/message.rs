@@ -234,6 +234,8 @@ pub struct PayloadWriter<'a> {
     length: usize,
     /// Bytes that only a [`Message::Probe`] may take.
     reserved_length: usize,
+    /// The largest `content.data_length` that [`Self::get_data_capacity`] permits.
+    max_data_length: usize,
     content: CellContent,
 }
 
@@ -243,6 +245,7 @@ impl<'a> PayloadWriter<'a> {
             payload,
             length: 0,
             reserved_length: 0,
+            max_data_length: usize::MAX,
             content: CellContent::default(),
         }
     }
@@ -250,6 +253,11 @@ impl<'a> PayloadWriter<'a> {
     /// Keeps room for a [`Message::Probe`] as the last message.
     pub fn reserve_probe(&mut self) {
         self.reserved_length = 1;
+    }
+
+    /// Limits further stream data to `byte_count` bytes. This replaces any earlier limit.
+    pub fn set_data_limit(&mut self, byte_count: usize) {
+        self.max_data_length = self.content.data_length.saturating_add(byte_count);
     }
 
     /// Appends `message` and returns true, or returns false if it does not fit.
@@ -274,7 +282,11 @@ impl<'a> PayloadWriter<'a> {
         let header = Message::Stream(stream_id, StreamMessage::Data(&[]));
         let header_size = postcard::serialized_size(&header).expect("a message serializes");
         // A length from 128 up takes a second byte.
-        self.get_free_length().saturating_sub(header_size + 1)
+        let capacity = self.get_free_length().saturating_sub(header_size + 1);
+        capacity.min(
+            self.max_data_length
+                .saturating_sub(self.content.data_length),
+        )
     }
 
     /// Returns whether the free space is too small to be worth a message.

@@ -62,13 +62,18 @@ impl SendQueue {
         self.streams.is_empty()
     }
 
+    /// Returns each waiting stream's share of the circuit's `byte_count` bytes.
+    pub fn compute_share(&self, byte_count: usize) -> usize {
+        byte_count / self.streams.len().max(1)
+    }
+
     /// Moves `stream` back to the front if it filled the last cell alone, its turn is not over, and
     /// no stream has less recent traffic.
     pub fn extend_turn(&mut self, stream: Option<StreamKey>, size: CellSize, quantum: usize) {
         self.turn_bytes += size.to_bytes();
         if let (Some(key), Some(&(least_bytes, _))) = (stream, self.streams.front())
             && self.streams.back() == Some(&(least_bytes, key))
-            && self.turn_bytes < MAX_TURN_BYTES.min(quantum / TURNS_PER_QUANTUM)
+            && self.turn_bytes < MAX_TURN_BYTES.min(self.compute_share(quantum) / TURNS_PER_QUANTUM)
         {
             self.streams.rotate_right(1);
         } else {

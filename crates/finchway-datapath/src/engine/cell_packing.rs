@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use finchway_protocol::{cell::CellSize, frame::Demand, message::PayloadWriter};
+use finchway_protocol::{
+    cell::CellSize, frame::Demand, message::PayloadWriter, stream::MAX_UNCONFIRMED_BYTES,
+};
 use finchway_scheduler::priority::Source;
 
 use super::Engine;
@@ -17,10 +19,13 @@ use crate::{
     timer::TIMER_RESOLUTION,
 };
 
-/// With a smaller quantum, or a longer wait for credit, a circuit would send fewer than about
+/// With a smaller quantum, or a longer wait for credit, a stream would send fewer than about
 /// three large cells a second. It sends small ones, so that it still moves several times a second.
 const MIN_LARGE_CELL_QUANTUM: usize = CellSize::Large.to_bytes() * 2 / 3;
 const MAX_LARGE_CELL_CREDIT_WAIT: Duration = Duration::from_millis(1200);
+
+/// The least data of an upload in a cell that it shares with others. Its header adds about 4 bytes.
+const MIN_UPLOAD_SHARE_BYTES: usize = 32;
 
 const SMALL_CELLS_PER_LARGE_CELL: usize = CellSize::Large.to_bytes() / CellSize::Small.to_bytes();
 
@@ -86,6 +91,14 @@ impl Engine {
         multiplexer.last_used_at = self.now;
         multiplexer.start_cell(&mut writer, self.now);
         let first_stream = multiplexer.send_queue.iter().next();
+        // A circuit may get only two small cells a second, however many uploads it carries. Downloads
+        // fill their cells, because that is how a client recognizes them.
+        let upload_limit = match (size, multiplexer.get_far_end()) {
+            (CellSize::Small, Some(_)) => (multiplexer.send_queue)
+                .compute_share(quantum.max(size.to_bytes()))
+                .max(MIN_UPLOAD_SHARE_BYTES),
+            _ => usize::MAX,
+        };
         // A stream that gains a message by its write, such as its reset, is queued again. Its second
         // turn must not displace a stream whose data the cell's size was selected for.
         let mut remaining_attempts = multiplexer.send_queue.iter().len();
@@ -94,6 +107,12 @@ impl Engine {
             && let Some(stream) = self.get_multiplexer(key)?.send_queue.pop_stream()
         {
             let previous_length = writer.get_length();
+            let is_backlogged = self.streams[stream].get_sendable_bytes() > MAX_UNCONFIRMED_BYTES;
+            writer.set_data_limit(if is_backlogged {
+                upload_limit
+            } else {
+                usize::MAX
+            });
             self.write_stream_messages(stream, &mut writer, demand);
             remaining_attempts -= usize::from(writer.get_length() == previous_length);
         }
@@ -120,7 +139,7 @@ impl Engine {
         );
         let is_large = sendable_bytes > (SMALL_CELLS_PER_LARGE_CELL - 1) * small_payload_size
             && !multiplexer.has_resets()
-            && quantum >= MIN_LARGE_CELL_QUANTUM
+            && multiplexer.send_queue.compute_share(quantum) >= MIN_LARGE_CELL_QUANTUM
             && is_path_fast;
         if is_large {
             CellSize::Large
@@ -176,6 +195,9 @@ impl Engine {
             stream
                 .traffic
                 .record_sent(byte_count, unsent_bytes, demand, self.now);
+            if matches!(stream.side, Side::Client(_)) {
+                stream.traffic.record_upload_backlog(unsent_bytes);
+            }
             // A backlog in the kernel was counted when it arrived, and the circuit's queue may have
             // emptied many times since.
             if let (Some(connection), Some(attachment)) = (&stream.connection, &stream.attachment)

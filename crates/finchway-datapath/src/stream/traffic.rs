@@ -119,6 +119,14 @@ impl StreamTraffic {
         };
     }
 
+    /// Ends the priority of an upload with over [`BURST_BYTES`] of `unsent_bytes`, which would stop
+    /// the older ones. A far end paces its reads, so it sees the backlog of only some downloads.
+    pub fn record_upload_backlog(&mut self, unsent_bytes: usize) {
+        if unsent_bytes > BURST_BYTES {
+            self.recent_bytes = BURST_BYTES;
+        }
+    }
+
     /// Streams with a lower result are served first. All backlogged streams have the same.
     pub fn compute_recent_bytes(&self, now: Instant) -> usize {
         let idle_seconds = self
@@ -255,6 +263,17 @@ mod tests {
             collect_events([100; 50].into_iter().chain([50_000])),
             [(19, StreamEvent::LowRate), (50, StreamEvent::SustainedBulk)]
         );
+    }
+
+    #[test]
+    fn a_new_upload_ranks_with_older_ones_after_its_first_send() {
+        let now = Instant::now();
+        let mut traffic = StreamTraffic::new(now);
+        for (unsent_bytes, expected_bytes) in [(BURST_BYTES, 500), (BURST_BYTES + 1, BURST_BYTES)] {
+            traffic.record_sent(500, unsent_bytes, Demand::NEW_BACKLOG, now);
+            traffic.record_upload_backlog(unsent_bytes);
+            assert_eq!(traffic.compute_recent_bytes(now), expected_bytes);
+        }
     }
 
     #[test]

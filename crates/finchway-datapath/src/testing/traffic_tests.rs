@@ -64,6 +64,32 @@ fn download_of_three_large_cells_a_second_uses_large_cells() {
 }
 
 #[test]
+fn uploads_that_share_a_slow_circuit_progress_each_second() {
+    const UPLOAD_COUNT: usize = 20;
+    let mut case = Case::new(&mut Choices(&[]));
+    case.client.ignores_health = true;
+    let uplink = case.network.nodes[CLIENT].shared.get_uplink();
+    uplink.set_bandwidth_rate(Some(6200), case.network.now);
+    for _ in 0..UPLOAD_COUNT {
+        case.client
+            .open_stream(&mut case.network, EXIT, (1 << 17, 1));
+    }
+    run_rounds(&mut case, 5000);
+    assert_eq!(case.network.servers.len(), UPLOAD_COUNT);
+    let mut previous_bytes = [0; UPLOAD_COUNT];
+    for second in 0..5 {
+        run_rounds(&mut case, 1000);
+        for (index, (_, server)) in case.network.servers.iter().enumerate() {
+            assert!(
+                server.read_bytes > previous_bytes[index],
+                "upload {index} made no progress in second {second}"
+            );
+            previous_bytes[index] = server.read_bytes;
+        }
+    }
+}
+
+#[test]
 fn only_a_relay_limits_its_wake_ups() {
     let mut case = Case::new(&mut Choices(&[]));
     case.client.open_stream(&mut case.network, EXIT, (1, 1000));
