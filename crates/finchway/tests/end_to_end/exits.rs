@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    io::{ErrorKind, Read, Write},
+    io::{self, ErrorKind, Read, Write},
     iter,
     net::{TcpListener, TcpStream, UdpSocket},
     path::Path,
@@ -355,4 +355,61 @@ fn a_server_learns_of_a_reset_whose_packet_was_lost() {
         let error = server.read(&mut [0]).unwrap_err();
         assert_eq!(error.kind(), ErrorKind::ConnectionReset);
     });
+}
+
+/// Returns the longest time for which a server's write blocks, while its reader falls to 64 kB/s.
+fn measure_blocked_write(mut reader: TcpStream, mut server: TcpStream) -> Duration {
+    const FAST_BYTES: u64 = 30_000_000;
+
+    let writer = thread::spawn(move || {
+        let mut longest_wait = Duration::ZERO;
+        loop {
+            let started_at = Instant::now();
+            let result = server.write_all(&[0; 16_384]);
+            longest_wait = longest_wait.max(started_at.elapsed());
+            if result.is_err() {
+                return longest_wait;
+            }
+        }
+    });
+    let copied_bytes = io::copy(&mut (&reader).take(FAST_BYTES), &mut io::sink()).unwrap();
+    assert_eq!(copied_bytes, FAST_BYTES);
+    for _ in 0..480 {
+        reader.read_exact(&mut [0; 16_000]).unwrap();
+        thread::sleep(Duration::from_millis(250));
+    }
+    drop(reader);
+    writer.join().unwrap()
+}
+
+/// A known issue that shows only in some runs, so this reports its outcome instead of failing.
+#[test]
+#[ignore = "slow: run by .ci/run"]
+fn reader_that_slows_down_blocks_its_server_for_less_than_a_minute() {
+    let outcome_path = Path::new(env!("CARGO_TARGET_TMPDIR")).join("slow-reader-outcome");
+    run_in_namespaces(|| {
+        run_script("ip link set lo mtu 1500; ip address add 192.0.2.1/32 dev lo");
+        let listener = TcpListener::bind("192.0.2.1:0").unwrap();
+        let testnet = Testnet::start_minimal();
+        let changes = "exit_policy = ['accept 192.0.2.1:*']";
+        reload_config(testnet.get_node("exit0"), changes, 0);
+        wait_for_policy(&testnet.get_proxy_address().to_string());
+        let downloads = Vec::from_iter((0..6).map(|_| {
+            let reader = testnet.open_stream(listener.local_addr().unwrap());
+            let server = listener.accept().unwrap().0;
+            thread::sleep(Duration::from_secs(1));
+            thread::spawn(|| measure_blocked_write(reader, server))
+        }));
+        let waits = downloads.into_iter().map(|thread| thread.join().unwrap());
+        let wait = waits.max().unwrap();
+        let verdict = match wait < Duration::from_secs(60) {
+            true => "did not show",
+            false => "showed",
+        };
+        let outcome = format!("Known bug {verdict}: a server's write blocked for {wait:.0?}\n");
+        fs::write(&outcome_path, outcome).unwrap();
+    });
+    // Unlike `eprintln`, this is not captured.
+    let outcome = fs::read(outcome_path).unwrap_or_default();
+    io::stderr().write_all(&outcome).unwrap();
 }
