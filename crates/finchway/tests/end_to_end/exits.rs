@@ -387,7 +387,7 @@ fn measure_blocked_write(mut reader: TcpStream, mut server: TcpStream) -> Durati
 #[ignore = "slow: run by .ci/run"]
 fn reader_that_slows_down_blocks_its_server_for_less_than_a_minute() {
     let outcome_path = Path::new(env!("CARGO_TARGET_TMPDIR")).join("slow-reader-outcome");
-    run_in_namespaces(|| {
+    run_in_namespaces_within(10 * TIMEOUT, || {
         run_script("ip link set lo mtu 1500; ip address add 192.0.2.1/32 dev lo");
         let listener = TcpListener::bind("192.0.2.1:0").unwrap();
         let testnet = Testnet::start_minimal();

@@ -1,6 +1,6 @@
 //! Runs a test in network and mount namespaces of its own, which have no route to anything else.
 
-use std::{env, fs, process::Command, thread};
+use std::{env, fs, process::Command, thread, time::Duration};
 
 use finchway_testnet::up::ManifestEntry;
 use rustix::process::geteuid;
@@ -12,6 +12,10 @@ const MARKER_VARIABLE: &str = "FINCHWAY_TEST_NAMESPACE";
 
 /// Repeats the calling test in a child process, in which `test` may write `/etc/resolv.conf`.
 pub fn run_in_namespaces(test: impl FnOnce()) {
+    run_in_namespaces_within(TIMEOUT, test);
+}
+
+pub fn run_in_namespaces_within(timeout: Duration, test: impl FnOnce()) {
     if env::var_os(MARKER_VARIABLE).is_some() {
         let resolv_conf = NamedTempFile::new().unwrap();
         fs::write(&resolv_conf, "nameserver 127.0.0.1\n").unwrap();
@@ -22,7 +26,7 @@ pub fn run_in_namespaces(test: impl FnOnce()) {
         return test();
     }
     let create_unshare_command = || {
-        let mut command = create_command("unshare");
+        let mut command = create_command_with_timeout("unshare", timeout);
         if !geteuid().is_root() {
             command.args(["--map-current-user", "--keep-caps"]);
         }
