@@ -4,6 +4,13 @@ Each entry records one design decision: the problem, the options with their figu
 to the commits that an entry names; the [manual](../README.md#documentation) describes the present.
 **Replaced** marks a mechanism that is no longer in the code.
 
+## Bugs
+
+[`bugs/`](bugs) has one entry for each bug that 0.3.0 fixes or lists as known: who found it, its cause, the attempts, the test and the cost. Names with `f` and a number were known at 0.2.0, and those with `n` were found later.
+
+- [base-of-0.3](bugs/base-of-0.3.md): The daemon that those fixes start from.
+- [boundary-values](boundary-values.md): Hostile values at every position, and the fuzz targets.
+
 ## Uplink and sockets
 
 - [queue-model](queue-model.md): Measuring the uplink by fitting a queue to the sender's own bytes.
@@ -44,7 +51,8 @@ to the commits that an entry names; the [manual](../README.md#documentation) des
 - [stall-notices](stall-notices.md): Late and false teardowns under repeated faults.
 - [standbys](standbys.md): Ready standby circuits against building on demand.
 - [stream-resume](stream-resume.md): Exactly-once delivery across circuits.
-- [stream-lifetime](stream-lifetime.md): When and how a stream ends.
+- [stream-ends](stream-ends.md): The rules by which a stream ends.
+- [stream-lifetime](stream-lifetime.md): The earlier timers. **Partly replaced** by [stream-ends](stream-ends.md).
 - [liveness](liveness.md): Dating heartbeats. Its timers are **replaced** by [failover](failover.md).
 - [latency-after-faults](latency-after-faults.md): Why resumed downloads delayed other streams.
 
