@@ -43,6 +43,8 @@ Untried: relays hold a circuit's queue from a notice until its link recovers. Th
 
 `queued_cells_defer_no_teardown_beyond_five_seconds` and `fault-behind-queue` are the expected failures.
 
+After that, 526 random faults in six runs had teardowns of at most 4.4 s, and no false one.
+
 ## Cost
 
-Twice the heartbeats: by calculation 3.3 kbit/s on each idle link with circuits, and twice the wake-ups of an idle client. A link survives 2.75 s of silence instead of 2.95. Stall notices may come every 3 s instead of 4.
+Twice the heartbeats: by calculation 3.3 kbit/s on each idle link with circuits, and more wake-ups of an idle client. [The busy middle](f53-busy-and-random-networks.md), which is short of CPU, moved a quarter to a third less in single runs. A link survives 2.75 s of silence instead of 2.95. Stall notices may come every 3 s instead of 4.

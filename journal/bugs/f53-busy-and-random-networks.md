@@ -28,5 +28,14 @@ only the probes send. Its longest gap was then 0.26-0.43 s in eight runs.
 Charging some bytes twice seems to leave the exit's downlink slack that P3 needs here. The evidence is weak, but that bug costs only goodput, so we undid its fix.
 We did not trace the slow probes. The scenario is an expected failure of `scripts/check-promises`.
 
-**Open.** `busy-middle:symmetric`, `busy-exit:symmetric` and the network of 640 relays need real time and many idle cores, which we did not have. They were not run again, so
-their last figures stand: gaps of 1.0-1.4 s, and 38 and 519 ms added.
+**Open: the busy relays.** One real-time run each, with 8 s of load, on a host where one core cannot fill their line. No fix has been tried.
+
+| | Chat's p99, ms (idle median 42) | Longest gap, s | Goodput, Mbit/s |
+|---|--:|--:|--:|
+| `busy-middle:symmetric`, `2c2ac9e` | 57 | 0.78 | 644 |
+| With [F44](f44-upload-behind-download.md) and [the doubled heartbeats](f46-late-teardowns.md) | 72 | 0.88 | 421 |
+| With all fixes | 62 | 0.75 | 475 |
+| `busy-exit:symmetric`, `2c2ac9e` | Most exchanges unfinished | 1.14 | 13 |
+
+The first two rows shared the host. The middle kept both promises here, but had missed them in the release sweep. The exit collapses on this host, and in a run with the fixes it also refused streams for memory.
+`.ci/run` reports both. The network of 640 relays was not run again.

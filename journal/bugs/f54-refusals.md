@@ -9,15 +9,14 @@ first refusal, with `max_circuits = 250`. The scenario was wrong: `start` delays
 
 Workloads now have `open_delay`, and the late users open a second later, against an exit that is already loaded. No check changed. All 8 runs on 4 unused seeds passed, with a refusal p99 of 2-4 ms.
 
-## A connection flood
+## Open: a connection flood
 
-A relay that had not measured its uplink queued any number of TLS handshakes, in the hope of a fast line, and refused the excess after 1.5 s. It now refuses at once beyond a second of backlog at the
-rate that it has proved. That backlog still starts the uplink test.
+A relay that has not measured its uplink queues any number of TLS handshakes, in the hope of a fast line, and refuses the excess after 1.5 s.
 
-`an_unmeasured_uplink_refuses_its_excess_at_once_too` replaces a test that asserted the late refusals. In `connection-flood`, the slowest outcome took 1.53 s in 4 of 4 runs before, which is the timeout, and 1.39 s
-in 2 runs after, so only served connections waited. About 2,100 were served in each.
+We let it refuse at once beyond a second of backlog at the rate that it had proved (`db1feaa`). In `connection-flood`, no refusal then waited for the timeout in 2 runs, against 4 of 4 before, and `opening-burst` passed 2 of 2.
 
-**Cost.** A fast relay with circuits, whose traffic has never exceeded 4 Mbit/s, refuses a burst of over 100 connections momentarily. `opening-burst` passed 2 of 2.
+That refused users who fit. An independent model's test had an idle guard of 1 Gbit/s refuse 198 of 300 simultaneous connections, which it had served within 350 ms before. `busy-middle` and `busy-exit` lost 66 to 73 of their
+3,000 links in three of three runs. That takes only a start and ordinary load, while the late refusal takes a flood, so we undid the change. `an_unmeasured_uplink_refuses_its_excess_at_once_too` is an expected failure.
 
 ## Open: an unmeasured relay admits a whole burst
 

@@ -11,7 +11,7 @@ Changes that only follow a signature, a helper or a constant are not listed. The
 | A guard that delays 14 of 20 middles by 1 s no longer has to go without a warning | The old case asserted that a guard may select middles unnoticed. Two new cases still forbid a false warning |
 | Liveness tests and the stall benchmark use shorter silences | They follow the heartbeat's interval, and still contain a pause of 2 s |
 | A blocked port needs three hosts, in the unit and end-to-end tests | The old tests let one host block a port. A new one forbids that |
-| A cold relay serves 101 of a burst of 2,500 connections, and refuses the rest at once | The old test asserted a wait of 1.5 s, against P5. The cost: it no longer serves all if its estimate rises |
+| A cold relay serves 101 of a burst of 2,500 connections, and refuses the rest at once | The old test asserted a wait of 1.5 s, against P5. The cost: it no longer serves all if its estimate rises. [Since undone](f54-refusals.md) |
 | A failed write of state shows in `flush_writes`; alert tests have three authorities | As strict |
 | Refused connections may unlist a minority although no remote relay passes | A change of behaviour. New tests bound both a minority and a majority |
 | With configured guards, a resume may use a third guard (04239d3) | A change of behaviour, and documented. The stream used to hang |
