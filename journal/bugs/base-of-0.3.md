@@ -19,3 +19,20 @@ It brought these bugs along:
 | Findings 17, 20 and 22 to 27 of [its check](../promise-check-release.md) | Each is in the entry of the bug that it resembles |
 
 The capability in a relay's record stays 1. Raising it would have made every relay of a saved list unusable at the first start after an upgrade, guards included.
+
+## What the fixes cost on loopback
+
+`cargo bench -p finchway --bench interfaces` ran alternately on `2c2ac9e` and `ff38859`, three times each, on an otherwise idle machine with 32 cores. The later build waited longer for its host's CPUs, which may explain some of this.
+
+| | Before | After |
+|---|---|---|
+| 1 GiB down through SOCKS, s | 2.37, 3.33, 2.77 | 2.93, 2.67, 2.81 |
+| Up through SOCKS | 2.77, 2.94, 3.50 | 2.96, 3.12, 3.08 |
+| Down through `connect` | 2.35, 2.60, 3.15 | 2.44, 2.40, 3.26 |
+| Up through `connect` | 2.65, 2.89, 2.95 | 2.98, 3.04, 3.41 |
+| Down from an endpoint | 2.60, 2.72, 3.01 | 3.43, 2.80, 2.86 |
+| Up to an endpoint | 2.88, 2.91, 2.76 | 3.20, 3.24, 3.59 |
+| Short SOCKS streams a second, one at a time | 633, 564, 598 | 549, 529, 497 |
+| 32 at a time | 5,378, 5,616, 5,053 | 5,417, 5,230, 4,810 |
+| The same, each with its own credentials | 2,111, 2,387, 2,340 | 1,972, 1,919, 1,847 |
+| The same through `connect` | 1,595, 1,598, 1,740 | 1,270, 1,319, 1,159 |

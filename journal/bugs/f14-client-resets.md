@@ -22,7 +22,7 @@ Tests: `server_gets_a_reset_when_its_exit_returns_after_the_client_gave_up` (rea
 
 ## Requests after SIGTERM
 
-**Found by** a tester of the first two fixes. A connection that had been accepted before SIGTERM, such as a kept-alive HTTP one, could still open a stream. The shutdown
+**Found by** an independent model's test of the first two fixes. A connection that had been accepted before SIGTERM, such as a kept-alive HTTP one, could still open a stream. The shutdown
 then waited 30 s for it, and never reset it. Such a request is now rejected, under the lock that the shutdown takes before it starts the resets.
 Test: `client_that_shuts_down_rejects_the_request_of_an_earlier_connection`, which failed before.
 

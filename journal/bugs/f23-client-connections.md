@@ -24,7 +24,7 @@ One document said that no third guard is contacted while one works, and another 
 and for new streams with configured `guards`. One case remains: a guard is down, and the stream's exit is the other guard, or in its family or subnet.
 Without the reserve that stream is lost, which P2 forbids. Exits are drawn to avoid the guards, so this takes a network with almost no choice of exit.
 
-Our first version made no exception for configured guards. A tester then showed a stream that neither resumed nor was reset: without a route the client connected to no guard, counted as offline, and ran no timeout.
+Our first version made no exception for configured guards. An independent model then showed a stream that neither resumed nor was reset: without a route the client connected to no guard, counted as offline, and ran no timeout.
 Resumes may now use the reserve, and the timeout runs while no route exists (`stream_whose_exit_conflicts_with_the_last_configured_guard_resumes_or_is_reset`, which failed before).
 
 **Tests**, each of which failed before: `stored_guards_that_are_excluded_serve_as_no_cache_at_start`, `connection_attempt_ends_when_its_guard_is_excluded`,

@@ -2,7 +2,7 @@
 
 **Found by** [the promise check with failover](../promise-check-failover.md), finding 14: waits of 1 to 6 s, and 11 s after a fault.
 
-[Shared circuits](../shared-circuits.md) has the cause, the options and the fix, which lets the quiet streams leave. [The fix for F44](f44-upload-behind-download.md) also drains a young download's surplus.
+[Shared circuits](../../journal/shared-circuits.md) has the cause, the options and the fix, which lets the quiet streams leave. [The fix for F44](f44-upload-behind-download.md) also drains a young download's surplus.
 
 | Slowest chat exchange, seeds 43001 to 43010 on Linux 6.1 and 6.12 | Before, three seeds | Now |
 |---|---|---|

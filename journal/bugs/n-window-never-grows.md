@@ -11,6 +11,6 @@ for the missing bytes. The handshake's round trip included the second after whic
 **Tests.** `a_small_window_grows_for_a_server_that_never_fills_it` and `a_repeated_syn_ack_does_not_lengthen_the_minimum_rtt`. Both fail without the fix.
 
 **Result.** In one run of the reproduction script, the five affected servers moved 1,172-2,941 kB/s, against 1,458-5,412 without Finchway. The longest gap was 0.11 s.
-The tester's variant with `tcp_shrink_window` was not run.
+The testing model's variant with `tcp_shrink_window` was not run.
 
 **Cost.** A stream of pushed messages over 2 kB keeps a window of 8 or 17 kB instead of 4.
