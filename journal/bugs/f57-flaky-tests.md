@@ -20,5 +20,9 @@ A second model checked these five changes. It accepts the weaker case of the ran
 
 The unit tests ran 13 times in full, and the end-to-end tests twice, on those two cores. That is far short of the 200 and 10 runs that we had planned.
 
+**A pipe that was not closed yet.** `upload_of_a_program_that_has_left_arrives_although_the_destination_replies` once delivered every byte, and then timed out waiting for `connect`. By the code, that needs
+the reply's write to standard output to succeed, after which `connect` rightly waits for the server's end. A child that another test is spawning holds the pipe open until its `exec`. The test now waits until both pipes report their close.
+This cause is inferred; the failure did not repeat.
+
 **Seeds.** The client's pool prints its seed, and so do the engine's cases. Property tests have a fixed seed; those of the directory's diffs got one after 30,000 random cases each had passed. Other tests draw only
 payloads and tokens, whose values decide nothing. Daemons in end-to-end tests draw their own paths, which no seed replays.

@@ -11,6 +11,11 @@ use std::{
 
 use socket2::{Domain, Socket, Type};
 
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    fd::AsFd,
+};
+
 use crate::support::*;
 
 struct Connection {
@@ -187,14 +192,15 @@ fn program_that_reads_after_its_upload_gets_the_data_before_a_reset() {
 fn upload_of_a_program_that_has_left_arrives_although_the_destination_replies() {
     let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
     let mut command = testnet.create_connect_command("127.0.0.1", server.port());
+    let (stdin, mut input) = std::io::pipe().unwrap();
+    let (output, stdout) = std::io::pipe().unwrap();
     command
-        .stdin(Stdio::piped())
-        .stdout(Stdio::piped())
+        .stdin(stdin.try_clone().unwrap())
+        .stdout(stdout.try_clone().unwrap())
         .stderr(Stdio::null());
     let mut process = command.spawn().unwrap();
     let mut destination = connections.recv_timeout(TIMEOUT).unwrap();
     // Fills every buffer on the way.
-    let mut input = process.stdin.take().unwrap();
     rustix::io::ioctl_fionbio(&input, true).unwrap();
     let mut length = 0;
     for _ in 0..20 {
@@ -203,8 +209,14 @@ fn upload_of_a_program_that_has_left_arrives_although_the_destination_replies() 
         }
         thread::sleep(Duration::from_millis(50));
     }
-    drop(input);
-    drop(process.stdout.take());
+    drop((input, output));
+    // A child that another test is spawning holds copies of both ends until its `exec`.
+    for end in [stdin.as_fd(), stdout.as_fd()] {
+        wait_until("the pipe's other end is closed", || {
+            let mut descriptors = [PollFd::new(&end, PollFlags::empty())];
+            poll(&mut descriptors, Some(&Timespec::default())) == Ok(1)
+        });
+    }
     destination.write_all(b"reply").unwrap();
     thread::sleep(Duration::from_millis(500));
     assert!(read_until_end(&destination).0 == PAYLOAD[..length]);
