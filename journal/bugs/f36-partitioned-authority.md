@@ -20,7 +20,12 @@ version of that test passed without it, because the relay's own cache answered.
 
 **After.** 10 of 10, also in the control; 23 of 23, with no relay unready.
 
-**Cost.** If most relays fall silent while some answer, they stay listed for an hour. The authority cannot tell that from a partition, so a partition of over an hour
-with a relay of another subnet on its side still unlists, and so does a firewall that answers for all hosts with a reset. Waiting forever would let relays that arrive in
-numbers and vanish stop all unlisting.
+**A partition of over an hour** still unlisted everybody, if the authority had a relay of another subnet on its side. The hour exists because waiting forever would let relays that arrive in
+numbers and vanish stop all unlisting. We had dismissed the other authorities as evidence, but they are a good *additional* condition: the hour now runs only while the authority holds fresh lists of a majority.
+`authority_that_is_cut_off_from_its_peers_unlists_nobody_within_a_day` fails without that. We first tried to skip the hour on real processes with `libfaketime`, but old and new daemons alike then stopped answering.
+
+**Cost.** If most relays fall silent while some answer, they stay listed for an hour, and for as long as most authorities are down too.
+
+**What remains.** Most authorities may be cut off *together* for over an hour, with a relay of another subnet or behind a firewall that answers with resets. Each then receives exactly what it would if the other relays had left for good, so
+no rule can keep them in one case and unlist them in the other. They are listed again when they next publish.
 `partition_of_over_an_hour_with_a_relay_of_another_subnet_unlists_nobody` is the expected failure for this.

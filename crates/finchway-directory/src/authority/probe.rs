@@ -46,6 +46,7 @@ pub async fn start_tests(state: &Arc<AuthorityState>, claims: Vec<Claim>, tests:
 async fn retest_relay(state: Arc<AuthorityState>, claim: Claim) {
     let start_time = Instant::now();
     let result = test_relay(&state, &claim.record).await;
+    let has_fresh_majority = state.store.has_fresh_majority();
     let (mut table, identity) = (state.table.lock(), claim.record.identity);
     // The relay may have published other addresses during the test, or withdrawn.
     if table.compare_addresses(&claim.record) == Some(false)
@@ -64,7 +65,7 @@ async fn retest_relay(state: Arc<AuthorityState>, claim: Claim) {
     };
     if let Err(error) = result {
         tracing::debug!("relay {identity:.8} failed a reachability test: {error}");
-        table.record_failure(&identity, error.kind(), Instant::now());
+        table.record_failure(&identity, error.kind(), has_fresh_majority, Instant::now());
     }
 }
 

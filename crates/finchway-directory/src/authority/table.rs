@@ -24,7 +24,8 @@ use crate::{
 
 const MAX_CONSECUTIVE_FAILURES: u32 = 3;
 /// While most relays are silent but some pass, the cause may be a partition or their outage. They
-/// stay listed for this long, so that a permanent outage does not stop all unlisting.
+/// stay listed until the authority has been in contact with a majority of the authorities for this
+/// long. A permanent outage would otherwise stop all unlisting.
 const MAX_SHARED_OUTAGE: Duration = Duration::from_hours(1);
 /// Longer than a test can take.
 const WITHDRAWAL_LIFETIME: Duration = Duration::from_mins(1);
@@ -61,7 +62,7 @@ struct ReachableRelay {
     next_test_time: Option<Instant>,
     failure_count: u32,
     is_failing: bool,
-    /// The first failure of this series at which other relays passed.
+    /// The first failure of this series at which other relays passed and most authorities answered.
     isolated_since: Option<Instant>,
     scope: Scope,
     /// The table's `test_counts` at the end of this relay's last test.
@@ -220,7 +221,16 @@ impl RelayTable {
     /// test, and a silent one only if most of them pass. Otherwise an outage of the authority's own
     /// network would empty its list. If only relays of the authority's subnet pass, an answer such
     /// as a reset may come from its own firewall, and likewise counts only if most relays pass.
-    pub fn record_failure(&mut self, identity: &Identity, kind: ErrorKind, now: Instant) {
+    ///
+    /// `has_fresh_majority` is whether the authority holds fresh lists of most authorities. One that
+    /// does not may be on the minor side of a partition, so `MAX_SHARED_OUTAGE` does not run for it.
+    pub fn record_failure(
+        &mut self,
+        identity: &Identity,
+        kind: ErrorKind,
+        has_fresh_majority: bool,
+        now: Instant,
+    ) {
         let Some(relay) = self.relays.get_mut(identity) else {
             if let Some(failures) = &mut self.startup_failures {
                 failures.insert(*identity, kind);
@@ -245,6 +255,9 @@ impl RelayTable {
         let is_conclusive = is_host_reachable(kind) && counts.has_success_since(&earlier_counts);
         if is_host_reachable(kind) {
             (counts, earlier_counts) = get_counts(Scope::All);
+        }
+        if !has_fresh_majority {
+            relay.isolated_since = None;
         }
         if counts.has_success_since(&earlier_counts) {
             let duration = now - *relay.isolated_since.get_or_insert(now);
@@ -279,7 +292,7 @@ impl RelayTable {
             }
         }
         for (identity, kind) in restored_relays {
-            self.record_failure(&identity, kind, now);
+            self.record_failure(&identity, kind, false, now);
         }
     }
 

@@ -105,6 +105,7 @@ fn outage_of_the_authority_unlists_nobody() {
         table.record_failure(
             &create_record(index).identity,
             io::ErrorKind::TimedOut,
+            true,
             Instant::now(),
         );
     }
@@ -120,6 +121,7 @@ fn relay_is_unlisted_after_three_failures() {
         table.record_failure(
             &create_record(0).identity,
             io::ErrorKind::TimedOut,
+            true,
             Instant::now(),
         );
         assert_eq!(table.get_relay_count(), expected_count);

@@ -18,6 +18,7 @@ struct Tester {
     now: Instant,
     /// The relays with a lower index are on the authority's host.
     local_count: usize,
+    has_fresh_majority: bool,
 }
 
 impl Tester {
@@ -29,6 +30,7 @@ impl Tester {
             table: RelayTable::new(&settings, identity, Default::default()),
             now: Instant::now(),
             local_count,
+            has_fresh_majority: true,
         };
         tester.pass_tests(0..relay_count);
         tester
@@ -60,8 +62,12 @@ impl Tester {
             self.now += Duration::from_secs(100);
             self.pass_tests(passing.clone());
             for index in failing.clone() {
-                self.table
-                    .record_failure(&create_record(index).identity, kind, self.now);
+                self.table.record_failure(
+                    &create_record(index).identity,
+                    kind,
+                    self.has_fresh_majority,
+                    self.now,
+                );
             }
         }
         self.table.get_relay_count()
@@ -158,7 +164,23 @@ async fn relay_stays_listed_while_its_download_waits_for_a_silent_authority() {
     .await;
 }
 
-/// A known miss: these test results are the same as those of a permanent outage of nine relays.
+#[test]
+fn authority_that_is_cut_off_from_its_peers_unlists_nobody_within_a_day() {
+    for (local_count, kind) in [(0, ErrorKind::TimedOut), (1, ErrorKind::ConnectionRefused)] {
+        let mut tester = Tester::new(10, local_count);
+        // The peers' lists stay fresh for up to 32 minutes.
+        assert_eq!(tester.run_rounds(20, 0..1, 1..10, kind), 10);
+        tester.has_fresh_majority = false;
+        assert_eq!(tester.run_rounds(864, 0..1, 1..10, kind), 10, "{kind}");
+        // The peers answer again, and the relays stay away.
+        tester.has_fresh_majority = true;
+        assert_eq!(tester.run_rounds(35, 0..1, 1..10, kind), 10, "{kind}");
+        assert_eq!(tester.run_rounds(5, 0..1, 1..10, kind), 1, "{kind}");
+    }
+}
+
+/// A known miss: most authorities share the partition, so they see the same as in a permanent
+/// outage of nine relays.
 #[test]
 #[should_panic(expected = "a partitioned authority has unlisted relays")]
 fn partition_of_over_an_hour_with_a_relay_of_another_subnet_unlists_nobody() {
