@@ -21,4 +21,4 @@ The last covers the data path; only the reproduction script has exercised the pr
 And a socket that moves to another worker gets its zero linger time again, so the cached value is restored first.
 
 **Cost.** A peer that has its end of file learns of a killed node only at its next write, as over plain TCP. An acknowledgement can wait for 10 s, and a node
-that stops meanwhile still resets a socket whose last bytes have in fact arrived.
+that stops meanwhile still resets a socket whose last bytes have in fact arrived. That was [fixed later](n-late-acknowledgement-resets.md).

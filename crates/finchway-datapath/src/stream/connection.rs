@@ -81,6 +81,10 @@ impl Connection {
 
     /// Passes no more input on.
     pub fn finish_reads(&mut self) {
+        // Peeked bytes have been passed on, but would turn a close into a reset.
+        if let length @ 1.. = self.input.compute_read_length(0) {
+            let _ = (self.input).read_bytes(&*self.socket, &mut vec![0; length], false);
+        }
         self.is_read_finished = true;
     }
 

@@ -141,7 +141,11 @@ impl StreamState {
             return false;
         };
         let has_acknowledgement = self.may_acknowledge()
-            && (self.is_acknowledgement_due || self.receiver.is_acknowledgement_due());
+            && (self.is_acknowledgement_due
+                || self.receiver.is_acknowledgement_due()
+                || (self.is_acknowledgement_awaited()
+                    && !self.traffic.is_transfer()
+                    && self.receiver.has_unreported_progress()));
         attachment.first_message.is_some()
             || (attachment.is_open()
                 && (has_acknowledgement
@@ -161,12 +165,21 @@ impl StreamState {
             && (!self.has_socket_failed() || self.has_server_finished())
     }
 
+    /// Returns whether only an acknowledgement keeps the other end from closing its socket gracefully
+    /// if a node stops. See [`Self::may_close_gracefully`].
+    fn is_acknowledgement_awaited(&self) -> bool {
+        self.sender.is_ended() && self.receiver.get_unacknowledged_bytes() > 0
+    }
+
     fn needs_stop(&self) -> bool {
         self.is_confirmed() && !self.may_acknowledge()
     }
 
     pub fn write_messages(&mut self, writer: &mut PayloadWriter<'_>, now: Instant) {
         let (is_connecting, needs_stop) = (self.is_connecting(), self.needs_stop());
+        let needs_final_acknowledgement = self.pending_reset == Some(ResetReason::Completed)
+            && self.is_confirmed()
+            && self.receiver.get_delivered_offset() == self.receiver.get_received_offset();
         let Some(attachment) = self.attachment.as_mut().filter(|_| !is_connecting) else {
             return;
         };
@@ -179,6 +192,12 @@ impl StreamState {
             return;
         }
         if let Some(reason) = self.pending_reset {
+            if needs_final_acknowledgement {
+                self.receiver.write_acknowledgement(id, 0, writer);
+                if self.receiver.get_unacknowledged_bytes() > 0 {
+                    return;
+                }
+            }
             attachment.is_reset =
                 writer.append_message(&Message::Stream(id, StreamMessage::Reset(reason)));
             return;
@@ -190,7 +209,8 @@ impl StreamState {
         if self.may_acknowledge()
             && let Some(connection) = &self.connection
             && (mem::take(&mut self.is_acknowledgement_due)
-                || self.receiver.has_unreported_progress())
+                || self.receiver.has_unreported_progress()
+                || self.is_acknowledgement_awaited())
         {
             // The far end acknowledges only what the destination's TCP has acknowledged.
             let unconfirmed_bytes = match self.side {

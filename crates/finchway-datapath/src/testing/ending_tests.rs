@@ -516,3 +516,38 @@ fn upload_whose_proxy_reports_an_orderly_close_ends_without_a_reset() {
     assert_eq!((count_streams(&case), wire.is_reset(1)), (0, false));
     assert_eq!(read_remainder(&mut case, get_server), 100_001);
 }
+
+/// The receiver has not read its complete transfer, and then writes a few bytes.
+fn reply_after_transfer([get_sender, get_receiver]: [Accessor; 2]) -> Case {
+    let mut case = open_stream(EXIT, 100_000);
+    get_receiver(&mut case).is_reading = false;
+    get_sender(&mut case).write_limit = usize::MAX;
+    run_for(&mut case, SECOND);
+    get_receiver(&mut case).write_limit = 1000;
+    case
+}
+
+#[test]
+fn killed_node_sends_no_reset_for_input_that_has_just_arrived() {
+    for node in [CLIENT, EXIT] {
+        for direction @ [_, get_receiver] in [DOWNLOAD, UPLOAD] {
+            let mut case = reply_after_transfer(direction);
+            run_for(&mut case, SECOND);
+            case.network.restart_node(node);
+            run_for(&mut case, 7 * SECOND);
+            assert!(get_receiver(&mut case).is_connected(), "node {node}");
+        }
+    }
+}
+
+#[test]
+fn client_that_shuts_down_exchanges_the_last_acknowledgements() {
+    for direction @ [get_sender, get_receiver] in [DOWNLOAD, UPLOAD] {
+        let mut case = reply_after_transfer(direction);
+        case.run_until(|case| get_sender(case).read_bytes == 1000);
+        case.network.nodes[CLIENT].post_command(0, Command::ResetStreams);
+        run_for(&mut case, 2 * SECOND);
+        assert_eq!(count_streams(&case), 0);
+        assert!(get_receiver(&mut case).is_connected());
+    }
+}

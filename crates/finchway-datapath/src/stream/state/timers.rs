@@ -47,6 +47,7 @@ impl StreamState {
             byte_count => {
                 self.is_acknowledgement_due = byte_count >= ACKNOWLEDGEMENT_THRESHOLD
                     || self.receiver.is_end_acknowledgeable()
+                    || self.is_acknowledgement_awaited()
                     || now - self.last_acknowledged_at >= ACKNOWLEDGEMENT_DELAY;
             }
         }
@@ -144,7 +145,12 @@ impl StreamState {
         if self.shutdown_deadline.is_none() || waits_for_circuit {
             self.shutdown_deadline = Some(now + SHUTDOWN_FLUSH_TIMEOUT);
         }
+        // Without its acknowledgement, input would draw a reset behind a complete download.
+        let awaits_acknowledgement = self.receiver.is_ended()
+            && !self.sender.is_ended()
+            && self.sender.get_buffered_bytes() > 0;
         if self.is_output_flushed()
+            && !awaits_acknowledgement
             && !self.is_complete
             && let Some(connection) = &mut self.connection
             && (connection.is_read_finished()
