@@ -18,7 +18,7 @@ use std::{fmt::Display, io, net::Ipv4Addr, time::Duration};
 use finchway_protocol::message::Target;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 
-pub use self::outcomes::OUTCOME_COMMAND;
+pub use self::outcomes::{OUTCOME_COMMAND, UNKNOWN_STREAM_CAUSE};
 pub(crate) use self::server::serve_proxy;
 
 /// The SOCKS5 username that selects [`Protocol::Socks5WithCause`].

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use fast_socks5::{
     AuthenticationMethod, Socks5Command,
     client::{Config, Socks5Stream},
@@ -21,7 +21,7 @@ use fast_socks5::{
     },
     util::target_addr::TargetAddr,
 };
-use finchway_client::proxy::{CONNECT_USERNAME, OUTCOME_COMMAND};
+use finchway_client::proxy::{CONNECT_USERNAME, OUTCOME_COMMAND, UNKNOWN_STREAM_CAUSE};
 use finchway_config::Address;
 use finchway_transport::tcp_socket::wait_until_delivered;
 use rustix::{
@@ -98,18 +98,22 @@ pub fn run_connect(arguments: &ConnectArguments) -> Result<()> {
     }
     rustix::stdio::dup2_stdout(File::open("/dev/null")?)?;
 
-    // The destination may have closed only its sending half. With no events requested, `poll`
-    // returns once the upload has ended too, or at a reset while standard input is idle.
+    // The destination may have closed only its sending half. Unless input is lost, a failure then
+    // sends the socket no reset, so only the outcome reports it while standard input is idle.
+    let fetch_outcome = || runtime.block_on(wait_for_outcome(&arguments.socks, &password));
+    let is_confirmed = fetch_outcome().ok().transpose()?.is_some();
+    // With no events requested, `poll` returns once the upload has ended too, or at a reset.
     wait_for_event(&socket, PollFlags::empty())?;
     if let Some(cause) = socket.take_error()? {
         return Err(describe_stream_failure(cause));
     }
-    match upload_result.map_or_else(|| upload.recv(), Ok)?? {
-        0 => Ok(()),
-        _ => runtime
-            .block_on(wait_for_outcome(&arguments.socks, &password))
-            .context("the upload may be incomplete"),
+    // A plain download is whole even if the client has stopped before it was read.
+    let is_download_only = matches!(upload_result, Some(Ok(0)));
+    upload_result.map_or_else(|| upload.recv(), Ok)??;
+    if is_confirmed || is_download_only {
+        return Ok(());
     }
+    fetch_outcome().context("the upload may be incomplete")?
 }
 
 async fn start_handshake(
@@ -133,7 +137,8 @@ async fn start_handshake(
 }
 
 /// Waits until the destination has acknowledged the whole upload, part of which the client may hold.
-async fn wait_for_outcome(socks: &Address, password: &str) -> Result<()> {
+/// The inner error is the stream's failure. After the outer one, the outcome is unknown.
+async fn wait_for_outcome(socks: &Address, password: &str) -> Result<Result<()>> {
     loop {
         let mut socket = start_handshake(socks, password).await?.get_socket();
         // The address, 0.0.0.0:0, is unused.
@@ -144,11 +149,13 @@ async fn wait_for_outcome(socks: &Address, password: &str) -> Result<()> {
         result.with_context(|| format!("`finchway client` at {socks} has stopped"))?;
         match reply[1] {
             // Another proxy reports no more than the stream's socket has.
-            SOCKS5_REPLY_SUCCEEDED | SOCKS5_REPLY_COMMAND_NOT_SUPPORTED => return Ok(()),
+            SOCKS5_REPLY_SUCCEEDED | SOCKS5_REPLY_COMMAND_NOT_SUPPORTED => return Ok(Ok(())),
             SOCKS5_REPLY_TTL_EXPIRED => sleep(OUTCOME_RETRY_DELAY).await,
             _ => {
-                let cause = read_cause(socket).await.unwrap_or_default();
-                return Err(describe_stream_failure(io::Error::other(cause)));
+                let cause = read_cause(socket).await;
+                let cause = cause.with_context(|| format!("{socks} has refused to report it"))?;
+                ensure!(cause != UNKNOWN_STREAM_CAUSE, cause);
+                return Ok(Err(describe_stream_failure(io::Error::other(cause))));
             }
         }
     }

@@ -17,6 +17,9 @@ use super::socks5::{Reply, UNSPECIFIED_HOST, encode_reply};
 /// Unassigned in RFC 1928, and not one of Tor's.
 pub const OUTCOME_COMMAND: u8 = 0xfc;
 
+/// Follows the failure reply for a stream whose outcome is unknown.
+pub const UNKNOWN_STREAM_CAUSE: &str = "the client no longer has the stream";
+
 /// Outcomes are kept for a command that is still writing its output, up to this many.
 const MAX_ENDED_COUNT: usize = 16_384;
 
@@ -65,7 +68,7 @@ impl Outcomes {
             let result = receiver.wait_for(Option::is_some).await;
             outcome = result.ok().and_then(|outcome| outcome.clone());
         }
-        match outcome.unwrap_or(Err("the client no longer has the stream".into())) {
+        match outcome.unwrap_or(Err(UNKNOWN_STREAM_CAUSE.into())) {
             Ok(()) => encode_reply(Reply::Succeeded, UNSPECIFIED_HOST),
             Err(cause) => {
                 let reply = encode_reply(Reply::GeneralFailure, UNSPECIFIED_HOST);

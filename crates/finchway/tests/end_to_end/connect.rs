@@ -26,8 +26,15 @@ struct Connection {
 }
 
 fn open_connection(testnet: &Testnet) -> Connection {
+    let mut connection = open_connection_without_input(testnet);
+    connection.application.write_all(b"x").unwrap();
+    connection.destination.read_exact(&mut [0]).unwrap();
+    connection
+}
+
+fn open_connection_without_input(testnet: &Testnet) -> Connection {
     let (server, receiver) = start_accepting_server();
-    let (mut application, standard_io) = Socket::pair(Domain::UNIX, Type::STREAM, None).unwrap();
+    let (application, standard_io) = Socket::pair(Domain::UNIX, Type::STREAM, None).unwrap();
     // As rsync leaves the descriptors of its remote shell.
     standard_io.set_nonblocking(true).unwrap();
     let standard_io = OwnedFd::from(standard_io);
@@ -37,13 +44,11 @@ fn open_connection(testnet: &Testnet) -> Connection {
         .stdout(standard_io);
     let process = command.stderr(Stdio::null()).spawn().unwrap();
 
-    let mut destination = Socket::from(receiver.recv_timeout(TIMEOUT).unwrap());
+    let destination = Socket::from(receiver.recv_timeout(TIMEOUT).unwrap());
     for socket in [&application, &destination] {
         socket.set_read_timeout(Some(TIMEOUT)).unwrap();
         socket.set_write_timeout(Some(TIMEOUT)).unwrap();
     }
-    application.write_all(b"x").unwrap();
-    destination.read_exact(&mut [0]).unwrap();
     Connection {
         process,
         application,
@@ -221,4 +226,26 @@ fn upload_of_a_program_that_has_left_arrives_although_the_destination_replies() 
     thread::sleep(Duration::from_millis(500));
     assert!(read_until_end(&destination).0 == PAYLOAD[..length]);
     assert_eq!(process.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+fn failure_after_the_end_of_the_output_is_exit_status_1_without_any_input() {
+    for killed_node in [None, Some("exit0"), Some("client0")] {
+        let testnet = Testnet::start_minimal();
+        let mut connection = open_connection_without_input(&testnet);
+        connection.destination.shutdown(Shutdown::Write).unwrap();
+        assert_eq!(read_all(&connection.application).unwrap(), b"");
+        if let Some(name) = killed_node {
+            kill_node(testnet.get_node(name));
+        }
+        // The client reports an exit's death without waiting for the input.
+        if killed_node != Some("exit0") {
+            connection.application.shutdown(Shutdown::Write).unwrap();
+        }
+        assert_eq!(
+            connection.process.wait().unwrap().code(),
+            Some(killed_node.is_some().into()),
+            "{killed_node:?}"
+        );
+    }
 }
