@@ -18,4 +18,4 @@ then takes that port out of automatic selection, which could exhaust a busy exit
 
 **Cost.** Three packets per reset to another host, and the stream's descriptor for a round trip, or two minutes if the server is silent. A stall of 200 ms at that moment shows the server an empty connection.
 
-**Rest.** There is no check if another socket has the port before Linux 6.3, or if the far end itself exits. A NAT may give the SYN another port.
+**Rest.** Shared ports needed [another fix](n-reset-check-on-shared-port.md). There is no check if the far end itself exits. A NAT may give the SYN another port.

@@ -5,6 +5,7 @@
 //! expects (RFC 9293, section 3.5.1). See `journal/bugs/f42-reset-dropped-by-cut.md`.
 
 use std::{
+    fs,
     io::{self, ErrorKind},
     net::SocketAddr,
     os::fd::AsFd,
@@ -24,7 +25,7 @@ const BIND_DELAY: Duration = Duration::from_millis(100);
 const MAX_BIND_ATTEMPTS: usize = 10;
 
 /// Returns once `peer` has no connection with `local`, or TCP has given up on reaching it. Fails if
-/// another socket has both addresses, or, before Linux 6.3, the port of `local`.
+/// another socket has both addresses, or if, before Linux 6.3, another program has the port of `local`.
 pub async fn confirm_reset(local: SocketAddr, peer: SocketAddr) -> io::Result<()> {
     for _ in 0..MAX_BIND_ATTEMPTS {
         sleep(BIND_DELAY).await;
@@ -33,12 +34,13 @@ pub async fn confirm_reset(local: SocketAddr, peer: SocketAddr) -> io::Result<()
         // place. So the server's application sees no new connection.
         socket.set_tcp_quickack(false)?;
         socket.set_linger(Some(Duration::ZERO))?;
-        if socket.bind(&local.into()).is_ok() {
-            return start_connect(socket, peer, None)?.writable().await;
-        }
-        if pin_local_port(&socket, local.port()).is_ok()
-            && let Ok(stream) = start_connect(socket, peer, Some(local.ip()))
-        {
+        let result = match pin_local_port(&socket, local.port()) {
+            Ok(()) => start_connect(socket, peer, Some(local.ip())),
+            Err(_) => {
+                bind_shared_port(&socket, local).and_then(|()| start_connect(socket, peer, None))
+            }
+        };
+        if let Ok(stream) = result {
             return stream.writable().await;
         }
     }
@@ -56,11 +58,27 @@ fn pin_local_port(socket: &Socket, port: u16) -> io::Result<()> {
     )
 }
 
+/// Binds `local`, whose port other sockets with `SO_REUSEADDR` may have.
+///
+/// `connect` skips that port until all of them have closed. It prefers the ports at an even offset in
+/// the ephemeral range, so only those are shared, and the other half always remains for it.
+fn bind_shared_port(socket: &Socket, local: SocketAddr) -> io::Result<()> {
+    let range = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    let first_port = range
+        .split_whitespace()
+        .find_map(|port| port.parse::<u16>().ok());
+    socket.set_reuse_address(local.port() % 2 == first_port.unwrap_or(0) % 2)?;
+    socket.bind(&local.into())
+}
+
 #[cfg(test)]
 mod tests {
     use std::net::TcpListener;
 
+    use socket2::{SockFilter, SockRef};
+
     use super::*;
+    use crate::tcp_socket::connect_destination;
 
     #[tokio::test]
     async fn a_server_that_has_had_the_reset_accepts_no_new_connection() {
@@ -96,5 +114,46 @@ mod tests {
         confirm_reset(local, other).await.unwrap();
         // Any other port would reach this server too.
         confirm_reset(local, connected).await.unwrap_err();
+    }
+
+    #[tokio::test]
+    async fn a_kernel_without_port_ranges_shares_the_port_too() {
+        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let [connected, other] = listeners
+            .each_ref()
+            .map(|listener| listener.local_addr().unwrap());
+        // No other program's connection has this source address.
+        let source = Some([127, 0, 0, 61].into());
+        let connection = connect_destination(connected, source, Default::default()).await;
+        let local = connection.as_ref().unwrap().local_addr().unwrap();
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        bind_shared_port(&socket, local).unwrap();
+        socket.connect(&other.into()).unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_check_shares_its_port_with_another_that_waits_for_its_server() {
+        let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let [connected, silent, other] = listeners
+            .each_ref()
+            .map(|listener| listener.local_addr().unwrap());
+        // The classic BPF instruction `ret #0` drops every SYN.
+        let filter = [SockFilter::new(0x06, 0, 0, 0)];
+        SockRef::from(&listeners[1]).attach_filter(&filter).unwrap();
+        let source = Some([127, 0, 0, 62].into());
+        let connection = connect_destination(connected, source, Default::default())
+            .await
+            .unwrap();
+        let local = connection.local_addr().unwrap();
+        connection.set_zero_linger().unwrap();
+        drop(connection);
+        let later_check = async {
+            sleep(BIND_DELAY).await;
+            confirm_reset(local, other).await
+        };
+        tokio::select! {
+            result = confirm_reset(local, silent) => panic!("the first check has ended: {result:?}"),
+            result = later_check => result.unwrap(),
+        }
     }
 }

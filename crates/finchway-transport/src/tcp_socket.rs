@@ -81,6 +81,8 @@ pub(crate) fn start_connect(
         )?;
         socket.bind(&SocketAddr::new(source, 0).into())?;
     }
+    // Lets a reset check bind a port that this connection shares.
+    socket.set_reuse_address(true)?;
     match socket.connect(&address.into()) {
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
         _ => {}
