@@ -424,7 +424,14 @@ fn remove_failed_circuit(tables: &mut Tables, group_id: GroupId, id: CircuitId, 
 pub fn update_group(tables: &mut Tables, id: GroupId, new_circuit: Option<Circuit>) {
     let now = tables.now;
     let group = tables.get_group_mut(id);
-    let surplus_circuits = group.rank_circuits(new_circuit, now);
+    let mut surplus_circuits = group.rank_circuits(new_circuit, now);
+    if group.streams.is_empty() {
+        // A draining relay waits for these circuits, and no replacement may be possible until it restarts.
+        for circuit in [&mut group.primary, &mut group.standby] {
+            surplus_circuits.extend(circuit.take_if(|circuit| circuit.is_obsolete));
+        }
+        group.primary = group.primary.take().or_else(|| group.standby.take());
+    }
     if group.has_sound_primary() {
         // A detached stream says whether it is active, and then raises the priority.
         group.priority = Priority::IdleResume;

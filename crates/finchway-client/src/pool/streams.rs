@@ -326,6 +326,14 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
         error = group
             .obstacle
             .unwrap_or(StreamError::Unreachable { position });
+        // An endpoint's exit is selected only with the route.
+        if error == StreamError::ExitPolicy
+            && !has_circuit
+            && group.builds.is_empty()
+            && !stream.is_pinned
+        {
+            return Err(error);
+        }
         if !has_circuit
             && let Some(absence) = tables.policy.get_absence(&group.far_end, waiting_since)
         {

@@ -458,3 +458,35 @@ fn resolver_failures_are_reported_when_the_last_exit_outlasts_the_request() {
     simulation.answers_opens = false;
     assert_fails(&mut simulation, index, 40.0, StreamError::ResolverFailed);
 }
+
+#[test]
+fn request_for_an_endpoint_that_no_exit_allows_fails_at_once() {
+    let mut records = create_records([2, 2, 2]);
+    for record in &mut records {
+        record.exit_policy = parse_policy("accept *:443");
+    }
+    let mut simulation = Simulation::start_with(&records, PathSettings::default());
+    let index = simulation.request_endpoint_stream();
+    assert_fails(&mut simulation, index, 0.1, StreamError::ExitPolicy);
+}
+
+#[test]
+fn client_without_streams_leaves_a_draining_relay_that_no_path_avoids() {
+    for (position, role) in Role::ALL.into_iter().enumerate() {
+        let (mut simulation, relay) = (Simulation::start([1, 1, 1]), get_identity(role, 0));
+        let refusal = ExtendFailure::Refused(RefusalReason::ShuttingDown);
+        simulation.faults.insert(relay, refusal);
+        let ids = simulation.list_circuits_through(relay);
+        assert!(!ids.is_empty());
+        for id in ids {
+            simulation.send_event(Event::Circuit(id, CircuitEvent::Draining { position }));
+        }
+        simulation.advance_time(1.0);
+        assert_eq!(simulation.list_circuits_through(relay).len(), 0, "{role:?}");
+
+        simulation.fail_node(relay, STOPPED);
+        simulation.faults.clear();
+        simulation.advance_time(5.0);
+        simulation.open_stream(0);
+    }
+}
