@@ -85,3 +85,36 @@ fn forward_bytes(mut source: &TcpStream, mut sink: &TcpStream) {
         .and_then(|()| io::copy(&mut source, &mut sink));
     let _ = sink.shutdown(Shutdown::Both);
 }
+
+#[test]
+fn exit_protects_the_network_of_an_interface_s_peer() {
+    if std::fs::File::options()
+        .write(true)
+        .open("/dev/net/tun")
+        .is_err()
+    {
+        return eprintln!("skipped: this host permits no TUN device");
+    }
+    run_in_namespaces(|| {
+        // The local route makes every address reach the server.
+        run_script(
+            "ip tuntap add tunnel mode tun; ip address add 44.1.0.1 peer 44.2.0.0/24 dev tunnel
+            ip link add near type veth; ip address add 44.3.0.1 peer 44.4.0.7 dev near
+            ip route add local 44.0.0.0/8 dev lo",
+        );
+        let listener = TcpListener::bind("0.0.0.0:0").unwrap();
+        let port = listener.local_addr().unwrap().port();
+        thread::spawn(move || listener.incoming().for_each(drop));
+        let testnet = Testnet::start_minimal();
+        let changes = "exit_policy = ['accept *:*']\nexit_source_addresses = []";
+        reload_config(testnet.get_node("exit0"), changes, 0);
+        wait_until("the exit allows an address that is on no link", || {
+            let mut command = testnet.create_connect_command("44.1.0.7", port);
+            command.output().unwrap().status.success()
+        });
+        for host in ["44.1.0.1", "44.2.0.7", "44.3.0.1", "44.4.0.7"] {
+            let error = testnet.create_connect_command(host, port).read_error(1);
+            assert_contains(&error, "exit policy");
+        }
+    });
+}

@@ -102,10 +102,7 @@ fn convert_server(server: &ScopedIp) -> SocketAddr {
     let ScopedIp::V6(address, Some(scope)) = server else {
         return SocketAddr::new(server.into(), DNS_PORT);
     };
-    let find_interface_index = || {
-        let mut interfaces = if_addrs::get_if_addrs().ok()?.into_iter();
-        interfaces.find(|interface| interface.name == *scope)?.index
-    };
+    let find_interface_index = || nix::net::if_::if_nametoindex(scope.as_str()).ok();
     let scope_id = scope.parse().ok().or_else(find_interface_index);
     SocketAddrV6::new(*address, DNS_PORT, 0, scope_id.unwrap_or(0)).into()
 }
