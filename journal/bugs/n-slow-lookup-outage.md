@@ -13,4 +13,4 @@ The check therefore also asks for the latest name that has resolved, or for `a.r
 
 **After.** The reproduction script and its control pass.
 
-**Cost.** At most two more lookups in 5 s. A forwarder that has lost its upstream is no outage while it has the latest name in its cache.
+**Cost.** At most two more lookups in 5 s. A forwarder that has lost its upstream was no outage while it had the latest name in its cache, so [the questions changed again](n-resolver-health-check.md).

@@ -111,13 +111,19 @@ impl ExitPolicy {
     /// Returns whether `port` is open toward public IPv4 or IPv6 addresses in general.
     pub fn allows_most_addresses(&self, port: u16) -> bool {
         [IpAddr::from([0_u8; 4]), IpAddr::from([0_u8; 16])]
-            .iter()
-            .any(|address| {
-                self.find_rules(port)
-                    .filter(|rule| rule.is_wildcard())
-                    .find(|rule| rule.network.is_none_or(|network| network.contains(address)))
-                    .is_some_and(|rule| rule.is_accept)
+            .into_iter()
+            .any(|address| self.allows_address_family(address, port))
+    }
+
+    /// Returns whether `port` is open toward public addresses of the family of `address` in general.
+    pub fn allows_address_family(&self, address: IpAddr, port: u16) -> bool {
+        self.find_rules(port)
+            .filter(|rule| rule.is_wildcard())
+            .find(|rule| {
+                rule.network
+                    .is_none_or(|network| network.contains(&address))
             })
+            .is_some_and(|rule| rule.is_accept)
     }
 
     /// Returns whether `port` may be open toward at least one address.

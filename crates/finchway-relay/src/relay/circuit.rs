@@ -97,15 +97,29 @@ impl RelayState {
         request: CreateRequest,
         circuit: Holder,
     ) -> Result<(Circuit, HandshakeReply), ExtendFailure> {
+        match address {
+            _ if request.position == position::ENDPOINT => {
+                self.create_endpoint_hop(address, identity, &request, circuit)
+                    .await
+            }
+            HopAddress::Socket(address) => {
+                let address = self.authorize_relay(identity, address);
+                let addresses = vec![address.ok_or(ExtendFailure::NotPermitted)?];
+                self.create_hop_at(addresses, identity, &request, circuit)
+                    .await
+            }
+            HopAddress::Name { .. } => Err(ExtendFailure::NotPermitted),
+        }
+    }
+
+    async fn create_hop_at(
+        self: &Arc<Self>,
+        addresses: Vec<SocketAddr>,
+        identity: Identity,
+        request: &CreateRequest,
+        circuit: Holder,
+    ) -> Result<(Circuit, HandshakeReply), ExtendFailure> {
         let is_endpoint = request.position == position::ENDPOINT;
-        let addresses = match address {
-            _ if is_endpoint => self.resolve_endpoint(address, circuit).await?,
-            HopAddress::Socket(address) => vec![
-                self.authorize_relay(identity, address)
-                    .ok_or(ExtendFailure::NotPermitted)?,
-            ],
-            HopAddress::Name { .. } => return Err(ExtendFailure::NotPermitted),
-        };
         let open_link = |address| {
             let next_hop = if is_endpoint {
                 NextHop::Endpoint(identity, address)
@@ -147,12 +161,14 @@ impl RelayState {
             .max_by_key(|address| address.is_ipv4() == requested_address.is_ipv4())
     }
 
-    /// Returns the addresses of an endpoint that the exit policy allows.
-    async fn resolve_endpoint(
-        &self,
+    /// Uses the addresses of an endpoint that the exit policy allows.
+    async fn create_endpoint_hop(
+        self: &Arc<Self>,
         address: HopAddress,
+        identity: Identity,
+        request: &CreateRequest,
         circuit: Holder,
-    ) -> Result<Vec<SocketAddr>, ExtendFailure> {
+    ) -> Result<(Circuit, HandshakeReply), ExtendFailure> {
         let exit = self
             .exit
             .read()
@@ -169,14 +185,26 @@ impl RelayState {
                 )
             }
         };
-        let result = exit
-            .resolve_allowed_addresses(&host, port, &self.get_listed_addresses())
-            .await;
-        result.map_err(|reason| match reason {
-            ResetReason::NotPermitted => ExtendFailure::NotPermitted,
-            ResetReason::HostNotFound => ExtendFailure::HostNotFound,
-            _ => ExtendFailure::Unreachable,
-        })
+        let create_hop = |addresses: Result<_, _>| async move {
+            let addresses = addresses.map_err(|reason| match reason {
+                ResetReason::NotPermitted => ExtendFailure::NotPermitted,
+                ResetReason::HostNotFound => ExtendFailure::HostNotFound,
+                _ => ExtendFailure::Unreachable,
+            })?;
+            self.create_hop_at(addresses, identity, request, circuit)
+                .await
+        };
+        let listed_addresses = self.get_listed_addresses();
+        match exit
+            .connect_host(&host, port, &listed_addresses, create_hop)
+            .await
+        {
+            // The endpoint may listen on an address that the name server has not given.
+            (Err(ExtendFailure::NotListening | ExtendFailure::WrongIdentity), false) => {
+                Err(ExtendFailure::Unreachable)
+            }
+            (result, _) => result,
+        }
     }
 
     fn open_exit_stream(&self, stream: PendingStream, circuit: Holder) {

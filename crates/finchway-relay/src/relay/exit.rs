@@ -1,13 +1,14 @@
 //! Resolves a stream's target, applies the exit policy to the result, and connects.
 
 mod host;
+mod late_addresses;
 mod own_networks;
 mod port_health;
 mod racing;
 mod resolver;
 
 use std::{
-    net::{IpAddr, SocketAddr},
+    net::{IpAddr, Ipv6Addr, SocketAddr},
     sync::Arc,
 };
 
@@ -25,7 +26,9 @@ pub use self::{
     host::{ExitHost, ExitStatus},
     racing::race_attempts,
 };
-use self::{own_networks::to_host_network, resolver::LookupError};
+use self::{
+    late_addresses::connect_resolved, own_networks::to_host_network, resolver::LookupError,
+};
 use crate::{DaemonError, RelaySettings, admission::Holder, server::report_shortage};
 
 /// The exit role under one version of the settings.
@@ -98,17 +101,42 @@ impl Exit {
             .inspect_err(|&reason| self.host.count_failure(reason))
     }
 
-    /// Returns the addresses of `host` that the policy allows, alternating between the families.
-    pub async fn resolve_allowed_addresses(
+    /// Calls `connect` with the addresses of `host` that the policy allows, or with the reason why
+    /// there are none. Also returns whether all addresses of `host` were known.
+    pub async fn connect_host<T, E, F: Future<Output = Result<T, E>>>(
         &self,
         host: &str,
         port: u16,
         listed_addresses: &[IpAddr],
-    ) -> Result<Vec<SocketAddr>, ResetReason> {
+        connect: impl Fn(Result<Vec<SocketAddr>, ResetReason>) -> F,
+    ) -> (Result<T, E>, bool) {
         if !self.policy.allows_some_address(port) {
-            return Err(ResetReason::NotPermitted);
+            return (connect(Err(ResetReason::NotPermitted)).await, true);
         }
-        let addresses = self.host.get_resolver().resolve_host(host).await?;
+        connect_resolved(self.host.get_resolver(), host, |addresses| {
+            connect(addresses.map_err(ResetReason::from).and_then(|addresses| {
+                self.select_allowed_addresses(host, addresses, port, listed_addresses)
+            }))
+        })
+        .await
+    }
+
+    /// Returns the `addresses` of `host` that the policy allows, alternating between the families.
+    fn select_allowed_addresses(
+        &self,
+        host: &str,
+        addresses: Vec<IpAddr>,
+        port: u16,
+        listed_addresses: &[IpAddr],
+    ) -> Result<Vec<SocketAddr>, ResetReason> {
+        // Only the exit learns that a name needs IPv6, which the client's next choice depends on.
+        let needs_other_family = host.parse::<IpAddr>().is_err()
+            && addresses
+                .iter()
+                .all(|address| address.to_canonical().is_ipv6())
+            && !self
+                .policy
+                .allows_address_family(Ipv6Addr::UNSPECIFIED.into(), port);
         let own_networks = self.list_own_networks(listed_addresses);
         let (ipv4, ipv6): (Vec<_>, Vec<_>) = addresses
             .into_iter()
@@ -116,8 +144,8 @@ impl Exit {
             .filter(|&address| self.policy.allows_destination(address, &own_networks))
             .partition(SocketAddr::is_ipv4);
         let failure = match (ipv4.is_empty(), ipv6.is_empty()) {
-            (true, true) => ResetReason::NotPermitted,
-            (true, false) => ResetReason::Ipv6Unavailable,
+            (true, true) if !needs_other_family => ResetReason::NotPermitted,
+            (true, _) => ResetReason::Ipv6Unavailable,
             (false, _) => ResetReason::EgressFailed,
         };
         let mut addresses = ipv4.into_iter().interleave(ipv6).collect_vec();
@@ -158,13 +186,18 @@ impl Exit {
         listed_addresses: &[IpAddr],
         circuit: Holder,
     ) -> Result<TcpStream, ResetReason> {
-        let addresses = self.resolve_allowed_addresses(&target.host, target.port, listed_addresses);
-        let result = race_attempts(addresses.await?, |address| {
-            let source = self.select_source(address.ip());
-            self.host
-                .connect_address(address, source, &target.host, circuit)
-        });
-        result.await.map_err(select_failure)
+        let connect = |addresses: Result<_, _>| async move {
+            let result = race_attempts(addresses?, |address| {
+                let source = self.select_source(address.ip());
+                self.host
+                    .connect_address(address, source, &target.host, circuit)
+            });
+            result.await.map_err(select_failure)
+        };
+        let (result, _) = self
+            .connect_host(&target.host, target.port, listed_addresses, connect)
+            .await;
+        result
     }
 
     /// Omits what would reveal the operator's internal network.
@@ -217,6 +250,43 @@ impl From<LookupError> for ResetReason {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    impl Exit {
+        async fn resolve_allowed_addresses(
+            &self,
+            host: &str,
+            port: u16,
+            listed_addresses: &[IpAddr],
+        ) -> Result<Vec<SocketAddr>, ResetReason> {
+            let connect = std::future::ready;
+            self.connect_host(host, port, listed_addresses, connect)
+                .await
+                .0
+        }
+    }
+
+    #[test]
+    fn a_policy_against_all_of_ipv6_tells_the_client_that_a_name_needs_ipv6() {
+        for (rule, host, expected) in [
+            ("reject [::]/0:*", "a.test", ResetReason::Ipv6Unavailable),
+            ("reject [::]/0:443", "a.test", ResetReason::Ipv6Unavailable),
+            (
+                "reject [2a00:1::]/32:*",
+                "a.test",
+                ResetReason::NotPermitted,
+            ),
+            ("reject [::]/0:*", "2a00:1::1", ResetReason::NotPermitted),
+        ] {
+            let rules = [rule, "accept *:*"].map(|rule| rule.parse().unwrap());
+            let exit = Exit {
+                policy: ExitPolicy::from_iter(rules),
+                ..create_exit()
+            };
+            let addresses = vec!["2a00:1::1".parse().unwrap()];
+            let result = exit.select_allowed_addresses(host, addresses, 443, &[]);
+            assert_eq!(result, Err(expected), "{rule} and {host}");
+        }
+    }
 
     fn create_exit() -> Exit {
         Exit {

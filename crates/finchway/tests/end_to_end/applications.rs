@@ -108,7 +108,7 @@ fn chromium_loads_a_page() {
         "--proxy-server=socks5://{}",
         testnet.get_proxy_address()
     ));
-    command.arg("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+    command.arg("--host-resolver-rules=MAP * ^NOTFOUND, EXCLUDE 127.0.0.1");
     assert_contains(
         &command
             .args(["--dump-dom", "http://service.finch/"])

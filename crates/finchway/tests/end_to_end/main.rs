@@ -19,6 +19,7 @@ mod operation;
 mod plain_http;
 mod proxies;
 mod real_transfers;
+mod recipes;
 mod signals;
 mod stall_limits;
 mod stalled_disk;

@@ -44,8 +44,9 @@ const OUTAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
-/// The health check asks for this name until a lookup has succeeded.
-const EXISTING_HOST: &str = "a.root-servers.net";
+/// The health check asks for a random name in each. Neither has signed denials, from which a cache
+/// could derive the answer (RFC 8198).
+const HEALTH_CHECK_DOMAINS: [&str; 2] = ["root-servers.net", "gtld-servers.net"];
 
 type Question = (Name, &'static [RecordType]);
 
@@ -55,6 +56,13 @@ pub enum LookupError {
     NotFound,
     /// No name server has answered, which says nothing about the name.
     NoAnswer,
+}
+
+pub struct Resolution {
+    /// Not empty.
+    pub addresses: Vec<IpAddr>,
+    /// False if the query for one address family has failed or is late.
+    pub is_complete: bool,
 }
 
 /// Ignores the search domains, which would let clients probe the operator's internal names.
@@ -68,8 +76,6 @@ pub struct Resolver {
     health_check_due: Notify,
     /// The latest failed or slow lookup, which the next health check repeats.
     unanswered_question: Mutex<Option<Question>>,
-    /// The latest lookup that gave records.
-    resolved_question: Mutex<Option<Question>>,
     outage: Mutex<Option<String>>,
 }
 
@@ -82,31 +88,47 @@ impl Resolver {
         }
     }
 
-    /// `host` is a name or an IP address. The result is not empty.
+    /// Returns the addresses of [`Self::look_up_host`].
     pub async fn resolve_host(&self, host: &str) -> Result<Vec<IpAddr>, LookupError> {
+        Ok(self.look_up_host(host).await?.addresses)
+    }
+
+    /// `host` is a name or an IP address.
+    pub async fn look_up_host(&self, host: &str) -> Result<Resolution, LookupError> {
+        let to_resolution = |addresses| Resolution {
+            addresses,
+            is_complete: true,
+        };
         if let Some(address) = parse_address(host) {
-            return Ok(vec![address]);
+            return Ok(to_resolution(vec![address]));
         }
-        let host = host.strip_suffix('.').unwrap_or(host).to_ascii_lowercase();
+        let host = normalize_host(host);
         if let Some(addresses) = self.get_config().addresses_by_name.get(&host) {
-            return Ok(addresses.clone());
+            return Ok(to_resolution(addresses.clone()));
         }
         // RFC 6761, section 6, and RFC 7686.
         match host.rsplit('.').next() {
             Some("localhost") => {
-                return Ok(vec![Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()]);
+                return Ok(to_resolution(vec![
+                    Ipv4Addr::LOCALHOST.into(),
+                    Ipv6Addr::LOCALHOST.into(),
+                ]));
             }
             Some("invalid" | "onion") => return Err(LookupError::NotFound),
             _ => {}
         }
         let name = parse_name(&host).ok_or(LookupError::NotFound)?;
-        let records = self
-            .look_up_records(name, &[RecordType::A, RecordType::AAAA])
-            .await?;
-        let addresses = Vec::from_iter(records.iter().filter_map(RData::ip_addr));
-        (!addresses.is_empty())
-            .then_some(addresses)
-            .ok_or(LookupError::NotFound)
+        let types = &[RecordType::A, RecordType::AAAA];
+        self.look_up_records(name, types).await?.try_into()
+    }
+
+    /// Returns the IPv6 addresses of the name `host`, which an incomplete resolution may lack. Waits
+    /// for as long as the C library waits for one response.
+    pub async fn look_up_ipv6_addresses(&self, host: &str) -> Result<Resolution, LookupError> {
+        let name = parse_name(&normalize_host(host)).ok_or(LookupError::NotFound)?;
+        let lookup = self.look_up_records(name, &[RecordType::AAAA]);
+        let result = timeout(self.get_config().denial_delay, lookup).await;
+        result.unwrap_or(Err(LookupError::NoAnswer))?.try_into()
     }
 
     pub async fn resolve_address(&self, address: IpAddr) -> Result<String, LookupError> {
@@ -116,6 +138,7 @@ impl Resolver {
         match self
             .look_up_records(address.into(), &[RecordType::PTR])
             .await?
+            .records
             .first()
         {
             Some(RData::PTR(name)) => Ok(name.to_ascii().trim_end_matches('.').into()),
@@ -128,10 +151,10 @@ impl Resolver {
         self.outage.lock().clone()
     }
 
-    /// After a failed or slow lookup, tells a broken domain from a broken name server by a query for the root.
+    /// After a failed or slow lookup, tells a broken domain from a broken name server.
     ///
-    /// Some working servers refuse that query, so that lookup and a working one must fail too. They
-    /// have no [`OUTAGE_TIMEOUT`], and so let a slow server end an outage.
+    /// That lookup must fail again, and so must those of names that no cache has; their denial is an
+    /// answer. They have no [`OUTAGE_TIMEOUT`], and so let a slow server end an outage.
     pub async fn check_health(&self) {
         loop {
             let question = self.unanswered_question.lock().take();
@@ -139,15 +162,11 @@ impl Resolver {
                 self.health_check_due.notified().await;
                 continue;
             }
-            let resolved_question = self.resolved_question.lock().clone();
-            let working_question = resolved_question
-                .or_else(|| Some((parse_name(EXISTING_HOST)?, &[RecordType::A][..])));
-            let questions = [
-                working_question,
-                Some((Name::root(), &[RecordType::NS][..])),
-                question,
-            ];
-            let queries = questions.iter().flatten();
+            let questions = HEALTH_CHECK_DOMAINS.map(|domain| {
+                let name = parse_name(&format!("{:016x}.{domain}", rand::random::<u64>()))?;
+                Some((name, &[RecordType::A][..]))
+            });
+            let queries = questions.iter().flatten().chain(&question);
             let queries = queries.map(|(name, types)| Box::pin(self.query_servers(name, types)));
             let result = select_ok(Vec::from_iter(queries)).await.map(drop);
             if let Err(cause) = result
@@ -175,7 +194,7 @@ impl Resolver {
         &self,
         name: Name,
         types: &'static [RecordType],
-    ) -> Result<Vec<RData>, LookupError> {
+    ) -> Result<Answer, LookupError> {
         // Boxed, so that the task of a stream to an address stays small.
         let query = Box::pin(async {
             let mut query = pin!(self.query_servers(&name, types));
@@ -188,14 +207,11 @@ impl Resolver {
                 }
             }
         });
-        let records = self
+        let answer = self
             .cache
             .get_or_query((name.clone(), types[0]), query)
             .await;
-        if records.as_ref().is_some_and(|records| !records.is_empty()) {
-            *self.resolved_question.lock() = Some((name.clone(), types));
-        }
-        records.ok_or_else(|| {
+        answer.ok_or_else(|| {
             self.request_health_check(&name, types);
             LookupError::NoAnswer
         })
@@ -268,4 +284,23 @@ impl Resolver {
         }
         Ok(answer)
     }
+}
+
+impl TryFrom<Answer> for Resolution {
+    type Error = LookupError;
+
+    fn try_from(answer: Answer) -> Result<Self, LookupError> {
+        let addresses = Vec::from_iter(answer.records.iter().filter_map(RData::ip_addr));
+        if addresses.is_empty() {
+            return Err(LookupError::NotFound);
+        }
+        Ok(Self {
+            addresses,
+            is_complete: answer.ttl_seconds.is_some(),
+        })
+    }
+}
+
+fn normalize_host(host: &str) -> String {
+    host.strip_suffix('.').unwrap_or(host).to_ascii_lowercase()
 }

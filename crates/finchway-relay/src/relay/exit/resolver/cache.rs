@@ -2,7 +2,7 @@
 
 use std::{num::NonZero, sync::Arc, time::Duration};
 
-use hickory_proto::rr::{Name, RData, RecordType};
+use hickory_proto::rr::{Name, RecordType};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::{sync::OnceCell, time::Instant};
@@ -22,7 +22,7 @@ type Key = (Name, RecordType);
 type Slot = Arc<OnceCell<Entry>>;
 
 struct Entry {
-    records: Option<Vec<RData>>,
+    answer: Option<Answer>,
     expires_at: Instant,
 }
 
@@ -43,19 +43,19 @@ impl Cache {
         &self,
         key: Key,
         query: impl Future<Output = Option<Answer>>,
-    ) -> Option<Vec<RData>> {
+    ) -> Option<Answer> {
         let create_entry = || async {
             let answer = query.await;
             let ttl = answer.as_ref().and_then(|answer| answer.ttl_seconds);
             Entry {
                 expires_at: Instant::now() + ttl.map_or(Duration::ZERO, draw_lifetime),
-                records: answer.map(|answer| answer.records),
+                answer,
             }
         };
         self.get_slot(key)
             .get_or_init(create_entry)
             .await
-            .records
+            .answer
             .clone()
     }
 

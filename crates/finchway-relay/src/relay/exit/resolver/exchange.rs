@@ -29,7 +29,7 @@ const MAX_DATAGRAM_BYTES: usize = 4096;
 
 const MAX_RECORDS_PER_TYPE: usize = 8;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Answer {
     /// Empty if the name has no records of the requested types.
     pub records: Vec<RData>,
@@ -167,14 +167,16 @@ impl Exchange {
         self.failure = Some(io::Error::other(cause));
     }
 
-    /// A recursive server has followed the aliases, whose TTLs count too.
+    /// A recursive server has followed the aliases, whose TTLs count too. An unspecified address is
+    /// a filtering server's denial, and no record.
     fn add_records(&mut self, record_type: RecordType, response: Message) {
         let ttls = response.answers.iter().map(|record| record.ttl);
         let ttl_seconds = ttls.chain(self.answer.ttl_seconds).min();
         let records = response
             .answers
             .into_iter()
-            .filter(|record| record.record_type() == record_type);
+            .filter(|record| record.record_type() == record_type)
+            .filter(|record| !record.data.ip_addr().is_some_and(|ip| ip.is_unspecified()));
         for record in records.take(MAX_RECORDS_PER_TYPE) {
             self.answer.records.push(record.data);
             self.answer.ttl_seconds = ttl_seconds;

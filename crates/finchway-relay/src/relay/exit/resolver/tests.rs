@@ -15,7 +15,7 @@ use tokio::{
     net::{TcpListener, UdpSocket},
 };
 
-use super::*;
+use super::{super::late_addresses::connect_resolved, *};
 
 const ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 7);
 
@@ -29,6 +29,12 @@ enum Mode {
     Rootless,
     /// Refuses queries for the root.
     RefusingRoot,
+    /// Answers 0.0.0.0 for `filtered.test`.
+    FilteringByAddress,
+    /// Answers for the root and `a.test` only, like a cache whose upstream server has failed.
+    CacheOnly,
+    /// Has an IPv6 address too, and sends it 600 ms late.
+    LateForIpv6,
     NotRecursive,
     Silent,
     SilentForIpv6,
@@ -67,7 +73,11 @@ impl NameServer {
             tokio::select! {
                 Ok((length, peer)) = socket.recv_from(&mut buffer) => {
                     if let Some(response) = self.answer_query(&buffer[..length], true) {
-                        let (socket, delay) = (socket.clone(), *self.udp_delay.lock());
+                        let (socket, mut delay) = (socket.clone(), *self.udp_delay.lock());
+                        let query_type = Message::from_vec(&response).unwrap().queries[0].query_type;
+                        if (*self.mode.lock(), query_type) == (Mode::LateForIpv6, RecordType::AAAA) {
+                            delay += Duration::from_millis(600);
+                        }
                         tokio::spawn(async move {
                             sleep(delay).await;
                             socket.send_to(&response, peer).await.unwrap();
@@ -111,7 +121,24 @@ impl NameServer {
             (Mode::Filtering, "filtered.test.", _) => {
                 metadata.response_code = ResponseCode::NXDomain
             }
-            (_, "broken.test.", _) => metadata.response_code = ResponseCode::ServFail,
+            (Mode::FilteringByAddress, "filtered.test.", RecordType::A) => {
+                let data = RData::A(Ipv4Addr::UNSPECIFIED.into());
+                response
+                    .answers
+                    .push(Record::from_rdata(query.name, 1, data));
+            }
+            (Mode::CacheOnly, name, _) if name != "." && name != "a.test." => {
+                metadata.response_code = ResponseCode::ServFail
+            }
+            (Mode::LateForIpv6, _, RecordType::AAAA) => {
+                let data = RData::AAAA(Ipv6Addr::LOCALHOST.into());
+                response
+                    .answers
+                    .push(Record::from_rdata(query.name, 1, data));
+            }
+            (Mode::RefusingRoot, "unstable.test.", _) | (_, "broken.test.", _) => {
+                metadata.response_code = ResponseCode::ServFail
+            }
             (.., RecordType::A) => response.answers.extend([
                 Record::from_rdata(query.name, 1, RData::CNAME(CNAME(alias.clone()))),
                 Record::from_rdata(alias, 1, RData::A(ADDRESS.into())),
@@ -136,6 +163,18 @@ fn create_resolver(servers: &[&NameServer]) -> Resolver {
     Resolver {
         config: Mutex::new(Arc::new(config)),
         ..Resolver::default()
+    }
+}
+
+async fn wait_for_outage(resolver: &Resolver) {
+    let poll_outage = async {
+        while resolver.get_outage().is_none() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        () = resolver.check_health() => {}
+        result = timeout(Duration::from_secs(60), poll_outage) => result.unwrap(),
     }
 }
 
@@ -338,15 +377,7 @@ async fn a_server_that_denies_every_name_is_an_outage() {
         resolver.resolve_host("c.test").await,
         Err(LookupError::NoAnswer)
     );
-    let wait_for_outage = async {
-        while resolver.get_outage().is_none() {
-            sleep(Duration::from_millis(10)).await;
-        }
-    };
-    tokio::select! {
-        () = resolver.check_health() => {}
-        result = timeout(Duration::from_secs(60), wait_for_outage) => result.unwrap(),
-    }
+    wait_for_outage(&resolver).await;
     assert!(resolver.get_outage().unwrap().contains("NXDOMAIN"));
 
     let resolver = create_resolver(&[&server, &*NameServer::start(Mode::Answering).await]);
@@ -418,5 +449,68 @@ fn resolv_conf_is_read_as_the_c_library_reads_it() {
             SystemConfig::parse(text, "").name_servers,
             [expected.parse().unwrap()]
         );
+    }
+}
+
+#[tokio::test]
+async fn a_later_servers_unspecified_address_is_a_denial() {
+    let first_server = NameServer::start(Mode::Answering).await;
+    *first_server.udp_delay.lock() = Duration::from_millis(500);
+    let second_server = NameServer::start(Mode::FilteringByAddress).await;
+    let resolver = create_resolver(&[&first_server, &second_server]);
+    for host in ["a.test", "filtered.test"] {
+        assert_eq!(
+            resolver.resolve_host(host).await,
+            Ok(vec![ADDRESS.into()]),
+            "{host}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn cached_names_hide_no_outage() {
+    let resolver = create_resolver(&[&*NameServer::start(Mode::CacheOnly).await]);
+    resolver.resolve_host("a.test").await.unwrap();
+    resolver.resolve_host("b.test").await.unwrap_err();
+    wait_for_outage(&resolver).await;
+}
+
+#[tokio::test]
+async fn failure_of_the_last_resolved_domain_is_no_outage() {
+    let server = NameServer::start(Mode::Answering).await;
+    let resolver = create_resolver(&[&server]);
+    resolver.resolve_host("unstable.test").await.unwrap();
+    *server.mode.lock() = Mode::RefusingRoot;
+    resolver.resolve_host("broken.test").await.unwrap_err();
+    timeout(Duration::from_secs(1), resolver.check_health())
+        .await
+        .unwrap_err();
+    assert_eq!(resolver.get_outage(), None);
+}
+
+#[tokio::test]
+async fn late_ipv6_address_is_tried_if_the_ipv4_address_refuses_or_is_silent() {
+    for is_ipv4_silent in [false, true] {
+        let resolver = create_resolver(&[&*NameServer::start(Mode::LateForIpv6).await]);
+        let connect = |addresses: Result<Vec<IpAddr>, _>| async move {
+            match addresses.unwrap().into_iter().find(IpAddr::is_ipv6) {
+                None if is_ipv4_silent => std::future::pending().await,
+                address => address.ok_or("refused"),
+            }
+        };
+        let result = timeout(
+            Duration::from_secs(60),
+            connect_resolved(&resolver, "a.test", connect),
+        );
+        assert_eq!(result.await, Ok((Ok(Ipv6Addr::LOCALHOST.into()), true)));
+    }
+}
+
+#[tokio::test]
+async fn refusal_covers_all_addresses_only_if_both_queries_are_answered() {
+    for (mode, is_complete) in [(Mode::Answering, true), (Mode::SilentForIpv6, false)] {
+        let resolver = create_resolver(&[&*NameServer::start(mode).await]);
+        let result = connect_resolved(&resolver, "a.test", async |_| Err::<(), _>("refused"));
+        assert_eq!(result.await, (Err("refused"), is_complete), "{mode:?}");
     }
 }

@@ -1,0 +1,80 @@
+//! The settings of `docs/recipes.md`, read from that file, let nothing bypass the proxy.
+
+use std::{fs, net::TcpListener};
+
+use crate::support::*;
+
+/// Returns the first code block under `heading`.
+fn read_recipe(heading: &str) -> &'static str {
+    let recipes = include_str!("../../../../docs/recipes.md");
+    let (_, section) = recipes.split_once(&format!("\n## {heading}\n")).unwrap();
+    let block = section.split("```").nth(1).unwrap();
+    block.split_once('\n').unwrap().1.trim_end()
+}
+
+#[test]
+fn ssh_recipe_covers_each_spelling_of_a_host_and_needs_no_local_lookup() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let recipe = read_recipe("ssh, scp and rsync");
+    // Debian's `/etc/ssh/ssh_config` has this default.
+    fs::write(
+        &file,
+        format!("{recipe}\nHost *\nGSSAPIAuthentication yes\n"),
+    )
+    .unwrap();
+    for host in [
+        "example.org",
+        "Example.ORG",
+        "example.org.",
+        "home.finch",
+        "home.Finch.",
+    ] {
+        let mut command = create_command("ssh");
+        let settings = command
+            .args(["-T", "-G", "-F"])
+            .arg(file.path())
+            .arg(host)
+            .read_text();
+        assert_contains(&settings, "proxycommand finchway connect");
+        assert!(!settings.contains("gssapiauthentication yes"), "{host}");
+    }
+}
+
+#[test]
+#[ignore = "needs Chromium; .ci/run installs it and runs this test"]
+fn chromium_recipe_lets_no_page_send_multicast_dns() {
+    // The image keeps the page loading until Chromium's timeout, since the proxy never answers.
+    const PAGE: &str = "<img src='http://service.finch/'><script>(async () => {
+        const [caller, callee] = [new RTCPeerConnection(), new RTCPeerConnection()];
+        caller.createDataChannel('channel');
+        await caller.setLocalDescription();
+        await callee.setRemoteDescription(caller.localDescription);
+        await callee.setLocalDescription();
+        await caller.setRemoteDescription(callee.localDescription);
+        await caller.addIceCandidate({candidate: 'candidate:7 1 udp 9 peer.local 4000 typ host', sdpMid: '0'});
+        document.title = 'added ' + 6 * 7;
+    })()</script>";
+    run_in_namespaces(|| {
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("page.html"), PAGE).unwrap();
+        let _proxy = TcpListener::bind("127.0.0.1:9050").unwrap();
+        run_script(
+            "ip link add line up type veth peer router; ip link set router up
+             ip address add 11.0.0.2/24 dev line; ip route add default via 11.0.0.1
+             nft 'add table inet test; add chain inet test output { type filter hook output priority 0; }
+                  add rule inet test output meta l4proto udp counter'",
+        );
+        let (path, recipe) = (directory.path().display(), read_recipe("Chromium"));
+        // A busy host may need a longer timeout to run the script.
+        let has_run = [3000, 10_000, 30_000].iter().any(|timeout_ms| {
+            let document = run_script(&format!(
+                "export HOME={path}; {recipe} --headless --no-sandbox --disable-gpu \
+                 --timeout={timeout_ms} --dump-dom file://{path}/page.html"
+            ));
+            String::from_utf8_lossy(&document).contains("added 42")
+        });
+        assert!(has_run, "the page's script did not finish");
+        let rules = String::from_utf8(run_script("nft list ruleset")).unwrap();
+        assert_contains(&rules, "counter packets 0 ");
+    });
+}

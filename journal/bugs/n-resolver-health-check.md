@@ -1,0 +1,14 @@
+# The resolver's health check asked the wrong questions
+
+**Found by** an independent model's test of [the previous repair](n-slow-lookup-outage.md), which had added the latest resolved name to the check.
+
+**How it showed.** Behind dnsmasq without an upstream, 30 of 30 names failed and the exit reported no outage: that name is the one sure to be cached. The release had reported it.
+And if that name's own domain broke, at a server that refuses the root, the exit declared an outage that did not exist.
+
+**Cause.** A fixed or remembered name tests the cache, or one domain. By reading, the query for the root had the same fault at any resolver that caches it.
+
+**Fix.** The check asks for a random name under each of two infrastructure domains, and repeats the failed lookup. A denial is an answer, unless the server denies everything.
+
+**Tests.** `cached_names_hide_no_outage` and `failure_of_the_last_resolved_domain_is_no_outage` fail with the old questions. Both scripts pass now.
+
+**Cost.** A name server without any access to the public DNS has an outage from a failed lookup to the next answer.

@@ -1,0 +1,13 @@
+# The ssh recipe leaked names and connections
+
+**Found by** an independent model's test of the recipes, which captured the client's packets.
+
+**How it showed.** `ssh Example.org` and `ssh example.org.` connected directly, 20 of 20 times. If the server offered GSSAPI, five logins to `home.finch` sent 20 queries to the local resolver.
+
+**Cause.** `Host` patterns are literal and case-sensitive. Debian enables GSSAPI, whose library looks up the host itself.
+
+**Fix.** The recipe uses `Match originalhost`, lists the names with a final dot too, and disables GSSAPI. The script now sees no packet.
+
+**Test.** `ssh_recipe_covers_each_spelling_of_a_host_and_needs_no_local_lookup` reads the recipe from the manual, and fails with the old one.
+
+**Cost.** No Kerberos login to those hosts.
