@@ -21,4 +21,4 @@ internal names, and the manual now gives the exception and its reason.
 **After.** 0 of 20 names fail, as in the control.
 
 **Cost and rest.** While the first server is silent, a missing name takes 5 s, as with the C library. The first lookups at a silent resolver take 10 s instead of 5. A later server's *records*
-can still win a race, and a server that answers everything with an empty success is believed.
+can still win a race.

@@ -276,10 +276,9 @@ impl Resolver {
         if let Some(record) = answer.records.first() {
             self.denial_check
                 .record_resolution(server, name, record.record_type());
-        } else if answer.is_name_denied && self.denial_check.denies_everything(server, config).await
-        {
+        } else if self.denial_check.denies_everything(server, config).await {
             return Err(io::Error::other(
-                "the server answers NXDOMAIN to every query",
+                "the server answers every query with NXDOMAIN or no records",
             ));
         }
         Ok(answer)

@@ -1,4 +1,4 @@
-//! Finds a name server that answers NXDOMAIN to everything.
+//! Finds a name server that answers every query with NXDOMAIN, or with no records.
 
 use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -9,12 +9,14 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::{exchange::query_server, system::SystemConfig};
+use super::{exchange::query_server, name::parse_name, system::SystemConfig};
 
 const VERDICT_LIFETIME: Duration = Duration::from_secs(5);
 
 /// A server that takes longer is believed.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+
+const EXISTING_HOST: &str = "a.root-servers.net";
 
 #[derive(Default)]
 pub struct DenialCheck(Mutex<HashMap<SocketAddr, ServerState>>);
@@ -37,7 +39,8 @@ impl DenialCheck {
     }
 
     /// Returns whether `server` denies the root, which always exists. Some servers with a fixed
-    /// list of names do that too, so it must also deny the last name that it has resolved.
+    /// list of names do that too, so it must also deny the last name that it has resolved. An
+    /// empty answer counts only if `EXISTING_HOST` has no address either.
     pub async fn denies_everything(&self, server: SocketAddr, config: &SystemConfig) -> bool {
         let (resolved_question, verdict) = {
             let (mut states, now) = (self.0.lock(), Instant::now());
@@ -49,13 +52,19 @@ impl DenialCheck {
         };
         let check_questions = async {
             let questions = [Some((Name::root(), RecordType::NS)), resolved_question];
+            let mut has_empty_answer = false;
             for (name, record_type) in questions.into_iter().flatten() {
-                let result = query_server(server, config, &name, &[record_type]).await;
-                if !result.is_ok_and(|answer| answer.is_name_denied) {
-                    return false;
+                match query_server(server, config, &name, &[record_type]).await {
+                    Ok(answer) if answer.records.is_empty() => {
+                        has_empty_answer |= !answer.is_name_denied
+                    }
+                    _ => return false,
                 }
             }
-            true
+            let name = parse_name(EXISTING_HOST).expect("EXISTING_HOST is a valid name");
+            !has_empty_answer
+                || (query_server(server, config, &name, &[RecordType::A]).await)
+                    .is_ok_and(|answer| answer.records.is_empty() && !answer.is_name_denied)
         };
         let compute_verdict =
             || async { timeout(CHECK_TIMEOUT, check_questions).await == Ok(true) };

@@ -514,3 +514,14 @@ async fn refusal_covers_all_addresses_only_if_both_queries_are_answered() {
         assert_eq!(result.await, (Err("refused"), is_complete), "{mode:?}");
     }
 }
+
+#[tokio::test]
+async fn a_server_without_any_records_is_an_outage() {
+    let server = NameServer::start(Mode::Failing(ResponseCode::NoError)).await;
+    let resolver = create_resolver(&[&server]);
+    assert_eq!(
+        resolver.resolve_host("a.test").await,
+        Err(LookupError::NoAnswer)
+    );
+    wait_for_outage(&resolver).await;
+}
