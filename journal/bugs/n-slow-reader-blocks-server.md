@@ -1,11 +1,41 @@
-# A reader that slows down still blocks its server for over a minute
+# A reader that slowed down still blocked its server for over a minute
 
 **Found by** an independent model's test of [the first repair](n-slow-reader-stalls-sender.md). After 30 MB read quickly and then 40 to 128 kB/s, a server's write blocked for up to 134 s, against 47 s over
-plain TCP. A server with a send timeout of 60 s then aborts, and the application gets a reset. **Open; no fix has been tried yet.**
+plain TCP. A server with a send timeout of 60 s then aborts, and the application gets a reset.
 
-**Suspected cause**, from the code. The stream's credit now follows the reader, but the exit's window for the server does not. A turn empties the socket, up to 1.25 MB, and the next is due only when nearly
-all of that has been sent. The window also halves in each such turn. So the server gets back megabytes less than the reader has taken, and Linux wakes a writer only when a third of its send buffer is free.
+**Causes.** Linux wakes a writer when a third of its send buffer is free, up to 1.4 MB. So every megabyte that reaches the server late adds 25 s at 40 kB/s.
 
-**Next.** Let a server's window shrink by only a part of what the circuit has taken, as the stream's does, while the stream waits for credit and not for the line.
+1. The exit's window for the server fell to its minimum, and no turn came until megabytes of backlog had drained.
+2. Progress comes in steps. The reader's kernel reopens its window per sixteenth of a buffer of up to 32 MiB, and the stream's credit rises and falls with each such step.
+   Plain TCP has only the first of these. An endpoint's autotuned socket added a third, and blocked a service for 109 s although it has no paced window.
 
-**Test.** `reader_that_slows_down_blocks_its_server_for_less_than_a_minute` reports its outcome.
+**Fix**, in `ingress/backlog_target.rs`, for every socket from which a stream reads: at exits, endpoints and clients.
+
+- A backlog that has kept a stream from taking input for 3 s becomes its target. The peer may replace 63/64 of what the circuit takes, or half if memory is short.
+- A stalled stream reads ahead at 40 kB/s, by up to a twelfth of its transfer and 4 MiB, while 40% of the memory for windows is free.
+- An autotuned buffer stops growing at 4 MiB.
+
+Longest blocked write in seconds, over 170 s. Each cell has one transfer at 28 kB/s, and then the worse of two at 40 kB/s. All 42 transfers of a column shared one network.
+
+| | Before | Only the target | With a read-ahead within half of the stream's memory share | As kept |
+|---|--:|--:|--:|--:|
+| Plain TCP, local | 73; 48 | | 60; 49 | 66; 51 |
+| Plain TCP, 10 ms | 53; 44 | | 67; 52 | 59; 53 |
+| Download, local server | 117; over 170 | 108; 78 | 94; 102 | 36; 41 |
+| Download, server 10 ms away | Over 170 | 95; 92 | 114; 100 | 36; 36 |
+| Download from an endpoint | 109; 86 | | 86; 38 | 40; 42 |
+| Upload | 44; 39 | | 79; 41 | 33; 25 |
+| Upload to an endpoint | 68; 55 | | 51; 65 | 21; 28 |
+
+At 64 and 128 kB/s the longest wait fell from 137 s to 38.
+
+**Wrong guesses.** We expected the first rule to be enough, but it only passes the steps on. The share of memory then ended the read-ahead just when it was needed, because a distant server's backlog
+alone is about half of that share.
+
+**Limits.** A reader that stops for good still blocks its sender, as over plain TCP. Without free memory there is no read-ahead, and the second column applies, or worse. At the default limit, that takes about
+20 readers that slow down from tens of megabytes a second at the same time. We preferred this to closing stalled streams.
+
+**Tests.** `a_server_replaces_what_a_slowed_circuit_takes_from_a_large_backlog` and `a_writer_is_woken_between_two_steps_of_its_readers_window` cover the two rules, and fail without them.
+`reader_that_slows_down_blocks_its_server_for_less_than_a_minute` now asserts its bound.
+
+**Cost.** A paused or slow transfer holds up to 4 MiB more, and keeps its backlog longer. An endpoint's service moves at most about 4 MiB per round trip.

@@ -9,11 +9,12 @@
 //! | `division` | Each source's share of that rate |
 //! | `link_rates` | Announces the shares to peers |
 //! | `server_windows`, `turn_pacer`, `request_queue` | Open servers' windows at the rate that links leave |
-//! | `stream_input`, `paced_stream`, `turn_limits`, `window_size`, `refill_timer`, `receive_buffer`, `initial_window` | The window of one server |
+//! | `stream_input`, `paced_stream`, `turn_limits`, `window_size`, `backlog_target`, `refill_timer`, `receive_buffer`, `initial_window` | The window of one server |
 //!
 //! `journal/ingress.md` has the measurements behind the constants.
 
 mod arrivals;
+mod backlog_target;
 mod disputed_delay;
 mod division;
 mod downlink;

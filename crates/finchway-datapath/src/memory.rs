@@ -63,6 +63,17 @@ const WINDOW_DIVISOR: f64 = 16.0;
 /// Holders that have stalled may keep this part of the elastic memory.
 const MAX_STALLED_PERCENT: usize = 80;
 
+/// How much memory is left for a stream's backlog.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum MemoryPressure {
+    /// The backlog may grow.
+    #[default]
+    Low,
+    Moderate,
+    /// Memory is short, and the stream exceeds its share.
+    High,
+}
+
 /// The totals of all workers.
 pub(crate) struct MemoryBudget {
     limit: AtomicUsize,
@@ -178,6 +189,19 @@ impl MemoryAccount {
         let free_bytes = self.get_free_bytes() as f64;
         let limit = free_bytes * free_bytes / (WINDOW_DIVISOR * self.elastic_limit as f64);
         (limit as usize).saturating_sub(charge.used + charge.reserved)
+    }
+
+    /// Returns the pressure on a stream that holds `charge`. Backlogs stop growing, and then shrink,
+    /// before stalled holders would be closed.
+    pub fn compute_pressure(&self, charge: Charge) -> MemoryPressure {
+        let free_bytes = self.get_free_bytes();
+        if free_bytes > self.elastic_limit / 5 * 2 {
+            MemoryPressure::Low
+        } else if free_bytes > self.elastic_limit / 4 || self.get_spare_window_bytes(charge) > 0 {
+            MemoryPressure::Moderate
+        } else {
+            MemoryPressure::High
+        }
     }
 
     /// Returns this worker's part of what stalled holders may keep, if all holders together exceed that.

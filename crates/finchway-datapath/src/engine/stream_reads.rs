@@ -83,9 +83,11 @@ impl Engine {
     /// Counts the socket's arrivals, and passes on as many as the stream needs.
     pub(super) fn read_stream_data(&mut self, key: StreamKey) {
         let has_arrivals = self.count_stream_arrivals(key);
+        let pressure = self.memory.compute_pressure(self.streams[key].charge);
         let Some((connection, sender)) = split_stream(&mut self.streams[key]) else {
             return;
         };
+        connection.input.set_memory_pressure(pressure);
         let (servers, now) = (&mut self.ingress.servers, self.now);
         if connection.is_read_closed() || connection.is_read_finished() {
             servers.remove_stream(&mut connection.input, now);
@@ -105,7 +107,10 @@ impl Engine {
         }
         while !connection.is_read_finished()
             && let new_bytes @ 1.. = compute_read_size(sender, self.memory.get_spare_bytes())
-            && (kind.is_some() || sender.get_unsent_bytes() < MIN_READ_SIZE)
+            && let unsent_bytes = sender.get_unsent_bytes()
+            && (kind.is_some()
+                || connection.input.update_deficit(unsent_bytes, now) >= UNPACED_READ_SIZE
+                || unsent_bytes < MIN_READ_SIZE)
         {
             // Only a read finds the end of the stream.
             let length = (connection.input.compute_read_length(new_bytes)).clamp(
@@ -118,6 +123,11 @@ impl Engine {
             );
             if length == 0 || !connection.read_into(sender, buffer, is_peek) || is_peek {
                 return;
+            }
+            if kind.is_none() {
+                let byte_count = sender.get_unsent_bytes() - unsent_bytes;
+                let is_refilling = unsent_bytes >= MIN_READ_SIZE;
+                (connection.input).record_unpaced_read(byte_count, unsent_bytes, is_refilling, now);
             }
         }
     }

@@ -46,6 +46,8 @@ pub(super) struct PacedStream {
     /// When the first arrival of a near server is counted.
     pub first_read_at: Option<Instant>,
     window: WindowSize,
+    /// The window that brings the backlog up to its target.
+    pub deficit_bytes: usize,
     pub refills: RefillTimer,
     /// The payload of the server's full segments.
     segment_bytes: usize,
@@ -105,6 +107,7 @@ impl PacedStream {
             connected_at: now,
             first_read_at: None,
             window: WindowSize::new(window_bytes, refills.get_min_rtt(), now),
+            deficit_bytes: 0,
             refills,
             has_used_small_window: false,
             segment_bytes: sample.mss,
@@ -236,6 +239,7 @@ impl PacedStream {
             && buffer.get_unread_bytes() > 0
             && (count_surplus_bytes(unsent_bytes) == 0
                 || self.compute_free_bytes(buffer, unsent_bytes) >= step_bytes
+                || self.deficit_bytes >= step_bytes
                 || (self.reopen_at.is_some_and(|time| time <= now)
                     && unsent_bytes < self.window.get_bytes() + BURST_WINDOW_BYTES))
     }
@@ -272,7 +276,9 @@ impl PacedStream {
         // What arrives in one iteration of the event loop shows how fast the downlink is at least.
         let max_bytes = (limits.burst_bytes).max(2 * mem::take(&mut self.max_arrival_bytes));
         let (max_bytes, open_bytes) = (max_bytes.min(limits.round_bytes), buffer.get_open_bytes());
-        let mut size = open_bytes + self.compute_free_bytes(buffer, unsent_bytes).min(max_bytes);
+        let mut size = (open_bytes + self.compute_free_bytes(buffer, unsent_bytes))
+            .max(self.deficit_bytes)
+            .min(open_bytes + max_bytes);
         if limits.follows_use {
             size = size.min(self.window.compute_usable_bytes(now) + buffer.get_unread_bytes());
         }
@@ -341,6 +347,11 @@ impl PacedStream {
         self.segment_bytes
             .max(SEGMENT_BYTES)
             .next_multiple_of(WINDOW_UNIT_BYTES)
+    }
+
+    /// Returns whether only the backlog's target asks for a turn.
+    pub fn is_refilling(&self, buffer: &ReceiveBuffer, unsent_bytes: usize) -> bool {
+        self.deficit_bytes > 0 && self.compute_free_bytes(buffer, unsent_bytes) == 0
     }
 
     fn compute_free_bytes(&self, buffer: &ReceiveBuffer, unsent_bytes: usize) -> usize {

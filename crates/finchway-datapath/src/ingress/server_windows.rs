@@ -147,6 +147,9 @@ impl ServerWindows {
         unsent_bytes: usize,
         now: Instant,
     ) -> Demand {
+        let backlog_bytes = unsent_bytes + input.get_pending_bytes() - byte_count;
+        (input.backlog_target).record_input(byte_count, backlog_bytes, now);
+        input.update_deficit(unsent_bytes, now);
         let (Some(stream), buffer) = (&mut input.pacing, &input.buffer) else {
             return Demand::Low;
         };
@@ -270,6 +273,7 @@ impl ServerWindows {
         unsent_bytes: usize,
         now: Instant,
     ) -> io::Result<Option<ReadKind>> {
+        input.update_deficit(unsent_bytes, now);
         let (Some(stream), buffer) = (&mut input.pacing, &mut input.buffer) else {
             return Ok(None);
         };
@@ -279,6 +283,7 @@ impl ServerWindows {
         }
         self.request_turn(stream, buffer, unsent_bytes, now);
         if let Some((_, grant_bytes)) = stream.turn.take_if(|(start_time, _)| *start_time <= now) {
+            (input.backlog_target).record_turn(stream.is_refilling(buffer, unsent_bytes), now);
             stream.open_window(buffer, socket, grant_bytes, now < self.lossy_until, now)?;
             return Ok(Some(ReadKind::Turn));
         }

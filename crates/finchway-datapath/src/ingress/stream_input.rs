@@ -6,11 +6,15 @@ use finchway_protocol::cell::CellSize;
 
 use super::{
     SEGMENT_PAYLOAD_BYTES,
+    backlog_target::BacklogTarget,
     initial_window::{IDLE_WINDOW_DELAY, ORDINARY_WINDOW_BYTES},
     paced_stream::{PacedStream, Request},
     receive_buffer::ReceiveBuffer,
 };
-use crate::socket::{SocketIo, SocketOption};
+use crate::{
+    memory::MemoryPressure,
+    socket::{SocketIo, SocketOption},
+};
 
 /// The kernel's buffer for each direction of a stream's socket, outside `max_queue_memory`.
 /// Unread bytes beyond it are charged to the stream.
@@ -19,11 +23,16 @@ pub(crate) const KERNEL_BUFFER_BYTES: usize = 256 * 1024;
 /// With fewer unsent bytes, a stream is starved: it cannot fill its next cell.
 pub(super) const STARVED_BYTES: usize = CellSize::Large.to_bytes();
 
+/// An unpaced buffer stops growing here. Linux reopens a closed window only when a sixteenth of the
+/// buffer is free, and a peer must not wait long for that.
+const MAX_AUTOTUNED_BYTES: usize = 4 << 20;
+
 #[derive(Debug)]
 pub(crate) struct StreamInput {
     pub(super) buffer: ReceiveBuffer,
     /// Present while the worker paces the socket's window.
     pub(super) pacing: Option<Box<PacedStream>>,
+    pub(super) backlog_target: BacklogTarget,
     has_loopback_peer: bool,
 }
 
@@ -34,6 +43,7 @@ impl StreamInput {
         Self {
             buffer: ReceiveBuffer::default(),
             pacing: None,
+            backlog_target: BacklogTarget::default(),
             has_loopback_peer: socket.has_loopback_peer(),
         }
     }
@@ -70,6 +80,33 @@ impl StreamInput {
             .saturating_sub(KERNEL_BUFFER_BYTES)
     }
 
+    pub fn set_memory_pressure(&mut self, pressure: MemoryPressure) {
+        self.backlog_target.memory_pressure = pressure;
+    }
+
+    /// Returns the bytes to take now only so that the socket's peer is not blocked for long.
+    pub fn update_deficit(&mut self, unsent_bytes: usize, now: Instant) -> usize {
+        let Some(pacing) = &mut self.pacing else {
+            return self.backlog_target.update_deficit(unsent_bytes, now);
+        };
+        pacing.deficit_bytes = (self.backlog_target)
+            .update_deficit(unsent_bytes + self.buffer.get_pending_bytes(), now)
+            .min(ORDINARY_WINDOW_BYTES);
+        pacing.deficit_bytes
+    }
+
+    /// Takes a read of an unpaced socket, which `is_refilling` if only a deficit has caused it.
+    pub fn record_unpaced_read(
+        &mut self,
+        byte_count: usize,
+        unsent_bytes: usize,
+        is_refilling: bool,
+        now: Instant,
+    ) {
+        self.backlog_target.record_turn(is_refilling, now);
+        (self.backlog_target).record_input(byte_count, unsent_bytes, now);
+    }
+
     /// Lets the kernel enlarge an unpaced buffer only if the stream may take `spare_bytes` more memory.
     /// The peer fills whatever it is offered, up to `tcp_rmem`. A loopback peer needs no more than the default.
     pub fn limit_growth(&mut self, socket: &dyn SocketIo, spare_bytes: usize) {
@@ -77,8 +114,9 @@ impl StreamInput {
             return;
         }
         let is_stopped = self.has_loopback_peer
-            || (socket.read_receive_buffer_size())
-                .is_ok_and(|size| 2 * size > KERNEL_BUFFER_BYTES + spare_bytes);
+            || (socket.read_receive_buffer_size()).is_ok_and(|size| {
+                size >= MAX_AUTOTUNED_BYTES || 2 * size > KERNEL_BUFFER_BYTES + spare_bytes
+            });
         self.buffer.stop_growth(socket, is_stopped);
     }
 

@@ -15,6 +15,7 @@ use crate::{
         Downlink, ReadKind, StreamInput, downlink::Budget, receive_buffer::SEGMENT_BYTES,
         server_windows::ServerWindows, to_wire_bytes,
     },
+    memory::MemoryPressure,
     table::{StreamKey, StreamKind, Table},
     testing::memory_socket::{Wire, WireSettings},
 };
@@ -276,6 +277,26 @@ fn a_distant_window_fills_the_line_and_shrinks_with_its_circuit() {
     let stream = &exit.streams[key];
     assert!(stream.unsent_bytes + stream.input.buffer.get_size() < 25_000);
     assert!(exit.measure_second().0 > 0.038);
+}
+
+#[test]
+fn a_server_replaces_what_a_slowed_circuit_takes_from_a_large_backlog() {
+    for (circuit_rate, round_trip_milliseconds) in [(2, 50), (10, 50), (10, 200), (40, 200)] {
+        let mut exit = Exit::new();
+        let key = exit.send_request(round_trip_milliseconds, ENDLESS);
+        exit.run_for(3000);
+        exit.circuit_rate = circuit_rate;
+        // This excludes the read-ahead.
+        exit.streams[key]
+            .input
+            .set_memory_pressure(MemoryPressure::Moderate);
+        exit.run_for(5000);
+        let previous_bytes = exit.streams[key].received_bytes;
+        exit.run_for(20_000);
+        let byte_count = exit.streams[key].received_bytes - previous_bytes;
+        let fraction = byte_count as f64 / (20_000 * circuit_rate) as f64;
+        assert!((0.9..1.1).contains(&fraction), "{circuit_rate}: {fraction}");
+    }
 }
 
 #[test]
