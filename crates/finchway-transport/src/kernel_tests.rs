@@ -133,6 +133,23 @@ async fn half_of_a_closed_window_is_announced_before_its_bytes_are_read() {
     wait_until(|| socket.count_unread_bytes() >= unread_bytes + 1408);
 }
 
+/// An exit without spare memory gives a stream turns in which it reads nothing.
+#[tokio::test]
+async fn turns_that_read_nothing_do_not_accumulate_half_windows() {
+    const WINDOW_BYTES: usize = 65_536;
+    let (socket, mut buffer) = connect_backlogged_socket().await;
+    let initial_bytes = buffer.get_unread_bytes();
+    for _ in 0..50 {
+        buffer.close_window(&socket).unwrap();
+        socket.set_option(SocketOption::QuickAck).unwrap();
+        buffer.announce_half_window(&socket, WINDOW_BYTES).unwrap();
+        buffer.set_size(&socket, WINDOW_BYTES).unwrap();
+        wait_until(|| buffer.count_arrivals(&socket) == 0);
+    }
+    let byte_count = buffer.get_unread_bytes() - initial_bytes;
+    assert!(byte_count <= 4 * WINDOW_BYTES, "{byte_count} bytes arrived");
+}
+
 #[tokio::test]
 async fn a_read_skips_the_bytes_that_a_peek_has_returned() {
     let (socket, mut buffer) = connect_backlogged_socket().await;

@@ -308,7 +308,8 @@ impl PacedStream {
     ) -> io::Result<()> {
         let size = (buffer.get_open_bytes() + grant_bytes).max(self.get_segment_window());
         if self.is_window_full(buffer) {
-            self.refills.start_sample(size, now);
+            // Bytes beyond the advertised window take a second round trip, which is no queueing delay.
+            (self.refills).start_sample(size.min(buffer.get_max_window_bytes()), now);
             self.ack_due_at = None;
             if is_lossy {
                 buffer.announce_half_window(socket, size)?;

@@ -34,6 +34,8 @@ pub struct ReceiveBuffer {
     /// An estimate of the largest window that the kernel will advertise, its `rcv_ssthresh`. Only data
     /// that finds more room than that in the buffer raises it.
     max_window_bytes: usize,
+    /// The window has been opened beyond bytes that no read has consumed yet.
+    is_half_window_announced: bool,
     unread_bytes: usize,
     /// The first part of `unread_bytes`, which has been passed on.
     peeked_bytes: usize,
@@ -85,6 +87,10 @@ impl ReceiveBuffer {
     /// Returns the bytes that the peer may still send.
     pub fn get_open_bytes(&self) -> usize {
         self.size.saturating_sub(self.unread_bytes)
+    }
+
+    pub fn get_max_window_bytes(&self) -> usize {
+        self.max_window_bytes
     }
 
     #[cfg(test)]
@@ -161,8 +167,13 @@ impl ReceiveBuffer {
     ///
     /// The memory that the unread bytes take is unknown, so the buffer grows in steps. The first peek
     /// that finds room for a segment sends the update.
+    ///
+    /// Does nothing until a read has emptied the buffer since the previous announcement. A turn without
+    /// spare memory leaves bytes unread, and each announcement would add to them.
     pub fn announce_half_window(&mut self, socket: &dyn SocketIo, size: usize) -> io::Result<()> {
-        if self.kernel_size != Some(0) {
+        if self.kernel_size != Some(0)
+            || std::mem::replace(&mut self.is_half_window_announced, true)
+        {
             return Ok(());
         }
         let min_size = self.unread_bytes / 2;
@@ -209,6 +220,7 @@ impl ReceiveBuffer {
         } else {
             self.peeked_bytes -= old_bytes;
             self.unread_bytes = self.unread_bytes.saturating_sub(byte_count);
+            self.is_half_window_announced &= self.unread_bytes > 0;
         }
         Ok((byte_count > 0).then_some(&buffer[old_bytes..byte_count]))
     }

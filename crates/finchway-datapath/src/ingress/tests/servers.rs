@@ -63,6 +63,7 @@ struct Exit {
     circuit_rate: usize,
     /// The segment size of new streams.
     segment_bytes: usize,
+    initial_window_bytes: usize,
     /// When each segment in the downlink's queue will have arrived.
     queue: VecDeque<(Instant, StreamKey, usize)>,
     now: Instant,
@@ -83,15 +84,16 @@ impl Exit {
             streams: Table::new(),
             circuit_rate: ENDLESS,
             segment_bytes: SEGMENT_BYTES,
+            initial_window_bytes: 3 * SEGMENT_BYTES,
             queue: VecDeque::new(),
             now,
         }
     }
 
-    /// Sends a request on a new stream with a window of three segments.
+    /// Sends a request on a new stream with a window of `initial_window_bytes`.
     fn send_request(&mut self, round_trip_milliseconds: u64, answer_bytes: usize) -> StreamKey {
         let settings = WireSettings {
-            capacity: 6 * SEGMENT_BYTES,
+            capacity: 2 * self.initial_window_bytes,
             ..WireSettings::default()
         };
         let sample = TcpSample {
@@ -210,6 +212,25 @@ fn requests_to_a_server_that_never_answers_delay_no_later_request() {
     assert!(exit.is_request_held(keys[0]));
     exit.run_for(10);
     assert!(!exit.is_request_held(keys[0]));
+}
+
+#[test]
+fn the_growth_of_the_least_window_is_no_queueing_delay() {
+    let mut exit = Exit::new();
+    exit.initial_window_bytes = crate::ingress::initial_window::MIN_WINDOW_BYTES;
+    let mut delays = Vec::new();
+    for _ in 0..40 {
+        exit.send_request(50, 4000);
+        exit.run_for(5);
+        let sample = exit.servers.compute_sample(exit.now);
+        delays.extend(
+            sample
+                .filter(|sample| sample.rate > 0.0)
+                .map(|sample| sample.delay),
+        );
+    }
+    let max_delay = delays.into_iter().reduce(f64::max).unwrap();
+    assert!(max_delay < 0.005, "an idle line had {max_delay} s of delay");
 }
 
 #[test]
