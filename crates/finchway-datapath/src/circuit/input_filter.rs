@@ -18,7 +18,7 @@ const ANSWERS_PER_OPEN: u32 = 7;
 /// A far end also probes after a stall notice, once per [`NOTICE_PROBE_INTERVAL`].
 const UNREQUESTED_PROBE_BURST: u64 = 4;
 
-/// The least that data for a departed stream costs, and the room that this rounding needs.
+/// The least that a cell with data for a departed stream costs, and the room that this rounding needs.
 const MIN_ABSORBED_BYTES: u64 = 128;
 const ABSORPTION_MARGIN_BYTES: u64 = 32 * 1024;
 
@@ -31,6 +31,8 @@ pub(crate) struct InputFilter {
     spent_interval_count: u64,
     /// The credit that streams had left when they moved away or closed.
     absorbable_bytes: u64,
+    /// The cell that is being read has data for such a stream.
+    has_absorbed_data: bool,
 }
 
 impl InputFilter {
@@ -69,10 +71,12 @@ impl InputFilter {
     }
 
     pub fn absorb_data(&mut self, byte_count: usize) -> Result<(), ProtocolError> {
-        let (byte_count, credit) = (
-            MIN_ABSORBED_BYTES.max(byte_count as u64),
-            self.absorbable_bytes,
-        );
+        self.has_absorbed_data = true;
+        self.charge_credit(byte_count as u64)
+    }
+
+    fn charge_credit(&mut self, byte_count: u64) -> Result<(), ProtocolError> {
+        let credit = self.absorbable_bytes;
         self.absorbable_bytes = credit
             .checked_sub(byte_count)
             .ok_or(ProtocolError::CreditExceeded { byte_count, credit })?;
@@ -84,6 +88,9 @@ impl InputFilter {
         content: CellContent,
         circuit_age: Duration,
     ) -> Result<(), ProtocolError> {
+        if std::mem::take(&mut self.has_absorbed_data) {
+            self.charge_credit(MIN_ABSORBED_BYTES.saturating_sub(content.data_length as u64))?;
+        }
         self.answer_count += u64::from(!content.has_data());
         let interval_count = circuit_age.as_secs() / NOTICE_PROBE_INTERVAL.as_secs();
         if self.answer_count > self.permitted_answer_count

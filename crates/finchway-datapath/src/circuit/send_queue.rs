@@ -1,9 +1,12 @@
 //! The order in which the streams of one circuit fill its cells.
 
-use std::{collections::VecDeque, time::Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use finchway_protocol::cell::CellSize;
-use finchway_scheduler::{TokenBucket, priority::LOW_RATE_CELL_BYTES_PER_SECOND};
+use finchway_scheduler::{RateMeter, TokenBucket, priority::LOW_RATE_CELL_BYTES_PER_SECOND};
 
 use crate::table::StreamKey;
 
@@ -11,6 +14,15 @@ use crate::table::StreamKey;
 /// needs one socket write for them.
 const MAX_TURN_BYTES: usize = 16 * 1024;
 const TURNS_PER_QUANTUM: usize = 200;
+
+/// A relay may forward only two cells of a circuit in a second, however many streams it carries. So
+/// the streams divide each cell, or what the circuit has recently sent in this time if that is more.
+const ROUND_SECONDS: f64 = 0.02;
+const RATE_TIME_CONSTANT: Duration = Duration::from_secs(1);
+
+/// A stream's share of a cell is a multiple of this, and its header adds about 4 bytes. A client takes
+/// a multiple of this prime in a bulk cell as a sign that the stream has more data.
+pub(crate) const SHARE_UNIT: usize = 43;
 
 /// Beyond this rate and burst, small messages wait and share a cell, so that relays see a low rate.
 const PARTIAL_CELLS_PER_SECOND: f64 =
@@ -23,7 +35,10 @@ pub(crate) struct SendQueue {
     streams: VecDeque<(usize, StreamKey)>,
     /// Cell bytes that the first stream has filled in its current turn.
     turn_bytes: usize,
+    /// The turns of the current round.
+    turn_count: usize,
     partial_cells: TokenBucket,
+    sent_bytes: RateMeter,
 }
 
 impl SendQueue {
@@ -31,6 +46,8 @@ impl SendQueue {
         Self {
             streams: VecDeque::new(),
             turn_bytes: 0,
+            turn_count: 0,
+            sent_bytes: RateMeter::new(RATE_TIME_CONSTANT, now),
             partial_cells: TokenBucket::new(
                 PARTIAL_CELLS_PER_SECOND,
                 PARTIAL_CELL_BURST_COUNT,
@@ -51,7 +68,28 @@ impl SendQueue {
     }
 
     pub fn pop_stream(&mut self) -> Option<StreamKey> {
+        self.turn_count += 1;
+        if self.turn_count >= self.count_round_turns() {
+            self.start_round();
+        }
         self.streams.pop_front().map(|(_, key)| key)
+    }
+
+    /// Gives all waiting streams the same rank, so that new ones cannot stall the others. A stream
+    /// without recent traffic still precedes them.
+    fn start_round(&mut self) {
+        self.turn_count = 0;
+        let ranks = [self.streams.front(), self.streams.back()].map(|entry| Some(entry?.0));
+        if ranks[0] != ranks[1] {
+            for (recent_bytes, _) in &mut self.streams {
+                *recent_bytes = (*recent_bytes).min(1);
+            }
+        }
+    }
+
+    /// A round has one turn for each stream, and as many for those with the least recent traffic.
+    pub fn count_round_turns(&self) -> usize {
+        2 * self.streams.len()
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = StreamKey> {
@@ -63,8 +101,25 @@ impl SendQueue {
     }
 
     /// Returns each waiting stream's share of the circuit's `byte_count` bytes.
-    pub fn compute_share(&self, byte_count: usize) -> usize {
+    fn compute_share(&self, byte_count: usize) -> usize {
         byte_count / self.streams.len().max(1)
+    }
+
+    /// Returns the data that a stream may add to a cell of `size` in one turn.
+    pub fn compute_data_limit(&self, size: CellSize, now: Instant) -> usize {
+        if self.streams.len() <= 1 {
+            return usize::MAX;
+        }
+        let round_bytes = match size {
+            CellSize::Small => 0,
+            CellSize::Large => (self.sent_bytes.get_rate(now) * ROUND_SECONDS) as usize,
+        };
+        (round_bytes.max(size.to_bytes()) / self.count_round_turns() / SHARE_UNIT).max(1)
+            * SHARE_UNIT
+    }
+
+    pub fn record_cell(&mut self, size: CellSize, now: Instant) {
+        self.sent_bytes.record_amount(size.to_bytes() as f64, now);
     }
 
     /// Moves `stream` back to the front if it filled the last cell alone, its turn is not over, and

@@ -2,19 +2,20 @@
 
 use std::time::{Duration, Instant};
 
-use finchway_protocol::{
-    cell::CellSize, frame::Demand, message::PayloadWriter, stream::MAX_UNCONFIRMED_BYTES,
-};
+use finchway_protocol::{cell::CellSize, frame::Demand, message::PayloadWriter};
 use finchway_scheduler::priority::Source;
 
 use super::Engine;
 use crate::{
     circuit::{
         channel::{Channel, Role},
-        send_queue::SendQueue,
+        send_queue::{SHARE_UNIT, SendQueue},
     },
     effect::Effect,
-    stream::{state::Side, traffic::BURST_BYTES},
+    stream::{
+        state::{Side, StreamState},
+        traffic::BURST_BYTES,
+    },
     table::{ChannelKey, StreamKey},
     timer::TIMER_RESOLUTION,
 };
@@ -24,8 +25,11 @@ use crate::{
 const MIN_LARGE_CELL_QUANTUM: usize = CellSize::Large.to_bytes() * 2 / 3;
 const MAX_LARGE_CELL_CREDIT_WAIT: Duration = Duration::from_millis(1200);
 
-/// The least data of an upload in a cell that it shares with others. Its header adds about 4 bytes.
-const MIN_UPLOAD_SHARE_BYTES: usize = 32;
+/// Bounds on the header of a stream's data, on all of its messages but the data, and on the messages
+/// of the circuit itself.
+const MAX_DATA_HEADER_BYTES: usize = 10;
+const MAX_STREAM_OVERHEAD_BYTES: usize = 64;
+const MAX_CIRCUIT_OVERHEAD_BYTES: usize = 64;
 
 const SMALL_CELLS_PER_LARGE_CELL: usize = CellSize::Large.to_bytes() / CellSize::Small.to_bytes();
 
@@ -91,14 +95,7 @@ impl Engine {
         multiplexer.last_used_at = self.now;
         multiplexer.start_cell(&mut writer, self.now);
         let first_stream = multiplexer.send_queue.iter().next();
-        // A circuit may get only two small cells a second, however many uploads it carries. Downloads
-        // fill their cells, because that is how a client recognizes them.
-        let upload_limit = match (size, multiplexer.get_far_end()) {
-            (CellSize::Small, Some(_)) => (multiplexer.send_queue)
-                .compute_share(quantum.max(size.to_bytes()))
-                .max(MIN_UPLOAD_SHARE_BYTES),
-            _ => usize::MAX,
-        };
+        let data_limit = (multiplexer.send_queue).compute_data_limit(size, self.now);
         // A stream that gains a message by its write, such as its reset, is queued again. Its second
         // turn must not displace a stream whose data the cell's size was selected for.
         let mut remaining_attempts = multiplexer.send_queue.iter().len();
@@ -107,17 +104,13 @@ impl Engine {
             && let Some(stream) = self.get_multiplexer(key)?.send_queue.pop_stream()
         {
             let previous_length = writer.get_length();
-            let is_backlogged = self.streams[stream].get_sendable_bytes() > MAX_UNCONFIRMED_BYTES;
-            writer.set_data_limit(if is_backlogged {
-                upload_limit
-            } else {
-                usize::MAX
-            });
+            writer.set_data_limit(data_limit);
             self.write_stream_messages(stream, &mut writer, demand);
             remaining_attempts -= usize::from(writer.get_length() == previous_length);
         }
         let (now, queue) = (self.now, &mut self.get_multiplexer(key)?.send_queue);
         queue.extend_turn(first_stream, size, quantum);
+        queue.record_cell(size, now);
         if !writer.is_full() && writer.get_content().has_data() {
             queue.record_partial_cell(now);
         }
@@ -130,17 +123,21 @@ impl Engine {
         let Role::End(multiplexer) = &channel.role else {
             return CellSize::Small;
         };
-        let sendable_bytes = self.count_sendable_bytes(&multiplexer.send_queue);
+        let queue = &multiplexer.send_queue;
         let small_payload_size = channel.onion.get_payload_size(CellSize::Small);
         // Only the first grant shows whether a later hop is crowded, and it cannot split the cells.
         let is_path_fast = multiplexer.last_credit_wait.map_or_else(
             || !self.scheduler.is_bulk(channel.flow, self.now),
             |wait| wait <= MAX_LARGE_CELL_CREDIT_WAIT,
         );
-        let is_large = sendable_bytes > (SMALL_CELLS_PER_LARGE_CELL - 1) * small_payload_size
-            && !multiplexer.has_resets()
-            && multiplexer.send_queue.compute_share(quantum) >= MIN_LARGE_CELL_QUANTUM
-            && is_path_fast;
+        let is_crowded =
+            queue.count_round_turns() * (SHARE_UNIT + MAX_DATA_HEADER_BYTES) > small_payload_size;
+        let is_large = self.fills_large_cell(
+            queue,
+            channel.onion.get_payload_size(CellSize::Large),
+            (SMALL_CELLS_PER_LARGE_CELL - 1) * small_payload_size,
+        ) && !multiplexer.has_resets()
+            && (is_crowded || (quantum >= MIN_LARGE_CELL_QUANTUM && is_path_fast));
         if is_large {
             CellSize::Large
         } else {
@@ -167,6 +164,32 @@ impl Engine {
             .filter(|&time| time >= TIMER_RESOLUTION)?;
         let deadline = permitted_at.min(multiplexer.last_used_at + round_trip);
         (deadline > self.now).then_some(deadline)
+    }
+
+    /// Returns whether the next turns surely put over `byte_count` bytes of data into `payload_size`.
+    fn fills_large_cell(&self, queue: &SendQueue, payload_size: usize, byte_count: usize) -> bool {
+        let data_limit = match queue.iter().len() {
+            // These few streams leave room for as many further turns as they need.
+            ..=SMALL_CELLS_PER_LARGE_CELL => usize::MAX,
+            _ => queue.compute_data_limit(CellSize::Large, self.now),
+        };
+        let (mut data_bytes, mut overhead_bytes) = (0, MAX_CIRCUIT_OVERHEAD_BYTES);
+        for stream in queue.iter().map(|key| &self.streams[key]) {
+            let sendable_bytes = stream.get_sendable_bytes();
+            data_bytes += sendable_bytes.min(data_limit);
+            overhead_bytes += if sendable_bytes > data_limit && has_only_data(stream) {
+                MAX_DATA_HEADER_BYTES
+            } else {
+                MAX_STREAM_OVERHEAD_BYTES
+            };
+            if overhead_bytes + byte_count >= payload_size {
+                break;
+            }
+            if data_bytes > byte_count {
+                return true;
+            }
+        }
+        false
     }
 
     /// Counts the data of the first few streams of `queue`.
@@ -216,4 +239,12 @@ impl Engine {
         self.mark_confirmation(key);
         self.update_stream(key);
     }
+}
+
+/// Returns whether the stream's next turn needs no open, confirmation, acknowledgement or seek.
+fn has_only_data(stream: &StreamState) -> bool {
+    (stream.attachment.as_ref()).is_some_and(|attachment| attachment.first_message.is_none())
+        && stream.receiver.get_unacknowledged_bytes() == 0
+        && !stream.receiver.has_unreported_progress()
+        && !stream.sender.has_control_messages()
 }

@@ -22,9 +22,13 @@ use crate::{
         client_end::{ClientEnd, StreamEvent},
         connection::Connection,
         state::{Side, StreamState},
+        traffic::BURST_BYTES,
     },
     table::{Address, ChannelKey, StreamKey},
 };
+
+/// A move's first flight ranks as low-rate, so that of an upload only fills the cell of its `Open`.
+const MAX_UNCONFIRMED_TRANSFER_BYTES: u64 = 256;
 
 impl Engine {
     pub(super) fn create_client_stream(&mut self, request: NewStream) {
@@ -244,6 +248,9 @@ impl Engine {
         if client.get_far_end() == multiplexer.get_far_end() {
             stream.epoch += 1;
             send_offset = stream.sender.start_move(client.get_confirmed_offset());
+            if stream.traffic.is_transfer() && stream.sender.get_unsent_bytes() > BURST_BYTES {
+                (stream.sender).limit_unconfirmed_bytes(MAX_UNCONFIRMED_TRANSFER_BYTES);
+            }
         } else if has_failed {
             return self.close_stream(key, Err(ResetReason::ConnectionReset));
         } else {

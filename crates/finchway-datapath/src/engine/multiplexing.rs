@@ -9,7 +9,11 @@ use finchway_protocol::{
 };
 
 use super::Engine;
-use crate::{circuit::multiplexer::Multiplexer, effect::CircuitUpdate, table::ChannelKey};
+use crate::{
+    circuit::{multiplexer::Multiplexer, send_queue::SHARE_UNIT},
+    effect::CircuitUpdate,
+    table::ChannelKey,
+};
 
 impl Engine {
     pub(super) fn get_multiplexer(&mut self, key: ChannelKey) -> Option<&mut Multiplexer> {
@@ -23,11 +27,15 @@ impl Engine {
         demand: Demand,
     ) -> Result<(), ProtocolError> {
         let (mut remainder, mut content) = (payload, CellContent::default());
-        let mut message_count = 0;
+        let (mut message_count, mut share) = (0, (StreamId(0), 0));
         while let Some(message) = Message::decode(&mut remainder)? {
             match message {
-                Message::Stream(id, StreamMessage::Data(_)) => {
-                    self.record_cell_boundary(key, id, remainder.len() <= MIN_FREE_LENGTH);
+                Message::Stream(id, StreamMessage::Data(data)) => {
+                    // The sender's buffer may split a stream's share into two messages.
+                    share = (id, usize::from(share.0 == id) * share.1 + data.len());
+                    let has_more = remainder.len() <= MIN_FREE_LENGTH
+                        || (demand != Demand::Low && share.1.is_multiple_of(SHARE_UNIT));
+                    self.record_cell_boundary(key, id, has_more);
                 }
                 // Each one costs an effect and an allocation.
                 Message::Control(_) if message_count > 0 => {
@@ -153,10 +161,18 @@ impl Engine {
             _ => 0,
         };
         let mut is_stale = data_length > 0 && demand != Demand::Low;
+        // Unlike a stalled transfer, a stream that has left such a circuit will not return to it.
+        let is_unrelated_bulk = is_stale
+            && !(multiplexer.streams.is_empty() && multiplexer.monitor.prober.is_receiving_bulk());
         if let Some(&mut (stream_key, ref mut offset)) = multiplexer.absorb_message(id, message)?
             && let Some(stream) = self.streams.get_mut(stream_key)
         {
-            if stream.takes_earlier_data(key, offset.saturating_add(data_length)) {
+            // Its present circuit is shared or old, so repeating a few kilobytes can take seconds.
+            let has_left_bulk = is_unrelated_bulk
+                && !stream.traffic.is_transfer()
+                && (stream.attachment.as_ref()).is_some_and(|attachment| attachment.channel != key);
+            if !has_left_bulk && stream.takes_earlier_data(key, offset.saturating_add(data_length))
+            {
                 let byte_count = stream.receiver.handle_message(offset, message)?;
                 self.record_stream_input(stream_key, byte_count, demand);
                 return Ok(());

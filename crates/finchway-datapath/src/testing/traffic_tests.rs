@@ -90,6 +90,69 @@ fn uploads_that_share_a_slow_circuit_progress_each_second() {
 }
 
 #[test]
+fn downloads_that_share_a_circuit_progress_each_second_behind_a_slow_hop() {
+    const GUARD: usize = 1;
+    const DOWNLOAD_COUNT: usize = 20;
+
+    let mut case = Case::new(&mut Choices(&[]));
+    case.client.ignores_health = true;
+    let uplink = case.network.nodes[GUARD].shared.get_uplink();
+    uplink.set_bandwidth_rate(Some(6200), case.network.now);
+    case.network.server_write_limit = 0;
+    for _ in 0..DOWNLOAD_COUNT {
+        case.client
+            .open_stream(&mut case.network, EXIT, (1, 1 << 17));
+    }
+    run_rounds(&mut case, 2000);
+    for (_, server) in &mut case.network.servers {
+        server.write_limit = usize::MAX;
+    }
+    let mut previous_bytes = [0; DOWNLOAD_COUNT];
+    for second in 0..8 {
+        run_rounds(&mut case, 1000);
+        for (index, stream) in case.client.streams.iter().enumerate() {
+            let read_bytes = stream.application.as_ref().unwrap().read_bytes;
+            assert!(
+                read_bytes > previous_bytes[index],
+                "download {index} made no progress in second {second}"
+            );
+            previous_bytes[index] = read_bytes;
+        }
+    }
+}
+
+#[test]
+fn transfer_progresses_each_second_among_short_requests_on_its_circuit() {
+    for (node, transfer_sizes, request_sizes) in [
+        (CLIENT, (1 << 20, 1), (12_000, 1)),
+        (EXIT, (1, 1 << 20), (1, 12_000)),
+    ] {
+        let mut case = Case::new(&mut Choices(&[]));
+        case.client.ignores_health = true;
+        let uplink = case.network.nodes[node].shared.get_uplink();
+        uplink.set_bandwidth_rate(Some(60_000), case.network.now);
+        case.client
+            .open_stream(&mut case.network, EXIT, transfer_sizes);
+        run_rounds(&mut case, 1000);
+        let mut previous_bytes = 0;
+        for second in 0..4 {
+            for _ in 0..10 {
+                case.client
+                    .open_stream(&mut case.network, EXIT, request_sizes);
+                run_rounds(&mut case, 100);
+            }
+            let read_bytes =
+                get_application(&mut case).read_bytes + case.network.servers[0].1.read_bytes;
+            assert!(
+                read_bytes > previous_bytes,
+                "the transfer from node {node} made no progress in second {second}"
+            );
+            previous_bytes = read_bytes;
+        }
+    }
+}
+
+#[test]
 fn only_a_relay_limits_its_wake_ups() {
     let mut case = Case::new(&mut Choices(&[]));
     case.client.open_stream(&mut case.network, EXIT, (1, 1000));

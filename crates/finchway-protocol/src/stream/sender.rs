@@ -152,6 +152,16 @@ impl StreamSender {
         self.next_offset
     }
 
+    /// Returns whether a `Seek` or `ReturnCredit` precedes the next data.
+    pub fn has_control_messages(&self) -> bool {
+        self.needs_seek || self.credit_to_return > 0
+    }
+
+    /// Lowers the data that follows [`Self::start_move`] before its confirmation to `byte_count`.
+    pub fn limit_unconfirmed_bytes(&mut self, byte_count: u64) {
+        self.unconfirmed_limit = (self.unconfirmed_limit).min(Some(self.next_offset + byte_count));
+    }
+
     pub fn confirm_move(&mut self, resume_point: ResumePoint) -> Result<(), ProtocolError> {
         self.check_offset(resume_point.received_offset)?;
         self.skip_to(resume_point.received_offset);
