@@ -212,17 +212,11 @@ impl Monitor {
     pub fn handle_stall_notice(&mut self, now: Instant) {
         // A circuit that is still being built could gain a hop before the receipt.
         if !self.is_extending && (self.is_complete || self.prober.is_in_use()) {
-            let probe_count = if self.prober.is_receiving_bulk() {
-                // These outlast the sender's probes, which its own cells may delay for seconds.
-                2 * PROBES_PER_NOTICE
-            } else {
-                PROBES_PER_NOTICE
-            };
-            let is_new_series = self.remaining_notice_probes == 0;
+            let is_new_series = !self.has_notice_probes();
             // The time since the previous series, or the handshake, differs between circuits.
             let lead_ms =
                 (now - self.next_notice_probe_at).as_micros() % NOTICE_PROBE_SPREAD.as_millis();
-            self.remaining_notice_probes = self.remaining_notice_probes.max(probe_count);
+            self.remaining_notice_probes = 2 * PROBES_PER_NOTICE;
             self.request_notice_probe(now);
             if is_new_series {
                 self.next_notice_probe_at -= Duration::from_millis(lead_ms as u64);
@@ -235,6 +229,13 @@ impl Monitor {
         self.is_suspect &= is_backlogged || !self.prober.is_behind_bulk();
     }
 
+    /// Only an end that receives bulk by then sends the second half of a notice's probes. They outlast
+    /// the sender's probes, which its own cells may delay for seconds.
+    fn has_notice_probes(&self) -> bool {
+        self.remaining_notice_probes
+            > PROBES_PER_NOTICE * u8::from(!self.prober.is_receiving_bulk())
+    }
+
     fn get_notice_probe_time(&self) -> Option<Instant> {
         (self.remaining_notice_probes > 0 && !self.is_extending)
             .then_some(self.next_notice_probe_at)
@@ -242,6 +243,10 @@ impl Monitor {
 
     fn request_notice_probe(&mut self, now: Instant) {
         if self.get_notice_probe_time().is_some_and(|time| time <= now) {
+            if !self.has_notice_probes() {
+                self.remaining_notice_probes = 0;
+                return;
+            }
             self.remaining_notice_probes -= 1;
             (self.is_suspect, self.next_notice_probe_at) = (true, now + NOTICE_PROBE_INTERVAL);
             self.prober.request_idle_probe(now);
@@ -552,6 +557,28 @@ mod tests {
             monitor.handle_timeout(now);
             assert!(monitor.has_messages());
             send_probe(&mut monitor, now);
+        }
+    }
+
+    #[test]
+    fn transfer_that_starts_after_a_notice_is_probed_for_longer_than_its_sender_probes() {
+        let notice_at = Instant::now() + Duration::from_secs(1);
+        let content = CellContent {
+            data_length: 1,
+            ..CellContent::default()
+        };
+        for (is_bulk, expected_count) in [(false, 3), (true, 6)] {
+            let mut monitor = receive_notice(Duration::from_millis(80), notice_at);
+            let probe_numbers = (2..10).take_while(|&number| {
+                let now = notice_at + NOTICE_PROBE_INTERVAL * (number - 1);
+                monitor.handle_receipt(number.into(), 0, now).unwrap();
+                monitor.record_cell(content, is_bulk, now);
+                monitor.handle_timeout(now);
+                let has_probe = monitor.has_messages();
+                send_probe(&mut monitor, now);
+                has_probe
+            });
+            assert_eq!(probe_numbers.last(), Some(expected_count));
         }
     }
 
