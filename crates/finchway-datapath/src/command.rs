@@ -131,6 +131,8 @@ pub(crate) enum WorkerCommand {
     },
     /// At a guard, the outbound channel counts toward its client's share like the inbound one.
     AssignClient(ChannelKey, ClientShare),
+    /// At a guard, the client has activated the standby of this outbound channel.
+    SendActivation(ChannelKey),
     /// This many of the channel's queued bytes exceed the window of the other channel.
     Expedite(ChannelKey, usize),
     /// The circuit's other channel has closed.

@@ -10,10 +10,12 @@
 //! | `cell_packing`, `multiplexing` | Streams into cells and back, where a circuit ends |
 //! | `streams`, `client_streams`, `far_streams` | A stream's life cycle; open and resume |
 //! | `failover` | Probe timers, and the requests between a circuit and its standby |
+//! | `activation` | The slots of a standby that carries streams |
 //! | `stream_sockets`, `stream_reads` | A stream's socket |
 //! | `writes`, `padding` | What is written next |
 //! | `maintenance`, `eviction` | The timer, and the memory limit |
 
+mod activation;
 mod cell_packing;
 mod channels;
 mod circuit_setup;

@@ -36,7 +36,7 @@ const GROWTH_DIVISOR: usize = 4;
 pub type Permit = Box<dyn Reservation>;
 
 pub trait Reservation: Send + Sync {
-    /// Called once, when a circuit has carried more than a standby may. An error tears it down.
+    /// Counts a standby as a whole circuit. An error tears it down once it has carried more than a standby may.
     fn activate(&mut self) -> Result<(), finchway_protocol::reason::RefusalReason> {
         Ok(())
     }

@@ -9,7 +9,7 @@ use finchway_protocol::{
     ProtocolError,
     cell::CellSize,
     credit::{CIRCUIT_WINDOW, ReceiveWindow, SendCredit},
-    frame::{CircuitId, STANDBY_ALLOWANCE_BYTES},
+    frame::{CircuitId, CircuitPurpose, STANDBY_ALLOWANCE_BYTES},
     onion::{Onion, ReportKind, SealedReport},
     reason::{RefusalReason, TeardownReason},
 };
@@ -48,6 +48,17 @@ pub(crate) struct Channel {
     permit: Option<Permit>,
     /// Cell bytes in both directions.
     carried_bytes: usize,
+    /// `None` unless the circuit is a standby that has not been activated.
+    pub standby_state: Option<StandbyState>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum StandbyState {
+    Unused,
+    /// The client has found streams on the circuit in one maintenance period.
+    Used,
+    /// The circuit carries streams, and this relay has had no slot for it.
+    AwaitingSlot,
 }
 
 pub(crate) enum Role {
@@ -100,6 +111,7 @@ impl Channel {
             digests: CellDigests::default(),
             permit: None,
             carried_bytes: 0,
+            standby_state: None,
         }
     }
 
@@ -107,6 +119,19 @@ impl Channel {
     pub fn close(&mut self) -> Role {
         self.queue = CellQueue::default();
         mem::replace(&mut self.role, Role::Closed)
+    }
+
+    pub fn set_purpose(&mut self, purpose: CircuitPurpose) {
+        self.standby_state = (purpose == CircuitPurpose::Standby).then_some(StandbyState::Unused);
+    }
+
+    /// Requests the slot that the circuit awaits, if any. After a refusal it keeps a standby's allowance.
+    pub fn try_activate_permit(&mut self) {
+        if self.standby_state == Some(StandbyState::AwaitingSlot)
+            && (self.permit.as_mut()).is_some_and(|permit| permit.activate().is_ok())
+        {
+            self.standby_state = None;
+        }
     }
 
     pub fn set_permit(&mut self, permit: Permit) {

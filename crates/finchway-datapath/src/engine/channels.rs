@@ -58,6 +58,7 @@ impl Engine {
                 self.request_teardown((key, TeardownReason::Neighbor, Origin::Neighbor(report)));
             }
             Frame::Stall { .. } => self.handle_stall_notice(key),
+            Frame::Activate { .. } => self.handle_activation(key),
             Frame::Draining { report, .. } => self.handle_draining(key, report)?,
             Frame::Heartbeat { .. }
             | Frame::AckRequest

@@ -52,6 +52,7 @@ impl Engine {
     fn send_create(&mut self, link_key: LinkKey, request: CreateRequest) -> Option<ChannelKey> {
         let circuit_id = self.links.get_mut(link_key)?.allocate_circuit_id()?;
         let key = self.insert_channel(link_key, circuit_id, Role::Requested);
+        self.channels[key].set_purpose(request.purpose);
         self.links[link_key].record_admitted_channel();
         let channel = self.channels[key].name;
         self.history.record_event(|| Event::Requested { channel });
@@ -199,6 +200,7 @@ impl Engine {
         }
         let role = Role::End(Box::new(Multiplexer::new(false, self.now)));
         let key = self.insert_channel(link_key, circuit_id, role);
+        self.channels[key].set_purpose(request.purpose);
         if request.position == 0 {
             let (flow, control_flow) = (self.channels[key].flow, self.links[link_key].control_flow);
             self.scheduler

@@ -57,6 +57,7 @@ impl Engine {
                 outbound,
                 reply,
             } => self.join_inbound_channel(key, outbound, reply),
+            WorkerCommand::SendActivation(key) => self.send_activation(key),
             WorkerCommand::AssignClient(key, client) => {
                 if let Some(channel) = self.channels.get(key) {
                     self.scheduler.assign_client(channel.flow, client);

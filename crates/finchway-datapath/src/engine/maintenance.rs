@@ -126,6 +126,7 @@ impl Engine {
         self.finish_event();
         for key in self.channels.collect_key_slice(step, CHANNEL_PERIOD) {
             self.maintain_channel(key);
+            self.maintain_activation(key);
         }
         self.finish_event();
         if step.is_multiple_of(CHANNEL_PERIOD) {

@@ -58,6 +58,7 @@ fn frames_match_their_vectors() {
         ),
         (Frame::AckRequest, "09"),
         (Frame::Stall { circuit_id }, "0b ac02"),
+        (Frame::Activate { circuit_id }, "0d ac02"),
         (
             Frame::Surplus {
                 circuit_id,

@@ -7,9 +7,10 @@ use std::{
 
 use finchway_protocol::reason::RefusalReason;
 
-/// After a refused move, free slots are kept for moves this long. A client retries within 300 ms.
-const MOVE_PRIORITY_DURATION: Duration = Duration::from_secs(1);
-/// A low-rate stream takes seconds to activate its standby.
+/// After a refused move, free slots are kept for moves this long. A client retries within 300 ms,
+/// and a standby that awaits a slot once a second.
+const MOVE_PRIORITY_DURATION: Duration = Duration::from_secs(2);
+/// An idle stream moves only after the teardown, and its client may be briefly absent.
 const LOST_SLOT_DURATION: Duration = Duration::from_secs(20);
 
 #[derive(Default)]

@@ -254,14 +254,11 @@ async fn tls_handshakes_beyond_the_delivered_rate_cause_an_uplink_test() {
     run_with_timeout(find_padding).await.unwrap();
 }
 
-#[tokio::test]
-async fn a_standby_counts_a_tenth_until_it_carries_traffic() {
-    let mut network = Network::start().await;
-    network.relays[1].reload_with(|settings| settings.max_circuits = Some(2));
+async fn build_standbys(network: &Network, count: usize) -> Vec<Circuit> {
     let [guard, later_hops @ ..] = network.relays.each_ref().map(|relay| relay.get_record());
     let (link, purpose) = (network.connect_to_guard().await, CircuitPurpose::Standby);
     let mut standbys = Vec::new();
-    for _ in 0..20 {
+    for _ in 0..count {
         let mut circuit = link
             .build_circuit(guard.identity, &guard.onion_key, purpose)
             .await
@@ -274,6 +271,41 @@ async fn a_standby_counts_a_tenth_until_it_carries_traffic() {
         }
         standbys.push(circuit);
     }
+    standbys
+}
+
+#[tokio::test]
+async fn an_idle_stream_on_a_standby_gets_the_slot_of_its_former_circuit() {
+    let check_position = async |position: usize| {
+        let mut network = Network::start().await;
+        let former_circuit = network.build_circuit(3).await;
+        let standbys = build_standbys(&network, 1).await;
+        network.relays[position].reload_with(|settings| settings.max_circuits = Some(1));
+        let open = network
+            .client
+            .open_stream(&standbys[0], network.echo_address);
+        let mut stream = open.await.unwrap();
+        // The activation arrives while the relay is still full.
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        stream.check_echo(100).await;
+        former_circuit.close();
+        wait_until(|| {
+            let status = network.relays[position].get_status();
+            status.data_path.circuit_count == 1 && status.admission.refusal_reason.is_some()
+        })
+        .await;
+        let (new_circuits, _) = build_until_refused(&network, 2).await;
+        assert!(new_circuits.is_empty());
+        stream.check_echo(100_000).await;
+    };
+    tokio::join!(check_position(0), check_position(1));
+}
+
+#[tokio::test]
+async fn a_standby_counts_a_tenth_until_it_carries_traffic() {
+    let mut network = Network::start().await;
+    network.relays[1].reload_with(|settings| settings.max_circuits = Some(2));
+    let standbys = build_standbys(&network, 20).await;
     let open_stream = async |index: usize| {
         network
             .client

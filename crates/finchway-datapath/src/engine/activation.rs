@@ -1,0 +1,58 @@
+//! Gives a standby that carries streams a whole slot at its guard and middle, however little they send.
+//!
+//! Otherwise new users could take the slots that the move has freed, and the streams would have none
+//! when they exceed [`STANDBY_ALLOWANCE_BYTES`](finchway_protocol::frame::STANDBY_ALLOWANCE_BYTES).
+
+use finchway_protocol::frame::Frame;
+
+use super::Engine;
+use crate::{
+    circuit::channel::{Role, StandbyState},
+    command::WorkerCommand,
+    table::ChannelKey,
+};
+
+impl Engine {
+    /// At a client, activates a standby that has had streams in two maintenance periods, so that
+    /// transfers get free slots first. At a relay, repeats a refused activation.
+    pub(super) fn maintain_activation(&mut self, key: ChannelKey) {
+        let Some(channel) = self.channels.get_mut(key) else {
+            return;
+        };
+        if channel.is_inbound {
+            channel.try_activate_permit();
+        } else if (channel.get_multiplexer()).is_some_and(|end| !end.streams.is_empty()) {
+            match channel.standby_state {
+                Some(StandbyState::Unused) => channel.standby_state = Some(StandbyState::Used),
+                _ => self.send_activation(key),
+            }
+        }
+    }
+
+    /// Sends at most one frame on each outbound channel of a standby.
+    pub(super) fn send_activation(&mut self, key: ChannelKey) {
+        if let Some(channel) = self.channels.get_mut(key)
+            && channel.standby_state.take().is_some()
+        {
+            let (link, circuit_id) = (channel.link, channel.get_circuit_id());
+            self.send_control_frame(link, &Frame::Activate { circuit_id });
+        }
+    }
+
+    /// Only a guard passes the frame on. A far end has a reserve for each of its streams, and a frame
+    /// that crossed the middle would let a guard mark the circuit for a colluding exit.
+    pub(super) fn handle_activation(&mut self, key: ChannelKey) {
+        let channel = &mut self.channels[key];
+        if !channel.is_inbound || channel.standby_state != Some(StandbyState::Unused) {
+            return;
+        }
+        channel.standby_state = Some(StandbyState::AwaitingSlot);
+        channel.try_activate_permit();
+        if let (Role::Forwarding(next), Some(0)) =
+            (&channel.role, channel.onion.get_last_position())
+        {
+            let next = *next;
+            self.send_command(next.worker, WorkerCommand::SendActivation(next.key));
+        }
+    }
+}
