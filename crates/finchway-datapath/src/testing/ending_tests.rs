@@ -551,3 +551,19 @@ fn client_that_shuts_down_exchanges_the_last_acknowledgements() {
         assert!(get_receiver(&mut case).is_connected());
     }
 }
+
+#[test]
+fn stream_is_released_if_its_end_of_file_follows_the_departure_of_its_application() {
+    let mut case = open_stream(EXIT, 1000);
+    get_application(&mut case).write_limit = usize::MAX;
+    run_for(&mut case, SECOND);
+    let locator = case.client.streams[0].locator;
+    let command = StreamCommand::StopReceiving { is_orderly: false };
+    case.network.nodes[MIDDLE].is_paused = true;
+    get_server(&mut case).write_limit = usize::MAX;
+    run_for(&mut case, SECOND / 100);
+    case.network.nodes[CLIENT].post_to_stream(locator, command);
+    case.network.nodes[MIDDLE].is_paused = false;
+    run_for(&mut case, 5 * SECOND);
+    assert_eq!(count_streams(&case), 0);
+}

@@ -170,9 +170,9 @@ impl StreamState {
     /// only draw a reset from its closed socket. An application may be suspended, so a client probes
     /// only one that may have closed its socket, which looks like a half-close.
     fn update_keepalive(&mut self, now: Instant) {
-        // A proxy has probed its application already, so its end of file is final.
+        // A proxy has probed its application already, so its end of file is final. Once both directions
+        // have ended, its socket could not send a reset either.
         if self.has_stopped_receiving
-            && self.is_close_orderly
             && self.sender.is_ended()
             && let Some(connection) = &mut self.connection
         {
