@@ -31,3 +31,6 @@ On two cores, networks of 150 and 60 relays with three authorities were not read
   With 75 teardowns that had no fault, the standby may not have been intact.
 
 **Rest.** Without enough CPU time the limits of P2 to P5 on delay do not hold. No run reported a wrong or repeated byte. The largest network here has a 65th of the original's relays.
+
+**A way to that stall** was found later, and [fixed](n-separated-transfers-reset.md). A stream that waited for a circuit of its own did not follow its present circuit's move to the standby, and stalled until its own build succeeded.
+On starved relays a build can take 20 s to fail. The records of run E no longer exist, so we cannot tell whether that was its cause.

@@ -77,6 +77,8 @@ struct Proxy {
 struct Routing {
     paths: PathSettings,
     endpoints: HashMap<String, Arc<Hop>>,
+    /// Earlier entries whose identity `endpoints` lacks. They may still have open streams.
+    removed_endpoints: Vec<(String, Arc<Hop>)>,
 }
 
 impl Client {
@@ -167,12 +169,21 @@ impl Client {
 
     /// Applies `paths`, `endpoints` and the data path's limits. After an error nothing has changed.
     pub fn reload(&self, settings: ClientSettings) -> Result<(), ClientError> {
-        let routing = Routing::new(&settings)?;
+        let mut routing = Routing::new(&settings)?;
         self.0
             .services
             .data_path
             .reload_settings(&settings.data_path);
         let mut current_routing = self.0.routing.lock();
+        routing.removed_endpoints = (current_routing.iter_known_endpoints())
+            .filter(|(_, known)| {
+                routing
+                    .endpoints
+                    .values()
+                    .all(|hop| hop.identity != known.identity)
+            })
+            .map(|(name, hop)| (name.clone(), hop.clone()))
+            .collect();
         if *current_routing != routing {
             self.0.driver.reload_paths(routing.paths.clone());
             for (previous, current) in current_routing.list_address_changes(&routing) {
@@ -253,13 +264,19 @@ impl Routing {
         Ok(Self {
             paths: settings.paths.clone(),
             endpoints: index_endpoints(&settings.endpoints)?,
+            removed_endpoints: Vec::new(),
         })
+    }
+
+    fn iter_known_endpoints(&self) -> impl Iterator<Item = (&String, &Arc<Hop>)> {
+        let removed = self.removed_endpoints.iter().map(|(name, hop)| (name, hop));
+        self.endpoints.iter().chain(removed)
     }
 
     /// Pairs each endpoint whose address `next` no longer lists with an entry that has its identity,
     /// preferably under the same hostname.
     fn list_address_changes(&self, next: &Self) -> Vec<(Arc<Hop>, Arc<Hop>)> {
-        let removed = (self.endpoints.iter())
+        let removed = (self.iter_known_endpoints())
             .filter(|(_, previous)| next.endpoints.values().all(|hop| hop != *previous));
         removed
             .filter_map(|(name, previous)| {

@@ -7,6 +7,7 @@ mod circuits;
 mod diagnostics;
 mod engine;
 mod event;
+mod fallback;
 mod group;
 mod links;
 mod paths;

@@ -68,21 +68,21 @@ impl Guards {
         (self.sample != previous_sample).then(|| self.sample.clone())
     }
 
-    /// `None` stands for no link and no attempt. Returns whether the client was offline until now.
-    pub fn set_link_state(
-        &mut self,
-        guard: Identity,
-        state: Option<LinkState>,
-        now: Instant,
-    ) -> bool {
+    /// `None` stands for no link and no attempt.
+    pub fn set_link_state(&mut self, guard: Identity, state: Option<LinkState>) {
         match state {
             Some(state) => self.links.insert(guard, state),
             None => self.links.remove(&guard),
         };
+    }
+
+    /// Returns whether the client was offline until now. Only a link that builds use counts, since
+    /// one without circuits has no heartbeats, and outlasts an outage.
+    pub fn update_online_state(&mut self, relays: &Relays, now: Instant) -> bool {
         let was_online = self.online_since.is_some();
-        let mut states = self.links.values();
-        let is_online =
-            states.any(|state| matches!(state, LinkState::Connected | LinkState::Unavailable));
+        let is_online = self
+            .iter_active(relays)
+            .any(|guard| self.get_link_state(&guard.identity) == Some(LinkState::Connected));
         self.online_since = is_online.then(|| self.online_since.unwrap_or(now));
         is_online && !was_online
     }
@@ -91,7 +91,7 @@ impl Guards {
         self.links.get(guard).copied()
     }
 
-    /// Returns since when the client has had a link to a guard without interruption.
+    /// Returns since when the client has had a link to a usable guard without interruption.
     pub fn get_online_since(&self) -> Option<Instant> {
         self.online_since
     }

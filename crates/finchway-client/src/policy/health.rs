@@ -80,7 +80,9 @@ pub struct Absence {
     pub cause: ExtendFailure,
     /// A reporter had reached the node before, so a firewall of its own is not the cause.
     pub is_verified: bool,
-    pub report_count: usize,
+    /// The reports have continued for [`CONFIRMATION_TIME`].
+    pub is_lasting: bool,
+    pub reporter_count: usize,
 }
 
 struct Failure {
@@ -89,7 +91,9 @@ struct Failure {
     last_time: Instant,
     reports: Reports,
     /// The reports that the node does not exist, since it last answered.
-    absence: Option<(Reports, Absence)>,
+    absence: Option<AbsenceSeries>,
+    /// Those of them that prove a stopped process. No other cause may confirm or verify them.
+    closed_port: Option<AbsenceSeries>,
     /// The first relay that reported a failed handshake, and whether another one has since.
     build_reporter: Option<(Option<Identity>, bool)>,
     probe_count: u32,
@@ -98,6 +102,13 @@ struct Failure {
     success_count: u32,
     /// Probes that may start without waiting for `next_probe_time`.
     probe_credit: u32,
+}
+
+struct AbsenceSeries {
+    cause: ExtendFailure,
+    is_verified: bool,
+    reports: Reports,
+    reporters: HashSet<Option<Identity>>,
 }
 
 /// A series of reports. One relay may lie or be firewalled, so it takes a second to confirm them.
@@ -242,11 +253,15 @@ impl Health {
 
     /// Returns why the node does not exist, if that was confirmed at or after `time`.
     pub fn get_absence(&self, position: usize, node: Identity, time: Instant) -> Option<Absence> {
-        let (reports, absence) = self
-            .failures
-            .get(&Component::Node(position, node))?
-            .absence?;
-        (reports.is_confirmed && reports.last_time >= time).then_some(absence)
+        let failure = self.failures.get(&Component::Node(position, node))?;
+        let series = (failure.closed_port.iter().chain(&failure.absence))
+            .find(|series| series.reports.is_confirmed && series.reports.last_time >= time)?;
+        Some(Absence {
+            cause: series.cause,
+            is_verified: series.is_verified,
+            is_lasting: series.reports.last_time - series.reports.first_time >= CONFIRMATION_TIME,
+            reporter_count: series.reporters.len(),
+        })
     }
 
     pub fn is_link_verified(&self, from: Identity, far_end: Identity) -> bool {
@@ -333,6 +348,7 @@ impl Failure {
             last_time: now,
             reports: Reports::new(step, now),
             absence: None,
+            closed_port: None,
             build_reporter: None,
             probe_count: 0,
             next_probe_time: now,
@@ -360,24 +376,32 @@ impl Failure {
             *has_other |= *first_reporter != step.from;
         }
         match cause {
-            Cause::Build(Refused(_)) => self.absence = None,
+            Cause::Build(Refused(_)) => (self.absence, self.closed_port) = (None, None),
             Cause::Teardown | Cause::InvalidReport | Cause::Build(Unreachable) => {}
             // The previous relay's directory lacks the node.
             Cause::Build(NotPermitted) if step.position < ENDPOINT_POSITION => {}
             Cause::Build(failure) => {
-                let previous = self
-                    .absence
-                    .filter(|(reports, _)| now - reports.last_time < CONFIRMATION_TIME);
-                let reports = previous.map_or(Reports::new(step, now), |(reports, _)| reports);
                 // Timeouts at other relays contradict a single reporter.
                 let is_only_reporter = matches!(self.build_reporter, Some((_, false)));
-                let absence = Absence {
-                    cause: failure,
-                    report_count: 1 + previous.map_or(0, |(_, absence)| absence.report_count),
-                    is_verified: is_verified
-                        || previous.is_some_and(|(_, absence)| absence.is_verified),
+                let add_report = |series: &mut Option<AbsenceSeries>| {
+                    series.take_if(|series| now - series.reports.last_time >= CONFIRMATION_TIME);
+                    let series = series.get_or_insert_with(|| AbsenceSeries {
+                        cause: failure,
+                        is_verified,
+                        reports: Reports::new(step, now),
+                        reporters: HashSet::new(),
+                    });
+                    if failure != ExtendFailure::NotListening {
+                        series.cause = failure;
+                    }
+                    series.is_verified |= is_verified;
+                    series.reports = series.reports.add_report(step, is_only_reporter, now);
+                    series.reporters.insert(step.from);
                 };
-                self.absence = Some((reports.add_report(step, is_only_reporter, now), absence));
+                add_report(&mut self.absence);
+                if failure == ExtendFailure::NotListening {
+                    add_report(&mut self.closed_port);
+                }
             }
         }
         (self.cause, self.last_time) = (cause, now);

@@ -304,7 +304,8 @@ impl Policy {
 
     /// `None` stands for no link and no attempt.
     pub fn set_link_state(&mut self, guard: Identity, state: Option<LinkState>, now: Instant) {
-        if self.guards.set_link_state(guard, state, now) {
+        self.guards.set_link_state(guard, state);
+        if self.guards.update_online_state(&self.relays, now) {
             self.health.remove_timeouts();
         }
         if state == Some(LinkState::Connected) {
@@ -321,8 +322,9 @@ impl Policy {
     }
 
     /// Returns the guards that new circuits may use, and the outage if none of them works.
-    pub fn update_active_guards(&mut self) -> (Vec<Relay>, Option<Outage>) {
+    pub fn update_active_guards(&mut self, now: Instant) -> (Vec<Relay>, Option<Outage>) {
         self.guards.remove_substitutes(&self.relays);
+        self.guards.update_online_state(&self.relays, now);
         let active_guards = self.guards.iter_active(&self.relays).cloned().collect();
         (active_guards, self.guards.detect_outage(&self.relays))
     }
@@ -358,6 +360,13 @@ impl Policy {
     pub fn is_exit_failing(&self, exit: Identity, now: Instant) -> bool {
         self.relays.get_relay(&exit, Role::Exit).is_none()
             || self.health.is_failing(EXIT_POSITION, exit, now)
+    }
+
+    pub fn has_failed_link(&self, step: Step, now: Instant) -> bool {
+        (step.from).is_some_and(|from| {
+            self.health
+                .has_failed_link(step.position, from, step.to, now)
+        })
     }
 
     /// Returns why `far_end` does not exist, if that was confirmed at or after `time`.

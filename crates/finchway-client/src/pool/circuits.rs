@@ -10,6 +10,7 @@ use finchway_transport::CircuitHealth;
 
 use super::{
     event::{BuildOrder, CircuitEvent, CircuitId, Effect},
+    fallback,
     group::{Build, Circuit, GroupId, GroupKind, Priority},
     paths, shedding, streams,
     tables::{Tables, Timer},
@@ -424,6 +425,10 @@ fn remove_failed_circuit(tables: &mut Tables, group_id: GroupId, id: CircuitId, 
 pub fn update_group(tables: &mut Tables, id: GroupId, new_circuit: Option<Circuit>) {
     let now = tables.now;
     let group = tables.get_group_mut(id);
+    let (path_id, previous_id) = (
+        group.path_id,
+        group.primary.as_ref().map(|primary| primary.id),
+    );
     let mut surplus_circuits = group.rank_circuits(new_circuit, now);
     if group.streams.is_empty() {
         // A draining relay waits for these circuits, and no replacement may be possible until it restarts.
@@ -440,6 +445,13 @@ pub fn update_group(tables: &mut Tables, id: GroupId, new_circuit: Option<Circui
         && group.kind != GroupKind::Spare
         && group.builds.is_empty()
         && !group.has_sound_primary();
+    let former_id = previous_id.filter(|id| {
+        is_unused
+            || group
+                .primary
+                .as_ref()
+                .is_none_or(|primary| primary.id != *id)
+    });
     let move_time = group.get_move_time(now);
     if let (Some(primary), Some(standby)) = (&group.primary, &group.standby) {
         let effect = Effect::SetStandby {
@@ -455,6 +467,11 @@ pub fn update_group(tables: &mut Tables, id: GroupId, new_circuit: Option<Circui
     }
     if is_unused {
         tables.remove_group(id);
+    }
+    if let Some(former_id) = former_id {
+        for stream_id in fallback::list_attached_streams(tables, path_id, former_id) {
+            streams::update_stream(tables, stream_id);
+        }
     }
     tables.request_build(id);
 }

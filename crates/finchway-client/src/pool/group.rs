@@ -81,6 +81,7 @@ pub struct Group {
     pub primary: Option<Circuit>,
     pub standby: Option<Circuit>,
     pub builds: Vec<Build>,
+    pub has_had_circuit: bool,
     pub failed_route: Option<Route>,
     /// Builds that have failed since one succeeded.
     pub failure_count: u32,
@@ -140,6 +141,7 @@ impl Group {
             primary: None,
             standby: None,
             builds: Vec::new(),
+            has_had_circuit: false,
             failed_route: None,
             failure_count: 0,
             retry_time: now,
@@ -206,6 +208,7 @@ impl Group {
         self.circuit_limit.charge_tokens(1.0, now);
         self.retry_time = self.circuit_limit.compute_ready_time(1.0, now);
         (self.failure_count, self.obstacle) = (0, None);
+        self.has_had_circuit = true;
         Circuit {
             id,
             route,

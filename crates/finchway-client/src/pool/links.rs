@@ -22,6 +22,7 @@ pub struct GuardLinks {
     active_guards: Vec<Identity>,
     outage: Option<Outage>,
     caches: Vec<Identity>,
+    is_online: bool,
 }
 
 impl GuardLinks {
@@ -35,7 +36,7 @@ impl GuardLinks {
         let Some(record) = self.records.get(&guard).cloned() else {
             return;
         };
-        let (now, was_online) = (tables.now, tables.policy.get_online_since().is_some());
+        let now = tables.now;
         match event {
             GuardEvent::Connected => {
                 tables
@@ -64,17 +65,11 @@ impl GuardLinks {
         }
         self.update_guards(tables);
         tables.wake_blocked_groups();
-        if !was_online && tables.policy.get_online_since().is_some() {
-            // The resume timeouts start now.
-            for id in Vec::from_iter(tables.streams.keys().copied()) {
-                streams::update_stream(tables, id);
-            }
-        }
     }
 
     /// Applies a change of the view, of the settings or of a guard's state.
     pub fn update_guards(&mut self, tables: &mut Tables) {
-        let (active_records, outage) = tables.policy.update_active_guards();
+        let (active_records, outage) = tables.policy.update_active_guards(tables.now);
         for (guard, record) in self.records.clone() {
             match tables.policy.get_link_state(&guard) {
                 Some(LinkState::Down) => {}
@@ -105,6 +100,13 @@ impl GuardLinks {
         if caches != self.caches {
             self.caches.clone_from(&caches);
             tables.effects.push_back(Effect::SetCaches(caches));
+        }
+        let is_online = tables.policy.get_online_since().is_some();
+        if !std::mem::replace(&mut self.is_online, is_online) && is_online {
+            // The resume timeouts start now.
+            for id in Vec::from_iter(tables.streams.keys().copied()) {
+                streams::update_stream(tables, id);
+            }
         }
     }
 

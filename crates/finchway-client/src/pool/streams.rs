@@ -11,6 +11,7 @@ use finchway_transport::StreamEvent;
 
 use super::{
     event::{Effect, IsolationKey, StreamId},
+    fallback,
     group::{GroupId, GroupKind, MAX_STREAM_COUNT, PathId, Priority},
     paths,
     tables::{Stream, Tables, Timer},
@@ -56,6 +57,7 @@ pub fn open_stream(tables: &mut Tables, id: StreamId, key: IsolationKey, destina
         has_opened: false,
         abandoned_at: None,
         is_pinned: false,
+        has_early_data: false,
         rejections: Vec::new(),
     };
     tables.streams.insert(id, stream);
@@ -87,6 +89,7 @@ pub fn handle_event(tables: &mut Tables, id: StreamId, attach_count: u32, event:
         StreamEvent::SustainedBulk => separate_stream(tables, id, GroupKind::Bulk),
         StreamEvent::LowRate => separate_stream(tables, id, GroupKind::LowRate),
         StreamEvent::Blocked => leave_congested_group(tables, id),
+        StreamEvent::EarlyDataRejected => tables.get_stream_mut(id).has_early_data = true,
         StreamEvent::Released => {}
         StreamEvent::Backlogged => cancel_separation(tables, id),
     }
@@ -294,19 +297,20 @@ fn set_group(tables: &mut Tables, id: StreamId, group_id: Option<GroupId>) {
 }
 
 fn attach_stream(tables: &mut Tables, id: StreamId) {
-    let stream = tables
-        .streams
-        .get_mut(&id)
-        .expect("the caller has checked the ID");
-    let primary = stream
-        .group_id
-        .and_then(|group_id| tables.groups[&group_id].primary.as_ref());
-    if let Some(primary) = primary.filter(|primary| stream.circuit_id != Some(primary.id)) {
-        let circuit_id = primary.id;
+    let (stream, now) = (&tables.streams[&id], tables.now);
+    let group = stream.group_id.map(|group_id| &tables.groups[&group_id]);
+    let circuit_id = group.and_then(|group| match &group.primary {
+        Some(primary) => Some(primary.id),
+        None => fallback::select_circuit(tables, stream, group),
+    });
+    if let Some(circuit_id) = circuit_id.filter(|id| stream.circuit_id != Some(*id)) {
+        let stream = tables.get_stream_mut(id);
+        // Without this exit's answer, such a request could only end in a reset.
+        let needs_answer = stream.has_early_data && !stream.is_pinned;
         stream.is_pinned = true;
         stream.attach_count += 1;
-        if stream.attach_count == 1 || stream.waiting_since.is_none() {
-            stream.waiting_since = Some(tables.now);
+        if stream.attach_count == 1 || stream.waiting_since.is_none() || needs_answer {
+            stream.waiting_since = Some(now);
         }
         tables.set_stream_circuit(id, Some(circuit_id));
         tables.effects.push_back(Effect::Attach(id, circuit_id));
@@ -337,7 +341,7 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
         if !has_circuit
             && let Some(absence) = tables.policy.get_absence(&group.far_end, waiting_since)
         {
-            check_absence(stream, absence)?;
+            check_absence(tables, stream, &group.far_end, absence)?;
         }
     }
     // A relay that refuses a racing build may have admitted an earlier one.
@@ -402,22 +406,50 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
 }
 
 /// Fails if the absence of its far end is final for `stream`.
-fn check_absence(stream: &Stream, absence: Absence) -> Result<(), StreamError> {
+fn check_absence(
+    tables: &Tables,
+    stream: &Stream,
+    far_end: &FarEnd,
+    absence: Absence,
+) -> Result<(), StreamError> {
+    // An exit's own firewall or name server answers sooner than the endpoint answers another exit.
+    let is_unanimous = || {
+        absence.reporter_count >= MAX_TRIED_EXIT_COUNT && !has_pending_extension(tables, far_end)
+    };
     Err(match absence.cause {
         _ if !absence.is_verified
-            && (stream.is_pinned || absence.report_count < MAX_TRIED_EXIT_COUNT) =>
+            && (stream.is_pinned || !(absence.is_lasting || is_unanimous())) =>
         {
             return Ok(());
         }
         _ if !stream.destination.is_endpoint() && stream.is_pinned => StreamError::ExitStopped,
         _ if !stream.destination.is_endpoint() => return Ok(()),
         ExtendFailure::NotListening => StreamError::EndpointStopped,
-        ExtendFailure::WrongIdentity => StreamError::EndpointIdentity,
-        // The endpoint may still have the stream.
+        // The endpoint may still have the stream, perhaps at another address.
         _ if stream.has_opened || stream.abandoned_at.is_some() => return Ok(()),
+        ExtendFailure::WrongIdentity => StreamError::EndpointIdentity,
         ExtendFailure::HostNotFound => StreamError::EndpointNotFound,
         _ => StreamError::ExitPolicy,
     })
+}
+
+/// Returns whether a relay that has not failed to reach `far_end` is extending a circuit to it.
+fn has_pending_extension(tables: &Tables, far_end: &FarEnd) -> bool {
+    let (position, _) = far_end.get_node();
+    let group_ids = tables
+        .running_builds
+        .iter()
+        .filter_map(|id| tables.circuit_groups.get(id));
+    let groups = group_ids.map(|id| &tables.groups[id]);
+    groups
+        .filter(|group| group.far_end == *far_end)
+        .flat_map(|group| &group.builds)
+        .any(|build| {
+            build.hop_count == position
+                && !tables
+                    .policy
+                    .has_failed_link(build.route.get_step(position), tables.now)
+        })
 }
 
 /// Remembers what an earlier exit lacked only now, since a destination can fail at every exit.
@@ -433,6 +465,10 @@ fn handle_opened(tables: &mut Tables, id: StreamId) {
     };
     let group = tables.get_group_mut(group_id);
     group.move_deadline = None;
+    if group.primary.is_none() && group.streams.len() == 1 {
+        // The stream has a fallback circuit, so its own may not take a relay's reserve for moves.
+        group.priority = Priority::Open;
+    }
     let (path_id, (_, far_end)) = (group.path_id, group.far_end.get_node());
     if !is_move {
         tables.policy.record_served_target(far_end, target);
@@ -517,6 +553,7 @@ fn handle_detachment(tables: &mut Tables, id: StreamId, is_pinned: bool, is_idle
     tables.set_stream_circuit(id, None);
     let stream = tables.get_stream_mut(id);
     stream.is_pinned = is_pinned;
+    let is_repeated = is_pinned && stream.waiting_since.is_some();
     stream.waiting_since.get_or_insert(now);
     let retry_time = now + compute_backoff(stream.attach_count);
     let Some(group_id) = stream.group_id else {
@@ -531,7 +568,7 @@ fn handle_detachment(tables: &mut Tables, id: StreamId, is_pinned: bool, is_idle
     if group.streams.len() == 1 || (is_pinned && group.priority != Priority::Resume) {
         group.priority = priority;
     }
-    let retry_time = if group.primary.is_some() {
+    let retry_time = if group.primary.is_some() || is_repeated {
         retry_time
     } else {
         now

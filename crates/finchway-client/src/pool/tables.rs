@@ -91,6 +91,8 @@ pub struct Stream {
     pub abandoned_at: Option<Instant>,
     /// The far end may have received data, so no other one may serve the stream.
     pub is_pinned: bool,
+    /// Each open carries data of the application.
+    pub has_early_data: bool,
     /// The far ends that have not opened the stream, and their reasons.
     pub rejections: Vec<(Identity, ResetReason)>,
 }

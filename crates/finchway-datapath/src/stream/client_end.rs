@@ -21,6 +21,8 @@ pub enum StreamEvent {
     /// The far end did not connect, and no byte has reached the destination. The stream is
     /// detached: attach it to any circuit, or call [`Stream::abort`].
     OpenFailed(ResetReason),
+    /// Precedes [`Self::OpenFailed`] if the open has carried data, as the next one will.
+    EarlyDataRejected,
     /// The circuit is gone, or the attachment was not possible. Attach the stream again, or abort
     /// it. If `is_pinned`, it has opened or sent data, and only a circuit to the same
     /// far end will do. If `is_idle`, it has carried no data for a while.

@@ -2,7 +2,8 @@
 
 use std::{
     io,
-    net::{Shutdown, TcpListener, TcpStream},
+    net::{Shutdown, SocketAddr, TcpListener, TcpStream},
+    sync::{Arc, Mutex},
     thread,
 };
 
@@ -62,21 +63,23 @@ fn path_crosses_an_ipv6_guard_a_dual_stack_middle_and_an_ipv4_exit() {
 fn relay_behind_a_forwarded_port_is_reached_at_its_advertised_address() {
     let testnet = Testnet::start_minimal();
     let internal_address = testnet.get_node("middle0").address.unwrap();
-    let external_address = start_tcp_server(move |outside| {
-        if let Ok(inside) = TcpStream::connect(internal_address) {
-            thread::scope(|scope| {
-                scope.spawn(|| forward_bytes(&inside, &outside));
-                forward_bytes(&outside, &inside);
-            });
-        }
-    })
-    .to_string();
+    let external_address =
+        start_tcp_server(move |outside| forward_connection(&outside, internal_address)).to_string();
     let changes = format!("advertised_addresses = '{external_address}'");
     let _middle = move_relay(&testnet, "middle0", &changes, &external_address);
     assert_echoes(
         &testnet.open_stream(start_echo_server()),
         &PAYLOAD[..1 << 20],
     );
+}
+
+fn forward_connection(outside: &TcpStream, internal_address: SocketAddr) {
+    if let Ok(inside) = TcpStream::connect(internal_address) {
+        thread::scope(|scope| {
+            scope.spawn(|| forward_bytes(&inside, outside));
+            forward_bytes(outside, &inside);
+        });
+    }
 }
 
 fn forward_bytes(mut source: &TcpStream, mut sink: &TcpStream) {
@@ -117,4 +120,35 @@ fn exit_protects_the_network_of_an_interface_s_peer() {
             assert_contains(&error, "exit policy");
         }
     });
+}
+
+#[test]
+fn session_resumes_at_the_address_of_an_endpoint_that_was_removed_and_added() {
+    let testnet = Testnet::start_with_endpoint(start_echo_server());
+    let endpoint = &testnet.manifest.endpoints[0];
+    let (address, identity) = (endpoint.address.unwrap(), endpoint.identity);
+    let set_address = |address: Option<SocketAddr>| {
+        let entry = address.map(|address| {
+            format!("{{ hostname = 'a.finch', address = '{address}', identity = '{identity}' }}")
+        });
+        let changes = format!("endpoints = [{}]", entry.unwrap_or_default());
+        reload_config(&testnet.manifest.clients[0], &changes, 0);
+    };
+    // Once this is `None`, the previous address forwards no connection.
+    let sockets = Arc::new(Mutex::new(Some(Vec::new())));
+    let server_sockets = sockets.clone();
+    set_address(Some(start_tcp_server(move |outside| {
+        match &mut *server_sockets.lock().unwrap() {
+            Some(sockets) => sockets.push(outside.try_clone().unwrap()),
+            None => return,
+        }
+        forward_connection(&outside, address);
+    })));
+    let stream = testnet.open_stream("a.finch:1");
+    for socket in sockets.lock().unwrap().take().unwrap() {
+        let _ = socket.shutdown(Shutdown::Both);
+    }
+    set_address(None);
+    set_address(Some(address));
+    assert_echoes(&stream, b"still open");
 }

@@ -3,13 +3,15 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use finchway_directory::Role;
-use finchway_protocol::handshake::OnionPublicKey;
+use finchway_protocol::{handshake::OnionPublicKey, reason::ExtendFailure};
 
 use super::{
     network::get_identity,
     simulation::{ENDPOINT, SILENT, STOPPED, Simulation},
 };
-use crate::{destination::Destination, error::StreamError, pool::Event, route::Hop};
+use crate::{
+    destination::Destination, error::StreamError, pool::Event, route::Hop, settings::PathSettings,
+};
 
 #[test]
 fn exits_with_a_rejecting_firewall_do_not_reset_the_streams_of_a_paused_endpoint() {
@@ -228,6 +230,92 @@ fn refusals_at_an_outdated_address_reset_no_stream_of_the_same_endpoint() {
         simulation.request_destination(1, Destination::Endpoint(outdated.clone()));
         simulation.advance_time(1.0);
     }
+    simulation.faults.clear();
+    simulation.advance_time(2.0);
+    assert!(simulation.streams[index].is_open);
+}
+
+#[test]
+fn unused_link_to_a_former_guard_does_not_hide_an_outage() {
+    let mut simulation = Simulation::start([3, 3, 2]);
+    let index = simulation.open_stream(0);
+    let former_guard = simulation.get_relays(index)[0];
+    simulation.send_event(Event::Reload(PathSettings {
+        excluded_relays: [former_guard].into(),
+        ..PathSettings::default()
+    }));
+    simulation.advance_time(5.0);
+    // A link without circuits has no heartbeats, so an outage closes only the others.
+    let guards = (0..3).map(|index| get_identity(Role::Guard, index));
+    for guard in guards.filter(|guard| *guard != former_guard) {
+        simulation.fail_node(guard, SILENT);
+    }
+    simulation.advance_time(75.0);
+    simulation.faults.clear();
+    simulation.advance_time(2.0);
+    assert!(simulation.streams[index].is_open);
+}
+
+#[test]
+fn simultaneous_requests_for_an_endpoint_survive_the_faster_refusals_of_some_exits() {
+    let mut simulation = Simulation::start([2, 3, 4]);
+    let links = [0, 1, 2, 3].map(|index| (get_identity(Role::Exit, index), ENDPOINT));
+    simulation.rejected_links.extend(&links[..2]);
+    for link in &links[2..] {
+        simulation
+            .link_delays
+            .insert(*link, Duration::from_millis(150));
+    }
+    let hop = Arc::new(Hop {
+        node_id: ENDPOINT,
+        ..Hop::clone(&create_endpoint_hops()[0])
+    });
+    for user_index in 0..16 {
+        simulation.request_destination(user_index, Destination::Endpoint(hop.clone()));
+    }
+    simulation.advance_time(10.0);
+    for stream in &simulation.streams {
+        assert!(stream.is_open, "{:?}", stream.result);
+    }
+}
+
+#[test]
+fn stream_waits_while_another_node_has_the_address_of_its_endpoint() {
+    assert_resumes_at_new_address(ExtendFailure::WrongIdentity);
+}
+
+#[test]
+#[should_panic(expected = "the stream has not resumed")]
+fn stream_waits_while_another_host_refuses_connections_at_the_address_of_its_endpoint() {
+    assert_resumes_at_new_address(STOPPED);
+}
+
+/// `fault` is the answer of the endpoint's previous address.
+fn assert_resumes_at_new_address(fault: ExtendFailure) {
+    let [previous, current] = create_endpoint_hops();
+    let mut simulation = Simulation::start([2, 3, 3]);
+    let index = simulation.request_destination(0, Destination::Endpoint(previous.clone()));
+    simulation.advance_time(1.0);
+    simulation.fail_node(previous.node_id, fault);
+    simulation.advance_time(60.0);
+    simulation.send_event(Event::EndpointAddress { previous, current });
+    simulation.advance_time(2.0);
+    assert!(
+        simulation.streams[index].is_open,
+        "the stream has not resumed"
+    );
+}
+
+#[test]
+fn one_refused_connection_and_a_policy_rejection_reset_no_stream() {
+    let mut simulation = Simulation::start([2, 3, 2]);
+    let index = simulation.request_endpoint_stream();
+    simulation.advance_time(5.0);
+    simulation
+        .rejected_links
+        .insert((get_identity(Role::Exit, 0), ENDPOINT));
+    simulation.fail_node(ENDPOINT, ExtendFailure::NotPermitted);
+    simulation.advance_time(20.0);
     simulation.faults.clear();
     simulation.advance_time(2.0);
     assert!(simulation.streams[index].is_open);

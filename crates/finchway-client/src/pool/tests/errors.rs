@@ -490,3 +490,26 @@ fn client_without_streams_leaves_a_draining_relay_that_no_path_avoids() {
         simulation.open_stream(0);
     }
 }
+
+#[test]
+fn request_with_early_data_waits_for_the_answer_of_its_last_exit() {
+    for has_early_data in [false, true] {
+        let mut simulation = Simulation::start([2, 3, 3]);
+        simulation.open_failures = [0, 1, 2]
+            .map(|index| (get_identity(Role::Exit, index), ResetReason::ResolverFailed))
+            .into();
+        let index = simulation.request_stream(0, 443);
+        for attempt_index in 0..3 {
+            simulation.answers_opens = false;
+            simulation.advance_time(12.0);
+            let has_timed_out = attempt_index == 2 && !has_early_data;
+            assert_eq!(simulation.streams[index].is_abandoned, has_timed_out);
+            if has_early_data {
+                simulation.send_stream_event(index, StreamEvent::EarlyDataRejected);
+            }
+            simulation.answers_opens = true;
+            simulation.advance_time(0.04);
+        }
+        assert_fails(&mut simulation, index, 0.0, StreamError::ResolverFailed);
+    }
+}

@@ -504,3 +504,54 @@ fn stalled_stream_without_a_standby_resumes_at_a_relay_that_admits_only_resumes(
     assert!(simulation.streams[index].is_open);
     assert_ne!(simulation.streams[index].circuit_id, id);
 }
+
+#[test]
+fn transfers_without_a_circuit_of_their_own_follow_the_shared_one_to_its_standby() {
+    for is_stall in [false, true] {
+        let mut simulation = Simulation::start([2, 3, 1]);
+        let indexes = [(); 4].map(|()| simulation.open_stream(0));
+        let guards = [0, 1].map(|index| (get_identity(Role::Guard, index), FULL));
+        simulation.faults.extend(guards);
+        for index in indexes {
+            simulation.send_stream_event(index, StreamEvent::SustainedBulk);
+        }
+        simulation.advance_time(5.0);
+        let middle = simulation.get_relays(indexes[0])[1];
+        match is_stall {
+            true => simulation.send_circuit_event(0, CircuitEvent::Health(CircuitHealth::Stalled)),
+            false => simulation.fail_node(middle, STOPPED),
+        }
+        simulation.advance_time(0.6);
+        for index in indexes {
+            assert!(simulation.streams[index].is_open);
+            assert_ne!(simulation.get_relays(index)[1], middle);
+        }
+
+        simulation.faults.clear();
+        simulation.advance_time(10.0);
+        let circuit_ids = HashSet::from(indexes.map(|index| simulation.streams[index].circuit_id));
+        assert_eq!(circuit_ids.len(), indexes.len());
+    }
+}
+
+#[test]
+fn transfer_whose_new_circuit_is_refused_resumes_on_another_of_its_path() {
+    let mut simulation = Simulation::start([1, 1, 1]);
+    let [transfer, other] = [(); 2].map(|()| simulation.open_stream(0));
+    simulation.send_stream_event(transfer, StreamEvent::SustainedBulk);
+    simulation.open_stream(1);
+    simulation
+        .faults
+        .insert(get_identity(Role::Middle, 0), FULL);
+    let report = Report {
+        position: Some(1),
+        reason: TeardownReason::ActivationRefused,
+    };
+    simulation.send_circuit_event(transfer, CircuitEvent::Closed(report));
+    simulation.advance_time(0.5);
+    let [transfer, other] = [transfer, other].map(|index| &simulation.streams[index]);
+    assert_eq!(
+        (transfer.is_open, transfer.circuit_id),
+        (true, other.circuit_id)
+    );
+}
