@@ -23,6 +23,10 @@ const DAY_SECONDS: u64 = 24 * 3600;
 const LIFETIME_SECONDS: Range<u64> = 120 * DAY_SECONDS..180 * DAY_SECONDS;
 /// A primary guard is replaced after it has been unlisted for this long.
 const MAX_UNLISTED_SECONDS: u64 = 3 * DAY_SECONDS;
+/// The guard may have been listed while the client saw no list, so such a gap counts for at most this.
+const MAX_OBSERVATION_GAP_SECONDS: u64 = 6 * 3600;
+/// An ongoing absence changes the file at this interval.
+const OBSERVATION_INTERVAL_SECONDS: u64 = 3600;
 
 /// The content of `guards.json`. Version 1 lacks the fields that have a default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,8 +45,11 @@ struct Member {
     expires_at: u64,
     #[serde(default)]
     is_primary: bool,
+    /// Advanced by the time that does not count toward the absence.
     #[serde(default)]
     unlisted_since: Option<u64>,
+    #[serde(default)]
+    absence_observed_at: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,8 +93,11 @@ impl GuardSample {
 
     fn remove_expired(&mut self, relays: &Relays, now: u64) {
         let expired = self.guards.extract_if(.., |member| {
-            let unlisted_since = member.unlisted_since.unwrap_or(now).min(now);
-            member.unlisted_since = (!member.is_listed(relays)).then_some(unlisted_since);
+            if member.is_listed(relays) {
+                (member.unlisted_since, member.absence_observed_at) = (None, None);
+            } else {
+                member.record_absence(now);
+            }
             let is_gone = |time| member.is_primary && now - time >= MAX_UNLISTED_SECONDS;
             member.expires_at <= now || member.unlisted_since.is_some_and(is_gone)
         });
@@ -135,6 +145,7 @@ impl GuardSample {
             expires_at: now + create_rng().random_range(LIFETIME_SECONDS),
             is_primary: false,
             unlisted_since: None,
+            absence_observed_at: None,
         });
         Some(self.guards.len() - 1)
     }
@@ -179,6 +190,16 @@ impl GuardSample {
 }
 
 impl Member {
+    fn record_absence(&mut self, now: u64) {
+        let start_time = self.unlisted_since.unwrap_or(now).min(now);
+        let gap_seconds = now - self.absence_observed_at.unwrap_or(0).clamp(start_time, now);
+        self.unlisted_since =
+            Some(start_time + gap_seconds.saturating_sub(MAX_OBSERVATION_GAP_SECONDS));
+        if gap_seconds >= OBSERVATION_INTERVAL_SECONDS || self.absence_observed_at > Some(now) {
+            self.absence_observed_at = Some(now);
+        }
+    }
+
     fn is_listed(&self, relays: &Relays) -> bool {
         relays.get_relay(&self.identity, Role::Guard).is_some()
     }

@@ -70,9 +70,25 @@ fn unlisted_guard_is_replaced_after_three_days() {
     let mut simulation = Simulation::start_with(&records, PathSettings::default());
     let guard = simulation.pool.list_caches()[0];
     records.retain(|record| record.identity != guard);
-    for (day, expected) in [(1, true), (3, true), (4, false)] {
+    for (previous_day, day, expected) in [(1, 1, true), (1, 3, true), (3, 4, false)] {
+        for hour in 24 * previous_day..24 * day {
+            simulation.set_view(&records, START_TIME + hour * 3600);
+            assert!(simulation.pool.list_caches().contains(&guard));
+        }
         let guards = restart_client(&mut simulation, &records, day);
         assert_eq!((guards.len(), guards.contains(&guard)), (2, expected));
+    }
+}
+
+#[test]
+fn time_without_lists_does_not_join_short_absences_of_a_guard() {
+    let mut records = create_records([50, 2, 2]);
+    let mut simulation = Simulation::start_with(&records, PathSettings::default());
+    let guard = simulation.pool.list_caches()[0];
+    records.retain(|record| record.identity != guard);
+    for start_count in 1..=13 {
+        let guards = restart_client(&mut simulation, &records, 4 * start_count);
+        assert_eq!(guards.contains(&guard), start_count < 13, "{start_count}");
     }
 }
 
