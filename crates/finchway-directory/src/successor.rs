@@ -63,6 +63,17 @@ impl Successor {
             .saturating_sub(self.iter_valid_signatures().count())
     }
 
+    /// Returns whether a majority of the predecessors has signed, but none has signed this content.
+    pub fn is_edited(&self) -> bool {
+        let signers = (self.predecessors.iter()).filter(|identity| {
+            self.signatures
+                .iter()
+                .any(|entry| entry.identity == **identity)
+        });
+        signers.count() >= compute_majority(self.predecessors.len())
+            && self.iter_valid_signatures().next().is_none()
+    }
+
     pub(crate) fn get_identities(&self) -> Vec<Identity> {
         DirectorySettings::new(self.authorities.clone(), false).get_identities()
     }

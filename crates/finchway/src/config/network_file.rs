@@ -51,7 +51,7 @@ impl NetworkFile {
         if let Err(error) = check_authority_addresses(&file, &authorities) {
             tracing::warn!("{error}");
         }
-        let settings = DirectorySettings {
+        let mut settings = DirectorySettings {
             authorities: authorities.clone(),
             testing_network,
             successor: (serial > 0).then_some(Successor {
@@ -61,6 +61,16 @@ impl NetworkFile {
                 signatures,
             }),
         };
+        if settings
+            .successor
+            .take_if(|successor| successor.is_edited())
+            .is_some()
+        {
+            tracing::warn!(
+                "network file {path:?} was edited after it was signed; its authorities apply to \
+                 this node only, like those of an unsigned file"
+            );
+        }
         locate_invalid_setting(&file, settings.validate())?;
         Ok(settings)
     }
@@ -105,5 +115,35 @@ impl NetworkFile {
             DirectorySettings::new(network.authorities.clone(), false).validate(),
         )?;
         Ok(network)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use finchway_protocol::identity::IdentityKey;
+
+    use super::*;
+
+    #[test]
+    fn edited_address_loads_from_a_signed_file_but_not_from_a_draft() {
+        let keys = [(); 3].map(|()| IdentityKey::generate());
+        let authorities = keys.iter().zip(9001..).map(|(key, port)| AuthorityAddress {
+            address: ([127, 0, 0, 1], port).into(),
+            identity: key.get_identity(),
+        });
+        let mut settings = DirectorySettings::new(authorities.collect(), true);
+        settings.successor = Some(Successor::new(&settings, settings.authorities.clone()));
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut sign_and_edit = |key| {
+            settings.successor.as_mut().unwrap().add_signature(key);
+            let text = NetworkFile::format_settings(settings.clone());
+            std::fs::write(&file, text.replace(":9002", ":9102")).unwrap();
+            NetworkFile::load_settings(file.path(), true)
+        };
+        let message = sign_and_edit(&keys[0]).unwrap_err().to_string();
+        assert!(message.contains("signatures: needs 2 more"), "{message}");
+        let edited = sign_and_edit(&keys[1]).unwrap();
+        assert_eq!(edited.authorities[1].address.port(), 9102);
+        assert_eq!(edited.successor, None);
     }
 }
