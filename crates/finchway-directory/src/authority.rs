@@ -1,8 +1,11 @@
 //! The directory authority daemon.
 
 mod catch_up;
+mod chain_recovery;
+mod clock_steps;
 mod connectivity;
 pub mod history;
+mod history_transfer;
 mod listener;
 mod membership;
 mod mirror;
@@ -31,10 +34,15 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
 pub use self::membership::{Membership, RelaySet};
-use self::{history::HistoryTable, table::RelayTable};
+use self::{
+    clock_steps::ClockSteps, history::HistoryTable, history_transfer::HistoryReports,
+    table::RelayTable,
+};
 use crate::{
-    DirectoryError, DirectoryHandle, DirectorySettings, DirectoryStatus, list::SignedList,
-    server::Server, store::ListStore,
+    DirectoryError, DirectoryHandle, DirectorySettings, DirectoryStatus,
+    list::SignedList,
+    server::Server,
+    store::{ListStore, is_former_authority},
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,6 +63,7 @@ impl AuthoritySettings {
     ) -> Result<(), DirectoryError> {
         if self.directory.is_authority(&identity)
             || self.directory.get_predecessors().contains(&identity)
+            || is_former_authority(identity, data_directory)
         {
             return Ok(());
         }
@@ -93,6 +102,8 @@ struct AuthorityState {
     server: Server,
     table: Mutex<RelayTable>,
     histories: Mutex<HistoryTable>,
+    clock_steps: Mutex<ClockSteps>,
+    history_reports: Mutex<HistoryReports>,
     data_directory: Arc<DataDirectory>,
     /// Set once enough peers have answered to form a majority.
     has_majority: AtomicBool,
@@ -120,6 +131,10 @@ impl Authority {
             Some(data_directory.clone()),
         )?;
         store.register_metrics(registry);
+        let history_reports = match store.get_list(&identity) {
+            None => HistoryReports::new(store.get_settings().get_predecessors()),
+            Some(_) => HistoryReports::new(&[]),
+        };
         let state = Arc::new(AuthorityState {
             connector: Connector::new(Some(&identity_key)),
             identity_key,
@@ -130,6 +145,8 @@ impl Authority {
                 settings.membership,
             )),
             histories: Mutex::new(HistoryTable::load(&data_directory)),
+            clock_steps: Mutex::new(ClockSteps::load(&data_directory)),
+            history_reports: Mutex::new(history_reports),
             data_directory,
             store,
             has_majority: AtomicBool::new(false),

@@ -10,8 +10,10 @@ use crate::{
 const MAX_NICKNAME_LENGTH: usize = 32;
 const MAX_CONTACT_LENGTH: usize = 200;
 const MAX_CAPABILITIES: usize = 64;
-/// Version 2 of the link and circuit protocols. `docs/directory.md` assigns the numbers.
-const LINK_CAPABILITY: u16 = 1;
+/// Version 3 of the link and circuit protocols. `docs/directory.md` assigns the numbers.
+const LINK_CAPABILITY: u16 = 2;
+/// Version 2, of release 0.2.0.
+const OUTDATED_LINK_CAPABILITY: u16 = 1;
 
 /// The default has no text, and the capabilities of this release.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -45,6 +47,11 @@ impl RelayDetails {
     /// Returns whether this release can build circuits through the relay.
     pub(crate) fn is_compatible(&self) -> bool {
         self.capabilities.contains(&LINK_CAPABILITY)
+    }
+
+    /// Returns whether the relay has an earlier link protocol instead of this release's.
+    pub(crate) fn is_outdated(&self) -> bool {
+        !self.is_compatible() && self.capabilities.contains(&OUTDATED_LINK_CAPABILITY)
     }
 
     pub(crate) fn validate(&self) -> Result<(), DirectoryError> {

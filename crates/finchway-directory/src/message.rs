@@ -37,6 +37,8 @@ pub const SERVER_FULL_KIND: io::ErrorKind = io::ErrorKind::QuotaExceeded;
 /// The kind of error when a message exceeds its `max_size`, or does not decompress.
 pub const OVERSIZE_KIND: io::ErrorKind = io::ErrorKind::FileTooLarge;
 pub const REFERRAL_CACHE_COUNT: usize = 8;
+/// This many fit in [`MAX_SMALL_MESSAGE_SIZE`].
+pub const HISTORY_BATCH_SIZE: usize = 256;
 const MAX_REASON_LENGTH: usize = 300;
 /// Level 1 is 20% larger; level 9 saves 6% at five times the CPU (`journal/directory-format.md`).
 const COMPRESSION_LEVEL: i32 = 3;
@@ -59,6 +61,13 @@ pub enum Request {
     GetAddress,
     /// A restarted authority asks a peer for the relays' ages and downtimes.
     GetHistories,
+    /// A predecessor gives a new authority the ages and downtimes that its list does not hold.
+    PutHistories(
+        #[serde(deserialize_with = "deserialize_bounded::<_, _, HISTORY_BATCH_SIZE>")]
+        Vec<RelayHistory>,
+    ),
+    /// A restarted authority asks for the successors that the server has saved.
+    GetSuccessors,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

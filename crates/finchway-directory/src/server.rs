@@ -148,6 +148,7 @@ impl Server {
                     return self.send_lists(stream, known).await;
                 }
             }
+            Request::GetSuccessors => Response::Successors(self.store.network.get_chain()),
             request => handler
                 .handle_request(request, peer)
                 .await

@@ -23,7 +23,7 @@ use tokio::sync::watch;
 
 pub use self::{
     download::{Download, MAX_UNCONFIRMED_RELAY_COUNT},
-    network::load_current_settings,
+    network::{is_former_authority, load_current_settings},
     status::DirectoryStatus,
 };
 use self::{network::Network, persistence::ListFile, status::Metrics};
@@ -50,8 +50,8 @@ pub struct ListStore {
     /// Replaced as a whole. Expired lists stay, as the base of the next diff and to bar older ones.
     /// Lists from the future stay until they are replaced, since the local clock may be the wrong one.
     lists: Mutex<Arc<[SignedList]>>,
-    /// The time of each authority's verified list from the future that has not replaced its held one.
-    future_times: Mutex<BTreeMap<Identity, UnixTime>>,
+    /// Each authority's verified list from the future that has not replaced its held one.
+    future_lists: Mutex<BTreeMap<Identity, SignedList>>,
     /// The hashes of the lists behind `view`. Every writer holds this lock throughout, so that
     /// readers of `lists` never wait for verification.
     view_sources: Mutex<Vec<[u8; 32]>>,
@@ -86,7 +86,7 @@ impl ListStore {
             own_identity,
             established_serial: AtomicU32::new(0),
             lists: Mutex::default(),
-            future_times: Mutex::default(),
+            future_lists: Mutex::default(),
             view_sources: Mutex::default(),
             reported_relay_count: AtomicUsize::new(0),
             large_network_reporters: Mutex::default(),
@@ -121,13 +121,17 @@ impl ListStore {
     /// Returns the time that a majority of the verified lists has reached, valid or not, or 0.
     pub fn get_signed_time(&self) -> UnixTime {
         let (lists, settings) = (self.get_lists(), self.get_settings());
-        let future_times = self.future_times.lock();
+        let future_lists = self.future_lists.lock();
         let times = settings
             .get_identities()
             .into_iter()
             .filter_map(|identity| {
                 let held_time = find_list(&lists, &identity).map(|list| list.header.signed_at);
-                held_time.max(future_times.get(&identity).copied())
+                held_time.max(
+                    future_lists
+                        .get(&identity)
+                        .map(|list| list.header.signed_at),
+                )
             });
         select_majority_value(times, settings.get_majority()).unwrap_or(0)
     }
@@ -252,11 +256,15 @@ impl ListStore {
                     continue;
                 }
                 match diff.apply_to(base, &records) {
-                    Ok(_) if is_deferred => {
-                        (self.future_times.lock()).insert(header.authority, header.signed_at);
+                    Ok(list) if is_deferred => {
+                        let mut future_lists = self.future_lists.lock();
+                        let previous = future_lists.get(&header.authority);
+                        if previous.is_none_or(|list| list.header.signed_at < header.signed_at) {
+                            future_lists.insert(header.authority, list);
+                        }
                     }
                     Ok(list) => {
-                        self.future_times.lock().remove(&header.authority);
+                        self.future_lists.lock().remove(&header.authority);
                         replace_list(lists, list);
                     }
                     Err(error) => failures.push((header.authority, error)),
@@ -322,14 +330,28 @@ impl ListStore {
         *self.lists.lock() = lists.clone();
 
         let valid_lists = select_valid_lists(&lists, &voters, now);
-        let sources: Vec<_> = valid_lists.iter().map(|list| list.body.hash).collect();
+        let future_lists = self.future_lists.lock().clone();
+        let newest_lists = Vec::from_iter(voters.iter().filter_map(|voter| {
+            let valid_list = find_list(&lists, voter).filter(|list| list.header.is_valid(now));
+            future_lists.get(voter).or(valid_list)
+        }));
+        let sources = valid_lists.iter().chain(&newest_lists);
+        let sources: Vec<_> = sources.map(|list| list.body.hash).collect();
         let time = find_majority_time(valid_lists.iter().copied(), majority).unwrap_or(0);
         // Guard eligibility depends on the hour.
         if sources != *view_sources
             || time / HOUR_SECONDS != self.get_view().get_time() / HOUR_SECONDS
         {
             *view_sources = sources;
-            let view = NetworkView::from_lists(&valid_lists, majority, &settings);
+            let mut view = NetworkView::from_lists(&valid_lists, majority, &settings);
+            // Either clock may be the wrong one, so lists from the future revoke but do not grant.
+            if !future_lists.is_empty() {
+                view = view.intersect_with(&NetworkView::from_lists(
+                    &newest_lists,
+                    majority,
+                    &settings,
+                ));
+            }
             self.view.send_replace(Arc::new(view));
         }
         self.get_view().set_time(time);

@@ -44,8 +44,12 @@ impl NetworkView {
         settings: &DirectorySettings,
     ) -> Self {
         let mut entries = combine_lists(lists, majority);
+        // Lists that release 0.2.0 has saved still locate the relays after their upgrade.
+        let predates_upgrade = entries
+            .iter()
+            .all(|entry| entry.record.details.is_outdated());
         entries.retain(|Entry { record, .. }| {
-            record.details.is_compatible()
+            (record.details.is_compatible() || predates_upgrade)
                 && !record.addresses.is_empty()
                 && record
                     .addresses
@@ -82,6 +86,15 @@ impl NetworkView {
             testing_network,
             time: AtomicU64::new(time),
         }
+    }
+
+    /// Keeps the relays that `other` lists with the same roles and family.
+    pub(crate) fn intersect_with(mut self, other: &Self) -> Self {
+        self.entries.retain(|Entry { record, .. }| {
+            (other.get_relay(&record.identity))
+                .is_some_and(|other| other.roles == record.roles && other.family == record.family)
+        });
+        Self::from_entries(self.entries, self.time.into_inner(), self.testing_network)
     }
 
     /// Returns the Unix time that a majority of the lists has reached, or 0 without a majority.

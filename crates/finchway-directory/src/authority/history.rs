@@ -94,6 +94,11 @@ impl HistoryTable {
         self.saved_histories = histories;
     }
 
+    /// Returns what the authority's last list does not hold.
+    pub fn get_saved_histories(&self) -> Vec<RelayHistory> {
+        self.saved_histories.clone()
+    }
+
     pub fn list_histories(&self, now: Instant, unix_time: UnixTime) -> Vec<RelayHistory> {
         let count_hours = |duration: Duration| (duration.as_secs() / HOUR_SECONDS) as u16;
         let histories = self.relays.iter().map(|(identity, history)| RelayHistory {
@@ -126,6 +131,14 @@ impl HistoryTable {
             history.downtime = history
                 .downtime
                 .max(Duration::from_hours(adopted.downtime_hours.into()));
+        }
+    }
+
+    pub fn raise_adopted_hours(&mut self, get_min_hour: impl Fn(&Identity) -> u32) {
+        for (identity, history) in &mut self.relays {
+            if let Some(hour) = &mut history.adopted_hour {
+                *hour = get_min_hour(identity).max(*hour);
+            }
         }
     }
 

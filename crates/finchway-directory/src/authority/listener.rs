@@ -104,6 +104,12 @@ impl RequestHandler for AuthorityState {
                     .list_histories(Instant::now(), get_unix_time());
                 return Ok(Response::Histories(histories));
             }
+            (Request::PutHistories(batch), Some(identity)) => {
+                let histories = self.history_reports.lock().insert_batch(identity, &batch);
+                self.histories
+                    .lock()
+                    .adopt_histories(histories, Instant::now());
+            }
             _ => {
                 return Err(io::Error::other(
                     "expected a request from an authenticated relay",

@@ -1,26 +1,32 @@
 //! Copies lists from the other authorities, so that a relay gets all lists from any one of them.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use finchway_protocol::identity::Identity;
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::AuthorityState;
+use super::{AuthorityState, history_transfer::send_histories};
 use crate::{
     dialer::Dialer, list::MAX_RELAYS, message::Connection, store::Download, time::MIRROR_PHASE,
 };
 
+/// The local time minus that of each peer whose last download succeeded, in seconds.
+type ClockOffsets = Mutex<BTreeMap<Identity, i64>>;
+
 pub async fn mirror_peers(state: Arc<AuthorityState>) {
-    let create_task = |peer| mirror_peer(state.clone(), peer);
+    let clock_offsets = Arc::new(ClockOffsets::default());
+    let create_task = |peer| mirror_peer(state.clone(), peer, clock_offsets.clone());
     state.store.network.run_per_authority(create_task).await;
 }
 
-async fn mirror_peer(state: Arc<AuthorityState>, peer: Identity) {
+async fn mirror_peer(state: Arc<AuthorityState>, peer: Identity, clock_offsets: Arc<ClockOffsets>) {
     if peer == state.identity_key.get_identity() {
         return;
     }
     let timing = state.store.timing;
     let mut was_failing = false;
+    let mut has_sent_histories = false;
     loop {
         // A first list is signed as soon as it is complete, and clients are waiting for it.
         let delay = if state.is_serving() {
@@ -36,6 +42,29 @@ async fn mirror_peer(state: Arc<AuthorityState>, peer: Identity) {
             _ => {}
         }
         was_failing = result.is_err();
+        compare_clocks(&state, &clock_offsets, peer, &result);
+        if !was_failing && !has_sent_histories {
+            has_sent_histories = send_histories(&state, peer).await.is_ok();
+        }
+    }
+}
+
+fn compare_clocks(
+    state: &AuthorityState,
+    clock_offsets: &ClockOffsets,
+    peer: Identity,
+    result: &io::Result<Download>,
+) {
+    let (settings, mut offsets) = (state.store.get_settings(), clock_offsets.lock());
+    offsets.retain(|identity, _| *identity != peer && settings.is_authority(identity));
+    if let Ok(Download::Complete {
+        clock_offset_seconds,
+    }) = result
+    {
+        offsets.insert(peer, *clock_offset_seconds);
+        state
+            .store
+            .check_clock(&Vec::from_iter(offsets.values().copied()));
     }
 }
 

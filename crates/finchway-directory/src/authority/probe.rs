@@ -137,6 +137,11 @@ async fn fetch_claim(mut connection: Connection, record: &RelayRecord) -> io::Re
     if descriptor.record.addresses != record.addresses {
         return Err(io::Error::other("the relay now advertises other addresses"));
     }
+    if descriptor.record.details.is_outdated() {
+        return Err(io::Error::other(
+            "the relay's link protocol is outdated; upgrade it to finchway 0.3.0 or later",
+        ));
+    }
     Ok(Claim::new(
         Arc::new(descriptor.record),
         descriptor.bandwidth,

@@ -5,9 +5,12 @@ use std::{
     time::Instant,
 };
 
-use tokio::time::sleep;
+use tokio::{task::JoinSet, time::sleep};
 
-use super::{AuthorityState, catch_up::catch_up, slots::assign_slots, weights::assign_weights};
+use super::{
+    AuthorityState, catch_up::catch_up, chain_recovery::recover_chains, slots::assign_slots,
+    weights::assign_weights,
+};
 use crate::{
     list::SignedList,
     run_blocking,
@@ -16,6 +19,7 @@ use crate::{
 
 pub async fn sign_lists(state: Arc<AuthorityState>) {
     catch_up(&state).await;
+    let _recovery = JoinSet::from_iter([recover_chains(state.clone())]);
     loop {
         if state
             .store
@@ -35,14 +39,25 @@ pub fn sign_list(state: &AuthorityState, now: Instant, unix_time: UnixTime) {
     let (store, view) = (&state.store, state.store.get_view());
     let mut claims = state.table.lock().get_claims();
     let is_view_fresh = view.get_time().abs_diff(unix_time) <= store.get_max_fresh_age();
+    let previous_list = state.get_own_list();
+    let previous_time = previous_list
+        .as_ref()
+        .map_or(0, |list| list.header.signed_at);
     let mut histories = state.histories.lock();
+    state.clock_steps.lock().correct_histories(
+        &mut histories,
+        &state.data_directory,
+        previous_time,
+        unix_time,
+        now,
+    );
     histories.update_claims(&mut claims, is_view_fresh.then_some(&view), now, unix_time);
     histories.save_changes(&state.data_directory, now, unix_time);
     drop(histories);
+    state.history_reports.lock().record_signature(now);
 
     // Nodes accept only a later list than the one they hold. After the clock has been set back,
     // changes are therefore dated just after the last list, until the clock has caught up.
-    let previous_list = state.get_own_list();
     let accepted_list = previous_list
         .as_ref()
         .filter(|list| list.is_transferable(unix_time));

@@ -24,6 +24,7 @@ const FILE_NAME: &str = "network.json";
 const FILE_VERSION: u32 = 1;
 /// A gap between serials is harmless, unless it uses them up.
 const MAX_SERIAL_GAP: u32 = 1000;
+const MAX_RECOVERED_CHAIN_COUNT: usize = 64;
 
 pub struct Network {
     /// As the last start or reload read them.
@@ -34,6 +35,9 @@ pub struct Network {
     settings: watch::Sender<Arc<DirectorySettings>>,
     /// Sorted by serial. Nodes that have missed some of these download them from here.
     chain: Mutex<Vec<Successor>>,
+    /// Other nodes' chains, which are only passed on. Anybody can invent predecessors of the present
+    /// authorities, and only a node that has them can tell.
+    recovered_chains: Mutex<Vec<Vec<Successor>>>,
     data_directory: Option<Arc<DataDirectory>>,
 }
 
@@ -45,6 +49,14 @@ pub fn load_current_settings(
     let (chain, saved_origin) = (load_chain(data_directory)?, Origin::load(data_directory));
     let origin = Origin::new(&configured_settings, saved_origin.as_ref(), &chain);
     Ok(origin.apply_chain(configured_settings, &chain))
+}
+
+/// Returns whether a successor that is saved in `data_directory` names `identity` as a predecessor.
+pub fn is_former_authority(identity: Identity, data_directory: &Path) -> bool {
+    let chain = load_chain(data_directory).unwrap_or_default();
+    chain
+        .iter()
+        .any(|successor| successor.predecessors.contains(&identity))
 }
 
 impl Network {
@@ -91,6 +103,7 @@ impl Network {
             reported_serial: AtomicU32::new(0),
             settings: watch::Sender::new(Arc::new(settings)),
             chain: Mutex::new(chain),
+            recovered_chains: Mutex::default(),
             data_directory,
         })
     }
@@ -129,11 +142,43 @@ impl Network {
 
     /// Returns the successors that a node with `version` has missed.
     pub fn find_successors(&self, version: &NetworkVersion) -> Vec<Successor> {
-        let chain = self.chain.lock();
-        let successors = chain
-            .iter()
-            .skip_while(|successor| !successor.follows_version(version));
-        successors.cloned().collect()
+        let (chain, recovered_chains) = (self.chain.lock(), self.recovered_chains.lock());
+        let successors = [&*chain]
+            .into_iter()
+            .chain(&*recovered_chains)
+            .find_map(|chain| {
+                let index = chain
+                    .iter()
+                    .position(|next| next.follows_version(version))?;
+                Some(chain[index..].to_vec())
+            });
+        successors.unwrap_or_default()
+    }
+
+    pub fn get_chain(&self) -> Vec<Successor> {
+        self.chain.lock().clone()
+    }
+
+    /// Keeps the part of another node's chain, `successors`, that leads to the present successor.
+    pub fn recover_chain(&self, successors: Vec<Successor>) {
+        let settings = self.get_settings();
+        let mut chain = Vec::from_iter(settings.successor.clone());
+        for successor in successors.into_iter().rev() {
+            let earlier = DirectorySettings {
+                authorities: successor.authorities.clone(),
+                testing_network: settings.testing_network,
+                successor: Some(successor.clone()),
+            };
+            if (chain.first()).is_some_and(|next| next.follows_version(&earlier.get_version()))
+                && earlier.validate().is_ok()
+            {
+                chain.insert(0, successor);
+            }
+        }
+        let mut chains = self.recovered_chains.lock();
+        if chains.len() < MAX_RECOVERED_CHAIN_COUNT && !chains.contains(&chain) {
+            chains.push(chain);
+        }
     }
 
     /// Returns the authorities that each successor after `serial` has replaced, the latest first.

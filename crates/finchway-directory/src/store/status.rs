@@ -14,7 +14,7 @@ use prometheus_client::{
 use serde::{Deserialize, Serialize};
 
 use super::ListStore;
-use crate::time::get_unix_time;
+use crate::time::{HOUR_SECONDS, LIST_LIFETIME_SECONDS, get_unix_time};
 
 /// A smaller offset can be a slow response.
 const MIN_REPORTED_CLOCK_OFFSET_SECONDS: u64 = 60;
@@ -119,15 +119,27 @@ impl ListStore {
             return None;
         }
         let download_error = self.download_error.lock().clone();
-        let problem = self
-            .clock_warning
-            .lock()
-            .clone()
-            .or(download_error.map(|error| format!("cannot download relay lists: {error}")));
+        let download_error =
+            download_error.map(|error| format!("cannot download relay lists: {error}"));
+        let causes = download_error.into_iter().chain(self.describe_expiry());
+        let cause = causes.reduce(|first, second| format!("{first}; {second}"));
+        let problem = self.clock_warning.lock().clone().or(cause);
         Some(
             problem
                 .unwrap_or_else(|| "no majority of the authorities lists a relay yet".to_owned()),
         )
+    }
+
+    fn describe_expiry(&self) -> Option<String> {
+        let signed_time = self.get_signed_time();
+        let age_seconds = get_unix_time().saturating_sub(signed_time);
+        (signed_time > 0 && age_seconds >= LIST_LIFETIME_SECONDS).then(|| {
+            format!(
+                "the relay lists were signed {} h ago and have expired; most authorities are down \
+                 or unreachable, or the local clock is ahead",
+                age_seconds / HOUR_SECONDS
+            )
+        })
     }
 
     /// Returns whether the lists' signed time supports the clock offset that a cache has reported.
@@ -141,8 +153,8 @@ impl ListStore {
     /// Warns if the local clock differs from the lists' time, and from that of every server in one
     /// round of downloads.
     pub fn check_clock(&self, offsets_seconds: &[i64]) {
-        let is_confirmed = self.get_view().get_time().abs_diff(get_unix_time())
-            < MIN_REPORTED_CLOCK_OFFSET_SECONDS;
+        let list_time = self.get_view().get_time().max(self.get_signed_time());
+        let is_confirmed = list_time.abs_diff(get_unix_time()) < MIN_REPORTED_CLOCK_OFFSET_SECONDS;
         let offsets_seconds = if is_confirmed { &[0] } else { offsets_seconds };
         let Some(&offset) = offsets_seconds
             .iter()

@@ -7,6 +7,7 @@ use super::{
 };
 use crate::{
     Subscriber,
+    list::BAD_EXIT_FLAG,
     time::{DAY_SECONDS, HOUR_SECONDS, get_unix_time},
 };
 
@@ -74,5 +75,80 @@ async fn client_does_not_take_the_clock_of_a_cache_for_correct() {
         let client = Subscriber::start_with_store(store, None);
         wait_until("the first round has ended", || client.is_current()).await;
         assert_eq!(client.get_status().clock_warning, None);
+    }
+}
+
+#[test]
+fn lists_from_the_future_revoke_relays_and_confirm_the_clock_warning() {
+    let ((mut signers, settings), now) = (create_signers(3), get_unix_time());
+    let store = create_store(&settings);
+    for signer in &mut signers {
+        deliver_lists(
+            &store,
+            &[signer.sign_entries(create_entries(0..5), now)],
+            now,
+        );
+    }
+    let mut entries = create_entries(1..7);
+    entries[0].flags = BAD_EXIT_FLAG;
+    for (signer, expected_count) in signers.iter_mut().zip([5, 3, 3]) {
+        let list = signer.sign_entries(entries.clone(), now + 3 * DAY_SECONDS);
+        deliver_lists(&store, &[list], now);
+        assert_eq!(store.get_view().get_relay_count(), expected_count);
+    }
+    store.check_clock(&[-3 * DAY_SECONDS as i64]);
+    assert!(store.get_status().clock_warning.is_some());
+}
+
+#[test]
+fn status_names_expired_lists() {
+    let ((mut signers, settings), now) = (create_signers(1), get_unix_time());
+    let store = create_store(&settings);
+    let list = signers[0].sign_entries(create_entries(0..3), now - 25 * HOUR_SECONDS);
+    deliver_lists(&store, &[list], now);
+    let problem = store.get_status().problem.unwrap();
+    assert!(problem.contains("25 h ago and have expired"), "{problem}");
+}
+
+#[tokio::test]
+async fn restart_after_a_clock_that_was_behind_inflates_no_age() {
+    let network = Network::new(1, 1);
+    let (authority, _relay) = (
+        network.start_authority(0).await,
+        network.start_relay(0).await,
+    );
+    wait_until("the relay is listed", || {
+        authority.get_status().directory.relay_count == 1
+    })
+    .await;
+    let store = authority.get_handle().0;
+    store.run_maintenance().await;
+    authority.sign_list_at(get_unix_time() - 30 * DAY_SECONDS);
+    drop((authority, store));
+    network.finish_authority(0, false).await;
+
+    let (start_time, authority) = (get_unix_time(), network.start_authority(0).await);
+    let handle = authority.get_handle();
+    wait_until("the authority has signed", || {
+        handle.0.get_view().get_time() > start_time && !handle.list_relays().is_empty()
+    })
+    .await;
+    let age_hours = handle.list_relays()[0].age_hours;
+    assert!(age_hours <= 1, "{age_hours} h");
+}
+
+#[tokio::test]
+async fn running_authority_sets_and_clears_its_clock_warning() {
+    let network = Network::new(2, 0);
+    let authority = network.start_authority(0).await;
+    for offset_seconds in [0, 2 * HOUR_SECONDS, 0] {
+        let peer_time = get_unix_time() + offset_seconds;
+        let mut peer = serve_fixed_lists(&network.authority_hosts[1], Vec::new(), peer_time).await;
+        wait_until("the warning matches the offset", || {
+            let has_warning = authority.get_status().directory.clock_warning.is_some();
+            authority.is_ready() && has_warning == (offset_seconds > 0)
+        })
+        .await;
+        peer.shutdown().await;
     }
 }

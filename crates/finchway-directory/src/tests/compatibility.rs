@@ -5,14 +5,14 @@ use std::fs;
 use finchway_protocol::identity::IdentityKey;
 
 use super::{
-    fixture::Host,
+    fixture::{FixedUplink, Host, Network, wait_until},
     synthetic::{
         START, Signer, create_entries, create_entry, create_record, create_signers, create_store,
         deliver_lists, parse_policy,
     },
 };
 use crate::{
-    AuthorityAddress, DirectorySettings,
+    AuthorityAddress, DirectorySettings, Publisher,
     codec::{UnknownFields, decode_value, encode_value},
     list::SIGNATURE_CONTEXT,
     signed::SignedBytes,
@@ -109,4 +109,50 @@ fn unknown_fields_flags_and_capabilities_pass_through_a_cache() {
         **client.get_view().get_relay(&extended.identity).unwrap(),
         extended
     );
+}
+
+#[test]
+fn records_of_release_0_2_0_serve_only_in_lists_from_before_the_upgrade() {
+    let (mut signers, settings) = create_signers(1);
+    let store = create_store(&settings);
+    for (upgraded_count, expected_count) in [(0, 5), (3, 3)] {
+        let entries = (0..5).map(|index| {
+            let mut record = create_record(index);
+            if index >= upgraded_count {
+                record.details.capabilities = vec![1];
+            }
+            create_entry(record, 100)
+        });
+        let now = START + upgraded_count as u64;
+        deliver_lists(
+            &store,
+            &[signers[0].sign_entries(entries.collect(), now)],
+            now,
+        );
+        assert_eq!(store.get_view().get_relay_count(), expected_count);
+    }
+}
+
+#[tokio::test]
+async fn authority_tells_a_relay_of_release_0_2_0_to_upgrade() {
+    let network = Network::new(1, 1);
+    let (authority, host) = (network.start_authority(0).await, &network.relay_hosts[0]);
+    let mut settings = host.get_descriptor_settings();
+    settings.details.capabilities = vec![1];
+    let uplink = FixedUplink::new(12_500_000);
+    let publisher =
+        Publisher::start(network.settings.clone(), settings, &host.key, None, uplink).unwrap();
+    let server = publisher.clone();
+    let _listener = host
+        .listen(async move |accepted| {
+            server
+                .serve_connection(accepted.stream, accepted.peer_identity)
+                .await
+        })
+        .await;
+    wait_until("the relay's status has the refusal", || {
+        assert_eq!(authority.get_status().reachable_relay_count, 0);
+        format!("{:?}", publisher.get_status()).contains("link protocol is outdated")
+    })
+    .await;
 }

@@ -4,7 +4,12 @@ use super::{
     fixture::{Host, Network, wait_until},
     synthetic::{START, Signer, create_entries, create_signers, create_store, deliver_lists},
 };
-use crate::{DirectorySettings, Successor, store::ListStore, time::get_unix_time};
+use crate::{
+    DirectorySettings, Successor,
+    message::RelayHistory,
+    store::ListStore,
+    time::{HOUR_SECONDS, get_unix_time},
+};
 
 fn sign_successor(
     current: &DirectorySettings,
@@ -218,4 +223,93 @@ fn reload_of_the_signed_file_ends_an_edit() {
     network.check_reloadable(&chain[1]).unwrap();
     network.reload_settings(&chain[1]);
     assert_eq!(network.get_settings().authorities, chain[1].authorities);
+}
+
+/// Returns the settings of each serial, in which that authority of `network` is the only one.
+fn rotate_authorities(network: &Network) -> Vec<DirectorySettings> {
+    let select_host = |host: &Host| DirectorySettings::new(vec![host.get_server_address()], true);
+    let mut chain = vec![select_host(&network.authority_hosts[0])];
+    for hosts in network.authority_hosts.windows(2) {
+        let current = chain.last().unwrap();
+        let successor = sign_successor(
+            current,
+            &select_host(&hosts[1]),
+            &[Signer::new(&hosts[0].key)],
+        );
+        chain.push(current.apply_successor(&successor).unwrap());
+    }
+    chain
+}
+
+#[tokio::test]
+async fn new_authority_gets_the_age_of_an_absent_relay_from_its_predecessor() {
+    let mut network = Network::new(2, 1);
+    let history = RelayHistory {
+        identity: network.relay_hosts[0].key.get_identity(),
+        first_listed_hour: (get_unix_time() / HOUR_SECONDS) as u32 - 240,
+        absence_hours: 1,
+        downtime_hours: 1,
+    };
+    let directory = &network.authority_hosts[0].data_directory;
+    directory
+        .save_state("relay-history.json", 1, &[history])
+        .unwrap();
+    network.finish_authority(0, false).await;
+    network.settings = rotate_authorities(&network).remove(1);
+    let (authorities, _relay) = (
+        network.start_authorities().await,
+        network.start_relay(0).await,
+    );
+    wait_until("the relay has its age", || {
+        let relays = authorities[1].get_handle().list_relays();
+        relays.iter().any(|relay| relay.age_hours >= 240)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn authority_with_an_empty_disk_recovers_earlier_successors_from_a_relay() {
+    let mut network = Network::new(3, 1);
+    let chain = rotate_authorities(&network);
+    network.settings = chain[1].clone();
+    let relay = network.start_relay(0).await;
+    relay
+        .publisher
+        .get_subscriber()
+        .get_handle()
+        .reload_network(&chain[2]);
+    network.settings = chain[2].clone();
+    let authority = network.start_authority(2).await;
+    wait_until("the authority serves both successors", || {
+        let network = &authority.get_handle().0.network;
+        network.find_successors(&chain[0].get_version()).len() == 2
+    })
+    .await;
+}
+
+#[test]
+fn recovered_successors_must_be_signed_and_lead_to_the_present_authorities() {
+    let (signer, chain) = create_chain();
+    let network = &create_store(&chain[2]).network;
+    network.recover_chain(vec![sign_successor(&chain[0], &chain[1], &[])]);
+    network.recover_chain(vec![sign_successor(
+        &chain[0],
+        &create_signers(1).1,
+        &[signer],
+    )]);
+    assert_eq!(network.find_successors(&chain[0].get_version()), []);
+}
+
+#[tokio::test]
+async fn authority_that_was_replaced_two_successors_ago_starts_with_the_newest_file() {
+    let mut network = Network::new(3, 0);
+    for settings in rotate_authorities(&network) {
+        network.settings = settings;
+        let status = network.start_authority(0).await.get_status();
+        assert_eq!(
+            status.directory.network_serial,
+            network.settings.get_serial()
+        );
+        network.finish_authority(0, false).await;
+    }
 }
