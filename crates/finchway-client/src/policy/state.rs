@@ -41,9 +41,13 @@ const MAX_COMPARED_GUARD_COUNT: usize = 3;
 const ENDPOINT_EXIT_COUNT: usize = 3;
 /// A longer interval between two refusals starts a new period of them.
 const MAX_REFUSAL_INTERVAL: Duration = Duration::from_secs(1);
+/// A smaller view replaces `resume_view` only after this time, since relays are unlisted one by one.
+const RESUME_VIEW_RETENTION_SECONDS: u64 = 3600;
 
 pub struct Policy {
     relays: Relays,
+    /// A recent usable view. Open streams resume on it while the present one has no route at all.
+    resume_view: Option<Arc<NetworkView>>,
     guards: Guards,
     health: Health,
     path_bias: PathBias,
@@ -59,6 +63,7 @@ impl Policy {
                 is_current: false,
                 settings: PathSettings::default(),
             },
+            resume_view: None,
             guards: Guards::new(sample),
             health: Health::default(),
             path_bias: PathBias::default(),
@@ -78,6 +83,13 @@ impl Policy {
     pub fn set_view(&mut self, view: Arc<NetworkView>, is_current: bool) {
         self.path_bias
             .retain_middles(|middle| view.get_relay(middle).is_some());
+        let is_replaceable = |previous: &Arc<NetworkView>| {
+            view.get_relay_count() >= previous.get_relay_count()
+                || view.get_time().abs_diff(previous.get_time()) > RESUME_VIEW_RETENTION_SECONDS
+        };
+        if view.is_usable() && self.resume_view.as_ref().is_none_or(is_replaceable) {
+            self.resume_view = Some(view.clone());
+        }
         (self.relays.view, self.relays.is_current) = (view, is_current);
     }
 
@@ -124,8 +136,22 @@ impl Policy {
             && !self.has_conflict(route)
     }
 
+    /// Returns whether open streams leave `route` if there is another. They cannot leave its far end.
+    pub fn is_route_obsolete(&self, route: &Route) -> bool {
+        let relays = &self.relays;
+        let hops = route.relays.iter().zip(Role::ALL);
+        // A guard that is no longer active is left once another one works.
+        let is_withdrawn = |(relay, role): (&Relay, Role)| {
+            self.is_excluded(&relay.identity)
+                || role != Role::Guard
+                    && relays.view.is_usable()
+                    && relays.get_relay(&relay.identity, role).is_none()
+        };
+        hops.take(route.get_hop_count() - 1).any(is_withdrawn) || self.has_conflict(route)
+    }
+
     /// Returns whether the present records put two of the relays in one family or subnet.
-    pub fn has_conflict(&self, route: &Route) -> bool {
+    fn has_conflict(&self, route: &Route) -> bool {
         let view = &self.relays.view;
         let [guard, middle, exit] = route
             .relays
@@ -157,6 +183,27 @@ impl Policy {
 
     /// The caller has to build the route that this returns, because it may be a relay's only probe.
     pub fn select_route(
+        &mut self,
+        path: &mut Path,
+        request: &RouteRequest<'_>,
+        now: Instant,
+    ) -> RouteSelection {
+        let mut selection = self.select_listed_route(path, request, now);
+        let has_no_route = selection.route.is_none() && selection.retry_time.is_none();
+        if has_no_route
+            && request.is_resume
+            && request.avoided_routes.is_empty()
+            && !self.relays.view.is_usable()
+            && let Some(resume_view) = self.resume_view.clone()
+        {
+            let view = std::mem::replace(&mut self.relays.view, resume_view);
+            selection = self.select_listed_route(path, request, now);
+            self.relays.view = view;
+        }
+        selection
+    }
+
+    fn select_listed_route(
         &mut self,
         path: &mut Path,
         request: &RouteRequest<'_>,

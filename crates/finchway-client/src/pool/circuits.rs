@@ -111,7 +111,7 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
                     return;
                 }
             }
-            let is_obsolete = tables.policy.has_conflict(&route);
+            let is_obsolete = tables.policy.is_route_obsolete(&route);
             let group = tables.get_group_mut(group_id);
             let mut circuit = group.finish_build(id, route, now);
             circuit.is_obsolete = is_obsolete;

@@ -208,9 +208,9 @@ impl Pool {
                     .get(&id)
                     .into_iter()
                     .flat_map(Group::iter_circuits);
-                let conflicting =
-                    circuits.filter(|circuit| tables.policy.has_conflict(&circuit.route));
-                let ids = Vec::from_iter(conflicting.map(|circuit| circuit.id));
+                let obsolete =
+                    circuits.filter(|circuit| tables.policy.is_route_obsolete(&circuit.route));
+                let ids = Vec::from_iter(obsolete.map(|circuit| circuit.id));
                 circuits::mark_obsolete(tables, id, |circuit| ids.contains(&circuit.id));
             }
         }

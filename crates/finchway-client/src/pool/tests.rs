@@ -7,4 +7,5 @@ mod guard_sample;
 mod guards;
 mod network;
 mod paths;
+mod relay_changes;
 mod simulation;
