@@ -100,13 +100,23 @@ impl TextValue for TimeSpan {
     const EXPECTED_FORMS: &'static str = r#"a duration such as "30 s", "250 ms", "5 min" or "2 h""#;
 
     fn parse_normalized(text: &str) -> Result<Self, &'static str> {
-        split_number(text)?;
-        let span = SpanParser::new().parse_span(text.to_ascii_lowercase());
-        span.and_then(|span| span.to_duration(SpanRelativeTo::days_are_24_hours()))
-            .and_then(Duration::try_from)
-            .map(Self)
-            .or(Err("has an unknown unit or is too large"))
+        let (number, unit) = split_number(text)?;
+        // `SpanParser` accepts no fraction of a day or a week.
+        let multiply_unit = || {
+            let unit = Some(unit).filter(|unit| unit.chars().all(char::is_alphabetic))?;
+            let unit_seconds = parse_duration(&format!("1 {unit}"))?.as_secs_f64();
+            parse_duration(&format!("{:.9} s", number * unit_seconds))
+        };
+        (parse_duration(text).or_else(multiply_unit).map(Self))
+            .ok_or("has an unknown unit, has a fraction before its last unit, or is too large")
     }
+}
+
+fn parse_duration(text: &str) -> Option<Duration> {
+    let span = SpanParser::new().parse_span(text.to_ascii_lowercase());
+    span.and_then(|span| span.to_duration(SpanRelativeTo::days_are_24_hours()))
+        .and_then(Duration::try_from)
+        .ok()
 }
 
 fn split_number(text: &str) -> Result<(f64, &str), &'static str> {
@@ -266,6 +276,7 @@ mod tests {
             ("0.5ms", 500),
             ("2 Minutes", 120_000_000),
             ("7 d", 604_800_000_000),
+            ("1.5 d", 129_600_000_000),
             ("1 week", 604_800_000_000),
             ("1 day 1h", 90_000_000_000),
         ] {

@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, task::JoinSet};
 
 use self::{
-    bandwidth::{AdvertisedUplink, ObservedBandwidth},
+    bandwidth::{AdvertisedUplink, ObservedBandwidth, load_claim, save_claims},
     monitor::monitor_descriptor,
     onion_keys::OnionKeys,
     publication::{Acceptance, maintain_publications},
@@ -114,7 +114,7 @@ impl Publisher {
         uplink: Arc<dyn Uplink>,
     ) -> Result<Self, DirectoryError> {
         settings.validate()?;
-        let store = ListStore::open(directory_settings, None, data_directory)?;
+        let store = ListStore::open(directory_settings, None, data_directory.clone())?;
         let subscriber =
             Subscriber::start_with_store(store.clone(), Some(identity_key.get_identity()));
         Ok(Self::start_with_store(
@@ -123,6 +123,7 @@ impl Publisher {
             store,
             subscriber,
             uplink,
+            data_directory,
         ))
     }
 
@@ -141,6 +142,7 @@ impl Publisher {
             state.store.clone(),
             state.subscriber.clone(),
             state.uplink.clone(),
+            None,
         ))
     }
 
@@ -150,7 +152,11 @@ impl Publisher {
         store: Arc<ListStore>,
         subscriber: Subscriber,
         uplink: Arc<dyn Uplink>,
+        data_directory: Option<Arc<DataDirectory>>,
     ) -> Self {
+        let listed_weight = store.get_view().get_weight(&identity_key.get_identity());
+        let previous_claim = (data_directory.as_deref().and_then(load_claim))
+            .or(listed_weight.filter(|_| settings.advertised_bandwidth.is_none()));
         let settings = watch::Sender::new(settings);
         let server_uplink = Arc::new(AdvertisedUplink {
             uplink: uplink.clone(),
@@ -158,10 +164,7 @@ impl Publisher {
         });
         let state = Arc::new(PublisherState {
             identity_key: IdentityKey::from_seed(identity_key.as_seed()),
-            observed_bandwidth: ObservedBandwidth::start(
-                uplink.clone(),
-                store.get_view().get_weight(&identity_key.get_identity()),
-            ),
+            observed_bandwidth: ObservedBandwidth::start(uplink.clone(), previous_claim),
             settings,
             is_withdrawn: AtomicBool::new(false),
             onion_keys: Mutex::new(OnionKeys::new(identity_key, store.get_network_time())),
@@ -178,6 +181,12 @@ impl Publisher {
         let mut tasks = JoinSet::new();
         tasks.spawn(maintain_publications(state.clone()));
         tasks.spawn(monitor_descriptor(state.clone()));
+        if let Some(data_directory) = data_directory {
+            tasks.spawn(save_claims(
+                state.observed_bandwidth.clone(),
+                data_directory,
+            ));
+        }
         Self {
             _tasks: Arc::new(tasks),
             state,
@@ -209,7 +218,8 @@ impl Publisher {
             .values()
             .filter(is_objection)
             .count();
-        state.subscriber.is_current()
+        !state.is_withdrawn()
+            && state.subscriber.is_current()
             && record.has_addresses(&state.settings.borrow().addresses)
             && objection_count + settings.get_majority() <= settings.get_identities().len()
     }

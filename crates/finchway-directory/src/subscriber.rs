@@ -49,6 +49,7 @@ struct SubscriberState {
     last_round_time: Mutex<Option<UnixTime>>,
     overdue_round: Notify,
     refresh_request: Notify,
+    is_paused: watch::Sender<bool>,
 }
 
 impl Subscriber {
@@ -94,6 +95,7 @@ impl Subscriber {
             last_round_time: Mutex::default(),
             overdue_round: Notify::new(),
             refresh_request: Notify::new(),
+            is_paused: watch::Sender::new(false),
         });
         let mut task = JoinSet::new();
         task.spawn(follow_lists(state.clone()));
@@ -132,6 +134,12 @@ impl Subscriber {
     /// Brings the next download forward, for a caller that finds the view outdated.
     pub fn request_refresh(&self) {
         self.state.refresh_request.notify_one();
+    }
+
+    /// Starts no download while `is_paused`.
+    pub fn set_paused(&self, is_paused: bool) {
+        let sender = &self.state.is_paused;
+        sender.send_if_modified(|value| std::mem::replace(value, is_paused) != is_paused);
     }
 
     /// Downloads only from `guards` and the authorities, so that
@@ -196,7 +204,9 @@ async fn follow_lists(state: Arc<SubscriberState>) {
     let mut retry_delay = timing.min_retry_delay;
     let mut was_failing = false;
     let mut rounds = Rounds::new(&state);
+    let mut pause = state.is_paused.subscribe();
     loop {
+        drop(pause.wait_for(|is_paused| !is_paused).await);
         let result = tokio::select! {
             result = rounds.run_round() => result,
             never = state.extend_currency() => match never {},

@@ -10,6 +10,7 @@ use std::{
 };
 
 use finchway_scheduler::DecayingMaximum;
+use finchway_storage::DataDirectory;
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
@@ -23,18 +24,21 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 const CLAIM_PER_PEAK_RATE: f64 = 2.0;
 const CLAIM_HALF_LIFE: Duration = Duration::from_hours(5 * 24);
 
+const FILE_NAME: &str = "observed-bandwidth.json";
+const FILE_VERSION: u32 = 1;
+
 pub struct ObservedBandwidth {
     uplink: Arc<dyn Uplink>,
     unsaturated_claim: Mutex<DecayingMaximum>,
 }
 
 impl ObservedBandwidth {
-    /// Samples `uplink` until the result is dropped. `listed_weight`, in bytes per second, carries
+    /// Samples `uplink` until the result is dropped. `previous_claim`, in bytes per second, carries
     /// the observation across a restart.
-    pub fn start(uplink: Arc<dyn Uplink>, listed_weight: Option<u64>) -> Arc<Self> {
+    pub fn start(uplink: Arc<dyn Uplink>, previous_claim: Option<u64>) -> Arc<Self> {
         let now = Instant::now().into_std();
         let mut claim = DecayingMaximum::new(CLAIM_HALF_LIFE.div_f64(std::f64::consts::LN_2), now);
-        claim.record_sample(listed_weight.unwrap_or(0) as f64, now);
+        claim.record_sample(previous_claim.unwrap_or(0) as f64, now);
         let bandwidth = Arc::new(Self {
             uplink,
             unsaturated_claim: Mutex::new(claim),
@@ -97,5 +101,31 @@ async fn track_peak_rate(bandwidth: Weak<ObservedBandwidth>, mut previous_bytes:
             .unsaturated_claim
             .lock()
             .record_sample(CLAIM_PER_PEAK_RATE * rate, Instant::now().into_std());
+    }
+}
+
+/// Returns the claim of the previous run. The listed weight may come from `advertised_bandwidth`.
+pub fn load_claim(data_directory: &DataDirectory) -> Option<u64> {
+    let result = data_directory.load_state(FILE_NAME, FILE_VERSION);
+    result
+        .inspect_err(|error| tracing::warn!("cannot load the observed bandwidth: {error}"))
+        .ok()?
+}
+
+/// Saves the claim that follows from the peak rate, whenever it has changed by a tenth.
+pub async fn save_claims(bandwidth: Arc<ObservedBandwidth>, data_directory: Arc<DataDirectory>) {
+    let mut saved_claim = 0;
+    loop {
+        let claim = bandwidth
+            .unsaturated_claim
+            .lock()
+            .get_maximum(Instant::now().into_std());
+        let claim = DEFAULT_CAPACITY.max(claim as u64);
+        if claim.abs_diff(saved_claim) > saved_claim / 10 {
+            saved_claim = claim;
+            (data_directory.save_state(FILE_NAME, FILE_VERSION, &claim))
+                .expect("a number has a JSON encoding");
+        }
+        sleep(SAMPLE_INTERVAL).await;
     }
 }

@@ -100,6 +100,9 @@ impl RelayState {
             self.quota.record_traffic(self.get_traffic_bytes());
             let level = self.quota.get_level();
             self.publisher.set_withdrawn(level != QuotaLevel::Available);
+            self.publisher
+                .get_subscriber()
+                .set_paused(level == QuotaLevel::Exhausted);
             // Exhaustion closes every link, and no stream can resume before the next month.
             self.server.data_path.set_resume_timeout(match level {
                 QuotaLevel::Exhausted => Duration::ZERO,

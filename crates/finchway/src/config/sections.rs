@@ -30,6 +30,11 @@ pub struct CommonConfig {
 impl CommonConfig {
     pub(super) fn parse(file: &ConfigFile) -> Result<Self, ConfigError> {
         let mut config: Self = file.parse()?;
+        check_ports(
+            file,
+            "metrics_listen",
+            config.metrics_listen.map(|address| address.0.port()),
+        )?;
         if config.data_directory.as_os_str().is_empty() || config.data_directory.starts_with("~") {
             let cause =
                 "expected an absolute path, or one relative to this file; `~` is not expanded";

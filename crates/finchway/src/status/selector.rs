@@ -1,8 +1,11 @@
 //! Selects the running daemon that a command addresses.
 
-use std::path::{Path, PathBuf};
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use clap::{Args, ValueEnum};
 use finchway_config::NodeKind;
 
@@ -31,16 +34,18 @@ impl DaemonSelector {
             return Ok(config_path);
         }
         let mut running_daemons = NodeKind::value_variants().iter().filter_map(|&kind| {
-            let data_directory = read_data_directory(&get_packaged_config_path(kind)).ok()?;
-            connect_to_daemon(&data_directory).ok().map(|_| kind)
+            let result = is_daemon_running(&get_packaged_config_path(kind));
+            result
+                .map(|is_running| is_running.then_some(kind))
+                .transpose()
         });
-        let Some(first_kind) = running_daemons.next() else {
+        let Some(first_kind) = running_daemons.next().transpose()? else {
             bail!(
                 "found no running daemon of a file in {PACKAGE_CONFIG_DIRECTORY}; run this command \
                  as root, or pass --config FILE"
             );
         };
-        for kind in running_daemons {
+        for kind in running_daemons.flatten() {
             tracing::info!(
                 "finchway@{kind} is running too; add the argument `{kind}` to select it"
             );
@@ -51,4 +56,14 @@ impl DaemonSelector {
 
 fn get_packaged_config_path(kind: NodeKind) -> PathBuf {
     Path::new(PACKAGE_CONFIG_DIRECTORY).join(format!("{kind}.toml"))
+}
+
+/// Fails for an invalid file, whose daemon may be the one that the user means.
+fn is_daemon_running(config_path: &Path) -> Result<bool> {
+    if File::open(config_path).is_err() {
+        return Ok(false);
+    }
+    let data_directory = read_data_directory(config_path)
+        .context("cannot select a daemon; correct this file, or add the argument KIND")?;
+    Ok(connect_to_daemon(&data_directory).is_ok())
 }

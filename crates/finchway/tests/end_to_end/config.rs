@@ -77,6 +77,10 @@ fn errors_name_file_line_key_and_cause() {
         ),
         ("exit_policy = ['allow everything']", "exit_policy[0]: "),
         (
+            "metrics_listen = '127.0.0.1:0'",
+            "metrics_listen: has port 0",
+        ),
+        (
             "metrics_listen = 9035",
             "metrics_listen: invalid type: integer `9035`, expected an IP",
         ),

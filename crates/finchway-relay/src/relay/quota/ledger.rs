@@ -86,6 +86,9 @@ pub struct Usage {
     /// The period from which the clock was set back to this one, and the count carried over from it.
     #[serde(default)]
     carried_count: Option<(Date, u64)>,
+    /// The period from which the clock jumped ahead to this one, and the count moved here from it.
+    #[serde(default)]
+    moved_count: Option<(Date, u64)>,
 }
 
 pub struct Ledger {
@@ -167,6 +170,9 @@ impl Ledger {
         });
         let has_jumped = last_date.saturating_add(1.day()) < period_start;
         let origin = usage.carried_count.take();
+        // A jump that is undone may have been an error itself, so its bytes move back.
+        let moved_count = usage.moved_count.take().filter(|count| is_current(count.0));
+        let returned_bytes = moved_count.map_or(0, |count| count.1.min(usage.byte_count));
         let periods = &mut usage.other_periods;
         if let Some((origin_start, carried_bytes)) = origin
             && is_current(origin_start)
@@ -178,10 +184,11 @@ impl Ledger {
             let origin_bytes =
                 origin_periods.fold(0_u64, |sum, period| sum.saturating_add(period.1));
             periods.push((period_start, new_bytes));
+            usage.moved_count = Some((previous_start, new_bytes));
             usage.byte_count = (usage.byte_count - new_bytes).saturating_sub(origin_bytes);
         }
-        if usage.byte_count > 0 {
-            periods.push((previous_start, usage.byte_count));
+        if usage.byte_count > returned_bytes {
+            periods.push((previous_start, usage.byte_count - returned_bytes));
         }
         // A clock that is set back resets nothing.
         if period_start > previous_start {
@@ -192,7 +199,10 @@ impl Ledger {
         }
         periods.drain(..periods.len().saturating_sub(MAX_OTHER_PERIODS));
         if period_start < previous_start {
-            usage.carried_count = Some((previous_start, usage.byte_count));
+            usage.carried_count = Some((
+                previous_start,
+                usage.byte_count.saturating_sub(returned_bytes),
+            ));
         }
     }
 
@@ -416,6 +426,19 @@ mod tests {
             ledger.record_traffic(0, next_month);
             assert_eq!(get_count(ledger), (3, date(2028, 2, 1)));
         }
+    }
+
+    #[test]
+    fn traffic_between_clock_errors_is_not_charged_to_the_next_month() {
+        let (mut ledger, next_month) = (create_ledger(), date(2028, 1, 1));
+        for process_bytes in [1000, 2000, 3000, 4000] {
+            ledger.record_traffic(process_bytes, date(2027, 12, 10));
+            assert_eq!(get_count(&ledger), (process_bytes, next_month));
+            ledger.record_traffic(process_bytes, date(2028, 1, 10));
+        }
+        ledger.record_traffic(4000, TODAY);
+        ledger.record_traffic(4000, next_month);
+        assert_eq!(get_count(&ledger), (0, date(2028, 2, 1)));
     }
 
     #[test]

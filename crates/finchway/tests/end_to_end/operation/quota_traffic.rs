@@ -32,3 +32,20 @@ fn small_messages_are_counted_with_their_headers() {
         fetch_overhead_bytes(middle) > initial_bytes + ECHO_COUNT * 4 * 52
     });
 }
+
+#[test]
+fn relay_without_quota_downloads_no_lists_until_it_has_room_again() {
+    let testnet = Testnet::start_minimal();
+    let middle = testnet.get_node("middle0");
+    reload_config(middle, "monthly_quota = '1 kB'", 0);
+    // A test network's relays download every second.
+    wait_until("the traffic has stopped", || {
+        let initial_bytes = fetch_overhead_bytes(middle);
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        fetch_overhead_bytes(middle) == initial_bytes
+    });
+    reload_config(middle, "monthly_quota = '1 GB'", 0);
+    wait_until("the relay is ready", || {
+        finchway_metrics::is_ready(middle.metrics_address)
+    });
+}

@@ -204,3 +204,33 @@ fn exit_that_uses_up_its_quota_resets_both_applications() {
         assert_eq!(error.kind(), ErrorKind::ConnectionReset);
     }
 }
+
+#[test]
+fn restart_without_advertised_bandwidth_ends_that_claim() {
+    let testnet = Testnet::start_minimal();
+    let middle = testnet.get_node("middle0");
+    let fetch_weight = || fetch_status(middle)["relay"]["publisher"]["weight"].as_u64();
+    let initial_config = fs::read(&middle.config).unwrap();
+    reload_config(middle, "advertised_bandwidth = '800 Gbit/s'", 0);
+    wait_until("the claim is listed", || {
+        fetch_weight() > Some(50_000_000_000)
+    });
+    send_signal(middle.pid, Signal::TERM);
+    wait_until("the relay ends", || !is_running(middle.pid));
+    fs::write(&middle.config, initial_config).unwrap();
+    let _process = start_under(&[], "relay", middle);
+    wait_until("the claim has ended", || {
+        fetch_weight().is_some_and(|weight| weight < 50_000_000_000)
+    });
+}
+
+#[test]
+fn reload_without_arguments_skips_no_invalid_file() {
+    run_in_namespaces(|| {
+        run_script(
+            r"mount -t tmpfs tmpfs /etc; mkdir /etc/finchway; printf '# \351' >/etc/finchway/relay.toml",
+        );
+        let error = create_command(FINCHWAY).arg("reload").read_error(2);
+        assert_contains(&error, "/etc/finchway/relay.toml");
+    });
+}
