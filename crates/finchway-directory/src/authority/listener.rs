@@ -9,12 +9,13 @@ use std::{
 use finchway_transport::{
     connection_slots::ConnectionSlots,
     listener::accept_connection,
+    pending_handshakes::PendingHandshakes,
     tls::{Acceptor, Service},
 };
-use tokio::{net::TcpListener, task::JoinSet};
+use tokio::{net::TcpListener, task::JoinSet, time::timeout};
 
 use super::{AuthorityState, limit_socket_count, probe::test_relay};
-use crate::{
+use crate::{address::get_host_network,
     message::{IO_TIMEOUT, Request, Response, SERVER_FULL_KIND, limit_time},
     server::{ConnectionLimiter, Peer, RequestHandler},
     time::get_unix_time,
@@ -28,23 +29,32 @@ pub async fn accept_connections(state: Arc<AuthorityState>, listener: TcpListene
     let acceptor = Acceptor::new(&state.identity_key);
     let limiter = ConnectionLimiter::new(usize::MAX, state.store.get_settings().testing_network);
     let mut slots = ConnectionSlots::new(limit_socket_count(MAX_CONNECTIONS), MIN_EVICTION_AGE);
+    let mut handshakes = PendingHandshakes::new(MIN_EVICTION_AGE);
     let mut connections = JoinSet::new();
     loop {
         let (socket, address) = accept_connection(&listener).await;
         let address = address.ip().to_canonical();
         while connections.try_join_next().is_some() {}
-        let Some(permit) = limiter.admit_connection(address) else {
+        let (host, mut permit) = (get_host_network(address), limiter.admit_connection(address));
+        if permit.is_none() && handshakes.evict_from_source(host).await {
+            permit = limiter.admit_connection(address);
+        }
+        let Some(permit) = permit else {
             continue;
         };
         let mut slot = slots.reserve_slot().await;
+        let mut handshake = handshakes.add_handshake(host);
         let (state, acceptor) = (state.clone(), acceptor.clone());
         connections.spawn(async move {
-            if let Some(Ok(_)) = slot
-                .run_handshake(limit_time(IO_TIMEOUT, socket.peek(&mut [0])))
-                .await
-                && let Ok(accepted) = limit_time(IO_TIMEOUT, acceptor.accept(socket)).await
-                && accepted.service == Service::Directory
-            {
+            let accept = async {
+                let client_hello = timeout(IO_TIMEOUT, handshake.receive_client_hello(&socket));
+                let Some(Ok(Some(Ok(())))) = slot.run_handshake(client_hello).await else {
+                    return None;
+                };
+                handshake.run_until_evicted(limit_time(IO_TIMEOUT, acceptor.accept(socket))).await?.ok()
+            };
+            if let Some(accepted) = accept.await && accepted.service == Service::Directory {
+                drop(handshake);
                 let peer = Peer {
                     address,
                     identity: accepted.peer_identity,

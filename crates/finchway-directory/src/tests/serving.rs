@@ -7,7 +7,7 @@ use std::{
 };
 
 use finchway_transport::tls::{Connector, Service};
-use tokio::{io::AsyncReadExt, task::JoinSet, time::timeout};
+use tokio::{io::AsyncReadExt, net::TcpStream, task::JoinSet, time::timeout};
 
 use super::{
     fixture::{FixedUplink, Host, Network, wait_for_relay_count, wait_until},
@@ -180,4 +180,19 @@ fn connections_are_limited_per_host_and_in_total() {
     assert_eq!(permits.each_ref().map(Vec::len), [16, 4]);
     drop(permits);
     assert_eq!(admit_all(1).len(), 16);
+}
+
+#[tokio::test]
+async fn silent_connections_do_not_block_their_host_at_an_authority() {
+    let mut network = Network::new(1, 0);
+    network.settings.testing_network = false;
+    let _authority = network.start_authority(0).await;
+    let server = network.authority_hosts[0].get_server_address();
+    let mut silent_sockets = Vec::new();
+    for _ in 0..30 {
+        silent_sockets.push(TcpStream::connect(server.address).await.unwrap());
+    }
+    let connector = Connector::new(None);
+    let connect = connector.connect(server.address, server.identity, Service::Directory);
+    connect.await.unwrap();
 }

@@ -1,14 +1,14 @@
 //! Listens, and takes incoming connections through their TLS handshake.
 
 use std::{
-    collections::VecDeque,
     future::poll_fn,
     io::{self, ErrorKind},
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     os::fd::AsFd,
+    pin::pin,
     sync::Arc,
     task::Poll,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use finchway_protocol::{identity::IdentityKey, reason::RefusalReason};
@@ -16,17 +16,14 @@ use finchway_transport::{
     connection_refusal::refuse_connection,
     connection_slots::ConnectionSlots,
     listener::{accept_connection, bind_listener},
+    pending_handshakes::{PendingHandshake, PendingHandshakes, wait_for_client_hello},
     tls::{Accepted, Acceptor, Service, is_service_requested},
 };
 use itertools::Itertools;
-use rustix::{
-    io::ioctl_fionread,
-    net::{RecvFlags, recv, sockopt::set_tcp_quickack},
-};
+use rustix::net::sockopt::set_tcp_quickack;
 use tokio::{
-    io::Interest,
     net::{TcpListener, TcpStream},
-    sync::{Mutex, OwnedSemaphorePermit, Semaphore, oneshot},
+    sync::{Mutex, OwnedSemaphorePermit, Semaphore},
     time::timeout,
 };
 
@@ -105,7 +102,7 @@ async fn accept_connections(
     handshaker: Arc<Handshaker>,
 ) {
     let server = hop.get_server();
-    let mut handshakes = UnfinishedHandshakes::default();
+    let mut handshakes = PendingHandshakes::new(MIN_EVICTION_AGE);
     let authority_slots = Arc::new(Semaphore::new(MAX_AUTHORITY_CONNECTIONS));
     loop {
         let (socket, peer_address) = accept_connection(&listener).await;
@@ -113,19 +110,20 @@ async fn accept_connections(
         server.check_descriptors();
         let address = Holder::from_address(peer_address.ip());
         let mut admission = server.admission.admit_connection(address);
-        if admission
-            .as_ref()
-            .is_err_and(|&reason| reason != RefusalReason::PeerShare)
-            && handshakes.evict_oldest().await
-        {
+        let has_evicted = match admission {
+            Ok(_) => false,
+            Err(RefusalReason::PeerShare) => handshakes.evict_from_source(address).await,
+            Err(_) => handshakes.evict_oldest().await,
+        };
+        if has_evicted {
             admission = server.admission.admit_connection(address);
         }
         let (hop, handshaker) = (hop.clone(), handshaker.clone());
         let mut reason = match admission {
             Ok(leases) => {
-                let eviction = handshakes.add_handshake();
+                let handshake = handshakes.add_handshake(address);
                 server.tasks.spawn_handshake(
-                    handshaker.serve_admitted(hop, socket, address, leases, eviction),
+                    handshaker.serve_admitted(hop, socket, address, leases, handshake),
                 );
                 continue;
             }
@@ -144,49 +142,6 @@ async fn accept_connections(
         } else {
             reject_connection(server, socket, reason);
         }
-    }
-}
-
-/// Asks a handshake to end. Dropping the received sender confirms that its descriptor is free.
-type Eviction = oneshot::Receiver<oneshot::Sender<()>>;
-
-/// A listener's admitted connections that have not completed TLS, oldest first.
-#[derive(Default)]
-struct UnfinishedHandshakes {
-    evictions: VecDeque<(Instant, oneshot::Sender<oneshot::Sender<()>>)>,
-    /// Each handshake holds a clone.
-    counter: Arc<()>,
-}
-
-impl UnfinishedHandshakes {
-    fn add_handshake(&mut self) -> (Eviction, Arc<()>) {
-        self.remove_finished();
-        let (sender, eviction) = oneshot::channel();
-        self.evictions.push_back((Instant::now(), sender));
-        (eviction, self.counter.clone())
-    }
-
-    fn get_count(&self) -> usize {
-        Arc::strong_count(&self.counter) - 1
-    }
-
-    /// Returns false if no handshake is old enough.
-    async fn evict_oldest(&mut self) -> bool {
-        self.remove_finished();
-        let oldest = self
-            .evictions
-            .pop_front_if(|(started_at, _)| started_at.elapsed() >= MIN_EVICTION_AGE);
-        let (sender, confirmation) = oneshot::channel();
-        oldest.is_some_and(|(_, eviction)| eviction.send(sender).is_ok())
-            && confirmation.await.is_err()
-    }
-
-    fn remove_finished(&mut self) {
-        while self
-            .evictions
-            .pop_front_if(|(_, eviction)| eviction.is_closed())
-            .is_some()
-        {}
     }
 }
 
@@ -211,15 +166,22 @@ impl Handshaker {
         socket: TcpStream,
         address: Holder,
         leases: LinkLeases,
-        (eviction, _counter): (Eviction, Arc<()>),
+        mut handshake: PendingHandshake<Holder>,
     ) {
         let server = hop.get_server();
-        let result = tokio::select! {
-            result = timeout(HANDSHAKE_TIMEOUT, self.accept_tls(server, socket, address)) => result,
-            Ok(_confirmation) = eviction => return drop(leases),
+        let accept = async {
+            let Some(result) = handshake.receive_client_hello(&socket).await else {
+                // A client takes a close without a reason for a failed guard.
+                reject_connection(server, socket, RefusalReason::ConnectionRate);
+                return None;
+            };
+            result.ok()?;
+            let tls = pin!(self.accept_tls(server, socket, address));
+            handshake.run_until_evicted(tls).await?.ok()
         };
-        let (Ok(Ok(connection)), hop) = (result, hop.clone()) else {
-            return;
+        let (Ok(Some(connection)), hop) = (timeout(HANDSHAKE_TIMEOUT, accept).await, hop.clone())
+        else {
+            return drop(leases);
         };
         server.tasks.spawn_control(async move {
             match connection.service {
@@ -260,7 +222,6 @@ impl Handshaker {
         socket: TcpStream,
         address: Holder,
     ) -> io::Result<Accepted> {
-        wait_for_client_hello(&socket).await?;
         if let Err(reason) = server.wait_for_tls_turn(address).await {
             reject_connection(server, socket, reason);
             return Err(ErrorKind::ConnectionRefused.into());
@@ -280,29 +241,4 @@ impl Handshaker {
                 .ok_or(ErrorKind::TimedOut)?,
         }
     }
-}
-
-/// Waits until the kernel holds the first TLS record, so that a silent peer takes no backlog slot.
-async fn wait_for_client_hello(socket: &TcpStream) -> io::Result<()> {
-    const HANDSHAKE_RECORD_TYPE: u8 = 22;
-
-    let check_record = || {
-        let mut header = [0; 5];
-        recv(socket, &mut header[..], RecvFlags::PEEK)?;
-        let [HANDSHAKE_RECORD_TYPE, _, _, length @ ..] = header else {
-            return Err(ErrorKind::InvalidData.into());
-        };
-        let record_bytes = header.len() + usize::from(u16::from_be_bytes(length));
-        if ioctl_fionread(socket)? < record_bytes as u64 {
-            return Err(ErrorKind::WouldBlock.into());
-        }
-        Ok(())
-    };
-    while !socket.ready(Interest::READABLE).await?.is_read_closed() {
-        match socket.try_io(Interest::READABLE, check_record) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-            result => return result,
-        }
-    }
-    Err(ErrorKind::UnexpectedEof.into())
 }

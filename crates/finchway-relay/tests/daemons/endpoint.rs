@@ -35,6 +35,10 @@ struct Fixture {
 
 impl Fixture {
     async fn start() -> Self {
+        Self::start_with(true).await
+    }
+
+    async fn start_with(testing_network: bool) -> Self {
         let (network, client_key) = (Network::start().await, IdentityKey::generate());
         let data_directory =
             DataDirectory::open(network.directory.path().join("endpoint")).unwrap();
@@ -50,7 +54,7 @@ impl Fixture {
             max_circuits: None,
             resume_timeout: None,
             shutdown_timeout: DEFAULT_SHUTDOWN_TIMEOUT,
-            testing_network: true,
+            testing_network,
             data_path: Default::default(),
         };
         let record = RelayRecord {
@@ -374,4 +378,26 @@ async fn a_standby_to_an_endpoint_activates_at_a_full_exit_without_streams() {
     fixture.network.relays[2].reload_with(|settings| settings.max_circuits = Some(2));
     let mut stream = fixture.open_stream(&standby).await.unwrap();
     stream.check_echo(100_000).await;
+}
+
+#[tokio::test]
+async fn silent_connections_from_an_exits_address_do_not_block_its_link() {
+    let fixture = Fixture::start_with(false).await;
+    let mut silent_sockets = Vec::new();
+    for _ in 0..140 {
+        silent_sockets.push(
+            connect_node(fixture.settings.listen[0], None)
+                .await
+                .unwrap(),
+        );
+    }
+    let circuit = fixture
+        .build_authenticated_circuit(&fixture.client_key)
+        .await;
+    fixture
+        .open_stream(&circuit)
+        .await
+        .unwrap()
+        .check_echo(5000)
+        .await;
 }
