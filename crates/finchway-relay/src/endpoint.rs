@@ -35,6 +35,7 @@ use self::stream_owners::StreamOwners;
 use crate::{
     AdmissionStatus, DaemonError,
     admission::{Holder, Lease, LinkLeases},
+    destination_pacer::DestinationPacer,
     position,
     server::{
         Hop, HopOwner, Peer, Server, add_link, bind_listeners, connect_destination, open_stream,
@@ -95,6 +96,7 @@ pub struct Endpoint(HopOwner<EndpointState>);
 
 struct EndpointState {
     server: Server,
+    pacer: DestinationPacer,
     identity: Identity,
     onion_key: OnionKey,
     settings: RwLock<EndpointSettings>,
@@ -113,13 +115,15 @@ impl Endpoint {
         settings.validate()?;
         let identity_key = data_directory.load_or_create_identity_key()?;
         let listeners = bind_listeners(&settings.listen)?;
+        let server = Server::start(
+            &settings.data_path,
+            settings.max_circuits,
+            settings.testing_network,
+            registry,
+        )?;
         let state = Arc::new(EndpointState {
-            server: Server::start(
-                &settings.data_path,
-                settings.max_circuits,
-                settings.testing_network,
-                registry,
-            )?,
+            pacer: DestinationPacer::new(server.data_path.clone()),
+            server,
             identity: identity_key.get_identity(),
             onion_key: OnionKey::from_identity_key(&identity_key),
             settings: RwLock::new(settings),
@@ -204,7 +208,13 @@ impl EndpointState {
                     self.server.data_path.get_downlink().reserve_window(),
                 )
             };
-        let connect = connect_destination(forward, None, window).map_err(|reason| match reason {
+        let pacer = self.pacer.clone();
+        let connect = async move {
+            pacer.reserve_connection(forward).await;
+            let result = connect_destination(forward, None, window).await;
+            result.inspect(|_| pacer.charge_connection(forward))
+        };
+        let connect = connect.map_err(|reason| match reason {
             // No other exit would help.
             ResetReason::EgressFailed => ResetReason::HostUnreachable,
             reason => reason,

@@ -11,6 +11,7 @@
 //! | `endpoint` | Client authorization and the forwarded service |
 
 mod admission;
+mod destination_pacer;
 mod endpoint;
 mod error;
 mod position;

@@ -38,6 +38,7 @@ use self::{
 };
 use crate::{
     AdmissionStatus, DaemonError,
+    destination_pacer::DestinationPacer,
     server::{HopOwner, Server, bind_listeners, retest_full_uplink, start_accepting},
 };
 
@@ -94,6 +95,7 @@ impl Relay {
         let exit_host = Arc::new(ExitHost::register_in(
             registry,
             server.data_path.get_downlink().clone(),
+            DestinationPacer::new(server.data_path.clone()),
         ));
         let state = Arc::new(RelayState {
             identity: identity_key.get_identity(),

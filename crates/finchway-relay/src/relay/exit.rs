@@ -300,6 +300,7 @@ mod tests {
                     1,
                     std::time::Instant::now(),
                 )),
+                Default::default(),
             )),
         }
     }

@@ -1,5 +1,6 @@
 //! A daemon stays operable with a blocked log and at its descriptor limit.
 
+mod connection_traffic;
 mod quota_traffic;
 mod reloads;
 

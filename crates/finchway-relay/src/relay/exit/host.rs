@@ -22,7 +22,10 @@ use serde::{Deserialize, Serialize};
 use tokio::{net::TcpStream, time::timeout};
 
 use super::{own_networks::read_interface_networks, port_health::PortHealth, resolver::Resolver};
-use crate::{admission::Holder, server::connect_destination, throttle::Throttle};
+use crate::{
+    admission::Holder, destination_pacer::DestinationPacer, server::connect_destination,
+    throttle::Throttle,
+};
 
 /// DHCP and IPv6 privacy extensions change addresses and name servers while the relay runs.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
@@ -52,6 +55,7 @@ pub struct ExitStatus {
 /// Lasts across reloads.
 pub struct ExitHost {
     downlink: Arc<Downlink>,
+    pacer: DestinationPacer,
     resolver: Resolver,
     interface_networks: Mutex<Vec<IpNet>>,
     port_health: Mutex<PortHealth>,
@@ -63,11 +67,16 @@ pub struct ExitHost {
 }
 
 impl ExitHost {
-    pub fn register_in(registry: &mut Registry, downlink: Arc<Downlink>) -> Self {
+    pub fn register_in(
+        registry: &mut Registry,
+        downlink: Arc<Downlink>,
+        pacer: DestinationPacer,
+    ) -> Self {
         let now = Instant::now();
         let host = Self {
             downlink,
-            resolver: Resolver::default(),
+            resolver: Resolver::new(pacer.clone()),
+            pacer,
             interface_networks: Mutex::default(),
             port_health: Mutex::new(PortHealth::new(now)),
             timeouts: Mutex::new(LruCache::new(MAX_REMEMBERED_TIMEOUTS)),
@@ -126,6 +135,7 @@ impl ExitHost {
         host_name: &str,
         circuit: Holder,
     ) -> Result<TcpStream, ResetReason> {
+        self.pacer.reserve_connection(destination).await;
         let started_at = Instant::now();
         let window = (!destination.ip().is_loopback()).then(|| self.downlink.reserve_window());
         let mut connect = pin!(connect_destination(
@@ -159,6 +169,7 @@ impl ExitHost {
         };
         result
             .inspect(|_| {
+                self.pacer.charge_connection(destination);
                 self.port_health
                     .lock()
                     .record_success(destination, Instant::now())

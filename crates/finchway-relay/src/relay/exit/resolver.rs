@@ -35,6 +35,7 @@ use self::{
     system::SystemConfig,
 };
 use super::racing::{MAX_ADDRESSES, race_limited_attempts};
+use crate::destination_pacer::DestinationPacer;
 
 /// How long a name server that has answered in place of an earlier one is asked first.
 const FAILOVER_DURATION: Duration = Duration::from_secs(30);
@@ -69,6 +70,7 @@ pub struct Resolution {
 #[derive(Default)]
 pub struct Resolver {
     config: Mutex<Arc<SystemConfig>>,
+    pacer: DestinationPacer,
     cache: Cache,
     denial_check: DenialCheck,
     /// The name server to ask first, and until when.
@@ -80,6 +82,13 @@ pub struct Resolver {
 }
 
 impl Resolver {
+    pub fn new(pacer: DestinationPacer) -> Self {
+        Self {
+            pacer,
+            ..Self::default()
+        }
+    }
+
     /// Applies `/etc/resolv.conf` and `/etc/hosts` if either has changed.
     pub fn refresh_config(&self) {
         let current = self.get_config();
@@ -272,6 +281,9 @@ impl Resolver {
         name: &Name,
         types: &[RecordType],
     ) -> io::Result<Answer> {
+        self.pacer
+            .reserve_queries(server, name.len(), types.len())
+            .await;
         let answer = query_server(server, config, name, types).await?;
         if let Some(record) = answer.records.first() {
             self.denial_check

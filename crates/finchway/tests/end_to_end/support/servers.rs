@@ -31,7 +31,7 @@ pub fn start_tcp_server(
     start_tcp_server_on("127.0.0.1", handle_connection)
 }
 
-fn start_tcp_server_on(
+pub fn start_tcp_server_on(
     ip_address: &str,
     handle_connection: impl Fn(TcpStream) + Clone + Send + 'static,
 ) -> SocketAddr {
