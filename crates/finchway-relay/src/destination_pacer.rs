@@ -97,7 +97,6 @@ impl DestinationPacer {
     /// Returns the uplink and its `bandwidth_rate`, if that applies to packets for `address`.
     fn find_ceiling(&self, address: SocketAddr) -> Option<(&Uplink, u64)> {
         let uplink = self.data_path.as_ref()?.get_uplink();
-        (!address.ip().to_canonical().is_loopback())
-            .then_some((uplink, uplink.get_ceiling()?))
+        (!address.ip().to_canonical().is_loopback()).then_some((uplink, uplink.get_ceiling()?))
     }
 }

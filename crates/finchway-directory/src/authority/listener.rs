@@ -15,7 +15,8 @@ use finchway_transport::{
 use tokio::{net::TcpListener, task::JoinSet, time::timeout};
 
 use super::{AuthorityState, limit_socket_count, probe::test_relay};
-use crate::{address::get_host_network,
+use crate::{
+    address::get_host_network,
     message::{IO_TIMEOUT, Request, Response, SERVER_FULL_KIND, limit_time},
     server::{ConnectionLimiter, Peer, RequestHandler},
     time::get_unix_time,
@@ -51,9 +52,14 @@ pub async fn accept_connections(state: Arc<AuthorityState>, listener: TcpListene
                 let Some(Ok(Some(Ok(())))) = slot.run_handshake(client_hello).await else {
                     return None;
                 };
-                handshake.run_until_evicted(limit_time(IO_TIMEOUT, acceptor.accept(socket))).await?.ok()
+                handshake
+                    .run_until_evicted(limit_time(IO_TIMEOUT, acceptor.accept(socket)))
+                    .await?
+                    .ok()
             };
-            if let Some(accepted) = accept.await && accepted.service == Service::Directory {
+            if let Some(accepted) = accept.await
+                && accepted.service == Service::Directory
+            {
                 drop(handshake);
                 let peer = Peer {
                     address,
