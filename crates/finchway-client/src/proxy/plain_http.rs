@@ -16,7 +16,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use self::{
     connection::Connection,
-    exchange::run_exchange,
+    exchange::{Progress, run_exchange},
     head::{RequestHead, Route, parse_request, read_head},
 };
 use super::{
@@ -39,6 +39,8 @@ struct Session {
     /// Bytes that have been read from `application`, and not yet forwarded.
     input: Vec<u8>,
     upstream: Option<Upstream>,
+    /// The application has left before the end of a response.
+    is_response_abandoned: bool,
     /// Present while the end of the process would discard part of a response.
     shutdown_token: Option<TaskTrackerToken>,
 }
@@ -54,10 +56,11 @@ pub async fn serve_plain_http(
         application: Connection::new(socket),
         input: received,
         upstream: None,
+        is_response_abandoned: false,
         shutdown_token: None,
     };
     let result = session.serve_requests().await;
-    session.close_upstream(result.is_ok());
+    session.close_upstream(result.is_ok() && !session.is_response_abandoned);
     session.application.close(result.is_ok()).await;
     result
 }
@@ -86,8 +89,11 @@ impl Session {
         loop {
             let wait_for_upstream_end = async {
                 match &self.upstream {
-                    Some(upstream) => drop(upstream.server.read_more(&mut Vec::new()).await),
-                    None => std::future::pending().await,
+                    // After the application has left, responses are outstanding.
+                    Some(upstream) if !self.application.has_failed() => {
+                        drop(upstream.server.read_more(&mut Vec::new()).await)
+                    }
+                    _ => std::future::pending().await,
                 }
             };
             // An application that has yet to read its previous response is not idle.
@@ -115,6 +121,10 @@ impl Session {
             return self.reject(&request, StatusCode::BAD_REQUEST, cause).await;
         };
         if self.upstream.as_ref().map(|upstream| &upstream.route) != Some(route) {
+            if let Some(upstream) = &self.upstream {
+                // Requests whose responses are not awaited still open one stream at a time.
+                upstream.server.wait_for_first_input().await;
+            }
             self.close_upstream(true);
         }
         let upstream = match self.upstream.take() {
@@ -133,14 +143,25 @@ impl Session {
         // If this process ends during the response, that must not look like the end of its body.
         self.application.set_reset_on_close(true);
         self.shutdown_token = Some(self.router.tasks.delay_shutdown());
-        let reuse = run_exchange(
+        let progress = Progress::default();
+        let result = run_exchange(
             &self.application,
             &mut self.input,
             server,
             &request,
             departure,
+            &progress,
         )
-        .await?;
+        .await;
+        if result.is_err()
+            && self.application.has_failed()
+            && progress.allows_next_request(&request)
+        {
+            // The requests that the application pipelined before it left are due to their servers.
+            self.is_response_abandoned = true;
+            return Ok(true);
+        }
+        let reuse = result?;
         self.application.set_reset_on_close(false);
         self.shutdown_token = None;
         if !reuse.is_server_reusable {
@@ -157,8 +178,11 @@ impl Session {
         cause: &str,
     ) -> io::Result<bool> {
         let (response, is_reusable) = request.encode_rejection(status, cause);
-        self.application.write_all(&response).await?;
-        Ok(is_reusable)
+        match self.application.write_all(&response).await {
+            Err(error) if !is_reusable => Err(error),
+            // An application that has left may have pipelined further requests.
+            _ => Ok(is_reusable),
+        }
     }
 
     /// Does not wait for the stream to open. If it fails, the proxy's error is the response.

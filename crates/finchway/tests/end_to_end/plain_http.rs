@@ -175,7 +175,10 @@ fn early_response_reaches_an_application_that_reads_after_its_upload() {
             exchange.server.write_all(RESPONSE.as_bytes()).unwrap();
             reset_after_delivery(exchange.server);
         });
-        assert_receives_text(&exchange.application, RESPONSE);
+        // The header is absent if the proxy has read the whole upload first.
+        let head = read_http_head(&exchange.application).unwrap();
+        let body = RESPONSE.strip_prefix(&head.replace("Connection: close\r\n", ""));
+        assert_receives_text(&exchange.application, body.expect(&head));
     }
 
     let (closed_port, mut application) =
@@ -242,7 +245,7 @@ fn request_that_has_reached_its_server_gets_no_error_response() {
         } else {
             drop(exchange.server);
         }
-        assert_receives(&exchange.application, b"", expected_end);
+        assert_receives(&exchange.application, output.as_bytes(), expected_end);
     }
 }
 
@@ -353,5 +356,102 @@ fn request_without_a_definite_length_is_rejected() {
         .unwrap();
         let response = io::read_to_string(application).unwrap();
         assert_contains(&response, "HTTP/1.1 400 ");
+    }
+}
+
+#[test]
+fn response_announces_a_close_if_the_end_of_its_request_is_uncertain() {
+    let testnet = Testnet::start_minimal();
+    for rest in [
+        "Expect: 100-continue\r\nContent-Length: 500\r\n\r\n",
+        "Content-Length: 500\r\n\r\npart",
+        "Transfer-Encoding: chunked\r\n\r\n0\r\n",
+        "Transfer-Encoding: chunked\r\nContent-Length: 500\r\n\r\n0\r\n\r\n",
+    ] {
+        for header in ["", "Connection: close\r\n"] {
+            let request = format!("PUT http://SERVER/ HTTP/1.1\r\n{rest}");
+            let mut exchange = start_exchange(&testnet, &request);
+            let start = "HTTP/1.1 401 No\r\nContent-Length: 0\r\n";
+            write!(exchange.server, "{start}{header}\r\n").unwrap();
+            let head = read_http_head(&exchange.application).unwrap();
+            assert_eq!(head, format!("{start}Connection: close\r\n\r\n"));
+        }
+    }
+}
+
+#[test]
+fn next_request_does_not_pass_as_trailers() {
+    let testnet = Testnet::start_minimal();
+    let request = "PUT http://SERVER/ HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n";
+    let exchange = start_exchange(&testnet, &format!("{request}{GET}"));
+    assert_receives(&exchange.server, b"0\r\n", Err(ErrorKind::ConnectionReset));
+}
+
+#[test]
+fn pipelined_requests_reach_their_servers_after_the_application_has_left() {
+    let testnet = Testnet::start_minimal();
+    for is_reset in [false, true] {
+        let servers = [(); 2].map(|()| start_accepting_server());
+        let mut requests = String::new();
+        for (address, _) in &servers {
+            let head = format_put(1).replace("SERVER", &address.to_string());
+            requests.extend((0..5).map(|index| format!("{head}{index}")));
+            requests += "GET /rejected HTTP/1.1\r\n\r\n";
+        }
+        let mut application = testnet.connect_to_proxy();
+        application.write_all(requests.as_bytes()).unwrap();
+        if is_reset {
+            reset_after_delivery(application);
+        } else {
+            drop(application);
+        }
+        for (_, connections) in servers {
+            let mut server = connections.recv_timeout(TIMEOUT).unwrap();
+            for index in 0..5 {
+                read_http_head(&server).unwrap();
+                assert_receives_text(&server, &index.to_string());
+                let _ = server.write_all(b"HTTP/1.1 204 No Content\r\n\r\n");
+            }
+            assert_eq!(read_until_end(&server).0, b"");
+        }
+    }
+}
+
+#[test]
+fn nonconforming_response_head_keeps_its_lines() {
+    let testnet = Testnet::start_minimal();
+    for (lines, expected) in [
+        ("A: \x01\r\nB: 1\r\n 2\r\r\n", "A: \x01\r\nB: 1 2\r\n"),
+        (
+            "no colon\r\nA: 1\r\n",
+            "A: 1\r\nConnection: close\r\nno colon\r\n",
+        ),
+        (
+            "Content-Length: 1\r\n",
+            "Content-Length: 1\r\nConnection: close\r\n",
+        ),
+    ] {
+        let mut exchange = start_exchange(&testnet, GET);
+        let start = "HTTP/1.1 200 Schön\r\nContent-Length: 2\r\n";
+        write!(exchange.server, "{start}{lines}\r\nok").unwrap();
+        assert_receives_text(&exchange.application, &format!("{start}{expected}\r\nok"));
+    }
+}
+
+#[test]
+fn malformed_response_arrives_before_its_reset() {
+    let testnet = Testnet::start_minimal();
+    for start in [
+        "ICY 200 OK\r\n\r\n",
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\nx\r\n",
+    ] {
+        // The server stays open.
+        let (mut exchange, response) = (start_exchange(&testnet, GET), format!("{start}body"));
+        exchange.server.write_all(response.as_bytes()).unwrap();
+        assert_receives(
+            &exchange.application,
+            response.as_bytes(),
+            Err(ErrorKind::ConnectionReset),
+        );
     }
 }

@@ -107,10 +107,15 @@ impl BodyScanner {
             }
             State::ChunkEnd if is_empty => State::ChunkSize,
             State::Trailer if is_empty => State::Complete,
-            State::Trailer => State::Trailer,
+            // Without the body's last line break, the next request would pass as trailers.
+            State::Trailer if !is_request_line(&self.line) => State::Trailer,
             _ => State::Invalid,
         }
     }
+}
+
+fn is_request_line(line: &[u8]) -> bool {
+    httparse::Request::new(&mut []).parse(line).is_ok()
 }
 
 #[cfg(test)]

@@ -1,9 +1,17 @@
 //! Forwards one request and its response. Each direction ends by itself.
 
-use std::{io, pin::pin, time::Duration};
+use std::{
+    io,
+    pin::pin,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures_util::{FutureExt, future::FusedFuture};
-use tokio::{sync::SetOnce, time::sleep};
+use tokio::{
+    sync::SetOnce,
+    time::{sleep, timeout},
+};
 
 use super::{
     body::{BodyScanner, Framing},
@@ -19,6 +27,31 @@ const MAX_RESPONSE_HEAD_BYTES: usize = 512 * 1024;
 /// no response before their last write has succeeded.
 const REJECTED_UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// A malformed response has no known end, so it is reset once its server is silent for this long.
+const MALFORMED_RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How far one request and its response have got.
+#[derive(Default)]
+pub struct Progress {
+    /// The request's last byte has been read from the application.
+    is_request_received: AtomicBool,
+    /// Set to whether the server has taken the whole request.
+    request_end: SetOnce<bool>,
+    /// Set once the application has sent bytes after the request.
+    next_request_start: SetOnce<()>,
+    /// The application has been told that no further request is served, so it may repeat those.
+    is_close_announced: AtomicBool,
+}
+
+impl Progress {
+    /// Returns whether the application's remaining input consists of requests to forward.
+    pub fn allows_next_request(&self, request: &RequestHead) -> bool {
+        request.is_persistent
+            && self.request_end.initialized()
+            && !self.is_close_announced.load(Relaxed)
+    }
+}
+
 /// `input` holds the bytes after the request's head. After an error, both connections must be reset:
 /// an error response would tell the application that its request has not reached the server.
 pub async fn run_exchange(
@@ -27,12 +60,16 @@ pub async fn run_exchange(
     server: &Connection,
     request: &RequestHead,
     departure: &Departure,
+    progress: &Progress,
 ) -> io::Result<Reuse> {
-    let request_end = SetOnce::new();
-    let mut upload =
-        pin!(forward_request(application, input, server, request, &request_end).fuse());
+    let request_end = &progress.request_end;
+    let mut upload = pin!(forward_request(application, input, server, request, progress).fuse());
     let download = async {
-        let mut reuse = forward_response(server, application, request).await?;
+        if application.has_failed() {
+            // `server` may be within the response to an earlier request.
+            return Err(io::ErrorKind::ConnectionReset.into());
+        }
+        let mut reuse = forward_response(server, application, request, progress).await?;
         if !request_end.initialized() {
             reuse.is_server_reusable = false;
             tokio::select! {
@@ -74,19 +111,21 @@ pub async fn run_exchange(
     })
 }
 
-/// Sets `request_end` to whether `server` has taken the whole request, and then forwards an end of file.
+/// Forwards the request, and an end of file that follows it.
 async fn forward_request(
     application: &Connection,
     input: &mut Vec<u8>,
     server: &Connection,
     request: &RequestHead,
-    request_end: &SetOnce<bool>,
+    progress: &Progress,
 ) -> io::Result<()> {
-    // A server that has failed may have responded first. The download finds out.
-    let _ = server.write_all(&request.bytes).await;
-    let mut body = BodyScanner::new(request.framing);
+    let (mut head, mut body) = (&request.bytes[..], BodyScanner::new(request.framing));
     let is_complete = loop {
         let length = body.scan_bytes(input);
+        let is_received = matches!(body.is_complete(), Ok(true));
+        progress.is_request_received.store(is_received, Relaxed);
+        // A server that has failed may have responded first. The download finds out.
+        let _ = server.write_all(std::mem::take(&mut head)).await;
         let _ = server.write_all(&input[..length]).await;
         input.drain(..length);
         let is_complete = body.is_complete()?;
@@ -94,40 +133,70 @@ async fn forward_request(
             break is_complete;
         }
     };
-    let _ = request_end.set(!server.has_failed());
+    let _ = progress.request_end.set(!server.has_failed());
     if !is_complete || (input.is_empty() && !application.read_more(input).await?) {
         server.close_output();
+    } else {
+        let _ = progress.next_request_start.set(());
     }
     Ok(())
 }
 
+/// Forwards the bytes that have arrived before it returns an error.
 async fn forward_response(
     server: &Connection,
     application: &Connection,
     request: &RequestHead,
+    progress: &Progress,
 ) -> io::Result<Reuse> {
     let mut input = Vec::new();
+    let result = forward_parsed_response(server, &mut input, application, request, progress).await;
+    while result.is_err() && !input.is_empty() {
+        application.write_all(&input).await?;
+        input.clear();
+        tokio::select! {
+            biased;
+            // Further bytes would pass for the response to that request, whatever its server.
+            _ = progress.next_request_start.wait() => {}
+            _ = timeout(MALFORMED_RESPONSE_TIMEOUT, server.read_more(&mut input)) => {}
+        }
+    }
+    result
+}
+
+/// After an error, `input` holds the bytes that have been read from `server` and not forwarded.
+async fn forward_parsed_response(
+    server: &Connection,
+    input: &mut Vec<u8>,
+    application: &Connection,
+    request: &RequestHead,
+    progress: &Progress,
+) -> io::Result<Reuse> {
     let mut response = loop {
-        let Some(head) = read_head(server, &mut input, MAX_RESPONSE_HEAD_BYTES).await? else {
+        let Some(head) = read_head(server, input, MAX_RESPONSE_HEAD_BYTES).await? else {
             // The server has closed without a response, and the application sees just that.
             return Ok(Reuse::default());
         };
-        let response = request.parse_response(&head)?;
+        let response = request
+            .parse_response(&head, progress.is_request_received.load(Relaxed))
+            .inspect_err(|_| *input = [&head[..], input].concat())?;
         application.write_all(&response.bytes).await?;
         if !response.is_interim {
             break response;
         }
     };
+    let is_last = !response.reuse.is_application_reusable;
+    progress.is_close_announced.store(is_last, Relaxed);
     let mut body = BodyScanner::new(response.framing);
     loop {
-        let length = body.scan_bytes(&input);
+        let length = body.scan_bytes(input);
         application.write_all(&input[..length]).await?;
         input.drain(..length);
         if body.is_complete()? {
             response.reuse.is_server_reusable &= input.is_empty();
             return Ok(response.reuse);
         }
-        if !server.read_more(&mut input).await? {
+        if !server.read_more(input).await? {
             return match response.framing {
                 Framing::UntilClose => {
                     // The response is complete, even if the rest of the request fails.

@@ -3,7 +3,7 @@
 use std::io;
 
 use finchway_protocol::message::{Target, TargetKind};
-use http::{StatusCode, Uri, uri::Scheme};
+use http::{HeaderName, StatusCode, Uri, uri::Scheme};
 use httparse::{Header, ParserConfig};
 
 use super::{body::Framing, connection::Connection};
@@ -32,7 +32,8 @@ pub struct RequestHead {
     pub framing: Framing,
     minor_version: u8,
     is_head_method: bool,
-    is_persistent: bool,
+    /// Another request may follow this one.
+    pub is_persistent: bool,
 }
 
 pub struct ResponseHead {
@@ -93,6 +94,9 @@ pub fn parse_request(head: &[u8]) -> io::Result<RequestHead> {
         let cause = "the last Transfer-Encoding is not chunked";
         return Err(describe_malformed_message(cause));
     }
+    // The application may mean its body to end elsewhere (RFC 9112, section 6.1).
+    let is_length_ambiguous = framing == Framing::Chunked
+        && (minor_version == 0 || list_values(headers, "content-length").next().is_some());
     let (mut route, mut bytes) = (None, Vec::new());
     if let Some((target, host, path)) = split_url(url) {
         route = Some((get_credentials(headers), target));
@@ -111,49 +115,68 @@ pub fn parse_request(head: &[u8]) -> io::Result<RequestHead> {
         framing,
         minor_version,
         is_head_method: method == "HEAD",
-        is_persistent: is_persistent(minor_version, headers),
+        is_persistent: is_persistent(minor_version, headers) && !is_length_ambiguous,
     })
 }
 
 impl RequestHead {
-    pub fn parse_response(&self, head: &[u8]) -> io::Result<ResponseHead> {
-        let mut headers = allocate_headers(head);
-        let mut response = httparse::Response::new(&mut headers);
-        ParserConfig::default()
-            .allow_obsolete_multiline_headers_in_responses(true)
-            .allow_spaces_after_header_name_in_responses(true)
-            .allow_multiple_spaces_in_response_status_delimiters(true)
-            .ignore_invalid_headers_in_responses(true)
-            .parse_response(&mut response, head)
-            .map_err(describe_malformed_message)?;
-        let (Some(minor_version), Some(code), Some(reason)) =
-            (response.version, response.code, response.reason)
-        else {
-            return Err(describe_malformed_message("the status line is incomplete"));
-        };
-        let headers = &*response.headers;
+    /// Fails only if `head` is not HTTP. A body whose length is unclear ends with the connection.
+    ///
+    /// Unless `is_request_received`, the response announces a close: the application may omit the
+    /// rest of its body, and its next request would then be forwarded as that rest.
+    pub fn parse_response(
+        &self,
+        head: &[u8],
+        is_request_received: bool,
+    ) -> io::Result<ResponseHead> {
+        let mut lines = split_lines(head);
+        let status_line = lines
+            .next()
+            .filter(|line| line.to_ascii_uppercase().starts_with(b"HTTP"))
+            .ok_or_else(|| describe_malformed_message("the status line is missing"))?;
+        let (mut headers, mut invalid_lines) = (Vec::new(), Vec::new());
+        for line in lines {
+            match parse_header(line) {
+                Some(header) => headers.push(header),
+                None => invalid_lines.push(line),
+            }
+        }
+        let (minor_version, code) = parse_status_line(status_line).unzip();
         let framing = match code {
             // No request asks for another protocol.
-            101 => Framing::UntilClose,
-            100..200 | 204 | 304 => Framing::Length(0),
+            None | Some(101) => Framing::UntilClose,
+            Some(100..200 | 204 | 304) => Framing::Length(0),
             _ if self.is_head_method => Framing::Length(0),
-            _ => parse_framing(headers)?.unwrap_or(Framing::UntilClose),
+            _ => parse_framing(&headers)
+                .ok()
+                .flatten()
+                .unwrap_or(Framing::UntilClose),
         };
         let is_delimited = framing != Framing::UntilClose;
-        let is_interim = is_delimited && (100..200).contains(&code);
+        let is_interim = is_delimited && matches!(code, Some(100..200));
+        // The application may derive another length from an invalid line.
+        let is_reusable = is_delimited && is_request_received && invalid_lines.is_empty();
         let reuse = Reuse {
-            is_application_reusable: is_delimited && self.is_persistent,
-            is_server_reusable: is_delimited
+            is_application_reusable: is_reusable && self.is_persistent,
+            is_server_reusable: is_reusable
                 && self.minor_version == 1
-                && is_persistent(minor_version, headers),
+                && minor_version.is_some_and(|version| is_persistent(version, &headers)),
         };
-        let mut bytes = format!("HTTP/1.{} {code:03} {reason}\r\n", self.minor_version).into();
-        append_headers(&mut bytes, list_end_to_end_headers(headers));
+        let mut bytes = Vec::new();
+        append_line(&mut bytes, status_line);
+        if minor_version.is_some() {
+            bytes["HTTP/1.".len()] = b'0' + self.minor_version;
+        }
+        append_headers(&mut bytes, list_end_to_end_headers(&headers));
         if !is_interim {
             bytes.extend(
                 self.encode_persistence(reuse.is_application_reusable)
                     .bytes(),
             );
+        }
+        // Some parsers ignore the headers after an invalid line.
+        for line in invalid_lines {
+            append_line(&mut bytes, line);
         }
         bytes.extend(b"\r\n");
         Ok(ResponseHead {
@@ -185,6 +208,36 @@ impl RequestHead {
             (true, _) => "",
         }
     }
+}
+
+/// Lists the non-empty lines of `head`. A folded header counts as one line.
+fn split_lines(head: &[u8]) -> impl Iterator<Item = &[u8]> {
+    head.splitn(2, |&byte| byte == b'\n')
+        .flat_map(|part| part.chunk_by(|&byte, next| byte != b'\n' || b" \t".contains(next)))
+        .map(<[u8]>::trim_ascii)
+        .filter(|line| !line.is_empty())
+}
+
+/// Returns the minor version and the status code.
+fn parse_status_line(line: &[u8]) -> Option<(u8, u16)> {
+    let head = [line, b"\r\n\r\n"].concat();
+    let mut response = httparse::Response::new(&mut []);
+    ParserConfig::default()
+        .allow_multiple_spaces_in_response_status_delimiters(true)
+        .parse_response(&mut response, &head)
+        .ok()?;
+    response.version.zip(response.code)
+}
+
+/// Unlike `httparse`, accepts any byte in the value.
+fn parse_header(line: &[u8]) -> Option<Header<'_>> {
+    let colon_index = line.iter().position(|&byte| byte == b':')?;
+    let name = line[..colon_index].trim_ascii();
+    HeaderName::from_bytes(name).ok()?;
+    Some(Header {
+        name: str::from_utf8(name).ok()?,
+        value: line[colon_index + 1..].trim_ascii(),
+    })
 }
 
 /// Returns the target, the value of `Host`, and the path with its query, whose characters are the
@@ -262,10 +315,14 @@ fn list_end_to_end_headers<'a>(headers: &'a [Header]) -> impl Iterator<Item = &'
 fn append_headers<'a>(head: &mut Vec<u8>, headers: impl Iterator<Item = &'a Header<'a>>) {
     for header in headers {
         head.extend(header.name.bytes().chain(*b": "));
-        // Unfolds a value of several lines.
-        head.extend(header.value.iter().filter(|byte| !b"\r\n".contains(byte)));
-        head.extend(b"\r\n");
+        append_line(head, header.value);
     }
+}
+
+/// Unfolds `text` if it has several lines.
+fn append_line(head: &mut Vec<u8>, text: &[u8]) {
+    head.extend(text.iter().filter(|byte| !b"\r\n".contains(byte)));
+    head.extend(b"\r\n");
 }
 
 fn describe_malformed_message(cause: impl std::fmt::Display) -> io::Error {

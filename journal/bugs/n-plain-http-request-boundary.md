@@ -1,0 +1,25 @@
+# A plain HTTP request reached the server of the request before it
+
+Found by an independent model's test of the clients and connectors.
+
+**How it showed.** A server answered a PUT with 401 and `Connection: close` before its body. Python's `http.client` saw no such header, and reused the connection. Its next request failed in
+40 of 40 tries. In the 20 with `Expect: 100-continue`, that request and its cookies went to the first server.
+
+**Cause.** `Connection` is a hop-by-hop header, so the proxy replaced it with its own view, which ignored whether the request had ended. It went on counting bytes as the body that the
+application had decided to omit.
+
+**Fix.** A final response that precedes the request's last byte always announces a close, whatever the server said, and so does the proxy's own 502. The rest of the body is still forwarded.
+Passing on only the server's header would have left the same leak behind a server that keeps its connection open. The test is whether the proxy has *read* the last byte. With "written",
+an immediate 502 could race with the head of a GET and close a healthy connection.
+
+We looked for other disagreements on where a request ends, and found two. A chunked request that also has `Content-Length`, or is HTTP/1.0, is now the last on its connection. And after a
+chunked body without its final empty line, the next request passed as trailers; a request line there is now an error.
+
+**Tests.** `plain_http::response_announces_a_close_if_the_end_of_its_request_is_uncertain` and `next_request_does_not_pass_as_trailers` fail on the old code.
+`early_response_reaches_an_application_that_reads_after_its_upload` had asserted the head without the header, and now asserts the same bytes apart from it. Requiring it there failed
+in 3 of 20 runs, since the proxy can read that whole upload before the response.
+
+**After.** 0 of 40 fail, and none is misrouted.
+
+**Cost.** One new local connection after each early response, on which an application must repeat what it had pipelined. One that ignores `Connection: close` and also omits its body
+still sends its next request as that body: nothing tells the two apart.
