@@ -1,5 +1,7 @@
 //! `finchway connect`: one stream on standard input and output.
 
+mod tcp_output;
+
 use std::{
     fs::File,
     io::{self, IsTerminal},
@@ -26,7 +28,7 @@ use finchway_config::Address;
 use finchway_transport::tcp_socket::wait_until_delivered;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
-    fs::fstat,
+    fs::{Stat, fstat},
     io::{Errno, retry_on_intr},
     net::sockopt::set_socket_linger,
 };
@@ -36,6 +38,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+use self::tcp_output::TcpOutput;
 use crate::config::DEFAULT_SOCKS_LISTEN;
 
 const COPY_BUFFER_BYTES: usize = 256 << 10;
@@ -62,9 +65,24 @@ pub fn run_connect(arguments: &ConnectArguments) -> Result<()> {
         .enable_all()
         .build()
         .map(Arc::new)?;
+    let mut tcp_output = TcpOutput::acquire(false)?;
+    let result = copy_stream(arguments, &runtime, &mut tcp_output);
+    if let Some(output) = tcp_output {
+        runtime.block_on(output.prepare_close(false));
+    }
+    result
+}
+
+/// Takes `tcp_output` once the download is complete.
+fn copy_stream(
+    arguments: &ConnectArguments,
+    runtime: &Arc<Runtime>,
+    tcp_output: &mut Option<TcpOutput>,
+) -> Result<()> {
     // Unique credentials give this stream a circuit of its own.
     let password = format!("{:032x}", rand::random::<u128>());
     let socket = runtime.block_on(open_stream(arguments, &password))?;
+    *tcp_output = TcpOutput::acquire(true)?;
     for descriptor in [io::stdin().as_fd(), io::stdout().as_fd()] {
         // A pipe's default 64 KiB makes a transfer take 1.4 to 1.7 times as long; see
         // journal/interfaces.md. For anything but a pipe the call fails and changes nothing.
@@ -88,7 +106,19 @@ pub fn run_connect(arguments: &ConnectArguments) -> Result<()> {
             bail!("cannot write standard output: {cause}");
         }
     }
-    let upload_result = upload.try_recv().ok();
+    // Linux reports a reset once. If a write has taken it, the read has returned a false end of file.
+    let upload_result = if get_hangup_events(&socket) == PollFlags::HUP {
+        upload.recv().ok()
+    } else {
+        upload.try_recv().ok()
+    };
+    let upload_result = match upload_result {
+        Some(Err(error)) if !is_reset_after_end(&error) => return Err(error),
+        result => result,
+    };
+    if let Some(output) = tcp_output.take() {
+        runtime.block_on(output.prepare_close(true));
+    }
     if upload_result.is_none() {
         if io::stdin().is_terminal() {
             // A user at a terminal expects the prompt back when the destination closes.
@@ -191,7 +221,12 @@ async fn read_cause(socket: tokio::net::TcpStream) -> Option<String> {
 }
 
 fn describe_stream_failure(cause: impl Into<io::Error>) -> anyhow::Error {
-    anyhow!("the stream was reset: {}", cause.into())
+    anyhow!(cause.into()).context("the stream was reset")
+}
+
+/// Linux reports a reset as EPIPE if the peer's FIN came first.
+fn is_reset_after_end(error: &anyhow::Error) -> bool {
+    error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe)
 }
 
 /// Sends `result` the uploaded byte count, before the destination can react to the end of file.
@@ -224,12 +259,15 @@ fn upload_standard_input(
 /// Signals the end of the output if its socket must stay open as standard input. Any other is only
 /// closed, because a shutdown would also end the output of the processes that share it.
 fn shut_down_bidirectional_socket() -> io::Result<()> {
-    let (input, output) = (fstat(io::stdin())?, fstat(io::stdout())?);
-    if (input.st_dev, input.st_ino) == (output.st_dev, output.st_ino) {
+    if is_same_file(&fstat(io::stdin())?, &fstat(io::stdout())?) {
         // For anything but a socket the call fails and changes nothing.
         let _ = rustix::net::shutdown(io::stdout(), rustix::net::Shutdown::Write);
     }
     Ok(())
+}
+
+fn is_same_file(first: &Stat, second: &Stat) -> bool {
+    (first.st_dev, first.st_ino) == (second.st_dev, second.st_ino)
 }
 
 fn discard_input(source: impl AsFd) {
@@ -240,8 +278,15 @@ fn discard_input(source: impl AsFd) {
 
 /// Returns whether the other end of a pipe or socket is closed.
 fn has_hung_up(descriptor: impl AsFd) -> bool {
+    !get_hangup_events(descriptor).is_empty()
+}
+
+/// The result includes `ERR` until an operation on `descriptor` has reported the error.
+fn get_hangup_events(descriptor: impl AsFd) -> PollFlags {
     let mut descriptors = [PollFd::new(&descriptor, PollFlags::empty())];
-    poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|count| count > 0)
+    // A failure leaves the events empty.
+    let _ = poll(&mut descriptors, Some(&Timespec::default()));
+    descriptors[0].revents()
 }
 
 enum CopyError {

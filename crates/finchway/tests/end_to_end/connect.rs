@@ -249,3 +249,49 @@ fn failure_after_the_end_of_the_output_is_exit_status_1_without_any_input() {
         );
     }
 }
+
+#[test]
+fn tcp_socket_on_standard_output_ends_as_the_stream_does_after_all_data() {
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let (proxy, port) = (testnet.get_proxy_address(), server.port());
+    let connect = format!("'{FINCHWAY}' connect --socks {proxy} 127.0.0.1 {port}");
+    // More than the application's socket takes.
+    let reply = &PAYLOAD[..400_000];
+    let reset = Err(io::ErrorKind::ConnectionReset);
+    for (script, is_reset, suffix, expected_end) in [
+        (format!("exec {connect}"), true, "", reset),
+        (format!("exec {connect}"), false, "", Ok(())),
+        (format!("{connect} && echo done"), false, "done\n", Ok(())),
+        (
+            format!(": | {connect} || echo failed"),
+            true,
+            "failed\n",
+            Ok(()),
+        ),
+    ] {
+        let application = std::net::TcpStream::connect(server).unwrap();
+        application.set_read_timeout(Some(TIMEOUT)).unwrap();
+        application.shutdown(Shutdown::Write).unwrap();
+        let standard_io = OwnedFd::from(connections.recv_timeout(TIMEOUT).unwrap());
+        let mut process = create_command("sh")
+            .args(["-c", &script])
+            .stdin(standard_io.try_clone().unwrap())
+            .stdout(standard_io)
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap();
+        let mut destination = connections.recv_timeout(TIMEOUT).unwrap();
+        destination.write_all(reply).unwrap();
+        if is_reset {
+            reset_after_delivery(destination);
+        } else {
+            drop(destination);
+        }
+        // Only gives a faulty command time to discard data.
+        thread::sleep(Duration::from_millis(500));
+        let (received, end) = read_until_end(&application);
+        assert_eq!(end, expected_end, "{script}");
+        assert!(received == [reply, suffix.as_bytes()].concat(), "{script}");
+        process.wait().unwrap();
+    }
+}

@@ -1,0 +1,44 @@
+//! Passes a failure to a TCP socket on standard output, whose peer cannot see the exit status.
+
+use std::{io, os::unix::process::parent_id, time::Duration};
+
+use finchway_transport::tcp_socket::wait_until_delivered;
+use rustix::{
+    fs::{fstat, stat},
+    net::sockopt::{set_socket_linger, tcp_nodelay},
+};
+
+use super::is_same_file;
+
+/// Standard output while its close sends a reset, even if a signal ends this process.
+pub struct TcpOutput;
+
+impl TcpOutput {
+    /// Returns `None` if standard output is not a TCP socket.
+    ///
+    /// The linger time belongs to the socket, and can discard what a script writes afterwards. So a
+    /// socket that is also the parent's standard output qualifies only while it carries both
+    /// directions of an open stream.
+    pub fn acquire(is_stream_open: bool) -> io::Result<Option<Self>> {
+        let output = fstat(io::stdout())?;
+        let is_shared = || {
+            stat(format!("/proc/{}/fd/1", parent_id()))
+                .is_ok_and(|other| is_same_file(&output, &other))
+        };
+        let carries_stream = is_stream_open && is_same_file(&output, &fstat(io::stdin())?);
+        if tcp_nodelay(io::stdout()).is_err() || (!carries_stream && is_shared()) {
+            return Ok(None);
+        }
+        set_socket_linger(io::stdout(), Some(Duration::ZERO))?;
+        Ok(Some(Self))
+    }
+
+    /// Waits until the peer has all output. The close is then an end of file if `is_complete`.
+    pub async fn prepare_close(self, is_complete: bool) {
+        if is_complete {
+            // This fails only for a descriptor that is not a socket.
+            let _ = set_socket_linger(io::stdout(), None);
+        }
+        wait_until_delivered(&io::stdout()).await;
+    }
+}
