@@ -9,7 +9,7 @@ mod router;
 mod server;
 mod socks4;
 mod socks5;
-mod target;
+pub(crate) mod target;
 #[cfg(test)]
 mod tests;
 

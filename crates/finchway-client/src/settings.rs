@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     destination::{ENDPOINT_SUFFIX, get_endpoint_name},
+    proxy::target::{canonicalize_host, is_onion_name},
     route::Hop,
 };
 
@@ -63,6 +64,8 @@ pub enum EndpointError {
     InvalidIdentity(String),
     #[error("endpoint hostname {0:?} is listed more than once")]
     DuplicateHostname(String),
+    #[error("the address of endpoint {0:?} is an .onion name, which exists only in Tor")]
+    OnionAddress(String),
 }
 
 impl EndpointAddress {
@@ -83,7 +86,12 @@ pub(crate) fn index_endpoints(
         identity,
     } in endpoints
     {
-        let name = get_endpoint_name(hostname)
+        if let HopAddress::Name { host, .. } = address
+            && canonicalize_host(host).is_some_and(|host| is_onion_name(&host))
+        {
+            return Err(EndpointError::OnionAddress(hostname.clone()));
+        }
+        let name = get_endpoint_name(canonicalize_host(hostname).as_ref().unwrap_or(hostname))
             .ok_or_else(|| EndpointError::InvalidHostname(hostname.clone()))?;
         let onion_key = OnionPublicKey::from_identity(&identity)
             .ok_or_else(|| EndpointError::InvalidIdentity(hostname.clone()))?;
@@ -111,6 +119,27 @@ mod tests {
             hostname: hostname.to_owned(),
             address: HopAddress::Socket(([192, 0, 2, 9], 9443).into()),
             identity: IdentityKey::generate().get_identity(),
+        }
+    }
+
+    #[test]
+    fn indexes_a_non_ascii_hostname_as_requests_name_it() {
+        let hops = index_endpoints(&[create_endpoint("Büro.finch")]).unwrap();
+        assert_eq!(Vec::from_iter(hops.keys()), ["xn--bro-hoa.finch"]);
+    }
+
+    #[test]
+    fn rejects_an_onion_address() {
+        for host in ["a.onion", "A.Onion.", "a。ｏnion"] {
+            let endpoint = EndpointAddress {
+                address: HopAddress::Name {
+                    host: host.into(),
+                    port: 9443,
+                },
+                ..create_endpoint("git.finch")
+            };
+            let expected = EndpointError::OnionAddress("git.finch".into());
+            assert_eq!(EndpointAddress::validate_list(&[endpoint]), Err(expected));
         }
     }
 

@@ -9,7 +9,13 @@ use crate::destination::get_endpoint_name;
 
 /// Returns the canonical form of a requested `host`, or `None` if it cannot name a host.
 pub fn parse_target(host: &[u8], port: u16, kind: TargetKind) -> Option<Target> {
-    let host = str::from_utf8(host).ok()?;
+    let host = canonicalize_host(str::from_utf8(host).ok()?)?;
+    let port = if kind == TargetKind::Connect { port } else { 0 };
+    Some(Target { host, port, kind })
+}
+
+/// Returns `None` if `host` cannot name a host.
+pub fn canonicalize_host(host: &str) -> Option<String> {
     let bracket_content = host
         .strip_prefix('[')
         .and_then(|host| host.strip_suffix(']'));
@@ -21,22 +27,26 @@ pub fn parse_target(host: &[u8], port: u16, kind: TargetKind) -> Option<Target> 
     };
     let is_valid = (1..=MAX_HOST_LENGTH).contains(&host.len())
         && host.bytes().all(|byte| byte.is_ascii_graphic());
-    let port = if kind == TargetKind::Connect { port } else { 0 };
-    is_valid.then_some(Target { host, port, kind })
+    is_valid.then_some(host)
+}
+
+/// `host` must be canonical. See RFC 7686, section 2.
+pub fn is_onion_name(host: &str) -> bool {
+    host.trim_end_matches('.').rsplit('.').next() == Some("onion")
 }
 
 /// Returns why no exit may learn of `target`, if that is so.
 pub fn find_rejection_cause(target: &Target) -> Option<(OpenError, &'static str)> {
     let is_connect = target.kind == TargetKind::Connect;
-    // RFC 7686, section 2.
-    if target.host.trim_end_matches('.').rsplit('.').next() == Some("onion") {
+    let is_endpoint = get_endpoint_name(&target.host).is_some();
+    if is_onion_name(&target.host) {
         Some((
             OpenError::HostUnreachable,
             "host not found: .onion names exist only in Tor",
         ))
-    } else if !is_connect && get_endpoint_name(&target.host).is_some() {
+    } else if !is_connect && is_endpoint {
         Some((OpenError::HostUnreachable, "an endpoint has no IP address"))
-    } else if is_connect && target.port == 0 {
+    } else if is_connect && !is_endpoint && target.port == 0 {
         Some((OpenError::NotPermitted, "no exit policy allows port 0"))
     } else {
         None
@@ -61,6 +71,12 @@ mod tests {
         ] {
             assert_eq!(parse_host(host).unwrap().host, expected);
         }
+    }
+
+    #[test]
+    fn accepts_port_0_only_for_an_endpoint() {
+        assert!(find_rejection_cause(&Target::new("home.finch", 0)).is_none());
+        assert!(find_rejection_cause(&Target::new("home.test", 0)).is_some());
     }
 
     #[test]
