@@ -12,3 +12,6 @@ a silent server. Requests for different servers still open one stream at a time.
 **Test.** `plain_http::pipelined_requests_reach_their_servers_after_the_application_has_left` fails on the old code. It has two servers, rejected requests between them, a close and a reset.
 
 **After.** 200 of 200. **Cost.** These requests reach their server pipelined, so one that closes after each response handles only the first, as over plain TCP.
+
+With a slow server and bodies of 8 kB, 200 of 200 arrived too. With 30 kB, 120 did, against 80 over plain TCP and 200 over SOCKS5 (one run each). Those requests exceed the receive buffer,
+so presumably the first response makes the application's own kernel discard the rest.
