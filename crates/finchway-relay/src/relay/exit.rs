@@ -3,6 +3,7 @@
 mod host;
 mod late_addresses;
 mod own_networks;
+mod own_routes;
 mod port_health;
 mod racing;
 mod resolver;
@@ -137,7 +138,11 @@ impl Exit {
             && !self
                 .policy
                 .allows_address_family(Ipv6Addr::UNSPECIFIED.into(), port);
-        let own_networks = self.list_own_networks(listed_addresses);
+        let mut own_networks = self.list_own_networks(listed_addresses);
+        for address in &addresses {
+            let result = own_routes::find_routed_network(address.to_canonical());
+            own_networks.extend(result.map_err(|error| report_shortage(&error))?);
+        }
         let (ipv4, ipv6): (Vec<_>, Vec<_>) = addresses
             .into_iter()
             .map(|address| SocketAddr::new(address.to_canonical(), port))

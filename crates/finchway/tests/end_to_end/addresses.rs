@@ -90,7 +90,7 @@ fn forward_bytes(mut source: &TcpStream, mut sink: &TcpStream) {
 }
 
 #[test]
-fn exit_protects_the_network_of_an_interface_s_peer() {
+fn exit_protects_the_networks_of_its_peers_and_routes() {
     if std::fs::File::options()
         .write(true)
         .open("/dev/net/tun")
@@ -99,25 +99,32 @@ fn exit_protects_the_network_of_an_interface_s_peer() {
         return eprintln!("skipped: this host permits no TUN device");
     }
     run_in_namespaces(|| {
-        // The local route makes every address reach the server.
         run_script(
-            "ip tuntap add tunnel mode tun; ip address add 44.1.0.1 peer 44.2.0.0/24 dev tunnel
-            ip link add near type veth; ip address add 44.3.0.1 peer 44.4.0.7 dev near
-            ip route add local 44.0.0.0/8 dev lo",
+            "ip tuntap add tunnel mode tun; ip link set tunnel up
+            ip link add near up type veth peer far; ip link set far up
+            ip address add 44.1.0.1 peer 44.2.0.0/24 dev tunnel
+            ip address add 44.3.0.1 peer 44.4.0.7 dev near
+            ip route add local 44.5.0.0/24 dev lo; ip route add local 2a00:5::/64 dev lo
+            ip route add 44.6.0.0/24 dev near; ip route add 2a00:6::/64 dev near
+            ip route add 44.7.0.0/24 via 44.4.0.7; ip route add 44.8.0.0/24 dev tunnel
+            ip route add 0.0.0.0/1 dev near
+            nft 'table inet hosts { chain output { type filter hook output priority 0
+                tcp dport 7 reject with tcp reset; }; }'",
         );
-        let listener = TcpListener::bind("0.0.0.0:0").unwrap();
-        let port = listener.local_addr().unwrap().port();
-        thread::spawn(move || listener.incoming().for_each(drop));
         let testnet = Testnet::start_minimal();
         let changes = "exit_policy = ['accept *:*']\nexit_source_addresses = []";
         reload_config(testnet.get_node("exit0"), changes, 0);
-        wait_until("the exit allows an address that is on no link", || {
-            let mut command = testnet.create_connect_command("44.1.0.7", port);
-            command.output().unwrap().status.success()
+        let read_error = |host| testnet.create_connect_command(host, 7).read_error(1);
+        wait_until("the client has the policy", || {
+            read_error("44.7.0.7").contains("refused")
         });
-        for host in ["44.1.0.1", "44.2.0.7", "44.3.0.1", "44.4.0.7"] {
-            let error = testnet.create_connect_command(host, port).read_error(1);
-            assert_contains(&error, "exit policy");
+        for host in ["44.1.0.7", "44.8.0.7"] {
+            assert_contains(&read_error(host), "refused");
+        }
+        let interface_hosts = ["44.1.0.1", "44.2.0.7", "44.3.0.1", "44.4.0.7"];
+        let routed_hosts = ["44.5.0.7", "44.6.0.7", "2a00:5::7", "2a00:6::7"];
+        for host in interface_hosts.into_iter().chain(routed_hosts) {
+            assert_contains(&read_error(host), "exit policy");
         }
     });
 }
