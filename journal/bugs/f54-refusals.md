@@ -18,7 +18,10 @@ We let it refuse at once beyond a second of backlog at the rate that it had prov
 That refused users who fit. An independent model's test had an idle guard of 1 Gbit/s refuse 198 of 300 simultaneous connections, which it had served within 350 ms before. `busy-middle` and `busy-exit` lost 66 to 73 of their
 3,000 links in three of three runs. That takes only a start and ordinary load, while the late refusal takes a flood, so we undid the change. `an_unmeasured_uplink_refuses_its_excess_at_once_too` is an expected failure.
 
-## Open: an unmeasured relay admits a whole burst
+A second attempt refused nobody earlier, and served at 1.5 s those whose turn would come within 3 s more. In `connection-flood` the slowest answer then took 1.7 to 4.5 s (4 runs), against 1.5 s, and no more were served.
+That only queues longer, so we discarded it. No rule can pass both that test and `a_burst_waits_for_a_lower_bound_to_rise`: for 300 ms they show the relay the same, and one demands a refusal within 10 ms while the other forbids any.
+
+## An unmeasured relay admitted a whole burst
 
 `cold-burst` requests 1,000 circuits at once through a cold 10 Mbit/s middle, whose limit is 348. All are admitted before the uplink test ends. When they wake, writes wait for 1.4 s and gaps reach 2.1 s.
 
@@ -27,5 +30,21 @@ That refused users who fit. An independent model's test had an idle guard of 1 G
 | Refuse momentarily above 1.25 times the proved rate, until the test finds a plateau | All admitted on their retries | 1,349 refusals at 1 Gbit/s |
 | The same until the capacity is known | 450 admitted, gaps of 0.9 s | 216 opens fail in `opening-burst`, on a relay that has room |
 
-For its first round trips a relay cannot tell a slow line from a fast one. Refusing users who fit is the [worse fault](../false-refusals.md), so we kept neither. An operator avoids the gap with `bandwidth_rate`.
-`cold-burst` is an expected failure of `scripts/check-promises`.
+For its first round trips a relay cannot tell a slow line from a fast one. Refusing users who fit is the [worse fault](../false-refusals.md), so we kept neither at first.
+
+**Fix.** The 216 failed opens were the load generator's: its emulated peers gave up after a momentary refusal, which a client repeats for 30 s. So the second rule returned, with its own reason, `uplink_test`.
+Peers repeat only that one, so any other refusal still fails their scenarios. A move declares itself and passes. So does a loopback peer.
+
+| Limit before a measurement | `cold-burst`: longest write wait | `cold-wake`, whose 300 users fit |
+|---|---|---|
+| None | 1.41, 1.46 s; no refusal | |
+| 125% of the proved rate, at first 175 circuits | 0.55-0.98 s (4 runs) | Opens failed in 2 of 4 runs, with `bandwidth`; probably spare circuits took the slots while streams waited |
+| 115%, and of 10 Mbit/s at least: 401 | 0.61-0.89 s (6) | 52 to 86 refusals in each of 6 runs |
+| **125%, likewise: 437** | 0.58-0.86 s (7) | No refusal in 4 runs |
+
+`scripts/check-promises` requires the refusals. The wait's margin is too small to require.
+
+**Cost.** A fast cold relay also refuses such a burst at first: 22 to 662 times in `pushed-messages`, `mass-resume`, `typing-1000` and `idle-streams`, one run each. No open failed.
+
+**Open.** Those refusals have a p99 of 12 to 29 ms beyond the round trip, so the last three scenarios and `cold-burst` miss the check of 10 ms. The relay decides on arrival. Most of the time passes before that,
+apparently while a client's 250 requests wait for its quiet link's congestion window. Letting setup frames share packets for 1 ms made it worse (9 to 63 ms, 12 runs). A line below 10 Mbit/s can still admit 437 circuits, unless it has `bandwidth_rate`.

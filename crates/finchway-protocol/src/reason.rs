@@ -45,6 +45,8 @@ pub enum RefusalReason {
     Streams,
     /// Like `InteractiveLoad`, but the circuits usually send less, as before the backlog of a fault.
     InteractiveBurst,
+    /// The circuits need more than the uplink has delivered, and the relay is measuring it.
+    UplinkTest,
 }
 
 impl RefusalReason {
@@ -56,6 +58,7 @@ impl RefusalReason {
                 | Self::EventLoopLag
                 | Self::ConnectionRate
                 | Self::InteractiveBurst
+                | Self::UplinkTest
         )
     }
 }

@@ -8,7 +8,7 @@ mod pool;
 mod rules;
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     time::Instant,
 };
 
@@ -114,6 +114,8 @@ pub struct Admission {
     /// The result of the latest uplink test. It applies while the estimator has no capacity.
     tested_bound: Mutex<UplinkBound>,
     is_testing_uplink: AtomicBool,
+    /// Circuits that need at most this rate wait for no uplink test. An endpoint runs none.
+    tested_rate: AtomicU64,
     max_descriptors: usize,
     testing_network: bool,
     circuits: Pool,
@@ -143,6 +145,7 @@ impl Admission {
             ceiling: Mutex::new(ceiling),
             tested_bound: Mutex::new(UplinkBound::AtLeast(0)),
             is_testing_uplink: AtomicBool::new(false),
+            tested_rate: AtomicU64::new(u64::MAX),
             max_descriptors,
             testing_network,
             circuits: Pool::default(),
@@ -169,6 +172,16 @@ impl Admission {
 
     pub fn set_testing(&self, is_testing_uplink: bool) {
         self.is_testing_uplink.store(is_testing_uplink, Relaxed);
+    }
+
+    pub fn set_tested_rate(&self, rate: u64) {
+        self.tested_rate.store(rate, Relaxed);
+    }
+
+    /// Returns whether a burst of circuits has outrun the uplink test.
+    pub fn awaits_uplink_test(&self) -> bool {
+        let rate = self.data_path.get_uplink().get_rate();
+        (self.get_resources()).awaits_uplink_test(rate.max(self.tested_rate.load(Relaxed)))
     }
 
     pub fn set_tested_bound(&self, bound: UplinkBound) {
@@ -427,7 +440,10 @@ impl Admission {
             .or((resources.descriptor_count >= incoming_capacity).then_some(incoming_reason))
             .or(self
                 .is_full_of_streams(&resources)
-                .then_some(RefusalReason::Streams));
+                .then_some(RefusalReason::Streams))
+            .or(self
+                .awaits_uplink_test()
+                .then_some(RefusalReason::UplinkTest));
         AdmissionStatus {
             circuit_capacity,
             refusal_reason,

@@ -8,7 +8,7 @@ use finchway_protocol::{
     identity::IdentityKey,
     message::ControlMessage,
     onion::Report,
-    reason::{ExtendFailure, TeardownReason},
+    reason::{ExtendFailure, RefusalReason, TeardownReason},
 };
 use finchway_transport::{BuildError, Circuit, CircuitHealth};
 use tokio::time::{Instant, timeout};
@@ -143,13 +143,15 @@ impl CircuitTask {
     }
 
     /// Only a refusal makes the client declare a resume, because the previous hop sees that too.
-    /// The move reserve of a hop before the far end does not apply to a momentary refusal.
+    /// The move reserve of a hop before the far end applies to no momentary refusal but `UplinkTest`.
     fn should_declare_resume<T>(&self, position: usize, result: &Result<T, BuildError>) -> bool {
         let Err(BuildError::Failed(ExtendFailure::Refused(reason))) = result else {
             return false;
         };
         self.order.purpose == CircuitPurpose::Resume
-            && (!reason.is_momentary() || position + 1 == self.order.route.get_hop_count())
+            && (!reason.is_momentary()
+                || *reason == RefusalReason::UplinkTest
+                || position + 1 == self.order.route.get_hop_count())
     }
 
     fn get_initial_purpose(&self, position: usize) -> CircuitPurpose {

@@ -265,7 +265,7 @@ fn reasons_keep_their_codes() {
         join_names(RefusalReason::VARIANTS),
         "max_circuits bandwidth interactive_load memory descriptors handshake_backlog \
          event_loop_lag peer_share quota shutting_down role handshake connection_rate streams \
-         interactive_burst"
+         interactive_burst uplink_test"
     );
     assert_eq!(
         join_names(TeardownReason::VARIANTS),

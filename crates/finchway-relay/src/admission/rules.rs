@@ -11,6 +11,13 @@ use finchway_transport::{CIRCUIT_STATE_BYTES, LINK_STATE_BYTES, Load, STREAM_STA
 /// destinations and a first cell each still cross three hops within a second.
 pub const UPLINK_RATE_PER_CIRCUIT: u64 = 3584;
 
+/// Until the capacity is known, circuits may need this share of the rate that the uplink has delivered.
+/// The excess over 100% admits those that arrive gradually during an uplink test.
+const UNMEASURED_RATE_PERCENT: u64 = 125;
+
+/// 10 Mbit/s. A lower rate would delay bursts that nearly every relay can serve.
+const MIN_ASSUMED_RATE: u64 = 1_250_000;
+
 /// Priority cannot shorten a queue that low-rate circuits form among themselves.
 const MAX_INTERACTIVE_PERCENT: u64 = 70;
 
@@ -71,6 +78,13 @@ impl Resources {
         self.load
             .uplink_capacity
             .map(|rate| (rate / UPLINK_RATE_PER_CIRCUIT) as usize)
+    }
+
+    /// Returns whether one more circuit must wait until the uplink has delivered over `proven_rate`.
+    pub fn awaits_uplink_test(&self, proven_rate: u64) -> bool {
+        let required_rate = self.circuit_count as u64 * UPLINK_RATE_PER_CIRCUIT;
+        self.load.uplink_capacity.is_none()
+            && required_rate * 100 / UNMEASURED_RATE_PERCENT > proven_rate.max(MIN_ASSUMED_RATE)
     }
 
     /// Returns the reason, other than their number, for which circuits must be refused.

@@ -28,6 +28,7 @@ impl RelayState {
     pub async fn test_uplink_on_demand(self: Arc<Self>) {
         let (mut tested_rate, mut tested_at) = (0, Instant::now());
         loop {
+            self.server.admission.set_tested_rate(tested_rate);
             self.server.demand_increased.notified().await;
             let required_rate = self.server.compute_required_rate();
             let is_tested = required_rate <= tested_rate && tested_at.elapsed() < RESULT_LIFETIME;

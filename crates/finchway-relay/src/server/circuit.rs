@@ -58,6 +58,7 @@ pub async fn add_link(
     let acceptor = LinkAcceptor {
         hop: Arc::downgrade(hop),
         peer,
+        is_loopback: (stream.get_socket().peer_addr()?.ip().to_canonical()).is_loopback(),
         _descriptor: descriptor,
     };
     let server = hop.get_server();
@@ -75,6 +76,8 @@ struct LinkAcceptor<H> {
     /// Weak, because the hop owns the data path that owns this value.
     hop: Weak<H>,
     peer: Peer,
+    /// The peer is one of the operator's own processes, and its link does not cross the uplink.
+    is_loopback: bool,
     _descriptor: LinkLeases,
 }
 
@@ -88,6 +91,14 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
         hop.authorize_circuit(&self.peer, &request)?;
         let server = hop.get_server();
         let result = server.admission.admit_circuit(&request, self.peer.holder);
+        if result.is_ok()
+            && !self.is_loopback
+            && request.purpose != CircuitPurpose::Resume
+            && server.admission.awaits_uplink_test()
+        {
+            server.demand_increased.notify_one();
+            return Err(RefusalReason::UplinkTest);
+        }
         if matches!(
             result,
             Err(RefusalReason::Bandwidth | RefusalReason::Streams)

@@ -18,7 +18,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use finchway_directory::RelayRecord;
 use finchway_protocol::message::{ControlMessage, Message};
-use finchway_protocol::{frame::CircuitPurpose, identity::IdentityKey};
+use finchway_protocol::{frame::CircuitPurpose, identity::IdentityKey, reason::RefusalReason};
 use finchway_transport::tls::{Connector, Service};
 use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -44,6 +44,9 @@ const MAX_CONCURRENT_HANDSHAKES: usize = 250;
 
 /// The relay finishes its side of the TLS handshake later, and until then cannot extend to the peer.
 const LINK_ACCEPT_DELAY: Duration = Duration::from_millis(500);
+
+/// A client repeats any request that was refused momentarily. Peers repeat only these.
+const UPLINK_TEST_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// All emulated peers of a scenario.
 pub struct Peers {
@@ -163,7 +166,22 @@ impl Peers {
         };
         let link = source.links[source_index].wait().await;
         let _slot = self.handshake_slots.acquire().await?;
-        let halves = ClientEnd::open(link, &self.relay, position, first_message, will_fail).await?;
+        let halves = loop {
+            match ClientEnd::open(
+                link,
+                &self.relay,
+                position,
+                first_message.clone(),
+                will_fail,
+            )
+            .await
+            {
+                Err(error) if error.downcast_ref() == Some(&RefusalReason::UplinkTest) => {
+                    tokio::time::sleep(UPLINK_TEST_RETRY_DELAY).await;
+                }
+                result => break result?,
+            }
+        };
         self.teardowns.lock().expected_count += usize::from(will_fail);
         Ok(halves)
     }

@@ -184,7 +184,9 @@ impl CircuitEnd {
                 });
                 Ok(())
             }
-            (Frame::Refused { reason, .. }, _) => bail!("the relay refused the circuit: {reason}"),
+            (Frame::Refused { reason, .. }, _) => {
+                Err(anyhow::Error::msg(reason).context("the relay refused the circuit"))
+            }
             (Frame::Destroy { report, .. }, _) => {
                 let report = client.onion.open_report(ReportKind::Teardown, report);
                 bail!("the circuit was torn down: {}", report.reason)
