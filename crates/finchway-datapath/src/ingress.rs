@@ -9,16 +9,18 @@
 //! | `division` | Each source's share of that rate |
 //! | `link_rates` | Announces the shares to peers |
 //! | `server_windows`, `turn_pacer`, `request_queue` | Open servers' windows at the rate that links leave |
-//! | `stream_input`, `paced_stream`, `turn_limits`, `window_size`, `backlog_target`, `refill_timer`, `receive_buffer`, `initial_window` | The window of one server |
+//! | `stream_input`, `paced_stream`, `turn_limits`, `window_size`, `backlog_target`, `refill_timer`, `flight_timer`, `receive_buffer`, `initial_window`, `answer_window` | The window of one server |
 //!
 //! `journal/ingress.md` has the measurements behind the constants.
 
+mod answer_window;
 mod arrivals;
 mod backlog_target;
 mod disputed_delay;
 mod division;
 mod downlink;
 mod estimator;
+mod flight_timer;
 mod initial_window;
 mod link_delay;
 mod link_rates;
@@ -92,8 +94,9 @@ pub(crate) struct Ingress {
     budget: Budget,
     links: LinkRates,
     pub servers: ServerWindows,
-    /// This worker's part of the downlink's count.
+    /// This worker's part of the downlink's counts.
     circuit_count: usize,
+    stream_count: usize,
     server_limit: SourceLimit,
     /// Wire bytes that the downlink does not know of yet.
     unreported_bytes: f64,
@@ -118,6 +121,7 @@ impl Ingress {
             links: LinkRates::new(now),
             servers: ServerWindows::new(now),
             circuit_count: 0,
+            stream_count: 0,
             server_limit: SourceLimit::default(),
             unreported_bytes: 0.0,
             input: RateMeter::new(meter::RATE_TIME_CONSTANT, now),
@@ -289,6 +293,11 @@ impl Ingress {
         let link_rate = self.input.get_rate(now) - server_rate;
         let rate = rate.min(self.server_limit.get_limit() + link_rate);
         self.servers.set_rate(rate, &self.budget, now);
+        let windows = &mut self.servers.answer_windows;
+        let previous_count = mem::replace(&mut self.stream_count, windows.stream_count);
+        let change = self.stream_count.wrapping_sub(previous_count);
+        windows.other_stream_count =
+            self.downlink.stream_count.fetch_add(change, Relaxed) - previous_count;
     }
 
     fn divide_budget(&mut self, now: Instant) {

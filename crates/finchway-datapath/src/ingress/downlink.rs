@@ -67,6 +67,8 @@ pub struct Downlink {
     pub(super) has_near_server: AtomicBool,
     /// Counts each circuit once for each of its links.
     pub(super) circuit_count: AtomicUsize,
+    /// The streams whose windows are paced.
+    pub(super) stream_count: AtomicUsize,
 }
 
 #[derive(Debug)]
@@ -102,6 +104,7 @@ impl Downlink {
             idle_window_bytes: AtomicUsize::new(0),
             has_near_server: AtomicBool::new(false),
             circuit_count: AtomicUsize::new(0),
+            stream_count: AtomicUsize::new(0),
         }
     }
 
@@ -131,13 +134,13 @@ impl Downlink {
         };
     }
 
-    /// Returns the measured rate. Until there is one, the uplink's rate is the best guess.
+    /// Returns the measured rate. Until there is one, the uplink's rate or a higher past input is the best guess.
     pub(super) fn guess_rate(&self) -> f64 {
         let state = self.state.lock();
         if state.estimator.is_measured() {
             state.get_limit()
         } else {
-            state.uplink_rate
+            state.uplink_rate.max(state.proven_rate)
         }
     }
 

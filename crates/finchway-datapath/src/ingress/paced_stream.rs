@@ -9,6 +9,7 @@ use finchway_scheduler::{TcpSample, priority::FlowId};
 
 use super::{
     InitialWindow, Transfer,
+    flight_timer::FlightTimer,
     initial_window::{
         BURST_WINDOW_BYTES, MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, ORDINARY_WINDOW_BYTES,
         SMALL_WINDOW_BYTES,
@@ -34,6 +35,12 @@ pub(super) const MAX_CLOSED_DURATION: Duration = Duration::from_millis(150);
 /// A server that cannot use the rest of its window pauses for this wait plus a round trip.
 const MAX_STEP_WAIT: Duration = Duration::from_millis(300);
 
+/// A server behind a veth pair took up to 0.3 ms to send 60 kB.
+pub(super) const NEAR_BURST_DURATION: Duration = Duration::from_millis(1);
+
+/// A longer answer is a download, whose window may fill the line.
+const SURGE_ANSWER_BYTES: usize = 512 * 1024;
+
 /// The part of a [`StreamInput`](super::StreamInput) that belongs to one worker.
 #[derive(Debug)]
 pub(super) struct PacedStream {
@@ -43,12 +50,20 @@ pub(super) struct PacedStream {
     /// Present until the first arrival.
     pub initial_window: Option<InitialWindow>,
     pub connected_at: Instant,
-    /// When the first arrival of a near server is counted.
+    /// The server is near, and the next arrival starts an answer.
+    pub expects_burst: bool,
+    /// When that arrival is counted.
     pub first_read_at: Option<Instant>,
+    /// The size to which the buffer returns after that arrival.
+    pub size_after_burst: Option<usize>,
     window: WindowSize,
+    /// Limits the window until [`SURGE_ANSWER_BYTES`] have arrived since the stream woke.
+    pub surge_limit_bytes: usize,
+    pub bytes_since_wake_up: usize,
     /// The window that brings the backlog up to its target.
     pub deficit_bytes: usize,
     pub refills: RefillTimer,
+    pub flights: FlightTimer,
     /// The payload of the server's full segments.
     segment_bytes: usize,
     /// The latest arrival ended in a short segment, as a message does.
@@ -105,10 +120,15 @@ impl PacedStream {
             transfer: Transfer::default(),
             initial_window: Some(initial_window),
             connected_at: now,
+            expects_burst: refills.get_min_rtt() < NEAR_BURST_DURATION,
             first_read_at: None,
+            size_after_burst: None,
             window: WindowSize::new(window_bytes, refills.get_min_rtt(), now),
+            surge_limit_bytes: usize::MAX,
+            bytes_since_wake_up: 0,
             deficit_bytes: 0,
             refills,
+            flights: FlightTimer::default(),
             has_used_small_window: false,
             segment_bytes: sample.mss,
             has_short_segment: false,
@@ -182,10 +202,15 @@ impl PacedStream {
         now: Instant,
     ) {
         let backlog_bytes = unsent_bytes + buffer.get_pending_bytes() - byte_count;
-        self.window.set_min_rtt(self.refills.get_min_rtt(), now);
+        let round_trip = self.flights.get_round_trip(self.refills.get_min_rtt());
+        self.window.set_min_rtt(round_trip, now);
         self.window.record_arrival(byte_count, backlog_bytes, now);
         self.has_short_segment = !byte_count.is_multiple_of(self.segment_bytes);
         self.answer_bytes = (self.answer_bytes + byte_count).min(ORDINARY_WINDOW_BYTES);
+        self.bytes_since_wake_up = self.bytes_since_wake_up.saturating_add(byte_count);
+        if self.bytes_since_wake_up > SURGE_ANSWER_BYTES {
+            self.surge_limit_bytes = usize::MAX;
+        }
         self.max_arrival_bytes = self.max_arrival_bytes.max(byte_count);
         (self.active_at, self.initial_window) = (Some(now), None);
         // Without an ACK, a server that has filled its window sends a loss probe after one more round
@@ -209,6 +234,39 @@ impl PacedStream {
         }
     }
 
+    /// Call when a request leaves. Opens the window to `size`, unless nearly that much is open.
+    pub fn prepare_answer(&mut self, buffer: &ReceiveBuffer, size: usize, now: Instant) {
+        self.expects_burst = self.is_near();
+        let grant_bytes = size.saturating_sub(buffer.get_open_bytes());
+        if grant_bytes
+            >= self
+                .turn
+                .map_or(SEGMENT_BYTES, |(_, byte_count)| byte_count)
+        {
+            self.turn = Some((now, grant_bytes));
+        }
+    }
+
+    /// Takes back the room that a near server's first burst has left, as far as it is not advertised.
+    pub fn shrink_after_burst(
+        &mut self,
+        buffer: &mut ReceiveBuffer,
+        socket: &dyn SocketIo,
+    ) -> io::Result<()> {
+        let Some(size) = self.size_after_burst.take_if(|_| !self.expects_burst) else {
+            return Ok(());
+        };
+        buffer.set_size(
+            socket,
+            size.max(buffer.get_unread_bytes() + buffer.predict_window()),
+        )
+    }
+
+    /// Returns whether ACKs can reach the server while it is still in one write.
+    pub fn is_near(&self) -> bool {
+        self.refills.get_min_rtt() < NEAR_BURST_DURATION
+    }
+
     /// Call in a low-rate turn. Doubles a small window of which one answer has twice used over half.
     /// Such a window may limit the server without ever being full: Linux rounds an unscaled one down,
     /// and the server's segments may be smaller than those that it accepts.
@@ -218,6 +276,15 @@ impl PacedStream {
         if mem::replace(&mut self.has_used_small_window, is_used) && is_used {
             self.window.raise_size((2 * size).min(BURST_WINDOW_BYTES));
         }
+    }
+
+    pub fn has_small_answer(&self) -> bool {
+        (1..=SMALL_WINDOW_BYTES).contains(&self.answer_bytes)
+    }
+
+    /// Returns whether the latest answer has exceeded a low-rate burst.
+    pub fn has_large_answer(&self) -> bool {
+        self.answer_bytes > BURST_WINDOW_BYTES
     }
 
     /// Ends the latest answer, and returns the likely size of the next.
@@ -307,6 +374,7 @@ impl PacedStream {
         now: Instant,
     ) -> io::Result<()> {
         let size = (buffer.get_open_bytes() + grant_bytes).max(self.get_segment_window());
+        self.flights.record_turn(buffer.get_open_bytes(), now);
         if self.is_window_full(buffer) {
             // Bytes beyond the advertised window take a second round trip, which is no queueing delay.
             (self.refills).start_sample(size.min(buffer.get_max_window_bytes()), now);
@@ -356,7 +424,7 @@ impl PacedStream {
     }
 
     fn compute_free_bytes(&self, buffer: &ReceiveBuffer, unsent_bytes: usize) -> usize {
-        (self.window.get_bytes())
+        (self.window.get_bytes().min(self.surge_limit_bytes))
             .saturating_sub(buffer.get_open_bytes() + count_surplus_bytes(unsent_bytes))
     }
 }

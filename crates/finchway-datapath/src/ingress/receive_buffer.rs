@@ -93,7 +93,7 @@ impl ReceiveBuffer {
         self.max_window_bytes
     }
 
-    #[cfg(test)]
+    /// Returns the part of the open bytes that the kernel may have advertised.
     pub fn predict_window(&self) -> usize {
         self.get_open_bytes().min(self.max_window_bytes)
     }

@@ -14,7 +14,7 @@ const MAX_REFILL_DELAY: Duration = Duration::from_millis(30);
 /// The downlink's own queue drains sooner.
 const LONG_SAMPLE_COUNT: u32 = 8;
 const LONG_SAMPLE_DURATION: Duration = Duration::from_secs(3);
-const MIN_ROUTE_CHANGE: Duration = Duration::from_millis(10);
+pub(super) const MIN_ROUTE_CHANGE: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]
 pub(super) struct RefillTimer {

@@ -5,6 +5,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use finchway_scheduler::RateMeter;
+
 use super::downlink::REPORT_INTERVAL;
 use crate::table::StreamKey;
 
@@ -15,25 +17,38 @@ const MAX_DELAY: Duration = Duration::from_millis(700);
 /// bounds the queue to as many round trips if downloads suddenly follow small answers.
 const ANSWER_COUNT: f64 = 8.0;
 
+/// The windows of the requests that skip the queue within this time pass the downlink in this time.
+const UNHELD_DURATION: Duration = Duration::from_millis(35);
+
 /// Spacing follows a rate and never an answer, so a server that does not answer holds nothing.
 pub(super) struct RequestQueue {
     /// Oldest first.
     requests: VecDeque<(Instant, StreamKey)>,
     /// The fraction of their windows that recent answers have used.
     mean_fraction: f64,
+    unheld_windows: RateMeter,
 }
 
 impl RequestQueue {
-    pub fn new() -> Self {
+    pub fn new(now: Instant) -> Self {
         Self {
             requests: VecDeque::new(),
             mean_fraction: 1.0,
+            unheld_windows: RateMeter::new(UNHELD_DURATION, now),
         }
     }
 
     /// Returns whether a request has waited for longer than a turn takes.
     pub fn has_backlog(&self, now: Instant) -> bool {
         (self.requests.front()).is_some_and(|(held_at, _)| now - *held_at >= REPORT_INTERVAL)
+    }
+
+    /// Returns whether the request of an interactive stream with `window_bytes` may skip the queue,
+    /// on a downlink of `rate`.
+    pub fn admit_unheld_request(&mut self, window_bytes: usize, rate: f64, now: Instant) -> bool {
+        // Held ones count too, so that only the start of a surge passes.
+        self.unheld_windows.record_amount(window_bytes as f64, now);
+        self.unheld_windows.get_rate(now) <= rate
     }
 
     pub fn push_request(&mut self, key: StreamKey, now: Instant) {

@@ -16,12 +16,14 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use super::{
     InitialWindow,
+    answer_window::{AnswerWindows, NEAR_WINDOW_BYTES},
     downlink::{Budget, DelaySample},
     estimator::INITIAL_RATE,
     initial_window::{BURST_WINDOW_BYTES, ORDINARY_WINDOW_BYTES, SMALL_WINDOW_BYTES},
     meter::{ServerDelayMeter, SourceMeter},
-    paced_stream::{MAX_CLOSED_DURATION, PacedStream, Request},
+    paced_stream::{MAX_CLOSED_DURATION, NEAR_BURST_DURATION, PacedStream, Request},
     receive_buffer::ReceiveBuffer,
+    refill_timer::MIN_ROUTE_CHANGE,
     request_queue::RequestQueue,
     stream_input::{STARVED_BYTES, StreamInput},
     to_wire_bytes,
@@ -29,9 +31,6 @@ use super::{
     turn_pacer::TurnPacer,
 };
 use crate::{SocketIo, table::StreamKey};
-
-/// A server behind a veth pair took up to 0.3 ms to send 60 kB.
-const NEAR_BURST_DURATION: Duration = Duration::from_millis(1);
 
 /// The scheduler's only socket: all streams wait for the same downlink.
 const DOWNLINK: usize = 0;
@@ -43,6 +42,14 @@ const IDLE_DURATION: Duration = Duration::from_secs(2);
 
 /// For this long after a window update seems to have been lost, others may be lost too.
 const LOSS_MEMORY: Duration = Duration::from_secs(20);
+
+/// Low-rate answers arrive unpaced. Turns leave their mean rate unused once more, so that their bursts
+/// drain soon: up to this many bytes per second, and this fraction of the downlink.
+const MAX_HEADROOM_RATE: f64 = 60_000.0;
+const MAX_HEADROOM_FRACTION: f64 = 0.1;
+
+/// Servers that take this fraction of the rate need no larger windows.
+const FULL_FRACTION: f64 = 0.9;
 
 /// How a paced socket is read now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +67,7 @@ pub(crate) struct ServerWindows {
     rng: SmallRng,
     pacer: TurnPacer,
     requests: RequestQueue,
+    pub(super) answer_windows: AnswerWindows,
     /// When streams may have a postponed turn, a peek or an ACK due.
     timers: BinaryHeap<Reverse<(Instant, StreamKey)>>,
     limits: TurnLimits,
@@ -75,7 +83,8 @@ impl ServerWindows {
             turns: Scheduler::new(SchedulerKind::Paced, now),
             rng: SmallRng::seed_from_u64(0),
             pacer: TurnPacer::new(INITIAL_RATE, now),
-            requests: RequestQueue::new(),
+            requests: RequestQueue::new(now),
+            answer_windows: AnswerWindows::new(now),
             timers: BinaryHeap::new(),
             limits: TurnLimits::new(INITIAL_RATE, false),
             lossy_until: now,
@@ -89,10 +98,16 @@ impl ServerWindows {
 
     /// Sets the `rate` of all the worker's input, which is its part of `budget`.
     pub(super) fn set_rate(&mut self, rate: f64, budget: &Budget, now: Instant) {
+        let has_headroom = budget.is_measured && !self.requests.has_backlog(now);
+        let headroom = (self.meter.compute_low_rate(now))
+            .min(MAX_HEADROOM_RATE)
+            .min(MAX_HEADROOM_FRACTION * rate);
+        let rate = rate - f64::from(has_headroom) * headroom;
         let is_loaded = budget.arrival_rate > rate / 2.0 || self.requests.has_backlog(now);
         self.limits = TurnLimits::new(rate, is_loaded);
         // A rate that is only a guess must not slow a single fetch down.
         let is_guess = !(budget.is_measured || self.limits.is_loaded);
+        self.answer_windows.is_rate_guessed = is_guess;
         let extra_depth_bytes = usize::from(is_guess) * ORDINARY_WINDOW_BYTES;
         let unused_rate = self.pacer.compute_unused_rate(budget.is_measured, now) * 1.0;
         self.pacer
@@ -112,6 +127,7 @@ impl ServerWindows {
         now: Instant,
     ) -> Box<PacedStream> {
         window.record_server(sample.min_rtt < NEAR_BURST_DURATION);
+        self.answer_windows.stream_count += 1;
         let flow = self.turns.add_flow(DOWNLINK, FlowClass::Destination, key);
         Box::new(PacedStream::new((key, flow), window, sample, now))
     }
@@ -119,6 +135,7 @@ impl ServerWindows {
     pub fn remove_stream(&mut self, input: &mut StreamInput, now: Instant) {
         if let Some(stream) = input.pacing.take() {
             self.pacer.record_unused_bytes(stream.precharged_bytes, now);
+            self.answer_windows.stream_count -= 1;
             self.turns.remove_flow(stream.flow);
         }
     }
@@ -127,9 +144,7 @@ impl ServerWindows {
     /// within one write, unless a system call on this socket delays an ACK. If it then closes with
     /// unread input, it discards the rest.
     pub fn defers_first_read(&mut self, input: &mut StreamInput, now: Instant) -> bool {
-        let Some(stream) = input.pacing.as_mut().filter(|stream| {
-            stream.initial_window.is_some() && stream.refills.get_min_rtt() < NEAR_BURST_DURATION
-        }) else {
+        let Some(stream) = input.pacing.as_mut().filter(|stream| stream.expects_burst) else {
             return false;
         };
         now < *stream.first_read_at.get_or_insert_with(|| {
@@ -154,6 +169,23 @@ impl ServerWindows {
             return Demand::Low;
         };
         stream.record_arrival(buffer, byte_count, unsent_bytes, now);
+        if let Some(sample) = stream.flights.take_sample(byte_count, now) {
+            let min_rtt = stream.refills.get_min_rtt();
+            let is_bulk = self.turns.is_bulk(stream.flow, now);
+            let delay = sample.saturating_sub(stream.flights.get_round_trip(min_rtt));
+            if is_bulk && delay > MIN_ROUTE_CHANGE {
+                // Windows that never close can hold a queue that nothing else confirms to a link.
+                self.delay.record_answer(delay, now);
+            }
+            let may_grow = is_bulk && self.meter.get_rate(now) < FULL_FRACTION * self.limits.rate;
+            stream.flights.record_sample(sample, min_rtt, may_grow, now);
+        }
+        stream.expects_burst = false;
+        if let Some(read_at) = stream.first_read_at.take() {
+            let is_complete = stream.has_short_segment || stream.is_window_full(buffer);
+            let duration = now - read_at + NEAR_BURST_DURATION;
+            (self.answer_windows).record_near_burst(byte_count, duration, is_complete);
+        }
         let unread_bytes = buffer.get_unread_bytes();
         if let Some(delay) = stream.refills.take_sample(unread_bytes, now) {
             if delay > MAX_CLOSED_DURATION {
@@ -175,8 +207,8 @@ impl ServerWindows {
         }
         // Among many first answers, a large one would delay the first bytes of the others.
         let is_surge = matches!(stream.request, Request::Released { answer_bytes, window_bytes, .. }
-            if answer_bytes >= SMALL_WINDOW_BYTES.min(window_bytes / 2))
-            && self.requests.has_backlog(now);
+            if (answer_bytes >= SMALL_WINDOW_BYTES.min(window_bytes / 2) && self.requests.has_backlog(now))
+                || (answer_bytes >= SMALL_WINDOW_BYTES && stream.surge_limit_bytes < BURST_WINDOW_BYTES));
         let source = if stream.is_window_full(buffer) || is_surge {
             BACKLOGGED
         } else {
@@ -248,6 +280,10 @@ impl ServerWindows {
         if start_time > now {
             self.timers.push(Reverse((start_time, stream.key)));
         }
+        if let Some(expires_at) = &mut stream.expires_at {
+            *expires_at = start_time + stream.refills.get_timeout();
+            self.timers.push(Reverse((*expires_at, stream.key)));
+        }
         let was_waiting =
             self.turns.is_bulk(stream.flow, now) && !stream.has_paused(&input.buffer, now);
         stream.opened_at = was_waiting.then_some(start_time);
@@ -281,6 +317,7 @@ impl ServerWindows {
             self.pacer
                 .record_unused_bytes(mem::take(&mut stream.precharged_bytes), now);
         }
+        stream.shrink_after_burst(buffer, socket)?;
         self.request_turn(stream, buffer, unsent_bytes, now);
         if let Some((_, grant_bytes)) = stream.turn.take_if(|(start_time, _)| *start_time <= now) {
             (input.backlog_target).record_turn(stream.is_refilling(buffer, unsent_bytes), now);
@@ -320,25 +357,40 @@ impl ServerWindows {
                     ..
                 }
         );
-        if !is_unanswered
-            && pause >= stream.refills.get_timeout()
-            && input.buffer.get_unread_bytes() == 0
-        {
+        let has_paused =
+            pause >= stream.refills.get_timeout() && input.buffer.get_unread_bytes() == 0;
+        let is_waking = if pause >= IDLE_DURATION {
+            let (size, rate) = (input.buffer.get_size(), self.limits.rate);
+            !(has_paused
+                && stream.has_small_answer()
+                && self.requests.admit_unheld_request(size, rate, now))
+        } else {
+            has_paused && stream.has_large_answer()
+        };
+        if !is_unanswered && has_paused {
+            stream.surge_limit_bytes = usize::MAX;
             if !self.turns.is_scheduled(stream.flow) {
                 stream.widen_small_window(&input.buffer, now);
             }
             let byte_count = stream.predict_answer().min(input.buffer.get_size());
-            if pause < IDLE_DURATION && self.limits.is_loaded {
+            if !is_waking && self.limits.is_loaded {
                 // Turns leave a gap for the answer. A correction afterwards would take a round trip.
                 stream.precharged_bytes = byte_count;
                 self.pacer.charge_opening(byte_count, min_rtt, now);
             }
         }
-        if pause >= IDLE_DURATION {
+        if is_waking {
             stream.request = Request::Held;
             self.requests.push_request(stream.key, now);
+            self.answer_windows.record_wake_up(now);
         } else if !is_unanswered {
             stream.request = Request::Unpaced;
+            let has_message_ended = stream.has_short_segment
+                && input.buffer.get_pending_bytes() == 0
+                && !self.turns.is_bulk(stream.flow, now);
+            if has_paused || has_message_ended {
+                self.prepare_answer(stream, &input.buffer, now);
+            }
         }
     }
 
@@ -352,7 +404,7 @@ impl ServerWindows {
         let Some(stream) = &mut input.pacing else {
             return;
         };
-        let window_bytes = input.buffer.get_size().clamp(1, ORDINARY_WINDOW_BYTES);
+        let mut window_bytes = input.buffer.get_size().clamp(1, ORDINARY_WINDOW_BYTES);
         if stream.initial_window.is_some()
             && window_bytes == BURST_WINDOW_BYTES
             && !self.limits.is_loaded
@@ -360,13 +412,22 @@ impl ServerWindows {
             // Linux exceeds its largest window so far only for data that finds room in the buffer.
             stream.turn = Some((now, 2 * BURST_WINDOW_BYTES));
         }
+        let is_overdue = self.pacer.compute_ready_time(self.limits.burst_bytes, now) > now;
+        // A distant server's first flight cannot exceed the handshake's window.
+        let is_widened = !is_overdue && stream.initial_window.is_none();
+        if (is_widened || stream.is_near()) && input.buffer.get_pending_bytes() == 0 {
+            self.prepare_answer(stream, &input.buffer, now);
+        }
+        if is_widened && !stream.is_near() {
+            window_bytes += stream.turn.map_or(0, |(_, grant_bytes)| grant_bytes);
+        }
         stream.request = Request::Released {
             released_at: now,
             window_bytes,
             answer_bytes: 0,
         };
         // Overdue requests would accumulate a debt without a bound.
-        if self.pacer.compute_ready_time(self.limits.burst_bytes, now) <= now {
+        if !is_overdue {
             stream.precharged_bytes = self.requests.predict_answer(window_bytes);
             (self.pacer).charge_opening(stream.precharged_bytes, stream.refills.get_min_rtt(), now);
         }
@@ -387,6 +448,21 @@ impl ServerWindows {
         (self.delay).compute_sample(self.meter.get_rate(now), now)
     }
 
+    fn prepare_answer(&self, stream: &mut PacedStream, buffer: &ReceiveBuffer, now: Instant) {
+        if self.turns.is_scheduled(stream.flow) {
+            return;
+        }
+        let mut size = (self.answer_windows).compute_size(self.limits.rate, stream.is_near());
+        if stream.is_near() && stream.initial_window.is_some() && !self.requests.has_backlog(now) {
+            // Linux exceeds the handshake's window only as fast as bytes arrive.
+            stream
+                .size_after_burst
+                .get_or_insert(size.max(buffer.get_size()));
+            size = NEAR_WINDOW_BYTES;
+        }
+        stream.prepare_answer(buffer, size, now);
+    }
+
     /// Counts `byte_count` bytes toward the answer to a request that was held, if there is one.
     fn record_answer(&mut self, stream: &mut PacedStream, byte_count: usize, now: Instant) {
         let Request::Released {
@@ -400,6 +476,10 @@ impl ServerWindows {
         if *answer_bytes == 0 {
             let delay = (now - *released_at).saturating_sub(stream.refills.get_min_rtt());
             self.delay.record_answer(delay, now);
+            stream.surge_limit_bytes = self
+                .answer_windows
+                .compute_surge_limit(self.limits.rate, now);
+            stream.bytes_since_wake_up = 0;
         }
         let byte_count = byte_count.min(*window_bytes - *answer_bytes);
         self.requests

@@ -123,6 +123,15 @@ impl Exit {
         })
     }
 
+    fn repeat_request(&mut self, key: StreamKey, answer_bytes: usize) {
+        let stream = &mut self.streams[key];
+        self.servers.handle_request(&mut stream.input, self.now);
+        stream.answer_bytes += answer_bytes;
+        if !stream.input.is_request_held() {
+            stream.fill_window(self.now);
+        }
+    }
+
     /// Returns the downlink's longest queue in milliseconds.
     fn run_for(&mut self, milliseconds: usize) -> f64 {
         (0..milliseconds).fold(0.0, |max_queue, _| {
@@ -468,11 +477,44 @@ fn downloads_fill_the_line_again_after_their_route_has_become_longer() {
     check_longer_route(6);
 }
 
-/// Known issue: a window that never closes gives no sample of its round trip.
 #[test]
-#[should_panic(expected = "the line is not full")]
 fn a_single_download_fills_the_line_again_after_its_route_has_become_longer() {
     check_longer_route(1);
+}
+
+#[test]
+fn a_few_downloads_fill_the_line_again_after_their_route_has_become_longer() {
+    [2, 3, 4, 5, 7].into_iter().for_each(check_longer_route);
+}
+
+#[test]
+fn downloads_keep_the_line_full_after_their_route_has_become_shorter() {
+    for stream_count in [1, 3, 6] {
+        let mut exit = Exit::new();
+        let keys = Vec::from_iter((0..stream_count).map(|_| exit.send_request(100, ENDLESS)));
+        exit.run_for(3000);
+        for key in keys {
+            exit.streams[key].round_trip = Duration::from_millis(10);
+        }
+        exit.run_for(1000);
+        let (utilization, _) = exit.measure_second();
+        assert!(utilization > 0.9, "{stream_count}: {utilization}");
+    }
+}
+
+#[test]
+fn a_slow_server_is_not_taken_for_a_distant_one() {
+    let mut exit = Exit::new();
+    let key = exit.send_request(50, 0);
+    let sizes = Vec::from_iter((0..10_000).map(|_| {
+        exit.run_for(2);
+        exit.streams[key].answer_bytes += SEGMENT_BYTES;
+        exit.streams[key].fill_window(exit.now);
+        exit.streams[key].input.buffer.get_size()
+    }));
+    let (flight_bytes, max_size) = (25 * SEGMENT_BYTES, *sizes.iter().max().unwrap());
+    assert!(max_size < 4 * flight_bytes, "{max_size}");
+    assert!(sizes[8000..].iter().any(|&size| size < 2 * flight_bytes));
 }
 
 #[test]
@@ -491,9 +533,7 @@ fn running_downloads_move_during_a_surge_of_requests() {
     }
 }
 
-/// Known issue, which costs only goodput. Without that slack, `distant-links` adds over 50 ms.
 #[test]
-#[should_panic(expected = "precharged_bytes > 0")]
 fn the_expiry_of_an_earlier_charge_leaves_that_of_the_next_turn() {
     let mut exit = Exit::new();
     let key = exit.send_request(10, ENDLESS);
@@ -506,4 +546,92 @@ fn the_expiry_of_an_earlier_charge_leaves_that_of_the_next_turn() {
     let stream = &exit.streams[key];
     assert!(!stream.flights.is_empty());
     assert!(stream.input.pacing.as_ref().unwrap().precharged_bytes > 0);
+}
+
+#[test]
+fn a_near_server_finds_the_buffer_of_plain_tcp_for_each_answer() {
+    let mut exit = Exit::new();
+    let budget = exit.downlink.get_budget();
+    exit.servers.set_rate(RATE, &budget, exit.now);
+    let keys = [(); 4].map(|()| exit.send_request(0, 0));
+    exit.run_for(100);
+    for key in keys {
+        assert!(exit.streams[key].input.buffer.get_open_bytes() > 120_000);
+        exit.streams[key].answer_bytes = 30_000;
+        exit.streams[key].fill_window(exit.now);
+        exit.run_for(100);
+        exit.repeat_request(key, 0);
+        exit.run_for(100);
+        let input = &mut exit.streams[key].input;
+        assert!(input.buffer.get_open_bytes() > 120_000);
+        assert!(exit.servers.defers_first_read(input, exit.now));
+    }
+}
+
+#[test]
+fn a_reused_connection_admits_a_first_flight() {
+    let mut exit = Exit::new();
+    let keys = [(); 30].map(|()| exit.send_request(10, 3000));
+    for answer_bytes in [3000, 3000, 0] {
+        exit.run_for(300);
+        for key in keys {
+            exit.repeat_request(key, answer_bytes);
+        }
+    }
+    exit.run_for(1);
+    for key in keys {
+        assert!(exit.streams[key].input.buffer.predict_window() >= 14_480);
+    }
+}
+
+#[test]
+fn streams_that_wake_together_repeatedly_build_no_queue() {
+    for (answer_bytes, interval) in [(40_000, 2500), (40_000, 5000), (12_000, 4000)] {
+        let mut exit = Exit::new();
+        let keys = [(); 100].map(|()| exit.send_request(20, answer_bytes));
+        for _ in 0..4 {
+            let max_queue = exit.run_for(interval);
+            assert!(max_queue < 25.0, "{answer_bytes} {interval}: {max_queue}");
+            for key in keys {
+                assert_eq!(
+                    exit.streams[key].received_bytes,
+                    exit.streams[key].answer_bytes
+                );
+                exit.repeat_request(key, answer_bytes);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_interactive_request_is_held_only_in_a_surge() {
+    let mut exit = Exit::new();
+    let keys = [(); 100].map(|()| exit.send_request(10, 2000));
+    exit.run_for(3000);
+    for key in keys {
+        exit.repeat_request(key, 2000);
+    }
+    assert!(!keys[..4].iter().any(|&key| exit.is_request_held(key)));
+    assert!(keys[30..].iter().all(|&key| exit.is_request_held(key)));
+}
+
+#[test]
+fn a_window_that_never_closes_reports_its_delay() {
+    let mut exit = Exit::new();
+    let key = exit.send_request(10, ENDLESS);
+    exit.run_for(2000);
+    exit.streams[key].round_trip += Duration::from_millis(30);
+    exit.run_for(300);
+    assert!((0..300).any(|_| {
+        exit.run_for(1);
+        (exit.servers.compute_sample(exit.now)).is_some_and(|sample| sample.delay > 0.025)
+    }));
+}
+
+#[test]
+fn near_servers_behind_a_slow_line_keep_little_of_their_first_buffers() {
+    let mut exit = Exit::new();
+    (0..300).for_each(|_| _ = exit.send_request(0, ENDLESS));
+    let max_queue = exit.run_for(500);
+    assert!(max_queue < 50.0, "{max_queue}");
 }
