@@ -182,6 +182,11 @@ impl Egress {
         }
     }
 
+    /// Records `byte_count` bytes of bulk cells that a client has received.
+    pub fn record_download(&self, byte_count: usize, now: Instant) {
+        self.uplink.record_download(byte_count, now);
+    }
+
     /// Polls the timed writes that are due. Call it once per event loop iteration.
     pub fn handle_timeouts(&mut self, now: Instant) {
         self.kist_rounds.finish_iteration();

@@ -265,7 +265,7 @@ impl Ingress {
     pub fn update_rates(&mut self, uplink: &Uplink, now: Instant) {
         if now - self.reported_at >= REPORT_INTERVAL && self.is_enabled {
             self.downlink.record_uplink(uplink);
-            self.links.set_uplink_ceiling(uplink.get_ceiling());
+            self.links.set_max_rate(uplink.get_input_limit());
             self.update_budget(now);
         }
     }

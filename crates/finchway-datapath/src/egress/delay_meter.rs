@@ -117,7 +117,13 @@ impl DelayMeter {
                         ..result
                     });
                 }
-                WriteStatus::Inconclusive => {}
+                // An uplink that drops packets gives hardly any other result.
+                WriteStatus::Inconclusive => {
+                    let sample = socket.window.get_sample();
+                    let base_delay = sample.min_rtt + socket.ack_delay.get_delay(now);
+                    let delay = sample.smoothed_rtt.saturating_sub(base_delay);
+                    uplink.record_approximate_delay(delay, now);
+                }
             }
             false
         });

@@ -5,7 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_scheduler::{DelaySample, Pacer, RateController, SchedulerKind, TICK, Urgency};
+use finchway_scheduler::{
+    DelaySample, InputLimit, Pacer, RateController, SchedulerKind, TICK, Urgency,
+};
 use parking_lot::Mutex;
 
 /// The pacing rate of a baseline scheduler without `bandwidth_rate`: 400 Gbit/s.
@@ -28,6 +30,7 @@ pub struct Uplink {
 struct State {
     pacer: Pacer,
     controller: RateController,
+    input_limit: InputLimit,
     bandwidth_rate: Option<u64>,
     lost_bytes: u64,
     /// The write that takes the pacer's total beyond this is timed.
@@ -46,6 +49,7 @@ impl Uplink {
             state: Mutex::new(State {
                 pacer: Pacer::new(UNLIMITED_RATE, now),
                 controller: RateController::new(now),
+                input_limit: InputLimit::new(now),
                 bandwidth_rate,
                 lost_bytes: 0,
                 previous_sample_bytes: 0,
@@ -110,6 +114,30 @@ impl Uplink {
         self.state.lock().bandwidth_rate
     }
 
+    /// Returns the rate of input whose ACKs and credit fit the uplink, or infinity.
+    pub(crate) fn get_input_limit(&self) -> f64 {
+        let state = self.state.lock();
+        state.input_limit.get_limit(state.bandwidth_rate)
+    }
+
+    /// See [`InputLimit::is_uplink_slow`].
+    pub fn is_slow(&self, now: Instant) -> bool {
+        let state = self.state.lock();
+        state.input_limit.is_uplink_slow(state.bandwidth_rate, now)
+    }
+
+    /// Records `byte_count` bytes of bulk cells that a client has received.
+    pub(super) fn record_download(&self, byte_count: usize, now: Instant) {
+        let state = &mut *self.state.lock();
+        let output_bytes = state.pacer.get_charged_bytes();
+        (state.input_limit).record_input(byte_count, output_bytes, now);
+    }
+
+    /// Records a `delay` that is too inexact for the rate controller.
+    pub(super) fn record_approximate_delay(&self, delay: Duration, now: Instant) {
+        self.state.lock().record_delay(delay, now);
+    }
+
     /// See [`Pacer::check_write`].
     pub(super) fn check_write(&self, urgency: Urgency, now: Instant) -> Result<usize, Instant> {
         let state = &mut self.state.lock();
@@ -160,9 +188,12 @@ impl Uplink {
         samples: impl Iterator<Item = DelaySample>,
         now: Instant,
     ) -> Duration {
-        let controller = &mut self.state.lock().controller;
-        samples.for_each(|sample| controller.handle_sample(sample, now));
-        controller.get_delay()
+        let state = &mut self.state.lock();
+        for sample in samples {
+            state.controller.handle_sample(sample, now);
+            state.record_delay(sample.delay, now);
+        }
+        state.controller.get_delay()
     }
 
     fn update_rates(&self, state: &mut State, now: Instant) {
@@ -189,6 +220,11 @@ impl Uplink {
 }
 
 impl State {
+    fn record_delay(&mut self, delay: Duration, now: Instant) {
+        let output_bytes = self.pacer.get_charged_bytes();
+        self.input_limit.record_delay(delay, output_bytes, now);
+    }
+
     fn describe_pacer(&self, now: Instant) -> DelaySample {
         DelaySample {
             link: 0,

@@ -248,6 +248,9 @@ impl Engine {
         }
         let channel = &mut self.channels[key];
         let Role::Forwarding(Address { worker, key }) = channel.role else {
+            if demand != Demand::Low && !channel.is_inbound {
+                self.egress.record_download(byte_count, self.now);
+            }
             // Stream windows are backed by memory, so the end of a circuit always drains it.
             let next_wait = (demand != Demand::Low).then_some(Duration::ZERO);
             self.record_drained(key, byte_count, next_wait);

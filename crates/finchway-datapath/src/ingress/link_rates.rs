@@ -34,9 +34,6 @@ const MAX_WRITES_PER_SECOND: f64 = 500.0;
 const BURST_DURATION: f64 = 0.0001;
 const IDLE_BURST_DURATION: f64 = 0.003;
 
-/// Links may send this multiple of `bandwidth_rate`. Their ACKs, about 2% of the input, then take under half of it.
-const INPUT_PER_CEILING: f64 = 20.0;
-
 /// A [`Frame::Rate`] to be written to `socket`. Unless it is urgent, it waits for another write.
 pub(crate) struct Announcement {
     pub socket: usize,
@@ -85,9 +82,9 @@ impl LinkRates {
         }
     }
 
-    /// Takes the configured limit of the uplink, which the kernel's ACKs do not obey.
-    pub fn set_uplink_ceiling(&mut self, ceiling: Option<u64>) {
-        self.max_rate = ceiling.map_or(f64::INFINITY, |rate| INPUT_PER_CEILING * rate as f64);
+    /// Takes the `rate` of input whose ACKs and credit fit the uplink.
+    pub fn set_max_rate(&mut self, rate: f64) {
+        self.max_rate = rate;
     }
 
     pub fn add_link(&mut self, socket: usize, now: Instant) {
@@ -341,7 +338,7 @@ mod tests {
     fn the_acks_of_all_links_fit_the_uplinks_ceiling() {
         let now = Instant::now();
         let mut links = create_links(now);
-        links.set_uplink_ceiling(Some(32_000));
+        links.set_max_rate(finchway_scheduler::InputLimit::new(now).get_limit(Some(32_000)));
         (0..2).for_each(|socket| _ = links.record_bulk(socket, None, 2200.0, Demand::MAX, now));
         let budget = Budget {
             is_measured: false,
@@ -354,7 +351,7 @@ mod tests {
             } => Some(bytes_per_second),
             _ => None,
         });
-        assert_eq!(Vec::from_iter(rates), [160_000, 480_000]);
+        assert_eq!(Vec::from_iter(rates), [24_000, 72_000]);
     }
 
     #[test]
