@@ -419,6 +419,10 @@ impl Prober {
             .is_some_and(|time| self.last_input_at - time < MAX_SOURCE_PAUSE)
     }
 
+    pub fn get_last_bulk_input_time(&self) -> Option<Instant> {
+        self.last_bulk_input_at
+    }
+
     fn get_receipt_time(&self) -> Option<Instant> {
         let (arrived_at, _) = self.unanswered_arrivals.filter(|_| !self.is_receipt_due)?;
         Some(arrived_at + RECEIPT_DELAY)

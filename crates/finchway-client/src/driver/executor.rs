@@ -178,6 +178,7 @@ impl Executor {
                 self.handle_message(pool, message, now);
             }
             pool.handle_timeout(now);
+            pool.set_uplink_slow(self.services.data_path.get_uplink().is_slow(Instant::now()));
             while let Some(effect) = pool.poll_effect() {
                 self.execute_effect(effect);
             }

@@ -23,8 +23,11 @@ use crate::{
 
 /// Spreads a mass resume over several round trips, so that it cannot flood the next relay.
 const MAX_RUNNING_BUILD_COUNT: usize = 256;
-/// No stream waits for a standby, so one starts only below this number of running builds.
+/// No stream waits for a standby or spare, so one starts only below this number of running builds.
 const STANDBY_BUILD_THRESHOLD: usize = 32;
+/// Both numbers behind a slow uplink, whose queue holds only a few handshakes. Resumes ignore the first.
+const SLOW_RUNNING_BUILD_COUNT: usize = 4;
+const SLOW_STANDBY_BUILD_THRESHOLD: usize = 1;
 
 /// The first failures are retried at once, on other relays. Later ones back off.
 const IMMEDIATE_RETRY_COUNT: u32 = 6;
@@ -183,11 +186,11 @@ pub fn plan_next_build(tables: &mut Tables) -> bool {
     let Some(&(priority, id)) = tables.build_queue.first() else {
         return false;
     };
-    let is_standby = priority == Priority::Standby;
-    let limit = if is_standby {
-        STANDBY_BUILD_THRESHOLD
-    } else {
-        MAX_RUNNING_BUILD_COUNT
+    let limit = match (priority, tables.is_uplink_slow) {
+        (Priority::Spare | Priority::Standby, true) => SLOW_STANDBY_BUILD_THRESHOLD,
+        (Priority::Spare | Priority::Standby, false) => STANDBY_BUILD_THRESHOLD,
+        (Priority::Open, true) => SLOW_RUNNING_BUILD_COUNT,
+        _ => MAX_RUNNING_BUILD_COUNT,
     };
     if tables.running_builds.len() >= limit {
         return false;

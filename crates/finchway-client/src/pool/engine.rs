@@ -53,6 +53,11 @@ impl Pool {
         }
     }
 
+    /// While `is_slow`, only a few builds run at a time.
+    pub fn set_uplink_slow(&mut self, is_slow: bool) {
+        self.tables.is_uplink_slow = is_slow;
+    }
+
     pub fn handle_event(&mut self, event: Event, now: Instant) {
         let tables = &mut self.tables;
         tables.now = now;

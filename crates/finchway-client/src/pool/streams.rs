@@ -41,6 +41,8 @@ const RESET_TIMEOUT: Duration = Duration::from_mins(15);
 
 /// The client cannot tell what a name resolves to, so one exit may reject what another allows.
 const MAX_TRIED_EXIT_COUNT: usize = 3;
+/// A stream that is blocked twice within this time gets a new circuit. Any other may have a queue too.
+const REPEATED_BLOCKING_INTERVAL: Duration = Duration::from_secs(2);
 /// A stream that ends sooner costs no standby's handshakes.
 const STANDBY_DELAY: Duration = Duration::from_millis(250);
 
@@ -55,6 +57,7 @@ pub fn open_stream(tables: &mut Tables, id: StreamId, key: IsolationKey, destina
         start_time: tables.now,
         waiting_since: Some(tables.now),
         has_opened: false,
+        blocked_at: None,
         abandoned_at: None,
         is_pinned: false,
         has_early_data: false,
@@ -237,6 +240,8 @@ fn join_group(
 ) {
     let (stream, now) = (&tables.streams[&id], tables.now);
     let current_id = stream.group_id;
+    let needs_new_circuit =
+        (stream.blocked_at).is_some_and(|time| now - time < REPEATED_BLOCKING_INTERVAL);
     let groups = tables.paths[&path_id].groups.iter();
     let group_id = groups
         .map(|group_id| (*group_id, &tables.groups[group_id]))
@@ -249,6 +254,7 @@ fn join_group(
                 || (has_room && group.accepts_stream(&far_end, kind))
         })
         .filter(|(_, group)| stream.circuit_id.is_none() || !group.is_congested(now))
+        .filter(|(_, group)| !needs_new_circuit || group.primary.is_none())
         .min_by_key(|(_, group)| {
             (
                 !group.has_sound_primary(),
@@ -604,11 +610,14 @@ fn leave_congested_group(tables: &mut Tables, id: StreamId) {
     let (group_id, now) = (tables.streams[&id].group_id, tables.now);
     if let Some(group_id) = group_id.filter(|_| group_id == find_attached_group(tables, id))
         && let group = tables.get_group_mut(group_id)
-        && group.is_shared()
+        && group.total_stream_count > 1
     {
         group.congested_at = Some(now);
         let kind = group.kind;
         change_group(tables, id, group_id, kind);
+        if let Some(stream) = tables.streams.get_mut(&id) {
+            stream.blocked_at = Some(now);
+        }
     }
 }
 

@@ -60,6 +60,7 @@ pub struct Tables {
     /// The groups that need a circuit and have no route for it.
     pub blocked_groups: BTreeSet<GroupId>,
     pub resume_blocked_at: Option<Instant>,
+    pub is_uplink_slow: bool,
     pub stall_timer: StallTimer,
     pub diagnostics: Diagnostics,
 
@@ -87,6 +88,8 @@ pub struct Stream {
     /// Since when the stream waits for the far end to confirm an open or a resume.
     pub waiting_since: Option<Instant>,
     pub has_opened: bool,
+    /// When the stream last left a congested circuit.
+    pub blocked_at: Option<Instant>,
     /// When the stream timed out, if it remains only so that its far end gets the reset.
     pub abandoned_at: Option<Instant>,
     /// The far end may have received data, so no other one may serve the stream.
@@ -127,6 +130,7 @@ impl Tables {
             build_queue: BTreeSet::new(),
             blocked_groups: BTreeSet::new(),
             resume_blocked_at: None,
+            is_uplink_slow: false,
             stall_timer: StallTimer::default(),
             diagnostics: Diagnostics::default(),
             id_count: 0,

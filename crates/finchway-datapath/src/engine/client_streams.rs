@@ -148,6 +148,7 @@ impl Engine {
             && let Some(multiplexer) = self.channels[attachment.channel].get_multiplexer()
             && let Some(event) = stream.traffic.poll_blocking(
                 multiplexer.monitor.prober.has_bulk_queue(self.now),
+                multiplexer.monitor.prober.get_last_bulk_input_time(),
                 stream.sender.get_unsent_bytes(),
             )
         {

@@ -21,6 +21,9 @@ const MAX_RUN_GAP: Duration = Duration::from_millis(500);
 /// A message counts for up to [`MAX_RUN_GAP`].
 const MIN_LOW_RATE_DURATION: Duration = Duration::from_secs(2);
 
+/// A transfer that has been missing from its circuit's cells for this long has paused at its source.
+const MAX_ABSENCE_DURATION: Duration = Duration::from_millis(300);
+
 /// A stream without data for this long is not worth a move.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -172,9 +175,16 @@ impl StreamTraffic {
 
     /// Returns whether the stream should leave a circuit that `has_queue`, if that has changed. A
     /// transfer stays, since it would fill the next circuit too, and leave stale cells in this one.
-    pub fn poll_blocking(&mut self, has_queue: bool, unsent_bytes: usize) -> Option<StreamEvent> {
-        let is_backlogged =
-            self.is_transfer() || self.expects_data || unsent_bytes > MAX_UNCONFIRMED_BYTES;
+    pub fn poll_blocking(
+        &mut self,
+        has_queue: bool,
+        last_bulk_input_at: Option<Instant>,
+        unsent_bytes: usize,
+    ) -> Option<StreamEvent> {
+        let is_absent = (self.run.zip(last_bulk_input_at))
+            .is_some_and(|(run, time)| time - run.updated_at > MAX_ABSENCE_DURATION);
+        let is_backlogged = ((self.is_transfer() || self.expects_data) && !is_absent)
+            || unsent_bytes > MAX_UNCONFIRMED_BYTES;
         let event = match self.is_blocked {
             false if has_queue && !is_backlogged => StreamEvent::Blocked,
             true if is_backlogged => StreamEvent::Backlogged,
@@ -274,6 +284,17 @@ mod tests {
             traffic.record_upload_backlog(unsent_bytes);
             assert_eq!(traffic.compute_recent_bytes(now), expected_bytes);
         }
+    }
+
+    #[test]
+    fn a_download_leaves_a_queue_that_holds_none_of_its_data() {
+        let now = Instant::now();
+        let mut traffic = StreamTraffic::new(now);
+        traffic.record_data(2 * BURST_BYTES, Demand::NEW_BACKLOG, now);
+        assert_eq!(
+            [1, 4].map(|count| traffic.poll_blocking(true, Some(now + count * INTERVAL), 0)),
+            [None, Some(StreamEvent::Blocked)]
+        );
     }
 
     #[test]

@@ -118,6 +118,45 @@ fn blocked_and_new_streams_leave_a_congested_circuit_to_its_transfers() {
 }
 
 #[test]
+fn stream_that_is_blocked_twice_gets_a_new_circuit() {
+    let mut simulation = Simulation::start([1, 1, 1]);
+    let [_, first, second, third] = [0; 4].map(|user_index| simulation.open_stream(user_index));
+    for index in [first, second, third] {
+        for blocked_index in index..=third {
+            simulation.send_stream_event(blocked_index, StreamEvent::Blocked);
+        }
+        simulation.advance_time(0.5);
+    }
+    simulation.advance_time(10.0);
+    let page = simulation.open_stream(0);
+    for _ in 0..2 {
+        simulation.send_stream_event(page, StreamEvent::Blocked);
+        simulation.advance_time(0.3);
+    }
+    let circuit_ids: HashSet<_> = simulation
+        .streams
+        .iter()
+        .map(|stream| stream.circuit_id)
+        .collect();
+    assert_eq!(circuit_ids.len(), 5);
+}
+
+#[test]
+fn slow_uplink_carries_few_builds_at_a_time() {
+    let mut simulation = Simulation::start([2, 3, 3]);
+    simulation.pool.set_uplink_slow(true);
+    for user_index in 0..30 {
+        simulation.request_stream(user_index, 443);
+    }
+    for _ in 0..300 {
+        assert!(simulation.list_builds().len() <= 4);
+        simulation.advance_time(0.05);
+    }
+    assert!(simulation.streams.iter().all(|stream| stream.is_open));
+    assert!(simulation.circuits.len() >= 60 && simulation.list_builds().is_empty());
+}
+
+#[test]
 fn congested_circuit_takes_new_streams_while_relays_refuse_another() {
     let mut simulation = Simulation::start([1, 1, 1]);
     let [_, chat] = [0; 2].map(|user_index| simulation.open_stream(user_index));
