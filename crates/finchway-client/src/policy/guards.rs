@@ -174,6 +174,22 @@ impl Guards {
         working.count() < required_count
     }
 
+    /// Returns the reserves for the resumes that the working guards refuse while a preferred one is
+    /// down. They are always the same, so that no further failure or refusal selects another.
+    pub fn iter_resume_reserves<'a>(&self, relays: &'a Relays) -> impl Iterator<Item = &'a Relay> {
+        let is_permitted =
+            self.may_use_reserve(relays, true) && self.iter_working(relays).next().is_some();
+        let members = self.sample.iter_identities();
+        members
+            .filter(|guard| {
+                self.iter_preferred(relays)
+                    .all(|other| other.identity != *guard)
+            })
+            .filter_map(|guard| relays.get_relay(&guard, Role::Guard))
+            .take(if is_permitted { PRIMARY_COUNT } else { 0 })
+            .filter(|guard| !self.substitutes.contains(&guard.identity))
+    }
+
     /// Returns the first listed member of the sample that `is_suitable`.
     pub fn find_reserve<'a>(
         &self,

@@ -53,6 +53,9 @@ pub struct Policy {
     path_bias: PathBias,
     recent_middles: RecentMiddles,
     refusal_period: Option<Range<Instant>>,
+    resume_refused_at: Option<Instant>,
+    /// The members of [`Guards::iter_resume_reserves`] that a resume has needed.
+    used_reserves: Vec<Identity>,
 }
 
 impl Policy {
@@ -69,6 +72,8 @@ impl Policy {
             path_bias: PathBias::default(),
             recent_middles: RecentMiddles::new(now),
             refusal_period: None,
+            resume_refused_at: None,
+            used_reserves: Vec::new(),
         };
         policy.set_settings(settings);
         policy
@@ -214,9 +219,28 @@ impl Policy {
             Err(error) => return error.into(),
         };
         let (relays, health) = (&self.relays, &self.health);
-        let guards = &list_guards(&self.guards, relays, health, request.rotation, now);
+        let guards = &mut list_guards(&self.guards, relays, health, request.rotation, now);
         if guards.is_empty() {
             return self.explain_missing_guard().into();
+        }
+        if request.is_resume {
+            let can_serve = |guard: &Relay| {
+                let refusal = health.get_refusal(GUARD_POSITION, guard.identity);
+                refusal.is_none_or(RefusalReason::is_momentary)
+                    && exits
+                        .iter()
+                        .any(|exit| relays.view.are_independent(guard, exit))
+            };
+            for reserve in self.guards.iter_resume_reserves(relays) {
+                if !guards.iter().copied().any(can_serve)
+                    && self.guards.is_working(&reserve.identity)
+                {
+                    guards.push(reserve);
+                    if !self.used_reserves.contains(&reserve.identity) {
+                        self.used_reserves.push(reserve.identity);
+                    }
+                }
+            }
         }
         let mut context = Context {
             relays,
@@ -251,6 +275,14 @@ impl Policy {
         let selection = request.select_route(context, &middles, &exits, |guard| {
             self.guards.get_link_state(&guard.identity) == Some(LinkState::Reconnecting)
         });
+        if request.is_resume
+            && let Some(StreamError::Refused {
+                position: GUARD_POSITION,
+                ..
+            }) = selection.obstacle
+        {
+            self.resume_refused_at = Some(now);
+        }
         for step in selection.route.iter().flat_map(Route::iter_steps) {
             self.health.record_probe(step, now);
         }
@@ -372,7 +404,16 @@ impl Policy {
     pub fn update_active_guards(&mut self, now: Instant) -> (Vec<Relay>, Option<Outage>) {
         self.guards.remove_substitutes(&self.relays);
         self.guards.update_online_state(&self.relays, now);
-        let active_guards = self.guards.iter_active(&self.relays).cloned().collect();
+        let reserves = self.guards.iter_resume_reserves(&self.relays);
+        let reserves =
+            Vec::from_iter(reserves.filter(|guard| self.used_reserves.contains(&guard.identity)));
+        self.used_reserves = reserves.iter().map(|guard| guard.identity).collect();
+        let active_guards = self
+            .guards
+            .iter_active(&self.relays)
+            .chain(reserves)
+            .cloned()
+            .collect();
         (active_guards, self.guards.detect_outage(&self.relays))
     }
 
@@ -425,6 +466,11 @@ impl Policy {
     /// Returns the latest series of refusals. Momentary ones do not count.
     pub fn get_refusal_period(&self) -> Option<&Range<Instant>> {
         self.refusal_period.as_ref()
+    }
+
+    /// Returns when a guard's refusal last left a resume without a route.
+    pub fn get_resume_refusal_time(&self) -> Option<Instant> {
+        self.resume_refused_at
     }
 
     /// `far_ends` are those that are still in use.

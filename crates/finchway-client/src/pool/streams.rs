@@ -376,7 +376,12 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
         } else if stream.destination.is_endpoint() {
             ENDPOINT_RESUME_TIMEOUT
         } else {
-            EXIT_RESUME_TIMEOUT
+            // Full guards say nothing about the exit, which keeps the stream for `RESET_TIMEOUT`.
+            let refused_at = tables.policy.get_resume_refusal_time();
+            let refusal_duration = refused_at.map_or(Duration::ZERO, |time| {
+                time.saturating_duration_since(start_time)
+            });
+            (EXIT_RESUME_TIMEOUT + refusal_duration).min(RESET_TIMEOUT)
         };
         tables
             .suspend_end_time

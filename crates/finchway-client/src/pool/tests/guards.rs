@@ -422,3 +422,51 @@ fn stream_whose_exit_conflicts_with_the_last_configured_guard_resumes_or_is_rese
         );
     }
 }
+
+/// Opens ten streams, then stops one guard and fills the other and the first `full_reserve_count` reserves.
+fn stop_guard_beside_full_guards(full_reserve_count: usize) -> Simulation {
+    let mut simulation = Simulation::start([20, 5, 5]);
+    (0..10).for_each(|user_index| _ = simulation.open_stream(user_index));
+    let guards = simulation.pool.list_guards();
+    for guard in &guards[1..2 + full_reserve_count] {
+        simulation.fail_node(guard.identity, FULL);
+    }
+    simulation.fail_node(guards[0].identity, STOPPED);
+    simulation
+}
+
+#[test]
+fn streams_that_the_remaining_guard_refuses_use_a_reserve_until_the_other_returns() {
+    for full_reserve_count in [0, 1] {
+        let mut simulation = stop_guard_beside_full_guards(full_reserve_count);
+        simulation.advance_time(3.0);
+        assert!(simulation.streams.iter().all(|stream| stream.is_open));
+        assert_eq!(simulation.dialed_guards.len(), 3 + full_reserve_count);
+
+        let index = simulation.request_stream(10, 443);
+        simulation.advance_time(35.0);
+        assert!(matches!(simulation.streams[index].result, Some(Err(_))));
+
+        let guards = simulation.pool.list_guards();
+        simulation.faults.remove(&guards[0].identity);
+        simulation.advance_time(5.0);
+        assert!((0..10).all(|index| simulation.get_relays(index)[0] == guards[0].identity));
+    }
+}
+
+#[test]
+fn streams_that_four_guards_cannot_take_wait_for_fifteen_minutes() {
+    for (refusal_seconds, expects_resume) in [(600.0, true), (910.0, false)] {
+        let mut simulation = stop_guard_beside_full_guards(10);
+        simulation.advance_time(refusal_seconds);
+        assert_eq!(simulation.dialed_guards.len(), 4);
+        simulation.faults.retain(|_, fault| *fault != FULL);
+        simulation.advance_time(10.0);
+        assert!(
+            simulation
+                .streams
+                .iter()
+                .all(|stream| stream.is_open == expects_resume)
+        );
+    }
+}
