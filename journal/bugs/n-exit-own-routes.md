@@ -18,4 +18,4 @@ A route into a tunnel never needs a gateway, and a VPN splits the default route,
 
 **Test.** `exit_protects_the_networks_of_its_peers_and_routes` failed before each of the two changes.
 
-**Cost and rest.** One netlink query for each resolved address. The query names no source address, so it misses a table that only such a rule selects.
+**Cost.** One netlink query for each resolved address. It names the source address too, since a policy rule may select a table by that.

@@ -18,4 +18,5 @@
 
 **Tests.** `killed_node_sends_no_reset_for_input_that_has_just_arrived` and `client_that_shuts_down_exchanges_the_last_acknowledgements` failed before. Only the reproduction script has exercised the peeked bytes.
 
-**Cost.** One more cell for each message toward a half-closed end, and up to five a second for a transfer. A node that is killed while an acknowledgement is on its way, for a round trip and up to 0.2 s, still resets. It cannot know that the bytes have arrived.
+**Cost.** One more cell for each message toward a half-closed end, and up to five a second for a transfer. A node that is killed while an acknowledgement is on its way, for a round trip and up to 0.2 s, still resets. It cannot know that the bytes have arrived,
+and a graceful close would hide their loss. `killed_node_sends_no_reset_for_input_whose_acknowledgement_is_in_flight` is expected to fail.

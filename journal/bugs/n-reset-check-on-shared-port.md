@@ -18,6 +18,7 @@ F42 had rejected that, because `connect` then skips the port until its last conn
 
 **Not built.** `connect` with `AF_UNSPEC` resets and keeps the socket, but releases its port. A probe before the reset only shortens the window.
 
-**Tests.** `a_check_shares_its_port_with_another_that_waits_for_its_server` and `a_kernel_without_port_ranges_shares_the_port_too`.
+**Tests.** `a_check_shares_its_port_with_another_that_waits_for_its_server` and `a_kernel_without_port_ranges_shares_the_port_too`. Both fail without the fix.
 
-**Cost and rest.** A kernel without the option can lose the use of up to half of its source ports while as many connections last. There, no unprivileged check is possible on a port that another program shares.
+**Cost and rest.** A kernel without the option can lose the use of up to half of its source ports while as many connections last. There, no unprivileged check is possible on a port that another program shares:
+`a_kernel_without_port_ranges_shares_the_port_with_another_program` is expected to fail.

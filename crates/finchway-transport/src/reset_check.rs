@@ -131,6 +131,15 @@ mod tests {
         socket.connect(&other.into()).unwrap();
     }
 
+    #[test]
+    #[should_panic(expected = "AddrInUse")]
+    fn a_kernel_without_port_ranges_shares_the_port_with_another_program() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let connection = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        bind_shared_port(&socket, connection.local_addr().unwrap()).unwrap();
+    }
+
     #[tokio::test]
     async fn a_check_shares_its_port_with_another_that_waits_for_its_server() {
         let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());

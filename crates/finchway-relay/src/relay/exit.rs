@@ -139,8 +139,8 @@ impl Exit {
                 .policy
                 .allows_address_family(Ipv6Addr::UNSPECIFIED.into(), port);
         let mut own_networks = self.list_own_networks(listed_addresses);
-        for address in &addresses {
-            let result = own_routes::find_routed_network(address.to_canonical());
+        for address in addresses.iter().map(IpAddr::to_canonical) {
+            let result = own_routes::find_routed_network(address, self.select_source(address));
             own_networks.extend(result.map_err(|error| report_shortage(&error))?);
         }
         let (ipv4, ipv6): (Vec<_>, Vec<_>) = addresses

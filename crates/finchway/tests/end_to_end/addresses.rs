@@ -126,6 +126,14 @@ fn exit_protects_the_networks_of_its_peers_and_routes() {
         for host in interface_hosts.into_iter().chain(routed_hosts) {
             assert_contains(&read_error(host), "exit policy");
         }
+
+        run_script("ip rule add from 44.3.0.1 table 7; ip route add 44.9.0.0/24 dev near table 7");
+        reload_config(
+            testnet.get_node("exit0"),
+            "exit_source_addresses = ['44.3.0.1']",
+            0,
+        );
+        assert_contains(&read_error("44.9.0.7"), "exit policy");
     });
 }
 

@@ -22,8 +22,11 @@ const MIN_LINK_PREFIX_LENGTH: u8 = 8;
 const MAX_REPLY_BYTES: usize = 16 * 1024;
 
 /// Returns the prefix of the route to `destination`, if that ends at this host or on one of its links.
-pub fn find_routed_network(destination: IpAddr) -> io::Result<Option<IpNet>> {
-    let Some(route) = query_route(destination)? else {
+pub fn find_routed_network(
+    destination: IpAddr,
+    source: Option<IpAddr>,
+) -> io::Result<Option<IpNet>> {
+    let Some(route) = query_route(destination, source)? else {
         return Ok(None);
     };
     let prefix_length = route.header.destination_prefix_length;
@@ -55,7 +58,7 @@ fn is_on_link(route: &RouteMessage) -> io::Result<bool> {
 }
 
 /// Returns `None` if the kernel has no route. It answers within the write, so this does not block.
-fn query_route(destination: IpAddr) -> io::Result<Option<RouteMessage>> {
+fn query_route(destination: IpAddr, source: Option<IpAddr>) -> io::Result<Option<RouteMessage>> {
     let mut query = RouteMessage::default();
     query.header.address_family = match destination {
         IpAddr::V4(_) => AddressFamily::Inet,
@@ -63,6 +66,10 @@ fn query_route(destination: IpAddr) -> io::Result<Option<RouteMessage>> {
     };
     query.header.flags = RouteFlags::FibMatch;
     query.attributes = vec![RouteAttribute::Destination(destination.into())];
+    // A policy rule may select another table by the source.
+    query
+        .attributes
+        .extend(source.map(|source| RouteAttribute::Source(source.into())));
     let mut request = NetlinkMessage::from(RouteNetlinkMessage::GetRoute(query));
     request.header.flags = NLM_F_REQUEST;
     let mut buffer = Vec::new();
