@@ -8,7 +8,7 @@ use std::{
     net::{IpAddr, Shutdown, TcpStream},
     os::fd::AsFd,
     process,
-    sync::{Arc, mpsc},
+    sync::{Arc, Mutex, mpsc},
     thread,
     time::Duration,
 };
@@ -81,8 +81,10 @@ fn copy_stream(
 ) -> Result<()> {
     // Unique credentials give this stream a circuit of its own.
     let password = format!("{:032x}", rand::random::<u128>());
-    let socket = runtime.block_on(open_stream(arguments, &password))?;
-    *tcp_output = TcpOutput::acquire(true)?;
+    let result = runtime.block_on(open_stream(arguments, &password));
+    // A parent such as inetd has closed its copy by now.
+    *tcp_output = TcpOutput::acquire(result.is_ok())?.or(tcp_output.take());
+    let socket = result?;
     for descriptor in [io::stdin().as_fd(), io::stdout().as_fd()] {
         // A pipe's default 64 KiB makes a transfer take 1.4 to 1.7 times as long; see
         // journal/interfaces.md. For anything but a pipe the call fails and changes nothing.
@@ -90,9 +92,18 @@ fn copy_stream(
     }
     let (upload_socket, (upload_sender, upload)) = (socket.try_clone()?, mpsc::channel());
     let upload_runtime = runtime.clone();
-    thread::spawn(move || upload_standard_input(&upload_runtime, &upload_socket, &upload_sender));
+    let output_error = Arc::new(WriteError::default());
+    let shared_error = output_error.clone();
+    thread::spawn(move || {
+        upload_standard_input(
+            &upload_runtime,
+            &upload_socket,
+            &upload_sender,
+            &shared_error,
+        )
+    });
 
-    match copy_until_end(&socket, io::stdout()) {
+    match copy_until_end(&socket, io::stdout(), &output_error) {
         Ok(_) => {}
         Err(CopyError::Read(cause)) => return Err(describe_stream_failure(cause)),
         Err(CopyError::Write(cause)) => {
@@ -234,8 +245,13 @@ fn upload_standard_input(
     runtime: &Runtime,
     socket: &TcpStream,
     result: &mpsc::Sender<Result<u64>>,
+    output_error: &WriteError,
 ) {
-    match copy_until_end(io::stdin(), socket) {
+    let copy_result = match copy_until_end(io::stdin(), socket, &WriteError::default()) {
+        Ok(_) if has_output_taken_reset(output_error) => Err(CopyError::Read(Errno::CONNRESET)),
+        result => result,
+    };
+    match copy_result {
         Ok(byte_count) => {
             let _ = result.send(Ok(byte_count));
             // If either fails the stream has been reset, which the main thread reports.
@@ -256,10 +272,24 @@ fn upload_standard_input(
     }
 }
 
+/// Returns whether the end of standard input is false, because Linux reports a reset only once.
+fn has_output_taken_reset(output_error: &WriteError) -> bool {
+    // No write to a socket that has hung up holds the lock for long.
+    is_bidirectional_socket().unwrap_or(false)
+        && has_hung_up(io::stdin())
+        && output_error
+            .lock()
+            .is_ok_and(|error| *error == Some(Errno::CONNRESET))
+}
+
+fn is_bidirectional_socket() -> io::Result<bool> {
+    Ok(is_same_file(&fstat(io::stdin())?, &fstat(io::stdout())?))
+}
+
 /// Signals the end of the output if its socket must stay open as standard input. Any other is only
 /// closed, because a shutdown would also end the output of the processes that share it.
 fn shut_down_bidirectional_socket() -> io::Result<()> {
-    if is_same_file(&fstat(io::stdin())?, &fstat(io::stdout())?) {
+    if is_bidirectional_socket()? {
         // For anything but a socket the call fails and changes nothing.
         let _ = rustix::net::shutdown(io::stdout(), rustix::net::Shutdown::Write);
     }
@@ -272,7 +302,7 @@ fn is_same_file(first: &Stat, second: &Stat) -> bool {
 
 fn discard_input(source: impl AsFd) {
     if let Ok(sink) = File::create("/dev/null") {
-        let _ = copy_until_end(source, sink);
+        let _ = copy_until_end(source, sink, &WriteError::default());
     }
 }
 
@@ -289,6 +319,9 @@ fn get_hangup_events(descriptor: impl AsFd) -> PollFlags {
     descriptors[0].revents()
 }
 
+/// The cause of a copy's failed write. It is locked during each write.
+type WriteError = Mutex<Option<Errno>>;
+
 enum CopyError {
     Read(Errno),
     Write(Errno),
@@ -296,7 +329,11 @@ enum CopyError {
 
 /// Unlike `io::copy`, this never uses `splice`, which holds a pipe's lock while it waits for a
 /// socket, and it accepts descriptors that the parent process has made non-blocking.
-fn copy_until_end(source: impl AsFd, sink: impl AsFd) -> Result<u64, CopyError> {
+fn copy_until_end(
+    source: impl AsFd,
+    sink: impl AsFd,
+    write_error: &WriteError,
+) -> Result<u64, CopyError> {
     let (mut buffer, mut byte_count) = (vec![0; COPY_BUFFER_BYTES], 0);
     loop {
         let length = block_on_operation(&source, PollFlags::IN, || {
@@ -309,10 +346,11 @@ fn copy_until_end(source: impl AsFd, sink: impl AsFd) -> Result<u64, CopyError> 
         byte_count += length as u64;
         let mut offset = 0;
         while offset < length {
+            let mut error = write_error.lock().expect("no holder panics");
             offset += block_on_operation(&sink, PollFlags::OUT, || {
                 rustix::io::write(&sink, &buffer[offset..length])
             })
-            .map_err(CopyError::Write)?;
+            .map_err(|cause| CopyError::Write(*error.insert(cause)))?;
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Passes a failure to a TCP socket on standard output, whose peer cannot see the exit status.
 
-use std::{io, os::unix::process::parent_id, time::Duration};
+use std::{fs, io, os::unix::process::parent_id, time::Duration};
 
 use finchway_transport::tcp_socket::wait_until_delivered;
 use rustix::{
@@ -17,13 +17,18 @@ impl TcpOutput {
     /// Returns `None` if standard output is not a TCP socket.
     ///
     /// The linger time belongs to the socket, and can discard what a script writes afterwards. So a
-    /// socket that is also the parent's standard output qualifies only while it carries both
+    /// socket that the parent may also have open qualifies only while it carries both
     /// directions of an open stream.
     pub fn acquire(is_stream_open: bool) -> io::Result<Option<Self>> {
         let output = fstat(io::stdout())?;
         let is_shared = || {
-            stat(format!("/proc/{}/fd/1", parent_id()))
-                .is_ok_and(|other| is_same_file(&output, &other))
+            // Another user's process, such as `sudo`, hides its descriptors.
+            fs::read_dir(format!("/proc/{}/fd", parent_id()))
+                .ok()
+                .is_none_or(|entries| {
+                    let mut files = entries.flatten().flat_map(|entry| stat(entry.path()));
+                    files.any(|other| is_same_file(&output, &other))
+                })
         };
         let carries_stream = is_stream_open && is_same_file(&output, &fstat(io::stdin())?);
         if tcp_nodelay(io::stdout()).is_err() || (!carries_stream && is_shared()) {

@@ -295,3 +295,52 @@ fn tcp_socket_on_standard_output_ends_as_the_stream_does_after_all_data() {
         process.wait().unwrap();
     }
 }
+
+#[test]
+fn reset_of_standard_input_reaches_the_destination_although_a_write_has_taken_it() {
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let mut application = std::net::TcpStream::connect(server).unwrap();
+    let standard_io = connections.recv_timeout(TIMEOUT).unwrap();
+    let clone_descriptor = || OwnedFd::from(standard_io.try_clone().unwrap());
+    let mut command = testnet.create_connect_command("127.0.0.1", server.port());
+    command.stdin(clone_descriptor()).stdout(clone_descriptor());
+    let mut process = command.stderr(Stdio::null()).spawn().unwrap();
+    let mut destination = connections.recv_timeout(TIMEOUT).unwrap();
+    // Fills every buffer on the way, so that the upload is blocked in a write.
+    application
+        .set_write_timeout(Some(Duration::from_secs(1)))
+        .unwrap();
+    while application.write(&PAYLOAD[..1 << 16]).is_ok() {}
+    Socket::from(application)
+        .set_linger(Some(Duration::ZERO))
+        .unwrap();
+    wait_until("the reset has arrived", || standard_io.peer_addr().is_err());
+    destination.write_all(b"reply").unwrap();
+    wait_until("the command has taken the error", || {
+        let mut descriptors = [PollFd::new(&standard_io, PollFlags::empty())];
+        poll(&mut descriptors, Some(&Timespec::default())).unwrap();
+        !descriptors[0].revents().contains(PollFlags::ERR)
+    });
+    assert_eq!(
+        read_until_end(&destination).1,
+        Err(io::ErrorKind::ConnectionReset)
+    );
+    assert_eq!(process.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+fn failed_open_keeps_the_later_output_of_a_script_to_its_tcp_socket() {
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let closed_port = ReservedPort::reserve().unwrap();
+    let (proxy, port) = (testnet.get_proxy_address(), closed_port.address.port());
+    // Unlike dash, bash redirects only in the child.
+    let script = format!(
+        "exec 3>&1 >/dev/null; '{FINCHWAY}' connect --socks {proxy} 127.0.0.1 {port} >&3 || echo failed >&3"
+    );
+    create_command("bash")
+        .args(["-c", &script])
+        .stdout(OwnedFd::from(std::net::TcpStream::connect(server).unwrap()))
+        .read_output();
+    let receiver = connections.recv_timeout(TIMEOUT).unwrap();
+    assert_eq!(read_until_end(&receiver), (b"failed\n".into(), Ok(())));
+}
