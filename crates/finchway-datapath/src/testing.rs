@@ -14,6 +14,8 @@ mod ending_tests;
 mod flood_tests;
 #[cfg(test)]
 mod input_filter_tests;
+#[cfg(test)]
+mod kill_tests;
 pub(crate) mod memory_socket;
 #[cfg(test)]
 mod memory_tests;

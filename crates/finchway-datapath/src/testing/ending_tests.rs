@@ -541,19 +541,6 @@ fn killed_node_sends_no_reset_for_input_that_has_just_arrived() {
 }
 
 #[test]
-#[should_panic(expected = "a reset follows the complete transfer")]
-fn killed_node_sends_no_reset_for_input_whose_acknowledgement_is_in_flight() {
-    let mut case = reply_after_transfer(DOWNLOAD);
-    case.run_until(|case| get_server(case).read_bytes == 1000);
-    case.network.restart_node(CLIENT);
-    run_for(&mut case, SECOND);
-    assert!(
-        get_application(&mut case).is_connected(),
-        "a reset follows the complete transfer"
-    );
-}
-
-#[test]
 fn client_that_shuts_down_exchanges_the_last_acknowledgements() {
     for direction @ [get_sender, get_receiver] in [DOWNLOAD, UPLOAD] {
         let mut case = reply_after_transfer(direction);
