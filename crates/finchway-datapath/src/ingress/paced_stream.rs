@@ -57,6 +57,8 @@ pub(super) struct PacedStream {
     /// The size to which the buffer returns after that arrival.
     pub size_after_burst: Option<usize>,
     window: WindowSize,
+    /// The bytes that waited for the circuit after the latest arrival.
+    peak_backlog_bytes: usize,
     /// Limits the window until [`SURGE_ANSWER_BYTES`] have arrived since the stream woke.
     pub surge_limit_bytes: usize,
     pub bytes_since_wake_up: usize,
@@ -122,6 +124,7 @@ impl PacedStream {
             connected_at: now,
             expects_burst: refills.get_min_rtt() < NEAR_BURST_DURATION,
             first_read_at: None,
+            peak_backlog_bytes: 0,
             size_after_burst: None,
             window: WindowSize::new(window_bytes, refills.get_min_rtt(), now),
             surge_limit_bytes: usize::MAX,
@@ -205,6 +208,7 @@ impl PacedStream {
         let round_trip = self.flights.get_round_trip(self.refills.get_min_rtt());
         self.window.set_min_rtt(round_trip, now);
         self.window.record_arrival(byte_count, backlog_bytes, now);
+        self.peak_backlog_bytes = backlog_bytes + byte_count;
         self.has_short_segment = !byte_count.is_multiple_of(self.segment_bytes);
         self.answer_bytes = (self.answer_bytes + byte_count).min(ORDINARY_WINDOW_BYTES);
         self.bytes_since_wake_up = self.bytes_since_wake_up.saturating_add(byte_count);
@@ -307,6 +311,7 @@ impl PacedStream {
             && (count_surplus_bytes(unsent_bytes) == 0
                 || self.compute_free_bytes(buffer, unsent_bytes) >= step_bytes
                 || self.deficit_bytes >= step_bytes
+                || self.needs_early_turn(buffer, unsent_bytes, now)
                 || (self.reopen_at.is_some_and(|time| time <= now)
                     && unsent_bytes < self.window.get_bytes() + BURST_WINDOW_BYTES))
     }
@@ -421,6 +426,15 @@ impl PacedStream {
     /// Returns whether only the backlog's target asks for a turn.
     pub fn is_refilling(&self, buffer: &ReceiveBuffer, unsent_bytes: usize) -> bool {
         self.deficit_bytes > 0 && self.compute_free_bytes(buffer, unsent_bytes) == 0
+    }
+
+    /// Returns whether half of a long backlog has drained. If the kernel has dropped a segment, the
+    /// server's retransmissions back off while the window is closed, and resume up to that long after
+    /// it opens. The other half covers that time.
+    fn needs_early_turn(&self, buffer: &ReceiveBuffer, unsent_bytes: usize, now: Instant) -> bool {
+        self.peak_backlog_bytes
+            > BURST_WINDOW_BYTES.max(2 * (unsent_bytes + buffer.get_pending_bytes()))
+            && (self.active_at).is_some_and(|time| now - time > 2 * MAX_CLOSED_DURATION)
     }
 
     fn compute_free_bytes(&self, buffer: &ReceiveBuffer, unsent_bytes: usize) -> usize {

@@ -635,3 +635,23 @@ fn near_servers_behind_a_slow_line_keep_little_of_their_first_buffers() {
     let max_queue = exit.run_for(500);
     assert!(max_queue < 50.0, "{max_queue}");
 }
+
+#[test]
+fn a_backlog_outlasts_the_backoff_of_a_server_whose_segments_were_dropped() {
+    let mut exit = Exit::new();
+    let key = exit.send_request(50, ENDLESS);
+    exit.run_for(2000);
+    exit.circuit_rate = 0;
+    exit.streams[key].unsent_bytes = 1_000_000;
+    exit.run_for(200);
+    let stream = &mut exit.streams[key];
+    exit.circuit_rate = (stream.unsent_bytes + stream.input.get_pending_bytes()) / 2500;
+    let closed_at = exit.now;
+    stream.answer_bytes = stream.sent_bytes;
+    while exit.streams[key].input.buffer.get_unread_bytes() > 0 {
+        exit.run_for(1);
+    }
+    let backoff = (exit.now - closed_at).as_millis() as usize;
+    exit.run_for(backoff.saturating_sub(100));
+    assert!(exit.streams[key].unsent_bytes > 0, "{backoff}");
+}
