@@ -346,7 +346,7 @@ impl Proxy {
             }
             return Err(io::Error::other(cause));
         }
-        let result = stream.close_socket().await;
+        let result = stream.close_socket(&self.tasks).await;
         result.map_err(|error| io::Error::other(self.record_error(error)))
     }
 

@@ -24,6 +24,7 @@ mod commands;
 mod eviction;
 mod failover;
 mod far_streams;
+mod final_receipt;
 mod grants;
 #[cfg(any(test, feature = "testing"))]
 mod invariants;

@@ -59,7 +59,15 @@ impl StreamTask {
         self.stream.stop_receiving(is_orderly);
     }
 
-    pub async fn close_socket(self) -> Result<(), StreamError> {
+    /// A final acknowledgement that the far end has yet to confirm is left to a task in `tasks`.
+    pub async fn close_socket(mut self, tasks: &TaskGroup) -> Result<(), StreamError> {
+        self.wait_for_release().await;
+        if !self.is_finished {
+            let close = self.stream.close_released_socket();
+            self.relay_in_background(tasks);
+            close.await;
+            return Ok(());
+        }
         let result = self.stream.close_socket().await;
         result.map_err(|reason| StreamError::from_reset(reason, false))
     }
@@ -68,19 +76,27 @@ impl StreamTask {
     ///
     /// A reset that the far end has yet to confirm is left to a task in `tasks`.
     pub async fn abort_stream(mut self, tasks: &TaskGroup) -> Option<TcpStream> {
-        while !self.is_finished && !self.is_released {
-            self.relay_event().await;
-        }
+        self.wait_for_release().await;
         if self.is_finished {
             return self.stream.abort().await;
         }
         let socket = self.stream.take_unanswered_socket();
+        self.relay_in_background(tasks);
+        socket
+    }
+
+    async fn wait_for_release(&mut self) {
+        while !self.is_finished && !self.is_released {
+            self.relay_event().await;
+        }
+    }
+
+    fn relay_in_background(mut self, tasks: &TaskGroup) {
         tasks.spawn_task(async move {
             while !self.is_finished {
                 self.relay_event().await;
             }
         });
-        socket
     }
 
     async fn relay_event(&mut self) {
@@ -93,6 +109,9 @@ impl StreamTask {
             event = self.stream.receive_event(), if !self.is_closed => {
                 self.is_closed = matches!(event, StreamEvent::Closed(_));
                 self.is_released |= event == StreamEvent::Released;
+                if event == StreamEvent::Finished {
+                    self.result.get_or_insert(Ok(()));
+                }
                 let (id, attach_count) = (self.id, self.attach_count);
                 self.sender.send_event(Event::Stream { id, attach_count, event });
             }

@@ -59,6 +59,7 @@ pub fn open_stream(tables: &mut Tables, id: StreamId, key: IsolationKey, destina
         has_opened: false,
         blocked_at: None,
         abandoned_at: None,
+        former_group: None,
         is_pinned: false,
         has_early_data: false,
         rejections: Vec::new(),
@@ -76,6 +77,7 @@ pub fn handle_event(tables: &mut Tables, id: StreamId, attach_count: u32, event:
             let result = result.map_err(|reason| convert_reason(stream, reason));
             finish_stream(tables, id, result);
         }
+        StreamEvent::Finished => handle_finished(tables, id),
         _ if attach_count != stream.attach_count => {}
         StreamEvent::OpenFailed(_)
         | StreamEvent::Detached {
@@ -158,6 +160,9 @@ fn fail_stream(tables: &mut Tables, id: StreamId, error: StreamError) {
 /// Chooses the far end of a stream that has none, or whose exit fails before it has sent data.
 fn select_group(tables: &mut Tables, id: StreamId) -> Result<(), StreamError> {
     let (stream, now) = (&tables.streams[&id], tables.now);
+    if stream.former_group.is_some() {
+        return Ok(());
+    }
     if let Some(group) = stream.group_id.map(|group_id| &tables.groups[&group_id]) {
         let is_exit_failing = matches!(
             &group.far_end,
@@ -504,6 +509,31 @@ fn handle_opened(tables: &mut Tables, id: StreamId) {
     }
 }
 
+/// Frees the group for the next stream. The final acknowledgement is offered for as long as a reset.
+fn handle_finished(tables: &mut Tables, id: StreamId) {
+    let (stream, now) = (&tables.streams[&id], tables.now);
+    if let Some(group_id) = stream.group_id.filter(|_| stream.circuit_id.is_some()) {
+        let group = &tables.groups[&group_id];
+        tables.get_stream_mut(id).former_group = Some((group.path_id, group.far_end.clone()));
+        set_group(tables, id, None);
+    }
+    tables.get_stream_mut(id).abandoned_at.get_or_insert(now);
+    update_stream(tables, id);
+}
+
+/// Gives a finished stream that has lost its circuit a group again.
+fn restore_group(tables: &mut Tables, id: StreamId) {
+    let stream = tables.get_stream_mut(id);
+    let Some((mut path_id, far_end)) = stream.former_group.take() else {
+        return;
+    };
+    let (key, destination) = (stream.key.clone(), stream.destination.clone());
+    if !tables.paths.contains_key(&path_id) {
+        path_id = paths::obtain_path(tables, &key, &destination);
+    }
+    join_group(tables, id, path_id, far_end, GroupKind::General);
+}
+
 fn handle_open_failure(tables: &mut Tables, id: StreamId, reason: ResetReason) {
     use ResetReason::{Busy, NotPermitted, Overloaded};
 
@@ -562,6 +592,7 @@ fn find_exit_for_retry(stream: &Stream) -> Option<Identity> {
 fn handle_detachment(tables: &mut Tables, id: StreamId, is_pinned: bool, is_idle: bool) {
     let now = tables.now;
     tables.set_stream_circuit(id, None);
+    restore_group(tables, id);
     let stream = tables.get_stream_mut(id);
     stream.is_pinned = is_pinned;
     let is_repeated = is_pinned && stream.waiting_since.is_some();

@@ -92,6 +92,8 @@ pub struct Stream {
     pub blocked_at: Option<Instant>,
     /// When the stream timed out, if it remains only so that its far end gets the reset.
     pub abandoned_at: Option<Instant>,
+    /// Where a finished stream, which has left its group, resumes if its circuit fails.
+    pub former_group: Option<(PathId, FarEnd)>,
     /// The far end may have received data, so no other one may serve the stream.
     pub is_pinned: bool,
     /// Each open carries data of the application.

@@ -86,6 +86,8 @@ pub(crate) struct Multiplexer {
     /// A client's streams that have moved away, each with the offset that this circuit has reached.
     /// They still take some of its data, so that a needless move delays nothing.
     departed_streams: BTreeMap<StreamId, (StreamKey, u64)>,
+    /// A client's streams that the receipt for the probe of that number completes, in its order.
+    pub finished_streams: VecDeque<(u64, StreamKey)>,
     pub monitor: Monitor,
     pub input_filter: InputFilter,
     pub send_queue: SendQueue,
@@ -112,6 +114,7 @@ impl Multiplexer {
             emptied_at: None,
             streams: HashMap::default(),
             arriving_streams: HashMap::default(),
+            finished_streams: VecDeque::new(),
             departed_streams: BTreeMap::new(),
             monitor: Monitor::new(is_client, now),
             input_filter: InputFilter::default(),

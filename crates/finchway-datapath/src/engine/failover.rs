@@ -124,6 +124,7 @@ impl Engine {
                 .send_failover_command(primary, FailoverCommand::MarkSlow { standby_round_trip }),
             (None, _) => {}
         }
+        self.update_finished_streams(key, probe_count);
         Ok(())
     }
 

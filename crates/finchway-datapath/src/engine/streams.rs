@@ -30,6 +30,9 @@ use crate::{
 impl Engine {
     /// Gives the stream and its peer up. What was received still reaches the local socket before the reset.
     pub(super) fn fail_stream(&mut self, key: StreamKey, reason: ResetReason) {
+        if self.streams[key].needs_final_receipt() {
+            return self.complete_stream(key);
+        }
         self.streams[key].record_lost_peer(reason, self.now);
         if let Some(attachment) = self.detach_stream(key) {
             self.send_reset(attachment.channel, attachment.id, reason);
@@ -83,6 +86,9 @@ impl Engine {
         if self.streams.mark_closed(key).is_none() {
             return;
         }
+        let stream = &self.streams[key];
+        let has_succeeded = stream.needs_final_receipt() && stream.receiver.is_end_delivered();
+        let result = if has_succeeded { Ok(()) } else { result };
         if let (Some(attachment), Err(reason)) = (self.detach_stream(key), result) {
             self.send_reset(attachment.channel, attachment.id, reason);
         }
@@ -354,10 +360,15 @@ impl Engine {
         stream.release_held_end();
         stream.discard_undeliverable_data();
         stream.update_close_mode();
-        if stream.is_finished() {
+        if self.poll_final_receipt(key) {
+            return self.complete_stream(key);
+        }
+        let stream = &mut *self.streams[key];
+        let needs_receipt = stream.needs_final_receipt();
+        if stream.is_finished() && !needs_receipt {
             return self.close_stream(key, Ok(()));
         }
-        if stream.is_acknowledged() && stream.needs_circuit() {
+        if stream.is_acknowledged() && stream.needs_circuit() && !needs_receipt {
             return self.complete_stream(key);
         }
         if let Some(reason) = stream.find_due_reset() {

@@ -17,7 +17,7 @@ pub(crate) struct Attachment {
     pub id: StreamId,
     /// The open or its confirmation, until it is sent.
     pub first_message: Option<StreamMessage<'static>>,
-    /// At a far end: the number of the probe that follows `first_message`.
+    /// The number of the probe that follows a far end's `first_message`, or a client's final acknowledgement.
     pub confirmation_probe: Option<u64>,
     /// The offset of the next data that this circuit delivers.
     pub input_offset: u64,
@@ -25,6 +25,8 @@ pub(crate) struct Attachment {
     /// This end has sent its reset on this circuit.
     pub is_reset: bool,
     pub has_sent_stop: bool,
+    /// The final acknowledgement precedes this end's `End`, whose own acknowledgement thus confirms it.
+    pub has_acknowledged_before_end: bool,
     /// No data may follow on this circuit.
     pub is_reset_by_peer: bool,
     /// The stream is in its multiplexer's send queue.
@@ -49,6 +51,7 @@ impl Attachment {
             initial_input_offset: input_offset,
             is_reset: false,
             has_sent_stop: false,
+            has_acknowledged_before_end: false,
             is_reset_by_peer: false,
             is_ready: false,
             marks: VecDeque::new(),

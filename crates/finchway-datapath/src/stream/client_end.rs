@@ -35,8 +35,11 @@ pub enum StreamEvent {
     Blocked,
     /// Revokes [`Self::Blocked`]: the stream has a backlog of its own.
     Backlogged,
+    /// Both directions are complete, but a fault could still lose the final acknowledgement, without
+    /// which the far end keeps the stream. Keep attaching it until it closes.
+    Finished,
     /// The data path no longer uses the application's socket. The stream remains only to carry its
-    /// reset to the far end: keep attaching it until it closes.
+    /// reset or final acknowledgement to the far end: keep attaching it until it closes.
     Released,
     /// The far end has finished, has reset the stream or is given up, so it needs no circuit any more.
     /// [`Self::Closed`] follows once the application has read what was received.

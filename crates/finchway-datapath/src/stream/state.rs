@@ -39,6 +39,8 @@ pub(crate) struct StreamState {
     detached_since: Option<Instant>,
     /// The other end has received everything and has finished. Only local delivery may remain.
     is_complete: bool,
+    /// A client has written its final acknowledgement on some circuit.
+    has_sent_final_acknowledgement: bool,
     /// The other end has reset the stream, or cannot be reached any more.
     lost_peer_reason: Option<ResetReason>,
     /// This end has given the stream up, and its reset waits for no data.
@@ -89,6 +91,7 @@ impl StreamState {
             attachment: None,
             detached_since: Some(now),
             is_complete: false,
+            has_sent_final_acknowledgement: false,
             lost_peer_reason: None,
             abort_reason: None,
             drain: None,
@@ -207,19 +210,27 @@ impl StreamState {
                 writer.append_message(&Message::Stream(id, StreamMessage::StopSending));
         }
         if self.may_acknowledge()
-            && let Some(connection) = &self.connection
+            && (self.connection.is_some() || self.has_sent_final_acknowledgement)
             && (mem::take(&mut self.is_acknowledgement_due)
                 || self.receiver.has_unreported_progress()
                 || self.is_acknowledgement_awaited())
         {
             // The far end acknowledges only what the destination's TCP has acknowledged.
-            let unconfirmed_bytes = match self.side {
-                Side::Far(_) if !connection.has_failed() => connection.read_unconfirmed_bytes(),
+            let unconfirmed_bytes = match (&self.side, &self.connection) {
+                (Side::Far(_), Some(connection)) if !connection.has_failed() => {
+                    connection.read_unconfirmed_bytes()
+                }
                 _ => 0,
             };
             self.receiver
                 .write_acknowledgement(id, unconfirmed_bytes, writer);
             self.last_acknowledged_at = now;
+            if !self.sender.is_ended()
+                && self.has_acknowledged_end()
+                && let Some(attachment) = &mut self.attachment
+            {
+                attachment.has_acknowledged_before_end = true;
+            }
         }
         self.sender.write_messages(id, writer, now);
     }

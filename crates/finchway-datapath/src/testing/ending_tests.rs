@@ -567,3 +567,25 @@ fn stream_is_released_if_its_end_of_file_follows_the_departure_of_its_applicatio
     run_for(&mut case, 5 * SECOND);
     assert_eq!(count_streams(&case), 0);
 }
+
+#[test]
+fn far_end_releases_a_stream_whose_final_acknowledgement_was_lost() {
+    for far_end in [EXIT, ENDPOINT] {
+        let mut case = open_stream(far_end, 100);
+        get_application(&mut case).write_limit = usize::MAX;
+        run_for(&mut case, 15 * SECOND);
+        case.network.nodes[CLIENT].is_paused = true;
+        get_server(&mut case).write_limit = usize::MAX;
+        run_in_steps(&mut case, SECOND / 2);
+        start_outage(&mut case);
+        case.network.nodes[CLIENT].is_paused = false;
+        assert_eq!(read_remainder(&mut case, get_application), 101);
+        end_outage_after(&mut case, MINUTE);
+        run_for(&mut case, 10 * SECOND);
+        assert_eq!(count_streams(&case), 0);
+        assert_eq!(
+            case.client.streams[0].last_event,
+            Some(StreamEvent::Closed(Ok(())))
+        );
+    }
+}

@@ -419,6 +419,7 @@ fn finished_stream_whose_last_acknowledgement_is_lost_lasts_for_the_resume_timeo
     get_application(&mut case).write_limit = usize::MAX;
     run_for(&mut case, SECOND);
     finish_stream(&mut case);
+    case.client.is_offline = true;
     case.network.restart_node(MIDDLE);
     for (duration, expected_stream_count) in [(140 * SECOND, 1), (20 * SECOND, 0)] {
         run_for(&mut case, duration);

@@ -28,6 +28,7 @@ pub struct Stream {
     /// The application has seen the success reply.
     has_opened: bool,
     is_released: bool,
+    is_finished: bool,
 }
 
 impl Stream {
@@ -52,6 +53,7 @@ impl Stream {
             result: None,
             has_opened: false,
             is_released: false,
+            is_finished: false,
         };
         inboxes.add_stream_listener(locator, event_sender);
         let request = NewStream {
@@ -92,7 +94,12 @@ impl Stream {
                 StreamEvent::Closed(result) => self.result = Some(result),
                 StreamEvent::Released => {
                     self.is_released = true;
-                    self.socket.take_if(|_| self.has_opened);
+                    self.socket
+                        .take_if(|_| self.has_opened && !self.is_finished);
+                    return event;
+                }
+                StreamEvent::Finished => {
+                    self.is_finished = true;
                     return event;
                 }
                 StreamEvent::Draining(_) => return event,
@@ -137,11 +144,24 @@ impl Stream {
 
     /// Closes the socket of a finished stream, once the application's TCP has acknowledged all data.
     pub async fn close_socket(mut self) -> Result<(), ResetReason> {
-        let result = self.wait_until_closed().await;
-        if let (Ok(()), Some(socket)) = (result, &self.socket) {
-            wait_until_delivered(&socket.0).await;
+        while !(self.is_finished && self.is_released) {
+            if let StreamEvent::Closed(result) = self.receive_event().await {
+                result?;
+                break;
+            }
         }
-        result
+        self.close_released_socket().await;
+        Ok(())
+    }
+
+    /// Like [`Self::close_socket`] after [`StreamEvent::Released`], but the stream remains.
+    pub fn close_released_socket(&mut self) -> impl Future<Output = ()> + use<> {
+        let socket = self.socket.take();
+        async move {
+            if let Some(socket) = socket {
+                wait_until_delivered(&socket.0).await;
+            }
+        }
     }
 
     async fn wait_until_closed(&mut self) -> Result<(), ResetReason> {

@@ -555,3 +555,16 @@ fn transfer_whose_new_circuit_is_refused_resumes_on_another_of_its_path() {
         (true, other.circuit_id)
     );
 }
+
+#[test]
+fn finished_stream_frees_its_group_and_resumes_only_if_its_circuit_fails() {
+    let mut simulation = Simulation::start([2, 5, 5]);
+    let index = simulation.open_stream(0);
+    let [_, middle, exit] = simulation.get_relays(index);
+    simulation.send_stream_event(index, StreamEvent::Finished);
+    let circuits = simulation.pool.list_circuits(simulation.now);
+    assert!(circuits.iter().all(|circuit| circuit.stream_count == 0));
+    simulation.fail_node(middle, STOPPED);
+    simulation.advance_time(2.0);
+    assert_eq!(simulation.get_relays(index)[2], exit);
+}

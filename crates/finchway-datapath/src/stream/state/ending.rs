@@ -14,9 +14,26 @@ use crate::stream::connection::Connection;
 impl StreamState {
     /// Returns whether each end has acknowledged the other's end of file.
     pub fn is_acknowledged(&self) -> bool {
-        self.sender.is_finished()
-            && self.receiver.is_end_acknowledgeable()
-            && self.receiver.get_unacknowledged_bytes() == 0
+        self.sender.is_finished() && self.has_acknowledged_end()
+    }
+
+    pub(super) fn has_acknowledged_end(&self) -> bool {
+        self.receiver.is_end_acknowledgeable() && self.receiver.get_unacknowledged_bytes() == 0
+    }
+
+    /// Returns whether a client has just finished with an acknowledgement that needs a receipt. A far
+    /// end needs none, since it answers a resume with `Completed`.
+    pub fn record_final_acknowledgement(&mut self) -> bool {
+        matches!(self.side, Side::Client(_))
+            && self.is_acknowledged()
+            && !self.has_failed()
+            && (self.attachment.as_ref())
+                .is_some_and(|attachment| !attachment.has_acknowledged_before_end)
+            && !std::mem::replace(&mut self.has_sent_final_acknowledgement, true)
+    }
+
+    pub fn needs_final_receipt(&self) -> bool {
+        self.has_sent_final_acknowledgement && self.needs_circuit()
     }
 
     /// Returns whether this is news.
