@@ -37,6 +37,9 @@ const PROBES_PER_NOTICE: u8 = 1
 /// All circuits of a relay get their notices at once. Their second probes come up to this much earlier.
 const NOTICE_PROBE_SPREAD: Duration = Duration::from_secs(1);
 
+/// By this age of a handshake the client has the key, and can read a cell that it has not requested.
+const MIN_SPARE_AGE: Duration = Duration::from_secs(5);
+
 /// A slowdown of 300 ms justifies a route that is 100 ms longer after about a second.
 const MEAN_DELAY_TIME_CONSTANT: Duration = Duration::from_secs(2);
 
@@ -66,6 +69,9 @@ pub(crate) struct Monitor {
     pub is_complete: bool,
     /// A cell that followed the client's `Extend` would reach the next hop without its layer.
     pub is_extending: bool,
+    /// At a far end: the client has left the circuit unused, or has asked to extend it.
+    is_spare: bool,
+    has_extend_request: bool,
     is_client: bool,
     slowdown: SlowdownDetector,
     /// The seconds by which round trips exceed their minimum, and that time in the latest sample.
@@ -103,6 +109,8 @@ impl Monitor {
             prober: Prober::new(now),
             is_complete: false,
             is_extending: false,
+            is_spare: false,
+            has_extend_request: false,
             is_client,
             slowdown: SlowdownDetector::new(now),
             mean_delay: MovingAverage::new(0.0, MEAN_DELAY_TIME_CONSTANT, now),
@@ -209,9 +217,24 @@ impl Monitor {
             .saturating_sub(self.confirmed_data_bytes)
     }
 
+    /// Lets a far end probe an unused circuit of `age` too. After a relay's pause, that probe reaches
+    /// the client through one queue of probes, and a receipt only through two.
+    pub fn record_far_end_age(&mut self, age: Duration) {
+        self.is_spare |=
+            age >= MIN_SPARE_AGE && !self.has_extend_request && !self.prober.is_in_use();
+    }
+
+    /// A client answers no probe until the extension has ended.
+    pub fn record_extend_request(&mut self) {
+        self.has_extend_request = true;
+        if mem::take(&mut self.is_spare) {
+            (self.is_suspect, self.remaining_notice_probes) = (false, 0);
+        }
+    }
+
     pub fn handle_stall_notice(&mut self, now: Instant) {
         // A circuit that is still being built could gain a hop before the receipt.
-        if !self.is_extending && (self.is_complete || self.prober.is_in_use()) {
+        if !self.is_extending && (self.is_complete || self.is_spare || self.prober.is_in_use()) {
             let is_new_series = !self.has_notice_probes();
             // The time since the previous series, or the handshake, differs between circuits.
             let lead_ms =
@@ -580,6 +603,21 @@ mod tests {
             });
             assert_eq!(probe_numbers.last(), Some(expected_count));
         }
+    }
+
+    #[test]
+    fn far_end_probes_a_spare_circuit_until_its_extension() {
+        let now = Instant::now();
+        let mut monitor = Monitor::new(false, now);
+        for (age, expects_probe) in [(MIN_SPARE_AGE / 2, false), (MIN_SPARE_AGE, true)] {
+            monitor.record_far_end_age(age);
+            monitor.handle_stall_notice(now);
+            assert_eq!(monitor.has_messages(), expects_probe);
+        }
+        send_probe(&mut monitor, now);
+        assert!(monitor.get_teardown_time().is_some());
+        monitor.record_extend_request();
+        assert_eq!(monitor.get_teardown_time(), None);
     }
 
     #[test]

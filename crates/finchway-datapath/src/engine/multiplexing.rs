@@ -108,6 +108,8 @@ impl Engine {
                     multiplexer.input_filter.check_control_message()?;
                     multiplexer.monitor.is_extending &=
                         matches!(message, ControlMessage::Extended(_));
+                } else if let ControlMessage::Extend { .. } = message {
+                    multiplexer.monitor.record_extend_request();
                 }
                 self.report_circuit(key, CircuitUpdate::Message(message));
             }

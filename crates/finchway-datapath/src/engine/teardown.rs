@@ -203,11 +203,20 @@ impl Engine {
 
     /// Passes a notice on to the end of the circuit, which tears it down unless a probe is answered.
     pub(super) fn handle_stall_notice(&mut self, key: ChannelKey) {
-        match &mut self.channels[key].role {
+        let channel = &mut self.channels[key];
+        let is_far_end =
+            channel.is_inbound && channel.allows_streams() && channel.onion.get_token().is_some();
+        match &mut channel.role {
             &mut Role::Forwarding(other) => {
                 self.send_command(other.worker, WorkerCommand::Stall(other.key))
             }
-            Role::End(multiplexer) => multiplexer.monitor.handle_stall_notice(self.now),
+            Role::End(multiplexer) => {
+                if is_far_end {
+                    let age = multiplexer.compute_age(self.now);
+                    multiplexer.monitor.record_far_end_age(age);
+                }
+                multiplexer.monitor.handle_stall_notice(self.now);
+            }
             Role::Requested | Role::Closed => {}
         }
         self.update_monitor(key);
