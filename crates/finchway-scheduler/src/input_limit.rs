@@ -33,7 +33,13 @@ const PEAK_TIME_CONSTANT: Duration = Duration::from_secs(30);
 /// A queue that stands for this many intervals despite a halved output is another program's.
 const MAX_FOREIGN_INTERVAL_COUNT: u32 = 5;
 
-/// A limit lasts for the first duration, and twice as long each time that it is needed again. It then
+/// A queue that shows in fewer intervals, each within the gap of the previous, may be another
+/// program's burst. Its limit lasts only briefly.
+const MIN_QUEUE_INTERVAL_COUNT: u32 = 3;
+const MAX_QUEUE_GAP: Duration = Duration::from_secs(15);
+const BRIEF_HOLD_DURATION: Duration = Duration::from_secs(2);
+
+/// Any other limit lasts for the first duration, and twice as long each time that it is needed again. It then
 /// grows by the factor in each interval, until it is a multiple of the input.
 const MIN_HOLD_DURATION: Duration = Duration::from_secs(30);
 const MAX_HOLD_DURATION: Duration = Duration::from_mins(8);
@@ -46,6 +52,7 @@ pub struct InputLimit {
     interval: Interval,
     previous_output_rate: f64,
     peak_output_rate: DecayingMaximum,
+    queue_interval_count: u32,
     foreign_interval_count: u32,
     consecutive_delayed_count: u32,
     slow_until: Instant,
@@ -69,6 +76,7 @@ impl InputLimit {
             interval: Interval::new(0, now),
             previous_output_rate: 0.0,
             peak_output_rate: DecayingMaximum::new(PEAK_TIME_CONSTANT, now),
+            queue_interval_count: 0,
             foreign_interval_count: 0,
             consecutive_delayed_count: 0,
             slow_until: now,
@@ -158,11 +166,16 @@ impl InputLimit {
             return;
         }
         let age = now - mem::replace(&mut self.limited_at, now);
-        if age > self.hold_duration {
-            let is_repeated = age < 2 * self.hold_duration;
-            self.hold_duration = (2 * u32::from(is_repeated) * self.hold_duration)
-                .clamp(MIN_HOLD_DURATION, MAX_HOLD_DURATION);
+        if age > MAX_QUEUE_GAP.max(2 * self.hold_duration) {
+            self.queue_interval_count = 0;
         }
+        self.queue_interval_count = self.queue_interval_count.saturating_add(1);
+        self.hold_duration = if self.queue_interval_count < MIN_QUEUE_INTERVAL_COUNT {
+            BRIEF_HOLD_DURATION
+        } else {
+            let factor = 1 + u32::from(age > self.hold_duration);
+            (factor * self.hold_duration).clamp(MIN_HOLD_DURATION, MAX_HOLD_DURATION)
+        };
         self.limit = compute_limit(peak_rate);
     }
 }
