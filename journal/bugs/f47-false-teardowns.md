@@ -11,6 +11,14 @@
 input, and probes did not. A teardown now needs a second check, 20 ms after the first. `process_reads_its_input_after_a_pause_before_it_tears_down` fails without that.
 The original run could not be repeated, so this cause is inferred.
 
+**A download that began just after a stall notice was torn down.** We met this in `slow-client-uplink`. A sender of bulk cannot time its own probes, and relies on those of the receiver, which sends six instead of three.
+The receiver chose that count at the notice, before the first bulk cell. It now decides when the fourth is due. `transfer_that_starts_after_a_notice_is_probed_for_longer_than_its_sender_probes` fails without that.
+
+**`fault-idle-streams`** had eight false teardowns in each of the three runs that we examined, two for each client. A trace showed that they were its unused spares, and no circuit with streams.
+After the pause, the middle holds 0.7 s of probes. The exit's own probe reaches the client through one such queue, but an exit did not probe a circuit that it had never used, and a receipt needs two.
+It now does from 5 s after the handshake, until an `Extend` arrives. Any earlier, the client may lack the key, and would take the cell for a violation. So a younger spare can still be lost, which costs no stream anything.
+Seeds 72001 to 72010 had no false teardown on either kernel. The tests are that scenario and `far_end_probes_a_spare_circuit_until_its_extension`.
+
 ## Open: a relay that falls to 1% of its rate
 
 In `degraded-relay`, a middle's uplink falls from 20 Mbit/s to 200 kbit/s, and its FIFO of 100 ms becomes one of 10 s. Streams move within 0.8 s. The circuits that they leave
@@ -33,4 +41,6 @@ chats' backlog, the first flights of about 40 moves, and probes. Links leave TCP
 We guessed that the moves to an equally dead standby were the excess, and let low-rate streams move only to a standby that has answered, as transfers do. Five runs added 39, 135, 308, 782 and 852 ms.
 That is no better, and costs every failover time, so we removed it. `fault-random-moves` adds 0.2 to 1.5 s in the same way.
 
-Untried: fewer probes after a notice on circuits that share a link, and ranking a moved transfer's first flight as bulk.
+A moved upload's first flight is now [256 bytes](n-shared-uploads.md). That did not help here: four runs added 193 to 721 ms, against 243 to 456 without it. One of them had a gap of 1.03 s.
+
+Untried: fewer probes after a notice on circuits that share a link.

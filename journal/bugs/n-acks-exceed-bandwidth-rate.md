@@ -9,3 +9,5 @@
 **Test.** `the_acks_of_all_links_fit_the_uplinks_ceiling`, which fails without the limit. The reproduction script measured 183 kbit/s in one run.
 
 **Cost.** Such a client downloads at about 5 Mbit/s. An exit's servers are not limited this way, but it reads no faster than it forwards.
+
+The factor of 20 left no room for credit and probes, and [is now 3 to 15](n-slow-client-uplink.md).

@@ -17,4 +17,4 @@ We had expected the second row to be enough. The streams then moved for a slowdo
 
 **Test.** `probe_of_a_notice_stalls_a_circuit_only_once_a_message_waits` fails without the first part. `fault-idle-streams.toml` has the second column.
 
-**Open.** In that scenario eight of the newest circuits are still torn down. The probes and receipts of 300 circuits take over a second of the uplink after the pause, and we suspect that new circuits' cells, which rank with the floor, come last. It is an expected failure.
+Eight circuits were still torn down in that scenario. They were [spares](f47-false-teardowns.md).

@@ -1,7 +1,9 @@
 # Uploads that share a circuit stalled for seconds
 
 **Found by** an independent model's test of failover. With no fault, 20 uploads without proxy credentials that started together had gaps of
-1.6 s, and of up to 3.9 s behind an uplink of 1 Mbit/s (P4). With separate credentials they stayed under 0.5 s. **Partly fixed.**
+1.6 s, and of up to 3.9 s behind an uplink of 1 Mbit/s (P4). With separate credentials they stayed under 0.5 s. **Fixed for uploads** in two steps, and mostly for downloads.
+
+## First step
 
 **Causes.** The progress floor and the size of cells and turns applied to a circuit, however many streams it had. We traced every data message in virtual time.
 
@@ -30,7 +32,7 @@ Four runs of each of rows 2 to 4 precede the restriction of the third fix to upl
 - The third fix at the far end raised `:downloads:slow-downlink` to as much as 7.8 s. An exit paces its reads, so it saw the backlog of some downloads, and the others displaced them.
 - Downloads do not divide cells. A client recognizes a download by its full cells, and charges at least 128 bytes for each message of a departed stream.
 
-**What remains.** All three are expected failures in `scripts/promises.toml`.
+**What remained.**
 
 - `:slow-uplink` has no margin, because of the moves' first flights.
 - `:crowded`: in the traced run, 16 uploads moved together to one circuit, which took 100 kB in 0.1 s and then nothing for 1.9 s.
@@ -42,3 +44,32 @@ Each was seen to fail without the fix, the last before its restriction to upload
 **Cost.** More small cells and messages on slow shared circuits. Goodput fell from 4.08 to about 4.03 Mbit/s. `shared-cold-start` (also `:fault`),
 `shared-credentials` and `young-duplex:crowded` passed every check in three or four runs each. `no-credentials` kept the promises; one run shortened to 10 s
 added 3.08 ms at the median, against its target of 3.
+
+## Second step
+
+The first step divided the *sender's* quantum. But the slow hop is often a later one, whose floor forwards one cell of a circuit every 0.25 to 0.55 s, whatever its size. So small cells made a crowded circuit slower.
+
+| Cause | Fix |
+|---|---|
+| The exit had packed 50 cells with one download each. When other circuits started, those drained at two or three a second | Streams divide every cell, down to 43 bytes each, until the circuit's own rate gives each a cell in 20 ms. Five or more streams use large cells |
+| A download that was 12 kB ahead waited until 19 others had caught up | [Rounds](n-short-requests-starve-transfer.md) |
+| Each moved upload sent 4 KiB as low-rate | It sends 256 bytes before `Opened` |
+| A stream that moved just as its download began took 4 KiB from the old circuit, and the new, shared one took up to 4 s to repeat them | Only a transfer takes bulk from a circuit that other streams use, or whose bulk began after it left |
+
+Both obstacles for downloads went without a change of the protocol. The client charges 128 bytes for each cell with a departed stream's data, not for each message.
+And it takes a share that is a multiple of 43 bytes as a sign of backlog. One chat message in 43 looks like that too, which only defers its move.
+
+| Longest gap, s. Seeds 71001 to 71010 on Linux 6.1 and 6.12 | Before | After | Runs over 1 s |
+|---|---|---|---|
+| `:slow-uplink` | 0.67 to 1.06 | 0.45 to 0.49 | 0 of 20 |
+| `:crowded` | 0.49 to 1.8 | 0.48 to 0.64 | 0 of 20 |
+| `:downloads:slow-downlink` | 1.3 to 4.2 | 0.55 to 1.55 | 3 of 20 |
+| `:downloads:slow-downlink:staggered` | 3.5 to 5.3, with shares alone | 0.53 to 1.15 | 4 of 20 |
+
+**Wrong turns.** Shares of 131 bytes kept the old charge, but then 20 streams need two cells, and the median gap was 0.93 s. Shares alone made `:slow-uplink` worse (up to 1.2 s), because all uploads then move at the same moment.
+
+**Open.** In most of the remaining failures the gap is that before a download's first byte. We suspect loss in the first flight, before the client has measured its downlink. That case stays an expected failure.
+
+**Test.** `downloads_that_share_a_circuit_progress_each_second_behind_a_slow_hop`, which fails with shares and rounds turned off. The last two fixes have only the scenarios.
+
+**Cost.** Headers take up to 9% of a slow shared circuit. `:slow-uplink` fell from 0.77 to 0.70 Mbit/s, and `:crowded` from 3.99 to 3.88.

@@ -1,7 +1,7 @@
 # Many downloads fill a client's slow uplink
 
 **Found by** an independent model's test of the fixes to traffic control. Without a fault or an upload, chat takes seconds beside 30 downloads on a line of 10 Mbit/s down and 512 kbit/s up,
-or beside 8 with `bandwidth_rate = "128 kbit/s"`. The daemon before those fixes was worse. **Open.**
+or beside 8 with `bandwidth_rate = "128 kbit/s"`. The daemon before those fixes was worse. **Fixed**, except for the first seconds of a burst of new circuits.
 
 **Cause**, inferred from the code. Each download costs the uplink its TCP ACKs, `Credit` frames, and a whole cell for each acknowledgement or probe. All of these rank with chat.
 [The limit on input](n-acks-exceed-bandwidth-rate.md) budgets only the ACKs, and only under `bandwidth_rate`.
@@ -15,6 +15,34 @@ or beside 8 with `bandwidth_rate = "128 kbit/s"`. The daemon before those fixes 
 
 That keeps neither promise, halves the downloads, and does nothing for a slow line without the setting, so we did not keep it.
 
-**Untried.** Lower the announced rate while low-rate cells wait for the uplink, and rank a download's credit as bulk.
+**What a trace showed.** ACKs and credit took about 4% of the input, over half of the line. Three other loads fed on the queue:
 
-**Test.** `slow-client-uplink.toml` is an expected failure.
+- Thirty streams cause 75 to 100 builds, with standbys, spares and races: about 3 s of the whole uplink.
+- The client's heartbeats were late, so its guards sent stall notices, and both ends probed every circuit.
+- The uplink's FIFO dropped packets, so nearly every delay sample was inconclusive, and the rate controller stayed at up to eight times the line's rate.
+
+**Fix.** When three quarters of 300 ms of samples exceed 25 ms, a client limits its links' input to three times its peak output, plus 15 times the part above 100 kB/s. TCP's smoothed round trip stands in
+for inconclusive samples. `bandwidth_rate` uses the same formula. The limit lasts 2 s after a brief queue, and otherwise 30 s, doubling up to 8 minutes. It ends at once if the queue outlasts a halved output, since that
+queue is another program's. Behind an uplink below 1.6 Mbit/s, four builds run at a time, and a spare or standby only alone.
+
+| Seeds 71001 to 71010 on Linux 6.1 and 6.12 | Before, 3 runs | After, 20 runs |
+|---|---|---|
+| Chat's added p99 | 2.0 to 3.6 s | At most 45 ms, but once 302 |
+| Longest gap | 1.3 to 4.1 s | At most 0.55 s |
+| Runs with a `Create` that waited over 1 s, and with a false teardown | 3, 2 | 4, 1 |
+| Downloads | 6.0 Mbit/s | 2.0 |
+| `:ceiling`: chat's added p99 | Over 5.7 s | At most 0.3 ms, and every check passes |
+| `:ceiling`: downloads | 2.3 Mbit/s | 0.32 |
+
+**Wrong turns.**
+
+- Halving the limit for as long as the queue stood took it to its minimum, because the handshakes kept the queue for seconds.
+- A congestion window for builds, driven by the guard's handshake times, worked about as well. But it slowed spares and standbys on fast lines, and two pool tests failed.
+- Delaying the race of an overdue build by 2 s failed 4 of 15 runs, against none without it.
+
+**Open.** The first 30 builds start before anything is measured. TCP loses packets, and a link can stay in backoff for seconds. Pacing the first builds too would slow every burst on fast lines.
+
+**Tests.** `acknowledgements_fill_a_slow_uplink_for_under_one_percent_of_the_time` and `slow_uplink_carries_few_builds_at_a_time`, each seen to fail without its fix.
+`slow-client-uplink.toml` stays an expected failure. `the_acks_of_all_links_fit_the_uplinks_ceiling` now expects the lower limit.
+
+**Cost.** The downloads in the table. A second of another program's upload can also cut a client's downloads to between a tenth and a half for 30 s, by calculation, and further if it was nearly idle.
