@@ -8,7 +8,7 @@
 //! | `source_limit` | Applies it to a source whose delay no other shares |
 //! | `division` | Each source's share of that rate |
 //! | `link_rates` | Announces the shares to peers |
-//! | `server_windows`, `turn_pacer`, `request_queue` | Open servers' windows at the rate that links leave |
+//! | `server_windows`, `turn_pacer`, `cpu_shortage`, `request_queue` | Open servers' windows at the rate that links leave |
 //! | `stream_input`, `paced_stream`, `turn_limits`, `window_size`, `backlog_target`, `refill_timer`, `flight_timer`, `receive_buffer`, `initial_window`, `answer_window` | The window of one server |
 //!
 //! `journal/ingress.md` has the measurements behind the constants.
@@ -16,6 +16,7 @@
 mod answer_window;
 mod arrivals;
 mod backlog_target;
+mod cpu_shortage;
 mod disputed_delay;
 mod division;
 mod downlink;
@@ -259,6 +260,7 @@ impl Ingress {
     pub fn record_lateness(&mut self, lateness: Duration, now: Instant) {
         let stall = (2 * lateness.saturating_sub(NORMAL_LATENESS)).min(MAX_STALL);
         self.stall.record_sample(stall.as_secs_f64(), now);
+        self.servers.cpu_shortage.record_lateness(lateness, now);
     }
 
     /// Exchanges measurements for the current budget, if that is due.

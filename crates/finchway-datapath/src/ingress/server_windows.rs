@@ -17,6 +17,7 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use super::{
     InitialWindow,
     answer_window::{AnswerWindows, NEAR_WINDOW_BYTES},
+    cpu_shortage::CpuShortage,
     downlink::{Budget, DelaySample},
     estimator::INITIAL_RATE,
     initial_window::{BURST_WINDOW_BYTES, ORDINARY_WINDOW_BYTES, SMALL_WINDOW_BYTES},
@@ -74,6 +75,8 @@ pub(crate) struct ServerWindows {
     /// Until then, window updates are taken to get lost.
     lossy_until: Instant,
     delay: ServerDelayMeter,
+    pub(super) cpu_shortage: CpuShortage,
+    min_quantum: usize,
 }
 
 impl ServerWindows {
@@ -89,6 +92,8 @@ impl ServerWindows {
             limits: TurnLimits::new(INITIAL_RATE, false),
             lossy_until: now,
             delay: ServerDelayMeter::new(now),
+            cpu_shortage: CpuShortage::new(now),
+            min_quantum: 0,
         }
     }
 
@@ -105,6 +110,7 @@ impl ServerWindows {
         let rate = rate - f64::from(has_headroom) * headroom;
         let is_loaded = budget.arrival_rate > rate / 2.0 || self.requests.has_backlog(now);
         self.limits = TurnLimits::new(rate, is_loaded);
+        self.min_quantum = self.cpu_shortage.compute_min_quantum(budget.rate, now);
         // A rate that is only a guess must not slow a single fetch down.
         let is_guess = !(budget.is_measured || self.limits.is_loaded);
         self.answer_windows.is_rate_guessed = is_guess;
@@ -268,6 +274,7 @@ impl ServerWindows {
         } else {
             quantum
         };
+        let quantum = quantum.max(self.min_quantum);
         let weight = self.turns.get_weight(stream.flow);
         let limits =
             (self.limits).adapt_to_transfer(quantum, weight, input.buffer.get_unread_bytes());
@@ -445,7 +452,9 @@ impl ServerWindows {
     }
 
     pub(super) fn compute_sample(&mut self, now: Instant) -> Option<DelaySample> {
-        (self.delay).compute_sample(self.meter.get_rate(now), now)
+        let mut sample = (self.delay).compute_sample(self.meter.get_rate(now), now)?;
+        sample.delay = (sample.delay - self.cpu_shortage.compute_own_delay(now)).max(0.0);
+        Some(sample)
     }
 
     fn prepare_answer(&self, stream: &mut PacedStream, buffer: &ReceiveBuffer, now: Instant) {

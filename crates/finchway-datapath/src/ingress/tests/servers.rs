@@ -242,6 +242,52 @@ fn the_growth_of_the_least_window_is_no_queueing_delay() {
     assert!(max_delay < 0.005, "an idle line had {max_delay} s of delay");
 }
 
+/// Returns an exit with 500 long downloads, whose latest `late_timer_count` timers were 20 ms late.
+fn create_late_exit(late_timer_count: usize) -> Exit {
+    let mut exit = Exit::new();
+    (0..500).for_each(|_| _ = exit.send_request(20, ENDLESS));
+    exit.run_for(12_000);
+    for _ in 0..late_timer_count {
+        (exit.servers.cpu_shortage).record_lateness(Duration::from_millis(20), exit.now);
+    }
+    exit
+}
+
+#[test]
+fn a_worker_that_is_short_of_cpu_keeps_large_turns_on_a_fast_downlink() {
+    let [paused_bytes, late_bytes] = [1, 2].map(|late_timer_count| {
+        let mut exit = create_late_exit(late_timer_count);
+        let budget = Budget {
+            rate: 50.0 * RATE,
+            arrival_rate: RATE,
+            ..exit.downlink.get_budget()
+        };
+        // The worker takes only `RATE` of that downlink.
+        exit.servers.set_rate(RATE, &budget, exit.now);
+        exit.run_for(2000);
+        let sizes = exit
+            .streams
+            .iter()
+            .map(|(_, stream)| stream.input.buffer.get_size());
+        sizes.sum::<usize>() / exit.streams.len()
+    });
+    assert!(
+        late_bytes > 2 * paused_bytes,
+        "mean windows of {late_bytes} and {paused_bytes} bytes"
+    );
+}
+
+#[test]
+fn a_worker_that_is_short_of_cpu_takes_its_lateness_for_no_queue() {
+    let has_delays = [1, 2].map(|late_timer_count| {
+        let mut exit = create_late_exit(late_timer_count);
+        exit.now += Duration::from_millis(40);
+        exit.run_iteration();
+        exit.servers.compute_sample(exit.now).unwrap().delay > 0.0
+    });
+    assert_eq!(has_delays, [true, false]);
+}
+
 #[test]
 fn small_answers_let_more_requests_pass() {
     let mut exit = Exit::new();
