@@ -53,14 +53,20 @@ impl DestinationPacer {
 
     /// Waits until a connection to `address` may start, and charges its SYN.
     pub async fn reserve_connection(&self, address: SocketAddr) {
-        self.wait_for_budget(address, SYN_WIRE_BYTES + CONNECTION_WIRE_BYTES)
-            .await;
-        self.charge_bytes(address, SYN_WIRE_BYTES);
+        self.wait_for_budget(
+            address,
+            SYN_WIRE_BYTES + CONNECTION_WIRE_BYTES + count_ipv6_bytes(address, 4),
+        )
+        .await;
+        self.charge_bytes(address, SYN_WIRE_BYTES + count_ipv6_bytes(address, 1));
     }
 
     /// Charges the empty segments of a connection that has been established.
     pub fn charge_connection(&self, address: SocketAddr) {
-        self.charge_bytes(address, CONNECTION_WIRE_BYTES);
+        self.charge_bytes(
+            address,
+            CONNECTION_WIRE_BYTES + count_ipv6_bytes(address, 3),
+        );
     }
 
     /// Waits until `query_count` DNS queries may be sent to `server`, and charges them.
@@ -70,7 +76,8 @@ impl DestinationPacer {
         name_length: usize,
         query_count: usize,
     ) {
-        let byte_count = query_count * (QUERY_HEADER_BYTES + name_length);
+        let byte_count = query_count * (QUERY_HEADER_BYTES + name_length)
+            + count_ipv6_bytes(server, query_count);
         self.wait_for_budget(server, byte_count).await;
         self.charge_bytes(server, byte_count);
     }
@@ -99,4 +106,9 @@ impl DestinationPacer {
         let uplink = self.data_path.as_ref()?.get_uplink();
         (!address.ip().to_canonical().is_loopback()).then_some((uplink, uplink.get_ceiling()?))
     }
+}
+
+/// Returns by how much the headers of `packet_count` packets to `address` exceed those of IPv4.
+fn count_ipv6_bytes(address: SocketAddr, packet_count: usize) -> usize {
+    20 * packet_count * usize::from(address.ip().to_canonical().is_ipv6())
 }
