@@ -8,7 +8,7 @@ use std::{
     net::{IpAddr, Shutdown, TcpStream},
     os::fd::AsFd,
     process,
-    sync::{Arc, Mutex, mpsc},
+    sync::{Arc, Mutex, OnceLock, mpsc},
     thread,
     time::Duration,
 };
@@ -47,6 +47,12 @@ const MAX_CAUSE_BYTES: u64 = 1024;
 const CAUSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 const OUTCOME_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// A client that shuts down passes the upload on for this long.
+const CLIENT_CHECK_INTERVAL: Timespec = Timespec {
+    tv_sec: 5,
+    tv_nsec: 0,
+};
 
 #[derive(Debug, clap::Args)]
 pub struct ConnectArguments {
@@ -94,13 +100,19 @@ fn copy_stream(
     let upload_runtime = runtime.clone();
     let output_error = Arc::new(WriteError::default());
     let shared_error = output_error.clone();
+    let early_success = Arc::new(OnceLock::new());
+    let (success, socks, query_password) =
+        (early_success.clone(), arguments.socks, password.clone());
     thread::spawn(move || {
-        upload_standard_input(
+        // The client may have stopped by the time that standard output has taken the download.
+        let needs_confirmation = upload_standard_input(
             &upload_runtime,
             &upload_socket,
             &upload_sender,
             &shared_error,
-        )
+        );
+        let query = wait_for_outcome(&socks, &query_password);
+        success.set(needs_confirmation && matches!(upload_runtime.block_on(query), Ok(Ok(()))))
     });
 
     match copy_until_end(&socket, io::stdout(), &output_error) {
@@ -144,14 +156,24 @@ fn copy_stream(
     let fetch_outcome = || runtime.block_on(wait_for_outcome(&arguments.socks, &password));
     let is_confirmed = fetch_outcome().ok().transpose()?.is_some();
     // With no events requested, `poll` returns once the upload has ended too, or at a reset.
-    wait_for_event(&socket, PollFlags::empty())?;
+    let mut descriptors = [PollFd::new(&socket, PollFlags::empty())];
+    let poll_timeout = (!is_confirmed).then_some(&CLIENT_CHECK_INTERVAL);
+    while retry_on_intr(|| poll(&mut descriptors, poll_timeout))? == 0 {
+        match fetch_outcome() {
+            Err(error) if has_client_stopped(&error) => {
+                runtime.block_on(wait_until_delivered(&socket));
+                return Err(error.context("the stream was reset"));
+            }
+            result => result.unwrap_or(Ok(()))?,
+        }
+    }
     if let Some(cause) = socket.take_error()? {
         return Err(describe_stream_failure(cause));
     }
     // A plain download is whole even if the client has stopped before it was read.
     let is_download_only = matches!(upload_result, Some(Ok(0)));
     upload_result.map_or_else(|| upload.recv(), Ok)??;
-    if is_confirmed || is_download_only {
+    if is_confirmed || is_download_only || *early_success.wait() {
         return Ok(());
     }
     fetch_outcome().context("the upload may be incomplete")?
@@ -202,6 +224,12 @@ async fn wait_for_outcome(socks: &Address, password: &str) -> Result<Result<()>>
     }
 }
 
+/// Returns whether an outer `error` of [`wait_for_outcome`] shows that the stream cannot continue.
+fn has_client_stopped(error: &anyhow::Error) -> bool {
+    error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::ConnectionRefused)
+        || error.to_string() == UNKNOWN_STREAM_CAUSE
+}
+
 async fn open_stream(arguments: &ConnectArguments, password: &str) -> Result<TcpStream> {
     let ConnectArguments { socks, host, port } = arguments;
     let mut stream = start_handshake(socks, password).await?;
@@ -241,16 +269,18 @@ fn is_reset_after_end(error: &anyhow::Error) -> bool {
 }
 
 /// Sends `result` the uploaded byte count, before the destination can react to the end of file.
+/// Returns whether the upload has data and is complete.
 fn upload_standard_input(
     runtime: &Runtime,
     socket: &TcpStream,
     result: &mpsc::Sender<Result<u64>>,
     output_error: &WriteError,
-) {
+) -> bool {
     let copy_result = match copy_until_end(io::stdin(), socket, &WriteError::default()) {
         Ok(_) if has_output_taken_reset(output_error) => Err(CopyError::Read(Errno::CONNRESET)),
         result => result,
     };
+    let needs_confirmation = matches!(copy_result, Ok(1..));
     match copy_result {
         Ok(byte_count) => {
             let _ = result.send(Ok(byte_count));
@@ -270,6 +300,7 @@ fn upload_standard_input(
             process::exit(1);
         }
     }
+    needs_confirmation
 }
 
 /// Returns whether the end of standard input is false, because Linux reports a reset only once.

@@ -238,8 +238,8 @@ fn failure_after_the_end_of_the_output_is_exit_status_1_without_any_input() {
         if let Some(name) = killed_node {
             kill_node(testnet.get_node(name));
         }
-        // The client reports an exit's death without waiting for the input.
-        if killed_node != Some("exit0") {
+        // A failure is reported without waiting for the input.
+        if killed_node.is_none() {
             connection.application.shutdown(Shutdown::Write).unwrap();
         }
         assert_eq!(
@@ -343,4 +343,39 @@ fn failed_open_keeps_the_later_output_of_a_script_to_its_tcp_socket() {
         .read_output();
     let receiver = connections.recv_timeout(TIMEOUT).unwrap();
     assert_eq!(read_until_end(&receiver), (b"failed\n".into(), Ok(())));
+}
+
+#[test]
+fn complete_exchange_is_exit_status_0_although_the_client_stops_before_it_is_read() {
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let (mut application, mut standard_io) =
+        Socket::pair(Domain::UNIX, Type::STREAM, None).unwrap();
+    // A full standard output blocks the command's first write.
+    standard_io.set_nonblocking(true).unwrap();
+    while standard_io.write(&[0; 4096]).is_ok() {}
+    application.write_all(b"request").unwrap();
+    application.shutdown(Shutdown::Write).unwrap();
+    let standard_io = OwnedFd::from(standard_io);
+    let mut process = testnet
+        .create_connect_command("127.0.0.1", server.port())
+        .stdin(standard_io.try_clone().unwrap())
+        .stdout(standard_io)
+        .spawn()
+        .unwrap();
+    let mut destination = connections.recv_timeout(TIMEOUT).unwrap();
+    assert_eq!(read_until_end(&destination), (b"request".into(), Ok(())));
+    let filter = format!("sport = :{}", testnet.get_proxy_address().port());
+    let count_sockets = || {
+        let output = run_script(&format!(
+            "ss -Htn state established state close-wait '{filter}'"
+        ));
+        String::from_utf8(output).unwrap().lines().count()
+    };
+    wait_until("the command asks for the outcome", || count_sockets() == 2);
+    destination.write_all(b"reply").unwrap();
+    drop(destination);
+    wait_until("the client has answered", || count_sockets() == 0);
+    kill_node(testnet.get_node("client0"));
+    assert!(read_all(&application).unwrap().ends_with(b"reply"));
+    assert_eq!(process.wait().unwrap().code(), Some(0));
 }
