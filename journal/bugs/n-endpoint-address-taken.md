@@ -15,3 +15,4 @@ But an endpoint that hangs and is then killed looks the same, and its sessions w
 `stream_waits_while_another_host_refuses_connections_at_the_address_of_its_endpoint` is expected to fail.
 
 **Cost.** If an endpoint gets a new key and no relay sees its port closed in between, its former sessions are reset only after 15 minutes.
+An independent model's test measured that for a host that lost power and was reinstalled: no reset in 72 s, against 5 s before. The relays cannot tell this from a reassigned address, so we keep the data.

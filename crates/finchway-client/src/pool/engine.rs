@@ -241,6 +241,7 @@ impl Pool {
         tables.policy.remove_expired(&far_ends.collect(), now);
         paths::remove_expired(tables);
         self.update_guards();
+        self.links.probe_unused_guards(&mut self.tables);
         for GuardStatus {
             identity, warning, ..
         } in self.list_guards()

@@ -7,10 +7,12 @@ use finchway_protocol::{identity::Identity, reason::ExtendFailure};
 use super::{
     circuits,
     event::{Effect, GuardEvent},
+    group::Group,
     streams,
     tables::Tables,
 };
 use crate::{
+    error::StreamError,
     policy::{LinkState, Outage},
     route::{GUARD_POSITION, Relay},
 };
@@ -107,6 +109,35 @@ impl GuardLinks {
             for id in Vec::from_iter(tables.streams.keys().copied()) {
                 streams::update_stream(tables, id);
             }
+        }
+    }
+
+    /// Connects to the guards that no route can use, while streams wait for one that is down. Only
+    /// they can show whether the client is offline, and an idle link to them has no heartbeats.
+    pub fn probe_unused_guards(&mut self, tables: &mut Tables) {
+        let is_down = |guard| tables.policy.get_link_state(guard) == Some(LinkState::Down);
+        let lacks_route = |group: &Group| {
+            group.obstacle == Some(StreamError::NoPath)
+                && group.primary.is_none()
+                && !group.streams.is_empty()
+        };
+        if !self.active_guards.iter().any(is_down) || !tables.groups.values().any(lacks_route) {
+            return;
+        }
+        for guard in tables.policy.update_active_guards(tables.now).0 {
+            let mut routes = (tables.circuit_groups.iter())
+                .filter_map(|(id, group_id)| tables.groups.get(group_id)?.get_route(*id));
+            if routes.any(|route| route.relays[GUARD_POSITION].identity == guard.identity) {
+                continue;
+            }
+            let state = match tables.policy.get_link_state(&guard.identity) {
+                None => LinkState::Connecting,
+                // Any other state would restart the streams' timeouts.
+                Some(LinkState::Connected) => LinkState::Connected,
+                Some(_) => continue,
+            };
+            let effect = self.connect_guard(tables, guard, state);
+            tables.effects.push_back(effect);
         }
     }
 

@@ -6,7 +6,7 @@ use finchway_directory::Role;
 use finchway_protocol::{handshake::OnionPublicKey, reason::ExtendFailure};
 
 use super::{
-    network::get_identity,
+    network::{create_records, get_identity},
     simulation::{ENDPOINT, SILENT, STOPPED, Simulation},
 };
 use crate::{
@@ -319,4 +319,33 @@ fn one_refused_connection_and_a_policy_rejection_reset_no_stream() {
     simulation.faults.clear();
     simulation.advance_time(2.0);
     assert!(simulation.streams[index].is_open);
+}
+
+#[test]
+fn guard_that_conflicts_with_the_exit_does_not_hide_an_outage() {
+    let mut records = create_records([1, 2, 1]);
+    records[3].roles = vec![Role::Guard, Role::Exit].try_into().unwrap();
+    let [guard, exit] = [0, 3].map(|index| records[index].identity);
+    let settings = PathSettings {
+        guards: vec![guard, exit],
+        ..PathSettings::default()
+    };
+    let mut simulation = Simulation::start_with(&records, settings);
+    let index = simulation.open_stream(0);
+    // The second outage finds an idle link to the exit.
+    for _ in 0..2 {
+        simulation.faults.insert(exit, SILENT);
+        simulation.links.remove(&exit);
+        simulation.fail_node(guard, SILENT);
+        simulation.advance_time(75.0);
+        simulation.faults.clear();
+        simulation.advance_time(2.0);
+        assert!(simulation.streams[index].is_open);
+    }
+    simulation.fail_node(guard, SILENT);
+    simulation.advance_time(62.0);
+    assert_eq!(
+        simulation.streams[index].result,
+        Some(Err(StreamError::NoPath))
+    );
 }
