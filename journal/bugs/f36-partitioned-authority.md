@@ -23,6 +23,7 @@ version of that test passed without it, because the relay's own cache answered.
 **A partition of over an hour** still unlisted everybody, if the authority had a relay of another subnet on its side. The hour exists because waiting forever would let relays that arrive in
 numbers and vanish stop all unlisting. We had dismissed the other authorities as evidence, but they are a good *additional* condition: the hour now runs only while the authority holds fresh lists of a majority.
 `authority_that_is_cut_off_from_its_peers_unlists_nobody_within_a_day` fails without that. We first tried to skip the hour on real processes with `libfaketime`, but old and new daemons alike then stopped answering.
+A real partition of 62 minutes left both cut authorities with 1 of 23 relays before the fix, and with 23 after it (one run each).
 
 **Cost.** If most relays fall silent while some answer, they stay listed for an hour, and for as long as most authorities are down too.
 

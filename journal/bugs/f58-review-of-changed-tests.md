@@ -21,3 +21,15 @@ Changes that only follow a signature, a helper or a constant are not listed. The
 | `stale-capacity` gains streams that do not retry | Stricter |
 | Six downloads instead of twelve on a longer route | Twelve pass too. One is an expected failure |
 | `client_asks_a_full_guard_again_before_the_authorities` measures the delay of the fallback (9e6b071) | As strict about contacting authorities early. It no longer shows that the guard is asked a second time |
+
+## Later changes
+
+A model that wrote none of these checked them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `unlisted_guard_is_replaced_after_three_days` | Hourly views between its restarts | It had expected [a bug](n-guard-short-absences.md). The limits are the same |
+| `request_that_has_reached_its_server_gets_no_error_response` | Expects the server's bytes instead of none | As strict, and what the manual says |
+| `early_response_reaches_an_application_that_reads_after_its_upload` | Permits `Connection: close` | Every other byte is still compared |
+| `the_acks_of_all_links_fit_the_uplinks_ceiling` | Lower expected rates | Still exact |
+| The load generator's peers | Repeat a request that was refused during an uplink test | A client does the same, and the refusal's delay is still checked. Any other refusal fails |

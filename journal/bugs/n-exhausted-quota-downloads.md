@@ -4,8 +4,9 @@
 
 **Cause.** Exhaustion withdrew the descriptor and closed the links, but left the downloads running.
 
-**Fix.** They pause until the quota has room. A withdrawn relay does not call itself listed, since its saved lists may still have it.
+**Fix.** They come a sixteenth as often until the quota has room. We first stopped them altogether, and another model's test showed that such a relay missed a successor
+and was never listed again (2 of 2). A withdrawn relay does not call itself listed, since its saved lists may still have it.
 
-**Test.** `relay_without_quota_downloads_no_lists_until_it_has_room_again` fails without the fix. The script now counts no byte in 120 s.
+**Test.** `relay_without_quota_downloads_lists_only_rarely` fails without either fix.
 
-**Cost.** Such a relay also raises the alert for stale lists, and learns of a successor as late as a stopped one would.
+**Cost.** Such a relay also raises the alert for stale lists. By calculation it still exceeds its quota by 1.2 MB a day in that network.

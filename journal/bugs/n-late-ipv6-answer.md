@@ -13,4 +13,7 @@ We rejected two simpler designs on paper. Always waiting adds 5 s to every looku
 
 **After.** 0 of 10 sessions reset, and 0 of 20 false refusals.
 
-**Cost.** At a name server that drops AAAA queries, a refusal takes 5 s longer, and a stopped endpoint counts as unreachable.
+**A regression.** Another model's test made every AAAA query fail, and a killed endpoint's 10 sessions then hung. We had accepted that as a cost, wrongly. An exit now remembers where it has reached
+each endpoint, and a refusal there counts even if the answer is incomplete. They are reset within a second again. Test: `killed_endpoint_resets_its_sessions_although_aaaa_queries_fail`.
+
+**Cost.** At a name server that drops AAAA queries, a refusal takes 5 s longer at each exit: 15.8 s instead of 0.8 with three such exits.

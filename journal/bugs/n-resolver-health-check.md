@@ -11,4 +11,7 @@ And if that name's own domain broke, at a server that refuses the root, the exit
 
 **Tests.** `cached_names_hide_no_outage` and `failure_of_the_last_resolved_domain_is_no_outage` fail with the old questions. Both scripts pass now.
 
-**Cost.** A name server without any access to the public DNS has an outage from a failed lookup to the next answer.
+**A regression.** At a server that refuses everything outside its own zone, one mistyped name then declared an outage, 4 of 4 times in another model's test. The check now also asks for a random name
+under the latest resolved one, and the script sees no outage. Test: `refusal_of_other_zones_is_no_outage`.
+
+**Cost.** Up to four lookups in 5 s.

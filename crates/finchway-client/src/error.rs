@@ -76,7 +76,7 @@ impl StreamError {
     pub fn from_reset(reason: ResetReason, is_endpoint: bool) -> Self {
         match reason {
             ResetReason::NotPermitted if is_endpoint => Self::NotAuthorized,
-            ResetReason::NotPermitted => Self::ExitPolicy,
+            ResetReason::NotPermitted | ResetReason::Ipv6NotPermitted => Self::ExitPolicy,
             ResetReason::Overloaded | ResetReason::Busy => Self::FarEndFull,
             ResetReason::ResolverFailed => Self::ResolverFailed,
             ResetReason::EgressFailed | ResetReason::Ipv6Unavailable => Self::EgressFailed,

@@ -27,6 +27,8 @@ use crate::{
 const MAX_REFRESH_SPEEDUP: u32 = 4;
 /// The same for a node that is not ready yet. Its rate then falls back to the regular one.
 const MAX_RETRY_SPEEDUP: u32 = 16;
+/// A paused node still downloads after this many update intervals, so that it learns of a successor.
+const PAUSED_INTERVAL_FACTOR: u32 = 15;
 const RETRY_BACKOFF_FACTOR: f64 = 1.25;
 /// Servers that do not answer may be overloaded, by a network of which the client knows no size.
 const MAX_CLIENT_FAILURE_DELAY: Duration = Duration::from_secs(8);
@@ -136,7 +138,7 @@ impl Subscriber {
         self.state.refresh_request.notify_one();
     }
 
-    /// Starts no download while `is_paused`.
+    /// Delays each download by `PAUSED_INTERVAL_FACTOR` update intervals while `is_paused`.
     pub fn set_paused(&self, is_paused: bool) {
         let sender = &self.state.is_paused;
         sender.send_if_modified(|value| std::mem::replace(value, is_paused) != is_paused);
@@ -206,7 +208,8 @@ async fn follow_lists(state: Arc<SubscriberState>) {
     let mut rounds = Rounds::new(&state);
     let mut pause = state.is_paused.subscribe();
     loop {
-        drop(pause.wait_for(|is_paused| !is_paused).await);
+        let max_pause = PAUSED_INTERVAL_FACTOR * state.store.get_update_interval();
+        drop(timeout(max_pause, pause.wait_for(|is_paused| !is_paused)).await);
         let result = tokio::select! {
             result = rounds.run_round() => result,
             never = state.extend_currency() => match never {},

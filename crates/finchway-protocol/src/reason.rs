@@ -151,6 +151,8 @@ pub enum ResetReason {
     EgressRefused,
     /// The destination has only IPv6 addresses, and the exit has no route to them.
     Ipv6Unavailable,
+    /// The name has only IPv6 addresses, and the exit's policy rejects that whole family.
+    Ipv6NotPermitted,
 }
 
 impl ResetReason {
@@ -177,6 +179,7 @@ impl ResetReason {
                 | Self::EgressTimeout
                 | Self::EgressRefused
                 | Self::Ipv6Unavailable
+                | Self::Ipv6NotPermitted
         )
     }
 }

@@ -1,6 +1,7 @@
 //! The relay daemon.
 
 mod circuit;
+mod endpoint_history;
 mod exit;
 mod known_relays;
 mod link_table;
@@ -101,6 +102,7 @@ impl Relay {
             identity: identity_key.get_identity(),
             connector: Connector::new(Some(&identity_key)),
             known_relays: KnownRelays::load(publisher.get_subscriber().get_view(), data_directory),
+            endpoint_history: Default::default(),
             links: LinkTable::default(),
             exit: RwLock::new(Exit::from_settings(&settings, &exit_host)?),
             exit_host,

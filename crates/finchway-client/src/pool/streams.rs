@@ -206,10 +206,12 @@ fn select_exit(tables: &mut Tables, id: StreamId, path_id: PathId) -> Result<Far
         })
     };
     let mut target = stream.destination.get_exit_target();
-    target.is_ipv6_name = stream
-        .rejections
-        .iter()
-        .any(|(_, reason)| *reason == ResetReason::Ipv6Unavailable);
+    target.is_ipv6_name = stream.rejections.iter().any(|(_, reason)| {
+        matches!(
+            reason,
+            ResetReason::Ipv6Unavailable | ResetReason::Ipv6NotPermitted
+        )
+    });
     let mut select_exit_except = |is_final: fn(ResetReason) -> bool| {
         let rejections = stream
             .rejections
@@ -497,7 +499,7 @@ fn handle_opened(tables: &mut Tables, id: StreamId) {
         let service = match reason {
             _ if !reason.is_exit_failure() || exit == far_end => continue,
             ResetReason::ResolverFailed => ExitService::Resolver,
-            ResetReason::Ipv6Unavailable => ExitService::Egress {
+            ResetReason::Ipv6Unavailable | ResetReason::Ipv6NotPermitted => ExitService::Egress {
                 port: target.port,
                 is_ipv6: true,
             },
@@ -568,7 +570,7 @@ fn select_rejection(stream: &Stream) -> Option<ResetReason> {
     let reasons = stream.rejections.iter().map(|(_, reason)| *reason);
     reasons.max_by_key(|reason| match reason {
         ResetReason::ResolverFailed => 0,
-        ResetReason::NotPermitted => 1,
+        ResetReason::NotPermitted | ResetReason::Ipv6NotPermitted => 1,
         ResetReason::EgressFailed | ResetReason::Ipv6Unavailable => 2,
         ResetReason::Overloaded | ResetReason::Busy => 3,
         ResetReason::EgressTimeout => 4,

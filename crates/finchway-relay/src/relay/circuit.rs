@@ -14,6 +14,7 @@ use finchway_protocol::{
     reason::{ExtendFailure, ResetReason, TeardownReason},
 };
 use finchway_transport::{BuildError, Circuit, CircuitEvent, Pacing, PendingStream};
+use futures_util::TryFutureExt;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{exit::race_attempts, link_table::NextHop, state::RelayState};
@@ -127,6 +128,11 @@ impl RelayState {
                 NextHop::Relay(identity)
             };
             self.get_or_open_link(next_hop, address, circuit)
+                .inspect_ok(move |_| {
+                    if is_endpoint {
+                        self.endpoint_history.record_link(identity, address);
+                    }
+                })
         };
         // The peer may have just closed an idle link, or restarted. A new link settles which.
         for _ in 0..2 {
@@ -185,25 +191,28 @@ impl RelayState {
                 )
             }
         };
-        let create_hop = |addresses: Result<_, _>| async move {
+        let create_hop = |addresses: Result<Vec<_>, _>| async move {
             let addresses = addresses.map_err(|reason| match reason {
-                ResetReason::NotPermitted => ExtendFailure::NotPermitted,
-                ResetReason::HostNotFound => ExtendFailure::HostNotFound,
-                _ => ExtendFailure::Unreachable,
+                ResetReason::NotPermitted => (ExtendFailure::NotPermitted, false),
+                ResetReason::HostNotFound => (ExtendFailure::HostNotFound, false),
+                _ => (ExtendFailure::Unreachable, false),
             })?;
-            self.create_hop_at(addresses, identity, request, circuit)
-                .await
+            let was_reached = self.endpoint_history.has_reached(identity, &addresses);
+            let result = self
+                .create_hop_at(addresses, identity, request, circuit)
+                .await;
+            result.map_err(|failure| (failure, was_reached))
         };
         let listed_addresses = self.get_listed_addresses();
         match exit
             .connect_host(&host, port, &listed_addresses, create_hop)
             .await
         {
-            // The endpoint may listen on an address that the name server has not given.
-            (Err(ExtendFailure::NotListening | ExtendFailure::WrongIdentity), false) => {
+            // The endpoint has never answered at these addresses, and its name may have others.
+            (Err((ExtendFailure::NotListening | ExtendFailure::WrongIdentity, false)), false) => {
                 Err(ExtendFailure::Unreachable)
             }
-            (result, _) => result,
+            (result, _) => result.map_err(|(failure, _)| failure),
         }
     }
 

@@ -149,8 +149,9 @@ impl Exit {
             .filter(|&address| self.policy.allows_destination(address, &own_networks))
             .partition(SocketAddr::is_ipv4);
         let failure = match (ipv4.is_empty(), ipv6.is_empty()) {
-            (true, true) if !needs_other_family => ResetReason::NotPermitted,
-            (true, _) => ResetReason::Ipv6Unavailable,
+            (true, true) if needs_other_family => ResetReason::Ipv6NotPermitted,
+            (true, true) => ResetReason::NotPermitted,
+            (true, false) => ResetReason::Ipv6Unavailable,
             (false, _) => ResetReason::EgressFailed,
         };
         let mut addresses = ipv4.into_iter().interleave(ipv6).collect_vec();
@@ -273,8 +274,8 @@ mod tests {
     #[test]
     fn a_policy_against_all_of_ipv6_tells_the_client_that_a_name_needs_ipv6() {
         for (rule, host, expected) in [
-            ("reject [::]/0:*", "a.test", ResetReason::Ipv6Unavailable),
-            ("reject [::]/0:443", "a.test", ResetReason::Ipv6Unavailable),
+            ("reject [::]/0:*", "a.test", ResetReason::Ipv6NotPermitted),
+            ("reject [::]/0:443", "a.test", ResetReason::Ipv6NotPermitted),
             (
                 "reject [2a00:1::]/32:*",
                 "a.test",

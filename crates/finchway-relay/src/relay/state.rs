@@ -23,6 +23,7 @@ use parking_lot::RwLock;
 
 use super::{
     RelaySettings,
+    endpoint_history::EndpointHistory,
     exit::{Exit, ExitHost, ExitStatus},
     known_relays::KnownRelays,
     link_table::LinkTable,
@@ -49,6 +50,7 @@ pub struct RelayState {
     pub publisher: Publisher,
     pub known_relays: KnownRelays,
     pub links: LinkTable,
+    pub endpoint_history: EndpointHistory,
     pub quota: Quota,
     pub uplink: Arc<SharedUplink>,
 }

@@ -406,3 +406,40 @@ fn reader_that_slows_down_blocks_its_server_for_less_than_a_minute() {
         );
     });
 }
+
+/// Answers each A query with 127.0.0.1, and any other with SERVFAIL.
+fn serve_only_ipv4_queries(socket: UdpSocket) {
+    let mut buffer = [0; 512];
+    while let Ok((length, peer)) = socket.recv_from(&mut buffer) {
+        let mut response = buffer[..length].to_vec();
+        let is_ipv4 = response.ends_with(&[0, 1, 0, 1]);
+        response[2..4].copy_from_slice(&[0x81, if is_ipv4 { 0x80 } else { 0x82 }]);
+        if is_ipv4 {
+            response[7] = 1;
+            response.extend([0xc0, 12, 0, 1, 0, 1, 0, 0, 0, 60, 0, 4, 127, 0, 0, 1]);
+        }
+        let _ = socket.send_to(&response, peer);
+    }
+}
+
+#[test]
+fn killed_endpoint_resets_its_sessions_although_aaaa_queries_fail() {
+    run_in_namespaces(|| {
+        let socket = UdpSocket::bind("127.0.0.1:53").unwrap();
+        thread::spawn(|| serve_only_ipv4_queries(socket));
+        let testnet = Testnet::start_with_endpoint(start_echo_server());
+        let endpoint = &testnet.manifest.endpoints[0];
+        let (port, identity) = (endpoint.address.unwrap().port(), endpoint.identity);
+        let changes = format!(
+            "endpoints = [{{ hostname = 'a.finch', address = 'a.test:{port}', identity = '{identity}' }}]"
+        );
+        reload_config(&testnet.manifest.clients[0], &changes, 0);
+        let mut stream = testnet.open_stream("a.finch:1");
+        assert_echoes(&stream, b"before the kill");
+        kill_node(endpoint);
+        assert_eq!(
+            stream.read(&mut [0]).unwrap_err().kind(),
+            ErrorKind::ConnectionReset
+        );
+    });
+}

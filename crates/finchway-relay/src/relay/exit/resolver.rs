@@ -78,6 +78,8 @@ pub struct Resolver {
     health_check_due: Notify,
     /// The latest failed or slow lookup, which the next health check repeats.
     unanswered_question: Mutex<Option<Question>>,
+    /// The latest name that had records. Its zone may be the only one that the servers resolve.
+    resolved_name: Mutex<Option<Name>>,
     outage: Mutex<Option<String>>,
 }
 
@@ -171,8 +173,11 @@ impl Resolver {
                 self.health_check_due.notified().await;
                 continue;
             }
-            let questions = HEALTH_CHECK_DOMAINS.map(|domain| {
-                let name = parse_name(&format!("{:016x}.{domain}", rand::random::<u64>()))?;
+            let [first_domain, second_domain] = HEALTH_CHECK_DOMAINS.map(parse_name);
+            let resolved_name = self.resolved_name.lock().clone();
+            let questions = [first_domain, second_domain, resolved_name].map(|domain| {
+                let label = format!("{:016x}", rand::random::<u64>());
+                let name = domain?.prepend_label(label).ok()?;
                 Some((name, &[RecordType::A][..]))
             });
             let queries = questions.iter().flatten().chain(&question);
@@ -220,6 +225,12 @@ impl Resolver {
             .cache
             .get_or_query((name.clone(), types[0]), query)
             .await;
+        if answer
+            .as_ref()
+            .is_some_and(|answer| !answer.records.is_empty())
+        {
+            *self.resolved_name.lock() = Some(name.clone());
+        }
         answer.ok_or_else(|| {
             self.request_health_check(&name, types);
             LookupError::NoAnswer

@@ -34,7 +34,7 @@ fn small_messages_are_counted_with_their_headers() {
 }
 
 #[test]
-fn relay_without_quota_downloads_no_lists_until_it_has_room_again() {
+fn relay_without_quota_downloads_lists_only_rarely() {
     let testnet = Testnet::start_minimal();
     let middle = testnet.get_node("middle0");
     reload_config(middle, "monthly_quota = '1 kB'", 0);
@@ -43,6 +43,10 @@ fn relay_without_quota_downloads_no_lists_until_it_has_room_again() {
         let initial_bytes = fetch_overhead_bytes(middle);
         std::thread::sleep(std::time::Duration::from_secs(4));
         fetch_overhead_bytes(middle) == initial_bytes
+    });
+    let paused_bytes = fetch_overhead_bytes(middle);
+    wait_until("a download follows", || {
+        fetch_overhead_bytes(middle) > paused_bytes
     });
     reload_config(middle, "monthly_quota = '1 GB'", 0);
     wait_until("the relay is ready", || {

@@ -33,6 +33,8 @@ enum Mode {
     FilteringByAddress,
     /// Answers for the root and `a.test` only, like a cache whose upstream server has failed.
     CacheOnly,
+    /// Refuses every name outside `test`.
+    SingleZone,
     /// Has an IPv6 address too, and sends it 600 ms late.
     LateForIpv6,
     NotRecursive,
@@ -126,6 +128,9 @@ impl NameServer {
                 response
                     .answers
                     .push(Record::from_rdata(query.name, 1, data));
+            }
+            (Mode::SingleZone, name, _) if !name.ends_with(".test.") => {
+                metadata.response_code = ResponseCode::Refused
             }
             (Mode::CacheOnly, name, _) if name != "." && name != "a.test." => {
                 metadata.response_code = ResponseCode::ServFail
@@ -524,4 +529,15 @@ async fn a_server_without_any_records_is_an_outage() {
         Err(LookupError::NoAnswer)
     );
     wait_for_outage(&resolver).await;
+}
+
+#[tokio::test]
+async fn refusal_of_other_zones_is_no_outage() {
+    let resolver = create_resolver(&[&*NameServer::start(Mode::SingleZone).await]);
+    resolver.resolve_host("a.test").await.unwrap();
+    resolver.resolve_host("a.example").await.unwrap_err();
+    timeout(Duration::from_secs(1), resolver.check_health())
+        .await
+        .unwrap_err();
+    assert_eq!(resolver.get_outage(), None);
 }
