@@ -11,4 +11,4 @@ It serves only streams that have no circuit left, while the present view is unus
 
 **Test.** `relay_changes::open_stream_resumes_without_a_usable_view_but_no_new_one_opens`. In both runs of the script the stream has no gap over 1 s.
 
-**Cost.** In that state a resume can pass through a relay that has been unlisted since. Relays allow that for an hour.
+**Cost.** In that state a resume can pass through a relay that has been unlisted since. Relays allow that for an hour. Keeping the larger view proved [wrong](n-resume-uses-denied-relay.md).

@@ -1,6 +1,6 @@
 //! The relays that both the directory and the user's settings allow.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use finchway_directory::{NetworkView, RelayRecord, Role};
 use finchway_protocol::identity::Identity;
@@ -12,16 +12,36 @@ pub struct Relays {
     pub view: Arc<NetworkView>,
     /// `false` while `view` holds only the lists that the previous run stored.
     pub is_current: bool,
+    /// By role, the relays of the last usable view that have since lost it while others kept it.
+    pub withdrawn_relays: [HashSet<Identity>; Role::ALL.len()],
     pub settings: PathSettings,
 }
 
 impl Relays {
+    /// Restricts the unlisted relays of `resume_view` to the roles for which `view` has too few.
+    pub fn record_withdrawals(&mut self, resume_view: &NetworkView) {
+        for role in Role::ALL {
+            let has_role = |relay: &Relay| relay.roles.contains(role);
+            let is_role_served = self.view.get_relay_count() >= Role::ALL.len()
+                && self.view.iter_relays().any(has_role);
+            let withdrawn_relays = &mut self.withdrawn_relays[role as usize];
+            for relay in resume_view.iter_relays() {
+                match self.view.get_relay(&relay.identity).map(has_role) {
+                    Some(true) => withdrawn_relays.remove(&relay.identity),
+                    None if !is_role_served => continue,
+                    // A listed relay without `role`, such as a bad exit, has no outage.
+                    _ => withdrawn_relays.insert(relay.identity),
+                };
+            }
+        }
+    }
+
     /// Returns the record of `identity`, if that relay may serve in `role`.
     pub fn get_relay(&self, identity: &Identity, role: Role) -> Option<&Relay> {
         let restriction = self.get_restriction(role);
         self.view.get_relay(identity).filter(|relay| {
             relay.roles.contains(role)
-                && !self.settings.excluded_relays.contains(identity)
+                && !self.is_forbidden(identity, role)
                 && (restriction.is_empty() || restriction.contains(identity))
         })
     }
@@ -32,9 +52,8 @@ impl Relays {
         role: Role,
         is_suitable: impl Fn(&RelayRecord) -> bool,
     ) -> Option<&Relay> {
-        let is_allowed = |relay: &RelayRecord| {
-            !self.settings.excluded_relays.contains(&relay.identity) && is_suitable(relay)
-        };
+        let is_allowed =
+            |relay: &RelayRecord| !self.is_forbidden(&relay.identity, role) && is_suitable(relay);
         match self.get_restriction(role) {
             [] => self
                 .view
@@ -56,6 +75,11 @@ impl Relays {
         self.can_link(guard, middle)
             && self.can_link(middle, exit)
             && self.view.are_independent(guard, exit)
+    }
+
+    fn is_forbidden(&self, identity: &Identity, role: Role) -> bool {
+        self.settings.excluded_relays.contains(identity)
+            || self.withdrawn_relays[role as usize].contains(identity)
     }
 
     /// Configured guards are a preference, not a restriction.

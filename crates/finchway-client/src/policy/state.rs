@@ -41,12 +41,10 @@ const MAX_COMPARED_GUARD_COUNT: usize = 3;
 const ENDPOINT_EXIT_COUNT: usize = 3;
 /// A longer interval between two refusals starts a new period of them.
 const MAX_REFUSAL_INTERVAL: Duration = Duration::from_secs(1);
-/// A smaller view replaces `resume_view` only after this time, since relays are unlisted one by one.
-const RESUME_VIEW_RETENTION_SECONDS: u64 = 3600;
 
 pub struct Policy {
     relays: Relays,
-    /// A recent usable view. Open streams resume on it while the present one has no route at all.
+    /// The last usable view. Open streams resume on it while the present one has no route at all.
     resume_view: Option<Arc<NetworkView>>,
     guards: Guards,
     health: Health,
@@ -64,6 +62,7 @@ impl Policy {
             relays: Relays {
                 view: Arc::new(NetworkView::from_records([], false)),
                 is_current: false,
+                withdrawn_relays: Default::default(),
                 settings: PathSettings::default(),
             },
             resume_view: None,
@@ -88,14 +87,13 @@ impl Policy {
     pub fn set_view(&mut self, view: Arc<NetworkView>, is_current: bool) {
         self.path_bias
             .retain_middles(|middle| view.get_relay(middle).is_some());
-        let is_replaceable = |previous: &Arc<NetworkView>| {
-            view.get_relay_count() >= previous.get_relay_count()
-                || view.get_time().abs_diff(previous.get_time()) > RESUME_VIEW_RETENTION_SECONDS
-        };
-        if view.is_usable() && self.resume_view.as_ref().is_none_or(is_replaceable) {
-            self.resume_view = Some(view.clone());
+        (self.relays.view, self.relays.is_current) = (view.clone(), is_current);
+        if view.is_usable() {
+            self.resume_view = Some(view);
+            self.relays.withdrawn_relays = Default::default();
+        } else if let Some(resume_view) = &self.resume_view {
+            self.relays.record_withdrawals(resume_view);
         }
-        (self.relays.view, self.relays.is_current) = (view, is_current);
     }
 
     /// Returns the guard sample if it has changed.

@@ -68,3 +68,52 @@ fn open_stream_resumes_without_a_usable_view_but_no_new_one_opens() {
         }
     }
 }
+
+/// Opens a stream over one middle, applies views with `middle_counts` middles, of which that
+/// one is unlisted last, and then stops it. The other middles run and stand for denied relays.
+fn check_resume_after_denial(middle_counts: &[usize], has_exits: bool) {
+    let (mut simulation, records) = (
+        Simulation::start(RELAY_COUNTS),
+        create_records(RELAY_COUNTS),
+    );
+    let own_middle = records[2].identity;
+    simulation.send_event(Event::Reload(PathSettings {
+        middles: vec![own_middle],
+        ..PathSettings::default()
+    }));
+    let index = simulation.request_stream(0, 443);
+    simulation.advance_time(2.0);
+    assert_eq!(simulation.get_relays(index)[MIDDLE_POSITION], own_middle);
+    let exits = if has_exits { &records[6..] } else { &[] };
+    for count in middle_counts {
+        simulation.set_view(&[&records[..2 + count], exits].concat(), START_TIME);
+    }
+    simulation.send_event(Event::Reload(PathSettings::default()));
+    simulation.advance_time(2.0);
+    let uses_denied_relay = |simulation: &Simulation| {
+        let mut middles = records[3..6].iter();
+        middles.any(|middle| !simulation.list_circuits_through(middle.identity).is_empty())
+    };
+    assert!(!uses_denied_relay(&simulation));
+    simulation.fail_node(own_middle, STOPPED);
+    simulation.advance_time(5.0);
+    assert!(
+        !uses_denied_relay(&simulation),
+        "a resume uses a denied relay"
+    );
+}
+
+#[test]
+fn resume_avoids_a_relay_that_was_denied_while_another_had_its_role() {
+    for has_exits in [true, false] {
+        check_resume_after_denial(&[1], has_exits);
+        check_resume_after_denial(&[1, 0], has_exits);
+    }
+}
+
+/// Known issue: a list does not distinguish a denial from an outage.
+#[test]
+#[should_panic(expected = "a resume uses a denied relay")]
+fn resume_avoids_relays_that_were_denied_as_the_last_of_their_role() {
+    check_resume_after_denial(&[0], true);
+}
