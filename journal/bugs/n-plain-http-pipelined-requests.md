@@ -15,3 +15,4 @@ a silent server. Requests for different servers still open one stream at a time.
 
 With a slow server and bodies of 8 kB, 200 of 200 arrived too. With 30 kB, 120 did, against 80 over plain TCP and 200 over SOCKS5 (one run each). Those requests exceed the receive buffer,
 so presumably the first response makes the application's own kernel discard the rest.
+A later run confirmed that: the proxy's TCP had acknowledged at most four of the ten at the close, and six arrived. When the application waited for all acknowledgements, 200 of 200 did.

@@ -418,6 +418,36 @@ fn pipelined_requests_reach_their_servers_after_the_application_has_left() {
 }
 
 #[test]
+fn announced_close_drops_pipelined_requests_only_if_the_application_can_read_it() {
+    let testnet = Testnet::start_minimal();
+    for lines in ["X Powered By: a\r\nContent-Length: 0", "Content-Length: x"] {
+        for has_closed in [true, false] {
+            let (address, connections) = start_accepting_server();
+            let head = format_put(1).replace("SERVER", &address.to_string());
+            let mut application = testnet.connect_to_proxy();
+            write!(application, "{head}0{head}1{head}2").unwrap();
+            application.shutdown(Shutdown::Write).unwrap();
+            if has_closed {
+                // Unlike a drop, this applies while a forked child has the descriptor.
+                application.shutdown(Shutdown::Read).unwrap();
+            }
+            let application = (!has_closed).then_some(application);
+            let mut server = connections.recv_timeout(TIMEOUT).unwrap();
+            for index in 0..if has_closed { 3 } else { 1 } {
+                read_http_head(&server).unwrap();
+                assert_receives_text(&server, &index.to_string());
+                let _ = write!(server, "HTTP/1.1 200 OK\r\n{lines}\r\n\r\n");
+            }
+            let _ = server.shutdown(Shutdown::Write);
+            assert_eq!(read_until_end(&server).0, b"");
+            if let Some(application) = application {
+                assert_contains(&read_http_head(&application).unwrap(), "Connection: close");
+            }
+        }
+    }
+}
+
+#[test]
 fn nonconforming_response_head_keeps_its_lines() {
     let testnet = Testnet::start_minimal();
     for (lines, expected) in [

@@ -17,6 +17,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::Interest,
     net::TcpStream,
+    task::unconstrained,
     time::{Instant, sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
@@ -97,6 +98,27 @@ impl Connection {
             }
         }
         Ok(())
+    }
+
+    /// Like [`Self::write_all`], and also fails if the peer had already closed its socket. Only its
+    /// TCP's answer to `bytes` distinguishes that from a half-close.
+    pub async fn write_unless_closed(&self, bytes: &[u8]) -> io::Result<()> {
+        let readiness = unconstrained(self.socket.ready(Interest::READABLE)).now_or_never();
+        if !matches!(readiness, Some(Ok(readiness)) if readiness.is_read_closed()) {
+            return self.write_all(bytes).await;
+        }
+        let expected_count = self.count_acknowledged_bytes() + bytes.len() as u64;
+        self.write_all(bytes).await?;
+        self.wait_until_flushed().await;
+        if self.count_acknowledged_bytes() < expected_count {
+            self.failure.cancel();
+            return Err(io::ErrorKind::BrokenPipe.into());
+        }
+        Ok(())
+    }
+
+    fn count_acknowledged_bytes(&self) -> u64 {
+        read_tcp_info(&self.socket).map_or(0, |sample| sample.acked_bytes)
     }
 
     fn record_error(&self, error: &io::Error) {
@@ -204,7 +226,7 @@ impl Connection {
         let (mut acknowledged_bytes, mut progress_time) = (0, Instant::now());
         while progress_time.elapsed() < STALL_TIMEOUT {
             sleep(STATE_POLL_INTERVAL).await;
-            let byte_count = read_tcp_info(&self.socket).map_or(0, |sample| sample.acked_bytes);
+            let byte_count = self.count_acknowledged_bytes();
             if byte_count > acknowledged_bytes {
                 (acknowledged_bytes, progress_time) = (byte_count, Instant::now());
             }

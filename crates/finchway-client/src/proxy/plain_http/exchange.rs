@@ -180,13 +180,18 @@ async fn forward_parsed_response(
         let response = request
             .parse_response(&head, progress.is_request_received.load(Relaxed))
             .inspect_err(|_| *input = [&head[..], input].concat())?;
-        application.write_all(&response.bytes).await?;
         if !response.is_interim {
             break response;
         }
+        application.write_all(&response.bytes).await?;
     };
-    let is_last = !response.reuse.is_application_reusable;
-    progress.is_close_announced.store(is_last, Relaxed);
+    if request.is_persistent && !response.reuse.is_application_reusable {
+        // An application that has closed cannot read the announcement, and repeats no request.
+        application.write_unless_closed(&response.bytes).await?;
+        progress.is_close_announced.store(true, Relaxed);
+    } else {
+        application.write_all(&response.bytes).await?;
+    }
     let mut body = BodyScanner::new(response.framing);
     loop {
         let length = body.scan_bytes(input);
