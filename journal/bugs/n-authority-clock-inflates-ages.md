@@ -12,3 +12,6 @@ Found by an independent model's test of the operator's tools.
 A step that lasts 3 days counts as the correction of a fast clock. A sole authority whose very first run has a slow clock has no evidence of it, and still inflates the ages of that run's relays.
 
 **Test.** `clocks::restart_after_a_clock_that_was_behind_inflates_no_age`. The script gives 0 h.
+
+**Open.** After a slow first run, the authority's disk looks as it does after a long stop, which must keep the ages. Only the relays saw the right time, and they gain from a false age.
+`first_run_with_a_clock_that_is_behind_inflates_no_age` reports it. The fix also caused [a regression](n-fast-clock-resets-ages.md).

@@ -179,6 +179,22 @@ fn edited_address_overrides_earlier_successors_but_not_later_ones() {
     assert_eq!(read_port_and_serial(&move_to_port(3)), (4, 2));
 }
 
+/// Known issue: a successor has no date, so an unsaved one counts as later than the edit.
+#[test]
+#[should_panic(expected = "an earlier successor ended the edit")]
+fn edited_address_overrides_an_earlier_successor_that_arrives_later() {
+    let ((signers, first), host) = (create_signers(3), Host::new());
+    let (mut moved, mut edited) = (first.clone(), first.clone());
+    moved.authorities[0].address.set_port(2);
+    let successor = sign_successor(&first, &moved, &signers);
+    open_store(&first, &host);
+    edited.authorities[0].address.set_port(3);
+    let network = &open_store(&edited, &host).network;
+    assert!(network.adopt_successors(&[successor]));
+    let port = network.get_settings().authorities[0].address.port();
+    assert_eq!(port, 3, "an earlier successor ended the edit");
+}
+
 #[test]
 fn inline_authorities_keep_the_serial_of_the_successor_that_established_them() {
     let ((_, chain), host) = (create_chain(), Host::new());
