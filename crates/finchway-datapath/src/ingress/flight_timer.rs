@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use super::refill_timer::MIN_ROUTE_CHANGE;
 
-/// The shortest of at least this many samples, over at least this time, is one measurement.
+/// The mean of at least this many samples, over at least this time, is one measurement. The kernel
+/// sometimes offers more than a turn has granted, so their minimum is too short.
 const MIN_SAMPLE_COUNT: u32 = 4;
 const MIN_PERIOD: Duration = Duration::from_secs(1);
 
@@ -22,7 +23,7 @@ pub(super) struct FlightTimer {
     round_trip: Option<Duration>,
     /// The time of the turn that is being timed, and the bytes that may still arrive without it.
     edge: Option<(Instant, usize)>,
-    /// The time of the period's first sample, their number, and the shortest of them.
+    /// The time of the period's first sample, their number, and their sum.
     period: Option<(Instant, u32, Duration)>,
     /// When the latest trial failed, and how long the next one waits.
     failure: Option<(Instant, Duration)>,
@@ -54,24 +55,25 @@ impl FlightTimer {
         may_grow: bool,
         now: Instant,
     ) {
-        let (started_at, count, shortest) = self.period.take().unwrap_or((now, 0, Duration::MAX));
-        let shortest = shortest.min(sample);
+        let (started_at, count, total) = self.period.take().unwrap_or((now, 0, Duration::ZERO));
+        let total = total + sample.min(MAX_ROUND_TRIP);
+        let mean = total / (count + 1);
         if count < MIN_SAMPLE_COUNT || now - started_at < MIN_PERIOD {
-            self.period = Some((started_at, count + 1, shortest));
-        } else if shortest < add_tolerance(min_rtt) {
+            self.period = Some((started_at, count + 1, total));
+        } else if mean < add_tolerance(min_rtt) {
             self.round_trip = None;
         } else if let Some(round_trip) = self.round_trip.take() {
-            if shortest < add_tolerance(round_trip) {
-                self.round_trip = Some(round_trip.min(shortest));
+            if mean < add_tolerance(round_trip) {
+                self.round_trip = Some(round_trip.min(mean));
             } else {
                 let delay = self.failure.map_or(MIN_PERIOD, |(_, delay)| delay);
                 self.failure = Some((now, (2 * delay).min(MAX_RETRY_DELAY)));
             }
         } else if may_grow
-            && shortest < MAX_ROUND_TRIP
+            && mean < MAX_ROUND_TRIP
             && (self.failure).is_none_or(|(failed_at, delay)| now - failed_at >= delay)
         {
-            self.round_trip = Some(shortest);
+            self.round_trip = Some(mean);
         }
     }
 }
