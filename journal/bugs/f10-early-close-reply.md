@@ -30,13 +30,58 @@ just before, by [leaving its window to the kernel](../server-windows.md#a-reply-
 The rest is about what one unused 64 kB window takes on those lines, hence the condition in 3. A distant server cannot use it anyway.
 The final version had 847 ms at 10 Mbit/s on 6.1 and 875 on 6.12 (two seeds each); 4 Mbit/s and `surge` were not rerun.
 
-## Still open
+## The second repair: a window for each answer
 
-When many streams open within a second on a slow or unmeasured line, or many are idle, windows of 4 kB or 1 kB remain. A later reply on a used connection gets its paced window, and
-a new exit's first near server 17 kB. A first flight for all would take 3.6 s when 315 streams wake at 10 Mbit/s, which breaks P4, and Linux cannot widen a window for the request
-that follows. The application gets a reset, never a clean end, and Finchway has accepted none of the missing bytes.
+Parallel and reused connections still lost replies. Now each request widens its stream's buffer (`ingress/answer_window.rs`).
+
+- **A near server**, under 1 ms away, gets 128 kB whatever the handshake has offered. Its ACKs return within the `write`, and each raises the window. What the first burst has left unadvertised is taken back.
+  The rate at which whole bursts arrive replaces the guess of the downlink for such servers, and the pause of 1 ms now covers every answer.
+- **A reused connection** gets its share of 0.5 s of the downlink, up to 17 to 64 kB.
+- An unmeasured downlink is taken to carry at least what it has carried.
+
+Cut replies, with a new network for each cell, one run each, and CUBIC at the server. Plain TCP loses some too, when its own system calls delay an ACK.
+
+| Server, reply | Connections | Replies | Plain TCP | Before | After |
+|---|---|--:|--:|--:|--:|
+| Behind a veth pair; 60 kB | New, 8 at a time | 1,000 | 2 | 40 | 0 |
+| | New, 30 at once | 30 | 0 | 29 | 0 |
+| | New, 100 at a time | 300 | 3 | 212 | 1 |
+| | 100 at once, idle for 0.3 s | 100 | 1 | 96 | 0 |
+| | Reused at once, 4 at a time | 40 | 18 | 28 | 0 |
+| | Reused after 60 kB and three small answers | 40 | 0 | 26 | 4 |
+| | Reused after 5 kB, 30 at a time | 90 | 0 | 40 | 0 |
+| | Reused after 2.2 s, 30 at once | 30 | 0 | 29 | 0 |
+| The same; 100 kB | All of these | 1,630 | 36 | Not run | 34 |
+| 10 ms away; 12 kB | New, 8 at a time | 200 | 4 | 12 | 20 |
+| | New, 30 at once | 30 | 0 | 29 | 29 |
+| | Reused after 200 bytes, 4 at a time | 40 | 2 | 9 | 11 |
+| | Reused after 5 kB, 30 at a time | 90 | 1 | 75 | 63 |
+| | Reused after 2.2 s, 30 at once | 30 | 0 | 29 | 28 |
+| 10 ms away; 3 kB | New, 100 at a time | 200 | 0 | 0 | 1 |
+| | 100 at once, idle for 0.3 s | 100 | 0 | 22 | 22 |
+
+**What failed.** With 64 kB for near servers, 31 of 40 reused connections still lost their reply. Leaving them the 128 kB gave `wake-all:symmetric-10` gaps of 1.4 s when the server had no delay;
+taking it back gives 0.91 to 1.01 s, against 0.87 to 0.99 s at first. Widening a distant server's first buffer saved the reused connections above (4 of 90, 0 of 30), together with more
+first flights, but `repeated-wake` then added 871 ms.
+
+## Still open: distant servers whose streams open together
+
+A distant server sends one flight of 14,480 bytes before its `close`, and only as much of it as the window admits. On a new connection, that is the handshake's window: Linux raises `rcv_ssthresh` only for data that arrives.
+Nor can a window be withdrawn, and a request cannot wait for over a second. So `n` streams with a first flight each need `n × 14,480` bytes within that second, which is at most 80 streams on 10 Mbit/s, where 315 are admitted.
+A first flight for all is therefore impossible under P4. Whatever the first streams get comes out of the margin of a later wake-up of all:
+
+| First flights of streams that open together, on an unmeasured line | `wake-all:symmetric-4`: longest gap, ms | Runs over 1 s |
+|--:|--:|--:|
+| 1, as kept | 820 to 993 | 0 of 13 |
+| 4 | 863 to 1,220 | 2 of 11 |
+| 8 | 875 to 1,124 | 2 of 3 |
+
+A line that is known to be faster has one more for each 5 to 7 Mbit/s. Not tried: delaying a `connect` until a first flight is free, which would make each open wait for the round trips of earlier ones.
+The application gets a reset, never a clean end, and Finchway has accepted none of the missing bytes.
 
 **Tests.** `idle_streams_leave_a_new_one_a_first_flight_within_the_same_total`, `a_single_stream_after_a_near_server_gets_the_ordinary_window` and
-`only_the_first_burst_of_a_near_server_is_left_undisturbed` use the new functions, so they could not run before. `simultaneous_streams_on_a_slow_line_each_admit_a_first_flight` is expected to fail.
+`only_the_first_burst_of_a_near_server_is_left_undisturbed` use new functions, so they could not run before. `a_near_server_finds_the_buffer_of_plain_tcp_for_each_answer`,
+`a_reused_connection_admits_a_first_flight` and `near_servers_behind_a_slow_line_keep_little_of_their_first_buffers` fail without their rules.
+`simultaneous_streams_on_a_slow_line_each_admit_a_first_flight` is expected to fail.
 
-**Cost.** 1 ms on the first answer of a near server that is not on loopback.
+**Cost.** 1 ms on each answer of a near server that is not on loopback.

@@ -18,7 +18,7 @@ and first windows alone, so each of these causes was enough.
 | An idle link could keep four times its rate, and the requests overflowed the guard's FIFO | Twice. The FIFO still reaches about 100 ms |
 
 A stale expiry time also voids a turn's charge, so that its bytes are [charged twice](../server-windows.md#open). We fixed that and [undid the fix](f53-busy-and-random-networks.md).
-`the_expiry_of_an_earlier_charge_leaves_that_of_the_next_turn` is an expected failure.
+It has since been fixed again.
 
 **Failed attempts.**
 
@@ -46,3 +46,11 @@ The margin at 4 Mbit/s is thin, and neither 20 seeds nor real time were run.
 
 **Cost.** A keystroke after a pause of 2 s cannot be told from a surge, and waits with it, as before. `surge` moved 6-13 Mbit/s, against
 about 10 in the release sweep.
+
+## `cold-wake` is still open
+
+After [the rules for repeated wake-ups](n-repeated-wake.md), five unused seeds on both kernels added 10 to 45 ms. One run had a gap of 1.03 s, and one refused 48 circuits with a p99 of 15 ms.
+With only 6 s of load, where the p99 is nearly the maximum, 2 of 10 runs added over 50 ms, and one had a gap of 1.18 s.
+
+The slow exchanges start within 60 ms of the wake, while the middle's FIFO holds 25 ms. Both long gaps came after the first byte. In those runs the middle's uplink fell to 38 and 56% for a moment,
+and in another to 14% while the exit's was still full. So the next place to look is the rate of the link from the middle to the guard, and not the servers' windows. Nothing has been tried there.

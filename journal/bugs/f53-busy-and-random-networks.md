@@ -15,7 +15,7 @@ Twelve runs cannot show that the 5 of 200 random networks which broke P3 in the 
 stream open after 0.82 s, and its first byte 0.23 s later. P4 is about open circuits, and the other scenarios open their transfers in advance. This one now has a warm-up of 2 s, in which
 only the probes send. Its longest gap was then 0.26-0.43 s in eight runs.
 
-**Open: `distant-links` is at the bound of P3.**
+**`distant-links` was at the bound of P3.**
 
 | Build | Probes' added p99, ms | Runs over 50 |
 |---|---|--:|
@@ -26,7 +26,19 @@ only the probes send. Its longest gap was then 0.26-0.43 s in eight runs.
 | Without only the expiry's, as kept | 42-63 | 2 of 8 |
 
 Charging some bytes twice seems to leave the exit's downlink slack that P3 needs here. The evidence is weak, but that bug costs only goodput, so we undid its fix.
-We did not trace the slow probes. The scenario is an expected failure of `scripts/check-promises`.
+
+We then traced the slow probes. Most met 15 to 34 ms in the exit's downlink, twice: unpaced answers arrive in bursts, and a line that is 94% full drains them slowly. Others were held at the exit for up to 112 ms,
+because their stream had been idle for 2 s.
+
+| Each row adds to the one above | Runs | Added p99, ms | Mbit/s |
+|---|--:|--:|--:|
+| Before | 4 | 44-56 | 3.3-3.5 |
+| Turns leave the rate of low-rate answers unused once more, up to 10% and 60 kB/s; the expiry is fixed | 8 | 33-47, and once 66 | 2.9-3.2 |
+| After a small answer, a request is held only in a surge | 20 | 24-49.8 | 2.9-3.3 |
+| The same in real time | 1 | 41 | 3.3 |
+
+The 20 runs are ten unused seeds on both kernels. The margin is too thin for `must_pass`. Clearing the stale expiry left unused charges uncounted, so a turn now restarts it.
+`an_interactive_request_is_held_only_in_a_surge` fails without its rule, and `the_expiry_of_an_earlier_charge_leaves_that_of_the_next_turn` passes. Only the scenario covers the unused rate.
 
 **Open: the busy relays.** One real-time run each, with 8 s of load, on a host where one core cannot fill their line. No fix has been tried.
 

@@ -14,8 +14,20 @@ They passed because six windows of the least cap, 17 kB, nearly fill 10 Mbit/s.
 
 The reproduction script then measured 7.6-7.9 Mbit/s in ten runs, and its control 8.1.
 
-**Open.** A few downloads reopen their windows before they close, and so give no sample. They stay slow until they end; new streams are not affected, and P4 holds.
-Timing the arrival of each window's edge would also time a server that merely sends slowly, and its window would then grow without a bound. The kernel's `tcpi_rcv_rtt`
-[was too high for a third of the streams](../server-windows.md#tried-and-removed). We built neither.
+**Few downloads** reopen their windows before they close, and so give no such sample. `ingress/flight_timer.rs` times the first byte beyond each window's previous edge instead. A server that merely sends
+slowly is late too, but a larger window makes it later still. So a longer round trip is a trial that ends if the samples rise again. In the unit model, one to seven downloads now use over 90% of the line.
 
-**Tests.** `downloads_fill_the_line_again_after_their_route_has_become_longer` has the six downloads. `a_single_download_fills_the_line_again_after_its_route_has_become_longer` is an expected failure.
+| Mbit/s of about 8.2, virtual time | One download | Three |
+|---|--:|--:|
+| Before | 3.5, 3.6 | Not run |
+| With the minimum of each second's samples (10 runs each) | 3.0 to 7.5 | 3.6 to 7.6 |
+| With their mean, as kept (6 runs each) | 7.5 to 7.8, and once 3.2 | 7.2 to 7.8, and twice 2.7 or 3.4 |
+
+The minimum passed the unit model. A real kernel sometimes offers more than a turn has granted, so it was 24 to 45 ms for a round trip of 65, and trials failed at random.
+
+**Open.** Three of those twelve runs stayed slow, all on Linux 6.12, and were not traced. In a trace of the previous row, the estimator took the longer route for a queue, and halved the rate for 12 s.
+
+**A shorter route** was suspected of lowering goodput too. We could not confirm it: 55 ms less gave 8.2 to 8.4 Mbit/s with one or six downloads (four runs before these changes, three after).
+
+**Tests.** `downloads_fill_the_line_again_after_their_route_has_become_longer` has the six downloads. Its variants for one and for a few fail without the trial.
+`longer-server-route.toml` is an expected failure.
