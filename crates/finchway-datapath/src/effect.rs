@@ -53,9 +53,10 @@ pub enum CircuitUpdate {
         token: StreamToken,
         target: Target,
     },
-    /// The hop at `position` is about to shut down.
+    /// The hop at `position` is about to shut down, or has no slot for the standby.
     Draining {
         position: u8,
+        reason: finchway_protocol::reason::TeardownReason,
     },
     /// Sent only at a client.
     Health(CircuitHealth),

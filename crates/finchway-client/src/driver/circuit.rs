@@ -201,7 +201,12 @@ impl CircuitTask {
                 }
                 Some(position) = circuit.wait_draining(), if !is_draining => {
                     is_draining = true;
-                    self.send_event(CircuitEvent::Draining { position: position.into() });
+                    let position = position.into();
+                    self.send_event(if circuit.is_activation_refused() {
+                        CircuitEvent::ActivationRefused { position }
+                    } else {
+                        CircuitEvent::Draining { position }
+                    });
                 }
             }
         }

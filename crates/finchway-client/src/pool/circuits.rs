@@ -157,6 +157,11 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
                 mark_obsolete(tables, group_id, |circuit| circuit.id == id);
             }
         }
+        CircuitEvent::ActivationRefused { position } => {
+            let failure = ExtendFailure::Refused(RefusalReason::MaxCircuits);
+            (tables.policy).record_build_failure(&route, position, failure, now);
+            mark_obsolete(tables, group_id, |circuit| circuit.id == id);
+        }
         CircuitEvent::Closed(report) => {
             tables.policy.record_teardown(&route, report, now);
             remove_failed_circuit(tables, group_id, id, route);

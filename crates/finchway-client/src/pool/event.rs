@@ -96,6 +96,10 @@ pub enum CircuitEvent {
     Draining {
         position: usize,
     },
+    /// The hop has no slot for this former standby, and will close it if it carries more than a standby may.
+    ActivationRefused {
+        position: usize,
+    },
     Closed(Report),
 }
 

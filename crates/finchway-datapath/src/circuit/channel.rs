@@ -57,8 +57,10 @@ pub(crate) enum StandbyState {
     Unused,
     /// The client has found streams on the circuit in one maintenance period.
     Used,
-    /// The circuit carries streams, and this relay has had no slot for it.
-    AwaitingSlot,
+    /// The circuit carries streams, and this relay has had no slot for it in `attempt_count` attempts.
+    AwaitingSlot {
+        attempt_count: u8,
+    },
 }
 
 pub(crate) enum Role {
@@ -127,9 +129,11 @@ impl Channel {
 
     /// Requests the slot that the circuit awaits, if any. After a refusal it keeps a standby's allowance.
     pub fn try_activate_permit(&mut self) {
-        if self.standby_state == Some(StandbyState::AwaitingSlot)
-            && (self.permit.as_mut()).is_some_and(|permit| permit.activate().is_ok())
-        {
+        let Some(StandbyState::AwaitingSlot { attempt_count }) = &mut self.standby_state else {
+            return;
+        };
+        *attempt_count = attempt_count.saturating_add(1);
+        if (self.permit.as_mut()).is_some_and(|permit| permit.activate().is_ok()) {
             self.standby_state = None;
         }
     }
@@ -245,12 +249,13 @@ impl Channel {
     /// Returns `None` before the handshake, and after the first announcement.
     pub fn seal_announcement(
         &mut self,
+        reason: TeardownReason,
         later_report: Option<SealedReport>,
     ) -> Option<SealedReport> {
         if self.is_draining {
             return None;
         }
-        let report = self.seal_report(ReportKind::Draining, TeardownReason::Finished, later_report);
+        let report = self.seal_report(ReportKind::Draining, reason, later_report);
         self.is_draining = report.is_some();
         report
     }

@@ -3,7 +3,7 @@
 //! Otherwise new users could take the slots that the move has freed, and the streams would have none
 //! when they exceed [`STANDBY_ALLOWANCE_BYTES`](finchway_protocol::frame::STANDBY_ALLOWANCE_BYTES).
 
-use finchway_protocol::frame::Frame;
+use finchway_protocol::{frame::Frame, reason::TeardownReason};
 
 use super::Engine;
 use crate::{
@@ -11,6 +11,10 @@ use crate::{
     command::WorkerCommand,
     table::ChannelKey,
 };
+
+/// After this many attempts, one a second, a failed link has freed its slots. The relay then asks the
+/// client to move the streams to another route.
+const MAX_SILENT_ATTEMPT_COUNT: u8 = 4;
 
 impl Engine {
     /// At a client, activates a standby that has had streams in two maintenance periods, so that
@@ -21,6 +25,12 @@ impl Engine {
         };
         if channel.is_inbound {
             channel.try_activate_permit();
+            if let Some(StandbyState::AwaitingSlot {
+                attempt_count: MAX_SILENT_ATTEMPT_COUNT,
+            }) = channel.standby_state
+            {
+                self.send_draining(key, TeardownReason::ActivationRefused, None);
+            }
         } else if (channel.get_multiplexer()).is_some_and(|end| !end.streams.is_empty()) {
             match channel.standby_state {
                 Some(StandbyState::Unused) => channel.standby_state = Some(StandbyState::Used),
@@ -46,7 +56,7 @@ impl Engine {
         if !channel.is_inbound || channel.standby_state != Some(StandbyState::Unused) {
             return;
         }
-        channel.standby_state = Some(StandbyState::AwaitingSlot);
+        channel.standby_state = Some(StandbyState::AwaitingSlot { attempt_count: 0 });
         channel.try_activate_permit();
         if let (Role::Forwarding(next), Some(0)) =
             (&channel.role, channel.onion.get_last_position())

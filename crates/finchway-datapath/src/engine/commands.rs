@@ -69,7 +69,9 @@ impl Engine {
                 reason,
                 report,
             } => self.request_teardown((key, reason, Origin::OtherChannel(report))),
-            WorkerCommand::Draining { key, report } => self.send_draining(key, Some(report)),
+            WorkerCommand::Draining { key, report } => {
+                self.send_draining(key, TeardownReason::Finished, Some(report))
+            }
             WorkerCommand::Failover(key, command) => self.run_failover_command(key, command),
             WorkerCommand::Stall(key) => self.request_stall_notice(key),
             WorkerCommand::Reset { key, id, reason } => self.send_reset(key, id, reason),

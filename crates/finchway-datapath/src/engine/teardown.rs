@@ -35,7 +35,7 @@ impl Engine {
                 end.streams.is_empty() && end.compute_age(self.now) < ANNOUNCEMENT_DELAY
             });
             if channel.is_inbound && !is_new {
-                self.send_draining(key, None);
+                self.send_draining(key, TeardownReason::Finished, None);
             }
         }
     }
@@ -172,12 +172,9 @@ impl Engine {
         match channel.role {
             Role::Requested | Role::Closed => {}
             Role::End(_) => {
-                if let Some(position) = channel
-                    .onion
-                    .open_report(ReportKind::Draining, report)
-                    .position
-                {
-                    self.report_circuit(key, CircuitUpdate::Draining { position });
+                let report = channel.onion.open_report(ReportKind::Draining, report);
+                if let (Some(position), reason) = (report.position, report.reason) {
+                    self.report_circuit(key, CircuitUpdate::Draining { position, reason });
                 }
             }
             Role::Forwarding(other) => self.send_command(
@@ -192,9 +189,14 @@ impl Engine {
     }
 
     /// A circuit carries one announcement; the client leaves it after the first.
-    pub(super) fn send_draining(&mut self, key: ChannelKey, later_report: Option<SealedReport>) {
+    pub(super) fn send_draining(
+        &mut self,
+        key: ChannelKey,
+        reason: TeardownReason,
+        later_report: Option<SealedReport>,
+    ) {
         if let Some(channel) = self.channels.get_mut(key)
-            && let Some(report) = channel.seal_announcement(later_report)
+            && let Some(report) = channel.seal_announcement(reason, later_report)
         {
             let (link, circuit_id) = (channel.link, channel.get_circuit_id());
             self.send_control_frame(link, &Frame::Draining { circuit_id, report });

@@ -285,8 +285,9 @@ async fn an_idle_stream_on_a_standby_gets_the_slot_of_its_former_circuit() {
             .client
             .open_stream(&standbys[0], network.echo_address);
         let mut stream = open.await.unwrap();
-        // The activation arrives while the relay is still full.
-        tokio::time::sleep(Duration::from_secs(2)).await;
+        let reporter = run_with_timeout(standbys[0].wait_draining()).await;
+        assert_eq!(reporter, Some(position as u8));
+        assert!(standbys[0].is_activation_refused());
         stream.check_echo(100).await;
         former_circuit.close();
         wait_until(|| {

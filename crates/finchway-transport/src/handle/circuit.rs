@@ -51,6 +51,7 @@ pub struct Circuit {
 #[derive(Clone, Copy, Default)]
 struct CircuitState {
     draining_position: Option<u8>,
+    is_activation_refused: bool,
     health: CircuitHealth,
     round_trip: Option<Duration>,
     teardown: Option<Report>,
@@ -194,6 +195,11 @@ impl Circuit {
         state.ok()?.draining_position
     }
 
+    /// Returns whether the hop that [`Self::wait_draining`] has returned keeps running, and only has no slot for this standby.
+    pub fn is_activation_refused(&self) -> bool {
+        self.state.borrow().is_activation_refused
+    }
+
     /// Lets the far end report over `standby`, another circuit to it, that this one has stalled, and
     /// compares the two when this one slows down. A standby serves the latest circuit that named it.
     pub fn set_standby(&self, standby: &Self) {
@@ -287,9 +293,11 @@ impl CircuitNotifier {
         )
     }
 
-    pub fn report_draining(&self, position: u8) {
-        self.state
-            .send_modify(|state| state.draining_position = Some(position));
+    pub fn report_draining(&self, position: u8, reason: TeardownReason) {
+        self.state.send_modify(|state| {
+            state.draining_position = Some(position);
+            state.is_activation_refused = reason == TeardownReason::ActivationRefused;
+        });
     }
 
     pub fn report_round_trip(&self, round_trip: Duration) {

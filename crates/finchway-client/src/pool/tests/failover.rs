@@ -352,6 +352,25 @@ fn streams_leave_a_draining_relay_except_their_exit() {
 }
 
 #[test]
+fn stream_leaves_a_relay_without_a_slot_only_for_another_route() {
+    for position in 0..2 {
+        for relay_count in [1, 2] {
+            let mut simulation = Simulation::start([relay_count, relay_count, 1]);
+            let index = simulation.open_stream(0);
+            let relay = simulation.get_relays(index)[position];
+            simulation.faults.insert(relay, FULL);
+            simulation.send_circuit_event(index, CircuitEvent::ActivationRefused { position });
+            simulation.advance_time(120.0);
+            assert_eq!(simulation.streams[index].result, None);
+            assert_eq!(
+                simulation.get_relays(index)[position] == relay,
+                relay_count == 1
+            );
+        }
+    }
+}
+
+#[test]
 fn online_client_resets_the_streams_of_a_dead_exit() {
     let cases = [
         (STOPPED, 1.0, StreamError::ExitStopped),
