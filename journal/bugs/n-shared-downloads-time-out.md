@@ -14,6 +14,8 @@ With separate credentials the longest gap was 0.6 s. **Mostly fixed:** no open f
 In the tester's script, in real time, [shares of each cell](n-shared-uploads.md) alone gave a longest gap of 20 s. With these fixes it was 1.4 s, two gaps exceeded 1 s, and the slowest open took 0.8 s. Each figure is one run.
 The client also counted one `probe_timeout` in the last, which we did not examine.
 
+Another independent model's test found stalls of up to 20 s among requests of 30 kB, six to a credential, which shares alone had not cured. With these fixes, 4 of its 372 requests had a gap over 1 s, and the longest was 1.1 s, in one run.
+
 **What remains.** A stream can need three or four moves, which takes up to 1.2 s. One that takes 4 KiB from its old circuit waits while the new one repeats them at the floor's rate.
 The root is the first flight of each circuit, which is far too large for a crowded relay. We did not change hop windows.
 

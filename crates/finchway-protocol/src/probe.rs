@@ -407,11 +407,16 @@ impl Prober {
     }
 
     /// Like [`Self::get_teardown_time`], after a stall notice. A relay's link has missed a heartbeat
-    /// despite its own allowance, so the circuit gets none.
-    pub fn get_notice_teardown_time(&self) -> Option<Instant> {
+    /// despite its own allowance, so the circuit gets none. Behind this end's own bulk cells, silence
+    /// before `notice_at` is normal.
+    pub fn get_notice_teardown_time(&self, notice_at: Instant) -> Option<Instant> {
         let round_trip = self.round_trip.get_measured_mean().unwrap_or_default();
         let timeout = TEARDOWN_TIMEOUT + round_trip.saturating_sub(COVERED_ROUND_TRIP);
-        Some(self.get_silence_start()? + timeout)
+        let mut silent_since = self.get_silence_start()?;
+        if self.is_behind_bulk() {
+            silent_since = silent_since.max(notice_at);
+        }
+        Some(silent_since + timeout)
     }
 
     pub fn is_receiving_bulk(&self) -> bool {

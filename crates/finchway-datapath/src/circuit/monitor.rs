@@ -82,6 +82,8 @@ pub(crate) struct Monitor {
     reported_round_trip: Duration,
     /// A relay has reported an overdue heartbeat, and no receipt has arrived since.
     is_suspect: bool,
+    /// When the latest notice arrived that found the circuit not suspect.
+    notice_at: Instant,
     remaining_notice_probes: u8,
     next_notice_probe_at: Instant,
     /// When the standby last showed that it works.
@@ -119,6 +121,7 @@ impl Monitor {
             min_round_trip: Duration::MAX,
             reported_round_trip: Duration::MAX,
             is_suspect: false,
+            notice_at: now,
             remaining_notice_probes: 0,
             next_notice_probe_at: now,
             standby_verified_at: None,
@@ -235,6 +238,9 @@ impl Monitor {
     pub fn handle_stall_notice(&mut self, now: Instant) {
         // A circuit that is still being built could gain a hop before the receipt.
         if !self.is_extending && (self.is_complete || self.is_spare || self.prober.is_in_use()) {
+            if !self.is_suspect {
+                self.notice_at = now;
+            }
             let is_new_series = !self.has_notice_probes();
             // The time since the previous series, or the handshake, differs between circuits.
             let lead_ms =
@@ -363,7 +369,7 @@ impl Monitor {
             self.is_client && self.prober.is_stalled() && !self.prober.is_behind_bulk();
         let notice_time = self
             .prober
-            .get_notice_teardown_time()
+            .get_notice_teardown_time(self.notice_at)
             .filter(|_| self.is_suspect);
         let stall_time = self.prober.get_teardown_time().filter(|_| is_failing);
         notice_time.into_iter().chain(stall_time).min()
@@ -437,6 +443,8 @@ impl Monitor {
 
 #[cfg(test)]
 mod tests {
+    use finchway_protocol::message::{StreamId, StreamMessage};
+
     use super::*;
 
     /// Returns the health after round trips of 50 ms, `slow_count` of 350 ms, and a won comparison.
@@ -618,6 +626,23 @@ mod tests {
         assert!(monitor.get_teardown_time().is_some());
         monitor.record_extend_request();
         assert_eq!(monitor.get_teardown_time(), None);
+    }
+
+    #[test]
+    fn wait_behind_own_bulk_before_a_notice_does_not_shorten_the_tolerated_pause() {
+        let sent_at = Instant::now();
+        let mut monitor = Monitor::new(false, sent_at);
+        let mut payload = [0; 64];
+        let mut writer = PayloadWriter::new(&mut payload);
+        assert!(writer.append_message(&Message::Stream(StreamId(0), StreamMessage::Data(&[0]))));
+        monitor.prober.finish_cell(&mut writer, true, sent_at);
+        monitor.handle_receipt(1, 0, sent_at).unwrap();
+        monitor.prober.request_probe(sent_at);
+        send_probe(&mut monitor, sent_at);
+        let notice_at = sent_at + Duration::from_secs(2);
+        monitor.handle_stall_notice(notice_at);
+        let timeout_ms = (monitor.get_teardown_time().unwrap() - notice_at).as_millis();
+        assert!((2000..3000).contains(&timeout_ms), "{timeout_ms}");
     }
 
     #[test]

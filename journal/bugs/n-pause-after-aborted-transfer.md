@@ -1,0 +1,17 @@
+# A short pause tore down the circuits of aborted transfers
+
+**Found by** an independent model's test. Thirty transfers were aborted, and their 5 Mbit/s guard was paused for 1.8 s soon after. Seven such pauses caused 48 teardowns with `probe_timeout`.
+
+**Cause.** A trace at the exit showed a probe that had waited behind the transfer's queued cells since the abort. That is normal, and has no timeout. But the stall notice applied one of 2.8 s,
+counted from the start of that wait, so the teardown came 0.8 s after the notice. A live transfer's acknowledgements keep restarting the wait.
+
+**Fix.** Behind an end's own bulk, the wait counts from the notice, as on an idle circuit.
+
+The tester's script then had no teardown in its seven pauses, in one run. Just before the fix it had 16 in four.
+
+One of two runs of `fault-random-moves` afterwards had a teardown of 5.2 s, where a cut followed a change of address. We did not establish whether this change contributed.
+A sender without an unanswered probe, which is the usual case, has always counted from the notice.
+
+**Test.** `wait_behind_own_bulk_before_a_notice_does_not_shorten_the_tolerated_pause`.
+
+**Cost.** After a real fault, such a circuit's teardown comes as late as an idle one's.
