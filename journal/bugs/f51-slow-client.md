@@ -9,4 +9,6 @@ One of them collapsed, with 949 ms, and that is **not fixed**.
 four full runs, and 24-37 ms in eight shortened ones after the fixes of F49 and F50. The suspect is still the 5 s window of a link's base delay, which absorbs a queue that
 stands for longer. We did not change it blindly: a base that cannot rise takes a longer route for a queue, and nothing would have shown the change to help.
 
+Ten more shortened runs, after the fixes to shared circuits and slow uplinks, added 24 to 35 ms.
+
 **Test.** `slow-client` is an expected failure of `scripts/check-promises`, which reports its outcome.

@@ -12,6 +12,6 @@ The tester's script then had no teardown in its seven pauses, in one run. Just b
 One of two runs of `fault-random-moves` afterwards had a teardown of 5.2 s, where a cut followed a change of address. We did not establish whether this change contributed.
 A sender without an unanswered probe, which is the usual case, has always counted from the notice.
 
-**Test.** `wait_behind_own_bulk_before_a_notice_does_not_shorten_the_tolerated_pause`.
+**Test.** `wait_behind_own_bulk_before_a_notice_does_not_shorten_the_tolerated_pause`, seen to fail without the fix.
 
 **Cost.** After a real fault, such a circuit's teardown comes as late as an idle one's.
