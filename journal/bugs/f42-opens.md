@@ -23,3 +23,8 @@ The open timeout has since been made to grow with the round trip (`open_timeout_
 | With 10 Mbit/s relays, and a fetch with new credentials every 5 to 10 s | 9100 to 9109 | 0 | 4 of 10 |
 
 The last column is the rest of finding 17, and stays open. The FIFO is filled by other programs, and plain TCP waits for seconds there too. One run of the second row had a false teardown.
+
+## Open: refused opens in `fault-random-moves`
+
+Of ten runs of 60 s, on five seeds and both kernels, one had 18 failed opens. The same seed had a refusal p99 of 123 ms on the other kernel, where a guard refused for `bandwidth` and `interactive_burst`.
+One seed had a teardown of over 5 s on both kernels. We tried nothing beyond the [earlier changes](../false-refusals.md).

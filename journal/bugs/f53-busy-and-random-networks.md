@@ -40,7 +40,9 @@ because their stream had been idle for 2 s.
 The 20 runs are ten unused seeds on both kernels. The margin is too thin for `must_pass`. Clearing the stale expiry left unused charges uncounted, so a turn now restarts it.
 `an_interactive_request_is_held_only_in_a_surge` fails without its rule, and `the_expiry_of_an_earlier_charge_leaves_that_of_the_next_turn` passes. Only the scenario covers the unused rate.
 
-**Open: the busy relays.** One real-time run each, with 8 s of load, on a host where one core cannot fill their line. No fix has been tried.
+## The busy relays
+
+One real-time run each, with 8 s of load, on a host where one core cannot fill their line.
 
 | | Chat's p99, ms (idle median 42) | Longest gap, s | Goodput, Mbit/s |
 |---|--:|--:|--:|
@@ -51,3 +53,40 @@ The 20 runs are ten unused seeds on both kernels. The margin is too thin for `mu
 
 The first two rows shared the host. The middle kept both promises here, but had missed them in the release sweep. The exit collapses on this host, and in a run with the fixes it also refused streams for memory.
 `.ci/run` reports both. The network of 640 relays was not run again.
+
+### The exit's collapse was the daemon's
+
+We first suspected the emulation, whose delay line ran 14 ms late. A tenth of the scenario passed in virtual time, which pointed to CPU. But the collapse also came on a quiet host with a valid emulation.
+A log of both estimates, the waiting turns and the memory, five times a second, and `ss` in the relay's namespace showed three faults.
+
+| Evidence | Cause | Fix and test |
+|---|---|---|
+| Input was twice the output. Kernel buffers held 738 MB, and hundreds of downloads were evicted | After one late refill, each turn announces half a window beyond the unread bytes. Without spare memory the turn then reads nothing, and the next announces more | One announcement until the buffer has been emptied. `turns_that_read_nothing_do_not_accumulate_half_windows` |
+| On an idle line, servers were limited to 20 to 200 Mbit/s by a constant delay of exactly one round trip | A window that grows from the least size was timed until more bytes had arrived than Linux had advertised | Time only the advertised part. `the_growth_of_the_least_window_is_no_queueing_delay` |
+| Up to 9,000 streams waited for turns, and one core read 110 Mbit/s | A round is divided among the waiting streams, so turns shrank to a segment, at nearly the same CPU cost each. The worker's own lateness passed for the servers' delay, which shrank them too | A late worker keeps turns of up to 17 kB, and subtracts its lateness. The two `a_worker_that_is_short_of_cpu` tests |
+
+Each variant below has the first two fixes, and six runs: three with one CPU for the relay, and three in which another process took a quarter of it. A collapse is under 20 Mbit/s of downloads.
+
+| Variant | Collapses | Chat's p99 on a whole CPU, ms |
+|---|--:|--:|
+| No further change | 3 | 96 to unfinished |
+| A write round that grows with the arrivals, against receive livelock | 5 | 853 to unfinished |
+| That, and the lateness subtracted | 2 | 184 to unfinished |
+| Those, and turns of 0.1 ms of the line at least | 0 | 487-495 |
+| Only turns of 0.3 ms while the worker is late | 0; once 58 Mbit/s | 97-177 |
+| **Those turns, and the lateness subtracted** | 0 | 63-86 |
+| The same, with a quarter of that growth of the round | 0 | 61-168 |
+
+Allowing only two turns per iteration while writes wait was worse still (868 ms, one run): it moves the backlog to where it costs most.
+
+| Six runs each, one CPU, 8 s of load | Added p99, ms | Longest gap, s | Downloads, Mbit/s | Runs with refusals |
+|---|--:|--:|--:|--:|
+| Exit, 0.2.0 | Up to 15, once 1,012 | 0.49-0.93 | 325-487 | 1 |
+| Exit, `47139ff` | Up to 4 | 0.54-0.73 | 162-482 | 0 |
+| Middle, 0.2.0 | 8-252 | 1.03-1.28 where no download was refused | 628-722 | 3 |
+| Middle, `47139ff` | 26-37, once 59 | 0.79-0.98, once 1.20 | 634-696 | 0 |
+
+So the collapse was a regression since 0.2.0. All six of that release's exit runs, and three of ours, missed an emulation target. The exit's idle p99 is 103 to 121 ms, because first answers meet the least window, and that flatters its added delay.
+
+**Open.** The middle is at both bounds, and we did not trace it. One more exit run had a gap of 1.1 s. With three quarters of a CPU, the exit refuses new circuits and keeps gaps under 0.7 s, but chat's p99 was 124 ms, 146 ms and 6 s.
+Admission cannot foresee the CPU time that idle circuits will need when they wake.
