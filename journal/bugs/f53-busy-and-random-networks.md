@@ -63,7 +63,7 @@ A log of both estimates, the waiting turns and the memory, five times a second, 
 |---|---|---|
 | Input was twice the output. Kernel buffers held 738 MB, and hundreds of downloads were evicted | After one late refill, each turn announces half a window beyond the unread bytes. Without spare memory the turn then reads nothing, and the next announces more | One announcement until the buffer has been emptied. `turns_that_read_nothing_do_not_accumulate_half_windows` |
 | On an idle line, servers were limited to 20 to 200 Mbit/s by a constant delay of exactly one round trip | A window that grows from the least size was timed until more bytes had arrived than Linux had advertised | Time only the advertised part. `the_growth_of_the_least_window_is_no_queueing_delay` |
-| Up to 9,000 streams waited for turns, and one core read 110 Mbit/s | A round is divided among the waiting streams, so turns shrank to a segment, at nearly the same CPU cost each. The worker's own lateness passed for the servers' delay, which shrank them too | A late worker keeps turns of up to 17 kB, and subtracts its lateness. The two `a_worker_that_is_short_of_cpu` tests |
+| Up to 9,000 streams waited for turns, and one core read 110 Mbit/s | A round is divided among the waiting streams, so turns shrank to a segment, at nearly the same CPU cost each. The worker's own lateness passed for the servers' delay, which shrank them too | A late worker keeps turns of up to 17 kB, and subtracts its lateness. The two `a_worker_that_is_short_of_cpu` tests, which fail with those two changes disabled |
 
 Each variant below has the first two fixes, and six runs: three with one CPU for the relay, and three in which another process took a quarter of it. A collapse is under 20 Mbit/s of downloads.
 

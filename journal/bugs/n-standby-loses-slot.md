@@ -26,7 +26,7 @@ The guard passes the frame to the middle, and there it ends, so it is no signal 
 A second independent test restarted one of two guards. The other had 10 free slots for 20 moved sessions, and the client never learnt that the rest had none. It left them there while the first guard was empty for 25 s. 4 to 8 of 40 sessions were reset.
 
 **Fix.** After 3 s without a slot, the relay sends `Draining` with the reason `activation_refused`. The client treats the relay as full, and replaces the circuit before it leaves it.
-A teardown would have been simpler, but resets an idle session that has no other route. The relay test above checks the report, and `stream_leaves_a_relay_without_a_slot_only_for_another_route` the client.
+A teardown would have been simpler, but resets an idle session that has no other route. The relay test above checks the report, and `stream_leaves_a_relay_without_a_slot_only_for_another_route` the client. That one fails when the client ignores the report.
 In three runs of that case no circuit was torn down with `activation_refused`, and no session was reset. Our one run without the fix had 38 such teardowns, though no reset.
 
-**Rest.** While every route is full, such a session may move between standbys every few seconds, and it is reset if it exceeds 16 KiB and no slot becomes free for 55 s.
+**Rest.** While every route is full, such a session may move between standbys every few seconds. Beyond 16 KiB it [waits for a slot](n-full-routes-reset.md).

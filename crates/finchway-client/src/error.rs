@@ -2,6 +2,8 @@
 
 use finchway_protocol::reason::{RefusalReason, ResetReason};
 
+use crate::route::EXIT_POSITION;
+
 const POSITION_NAMES: [&str; 4] = [
     "every guard",
     "every usable middle",
@@ -99,6 +101,16 @@ impl StreamError {
             return false;
         };
         !reason.is_momentary() && !matches!(reason, Handshake | Role | ShuttingDown)
+    }
+
+    /// Returns whether this is a refusal after which the exit may still resume the stream.
+    pub(crate) fn extends_resume_timeout(self) -> bool {
+        use RefusalReason::{Handshake, Quota, Role, ShuttingDown};
+
+        let Self::Refused { position, reason } = self else {
+            return false;
+        };
+        position < EXIT_POSITION || !matches!(reason, Handshake | Quota | Role | ShuttingDown)
     }
 
     /// Returns whether the process that had the stream no longer runs.

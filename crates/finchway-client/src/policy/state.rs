@@ -1,7 +1,7 @@
 //! What one client knows about the network, and the choices that follow from it.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     ops::Range,
     sync::Arc,
     time::{Duration, Instant},
@@ -51,7 +51,8 @@ pub struct Policy {
     path_bias: PathBias,
     recent_middles: RecentMiddles,
     refusal_period: Option<Range<Instant>>,
-    resume_refused_at: Option<Instant>,
+    /// By far end.
+    resume_refusal_times: HashMap<Identity, Instant>,
     /// The members of [`Guards::iter_resume_reserves`] that a resume has needed.
     used_reserves: Vec<Identity>,
 }
@@ -71,7 +72,7 @@ impl Policy {
             path_bias: PathBias::default(),
             recent_middles: RecentMiddles::new(now),
             refusal_period: None,
-            resume_refused_at: None,
+            resume_refusal_times: HashMap::new(),
             used_reserves: Vec::new(),
         };
         policy.set_settings(settings);
@@ -274,12 +275,12 @@ impl Policy {
             self.guards.get_link_state(&guard.identity) == Some(LinkState::Reconnecting)
         });
         if request.is_resume
-            && let Some(StreamError::Refused {
-                position: GUARD_POSITION,
-                ..
-            }) = selection.obstacle
+            && selection
+                .obstacle
+                .is_some_and(StreamError::extends_resume_timeout)
         {
-            self.resume_refused_at = Some(now);
+            let (_, far_end) = request.far_end.get_node();
+            self.resume_refusal_times.insert(far_end, now);
         }
         for step in selection.route.iter().flat_map(Route::iter_steps) {
             self.health.record_probe(step, now);
@@ -466,13 +467,16 @@ impl Policy {
         self.refusal_period.as_ref()
     }
 
-    /// Returns when a guard's refusal last left a resume without a route.
-    pub fn get_resume_refusal_time(&self) -> Option<Instant> {
-        self.resume_refused_at
+    /// Returns when a refusal last left a resume at `far_end` without a route.
+    pub fn get_resume_refusal_time(&self, far_end: &FarEnd) -> Option<Instant> {
+        let (_, identity) = far_end.get_node();
+        self.resume_refusal_times.get(&identity).copied()
     }
 
     /// `far_ends` are those that are still in use.
     pub fn remove_expired(&mut self, far_ends: &HashSet<Identity>, now: Instant) {
+        self.resume_refusal_times
+            .retain(|far_end, _| far_ends.contains(far_end));
         self.health.retain_verified_links(far_ends);
         self.health.remove_expired(now);
         self.guards

@@ -383,8 +383,9 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
         } else if stream.destination.is_endpoint() {
             ENDPOINT_RESUME_TIMEOUT
         } else {
-            // Full guards say nothing about the exit, which keeps the stream for `RESET_TIMEOUT`.
-            let refused_at = tables.policy.get_resume_refusal_time();
+            // Full relays are no sign of a failed exit, which keeps the stream for `RESET_TIMEOUT`.
+            let refused_at =
+                group.and_then(|group| tables.policy.get_resume_refusal_time(&group.far_end));
             let refusal_duration = refused_at.map_or(Duration::ZERO, |time| {
                 time.saturating_duration_since(start_time)
             });

@@ -3,7 +3,10 @@
 use std::{collections::HashSet, time::Duration};
 
 use finchway_directory::Role;
-use finchway_protocol::{onion::Report, reason::TeardownReason};
+use finchway_protocol::{
+    onion::Report,
+    reason::{ExtendFailure, RefusalReason, TeardownReason},
+};
 use finchway_transport::{CircuitHealth, StreamEvent};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -367,6 +370,37 @@ fn stream_leaves_a_relay_without_a_slot_only_for_another_route() {
                 relay_count == 1
             );
         }
+    }
+}
+
+#[test]
+fn stream_waits_for_fifteen_minutes_while_every_route_is_full() {
+    for position in 0..3 {
+        for (refusal_seconds, expects_resume) in [(600.0, true), (910.0, false)] {
+            let mut simulation = Simulation::start([1, 1, 1]);
+            let index = simulation.open_stream(0);
+            let relay = simulation.get_relays(index)[position];
+            simulation.fail_node(relay, FULL);
+            simulation.advance_time(refusal_seconds);
+            simulation.faults.remove(&relay);
+            simulation.advance_time(10.0);
+            assert_eq!(
+                simulation.streams[index].is_open, expects_resume,
+                "position {position} was full for {refusal_seconds} s"
+            );
+        }
+    }
+}
+
+#[test]
+fn exit_without_its_role_or_quota_does_not_prolong_the_resume_timeout() {
+    for reason in [RefusalReason::Role, RefusalReason::Quota] {
+        let mut simulation = Simulation::start([1, 1, 1]);
+        let index = simulation.open_stream(0);
+        let exit = simulation.get_relays(index)[2];
+        simulation.fail_node(exit, ExtendFailure::Refused(reason));
+        simulation.advance_time(56.0);
+        assert!(matches!(simulation.streams[index].result, Some(Err(_))));
     }
 }
 
