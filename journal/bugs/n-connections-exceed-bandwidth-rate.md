@@ -14,3 +14,4 @@ One run of the script each: 102% at an exit with 231 connections a second, 101% 
 
 **IPv6.** A second test found 111% at 1 Mbit/s toward an IPv6 server, because the charges had IPv4's header size. With IPv6's, one run gave 104%. That has no test of its own.
 IPv4 gave that tester 105%, and the cause of this remainder is not established.
+`exit_with_short_connections_stays_below_its_ceiling` counts the frames and reports whether it shows; one run had 102.5%.

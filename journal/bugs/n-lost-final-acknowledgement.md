@@ -15,5 +15,16 @@ One run of the script left no stream, and the exit stopped after 1.2 s.
 
 **Cost.** Up to one small cell in each direction per stream whose application closes first. A client that stops before the receipt still leaves the stream at its far end.
 
-**Still open.** With random endings, resets included, and 55 faults, 11 of 6,207 streams remained at far ends 25 s after the load; the tester's two runs had 1 and 13. No byte was lost.
-Their cause is not established. Candidates are the 60 s for an unconfirmed open or a lone reset, and a reset after both ends of file, which needs no confirmation.
+## Streams that end in a reset
+
+With random endings and about 60 faults, 11 of 6,207, 5 of 5,391 and 7 of 6,292 streams still remained at far ends. No byte was lost.
+
+| Cause | Fix | Test, which failed before |
+|---|---|---|
+| The client had the server's reset, and a fault lost its echo. The far end still had unacknowledged data, and waited for a resume. The history showed this for all 7 | A far end sends its reset only once its data is acknowledged, and `StopSending` makes the client acknowledge promptly. A lone reset expires after 60 s | `far_end_releases_a_reset_stream_wherever_a_fault_interrupts_its_end` |
+| The application left after both ends of file, and the client did not confirm that reset, since the far end might have finished. This was our first guess, and only the simulation showed it | The far end cannot have finished before the client has written its final acknowledgement | `far_end_releases_a_stream_whose_reply_and_end_find_no_application` |
+
+One run then left 0 of 6,746 streams. **Cost.** A server's reset behind recent data arrives a round trip later, plus up to 0.2 s after a transfer.
+
+Two runs also had 7 and 3 server connections that were reset before any data. The history of the 3 shows opens whose circuit failed before they had sent data, and which then succeeded at another exit.
+The first exit reset its connection after 60 s. That is the documented extra connection, and no request ran twice.

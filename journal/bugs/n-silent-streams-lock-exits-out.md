@@ -10,4 +10,4 @@ A minimum age for silent ones was rejected on paper: 128 slots would allow 256 e
 **Tests.** `silent_connections_from_an_exits_address_do_not_block_its_link` and `silent_connections_do_not_block_their_host_at_an_authority` fail without the fix.
 One run of each script: 39 of 39 requests within 0.1 s, and the exit had the new list 4 s after the guard.
 
-**Not covered.** Streams that complete TLS cannot be told from clients behind one NAT, and still count against the address. That was not tried.
+**Not covered.** Streams that complete TLS cannot be told from clients behind one NAT, and still count against the address. `idle_tls_connections_from_an_exits_address_do_not_block_its_link` shows that, and is expected to fail.

@@ -169,9 +169,10 @@ impl StreamState {
     }
 
     /// Returns whether only an acknowledgement keeps the other end from closing its socket gracefully
-    /// if a node stops. See [`Self::may_close_gracefully`].
+    /// if a node stops ([`Self::may_close_gracefully`]), or from sending its reset.
     fn is_acknowledgement_awaited(&self) -> bool {
-        self.sender.is_ended() && self.receiver.get_unacknowledged_bytes() > 0
+        (self.sender.is_ended() || self.drain.is_some())
+            && self.receiver.get_unacknowledged_bytes() > 0
     }
 
     fn needs_stop(&self) -> bool {

@@ -589,3 +589,41 @@ fn far_end_releases_a_stream_whose_final_acknowledgement_was_lost() {
         );
     }
 }
+
+#[test]
+fn far_end_releases_a_stream_whose_reply_and_end_find_no_application() {
+    for far_end in [EXIT, ENDPOINT] {
+        let mut case = open_stream(far_end, 100);
+        get_application(&mut case).write_limit = usize::MAX;
+        run_for(&mut case, 15 * SECOND);
+        case.network.nodes[CLIENT].is_paused = true;
+        get_application(&mut case).reset_connection();
+        get_server(&mut case).write_limit = usize::MAX;
+        run_in_steps(&mut case, SECOND / 2);
+        start_outage(&mut case);
+        case.network.nodes[CLIENT].is_paused = false;
+        end_outage_after(&mut case, MINUTE);
+        run_for(&mut case, 10 * SECOND);
+        assert_eq!(count_streams(&case), 0);
+    }
+}
+
+#[test]
+fn far_end_releases_a_reset_stream_wherever_a_fault_interrupts_its_end() {
+    for step_count in 0..12 {
+        let mut case = open_stream(EXIT, 1000);
+        run_for(&mut case, SECOND);
+        case.network.nodes[CLIENT].is_paused = true;
+        get_server(&mut case).write_limit = 500;
+        run_in_steps(&mut case, SECOND / 100);
+        get_server(&mut case).reset_connection();
+        run_in_steps(&mut case, SECOND / 10);
+        case.network.nodes[CLIENT].is_paused = false;
+        (0..step_count).for_each(|_| run_in_steps(&mut case, SECOND / 1000));
+        start_outage(&mut case);
+        end_outage_after(&mut case, 10 * SECOND);
+        run_for(&mut case, MINUTE);
+        assert_eq!(get_application(&mut case).read_bytes, 500);
+        assert_eq!(count_streams(&case), 0, "step_count {step_count}");
+    }
+}

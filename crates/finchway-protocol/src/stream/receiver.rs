@@ -259,6 +259,11 @@ impl StreamReceiver {
         self.is_ended && self.get_acknowledgeable_offset() == self.received_offset
     }
 
+    /// Returns whether an acknowledgement on any circuit has covered the end of the stream.
+    pub fn has_ever_acknowledged_end(&self) -> bool {
+        self.is_ended && self.max_acknowledged_offset == self.received_offset
+    }
+
     fn get_acknowledgeable_offset(&self) -> u64 {
         if self.acknowledges_on_receipt {
             self.received_offset

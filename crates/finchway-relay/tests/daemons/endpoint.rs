@@ -401,3 +401,20 @@ async fn silent_connections_from_an_exits_address_do_not_block_its_link() {
         .check_echo(5000)
         .await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "the exit's address is locked out")]
+async fn idle_tls_connections_from_an_exits_address_do_not_block_its_link() {
+    let fixture = Fixture::start_with(false).await;
+    let (address, connector) = (fixture.settings.listen[0], Connector::new(None));
+    let identity = fixture.record.identity;
+    let mut idle_connections = Vec::new();
+    for _ in 0..140 {
+        idle_connections.extend(connector.connect(address, identity, Service::Link).await);
+    }
+    let exit_connector = Connector::new(Some(&IdentityKey::generate()));
+    let result = exit_connector
+        .connect(address, identity, Service::Link)
+        .await;
+    assert!(result.is_ok(), "the exit's address is locked out");
+}

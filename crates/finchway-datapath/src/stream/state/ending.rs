@@ -156,6 +156,8 @@ impl StreamState {
             connection.is_read_finished()
                 && self.sender.get_unsent_bytes() == 0
                 && !self.sender.has_messages()
+                // A client that has the reset never resumes, so a lost echo must not leave data behind.
+                && (matches!(self.side, Side::Client(_)) || self.is_input_acknowledged())
         };
         // An application that leaves before its reply expects nothing to be delivered.
         if !connection.has_failed()
@@ -176,6 +178,11 @@ impl StreamState {
         })
     }
 
+    pub(super) fn is_input_acknowledged(&self) -> bool {
+        self.sender.get_buffered_bytes() == 0
+            && (self.sender.is_finished() || !self.sender.is_ended())
+    }
+
     pub(super) fn is_unopened(&self) -> bool {
         matches!(&self.side, Side::Client(client) if !client.has_opened())
     }
@@ -183,7 +190,11 @@ impl StreamState {
     /// Returns whether a fault could still lose the reset, or the data before it.
     pub fn needs_reset_confirmation(&self) -> bool {
         // The other end may then have finished, and would not answer.
-        let has_ended = self.sender.is_finished() && self.receiver.is_end_acknowledgeable();
+        let has_ended = self.sender.is_finished()
+            && match self.side {
+                Side::Client(_) => self.receiver.has_ever_acknowledged_end(),
+                Side::Far(_) => self.receiver.is_end_acknowledgeable(),
+            };
         let has_peer =
             !matches!(&self.side, Side::Client(client) if client.get_far_end().is_none());
         has_peer && self.needs_circuit() && !has_ended

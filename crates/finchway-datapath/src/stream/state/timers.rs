@@ -80,9 +80,7 @@ impl StreamState {
         // A client that has sent data repeats the open only here.
         let is_abandoned = !far_end.is_open_at_client && self.receiver.get_received_offset() == 0;
         // A client that resumes too late gets a reset, which is all that this stream has left for it.
-        let has_only_reset = self.pending_reset.is_some()
-            && self.sender.get_buffered_bytes() == 0
-            && (self.sender.is_finished() || !self.sender.is_ended());
+        let has_only_reset = self.pending_reset.is_some() && self.is_input_acknowledged();
         now - since >= get_resume_timeout()
             || ((is_abandoned || has_only_reset) && self.is_expendable(now))
     }

@@ -16,7 +16,8 @@ const CONNECTION_BYTES: u64 = 272;
 const MIN_HEADER_SHARE: f64 = 66.0 / 1448.0;
 
 /// Runs a download beside connections without data. `host` leads through the node `name`.
-fn assert_rate_covers_connections(name: &str, kind: &str, host: &str) {
+/// Returns the share of `bandwidth_rate` that the node's Ethernet frames have taken.
+fn assert_rate_covers_connections(name: &str, kind: &str, host: &str) -> f64 {
     run_script("ip address add 192.0.2.1/32 dev lo; ip link set lo mtu 1500");
     let server = start_tcp_server_on("192.0.2.1", |mut socket| {
         if socket.read_exact(&mut [0]).is_ok() {
@@ -48,6 +49,12 @@ fn assert_rate_covers_connections(name: &str, kind: &str, host: &str) {
             .as_u64()
             .unwrap()
     };
+    run_script(&format!(
+        "nft 'table ip rate {{ chain output {{ type filter hook output priority 0
+            tcp sport {} counter; tcp dport {} counter; }}; }}'",
+        node.address.unwrap().port(),
+        server.port()
+    ));
     let (started_at, initial_bytes) = (Instant::now(), fetch_sent_bytes());
     let repeat_connections = || {
         let mut count = 0;
@@ -70,14 +77,43 @@ fn assert_rate_covers_connections(name: &str, kind: &str, host: &str) {
         share < 1.05,
         "{name} sent {share:.2} times bandwidth_rate with {connection_count} connections"
     );
+    let counters = run_script(
+        "nft list ruleset | awk '/counter/ { sum += $NF + 14 * $(NF - 2) } END { print sum }'",
+    );
+    let frame_bytes: f64 = String::from_utf8(counters).unwrap().trim().parse().unwrap();
+    frame_bytes / started_at.elapsed().as_secs_f64() / RATE_BYTES as f64
 }
 
 #[test]
 fn exit_counts_the_empty_segments_of_short_connections() {
-    run_in_namespaces(|| assert_rate_covers_connections("exit0", "relay", "192.0.2.1"));
+    run_in_namespaces(|| _ = assert_rate_covers_connections("exit0", "relay", "192.0.2.1"));
 }
 
 #[test]
 fn endpoint_counts_the_empty_segments_of_short_connections() {
-    run_in_namespaces(|| assert_rate_covers_connections("service", "endpoint", "service.finch"));
+    run_in_namespaces(|| {
+        _ = assert_rate_covers_connections("service", "endpoint", "service.finch")
+    });
+}
+
+/// An expected failure that a starved node does not show, so it only reports its outcome.
+#[test]
+fn exit_with_short_connections_stays_below_its_ceiling() {
+    let result = std::panic::catch_unwind(|| {
+        run_in_namespaces(|| {
+            run_script("ip link set lo gso_max_segs 1");
+            let share = assert_rate_covers_connections("exit0", "relay", "192.0.2.1");
+            if share > 1.0 {
+                eprintln!("exit0 sent {share:.3} times bandwidth_rate");
+                // A panic would be caught in this process too.
+                std::process::exit(1);
+            }
+        });
+    });
+    let outcome = if result.is_err() {
+        "showed"
+    } else {
+        "did not show"
+    };
+    eprintln!("expected failure: the excess over bandwidth_rate {outcome}");
 }
