@@ -45,6 +45,29 @@ Untried: relays hold a circuit's queue from a notice until its link recovers. Th
 
 After that, 526 random faults in six runs had teardowns of at most 4.4 s, and no false one.
 
+## Open: short faults that delay the last cell
+
+`fault-random-moves` exceeded 5 s after the changes for [the slow client](n-slow-client-uplink.md), but they are not the cause. With 60 s of seeds 7011 and 7012, the daemon before them took 5.1 and 5.4 s in two of four runs.
+After them, seed 7011 took 4.8 and 5.5 s.
+
+All three late teardowns were a far end's probe timeout after a long fault of the client. The guard timed out by 2.9 s, but four to six short faults on the same circuit held up its `Destroy`. One trace:
+
+| Seconds | Event |
+|---|---|
+| -0.7 to 0.3 | The guard is cut off |
+| 0 | The client is paused |
+| 0.6 to 1.9, 2.0 to 2.5 | The exit is cut off, then the middle |
+| 2.7 | The client's last cell reaches the exit, and restarts its wait of 2.8 s |
+| 3.4 to 4.4 | The middle tears the circuit down, but is cut off again |
+| 5.5 | The exit times out |
+
+So TCP's retransmissions act like the queue above. Cells are logged only in samples, so for the other two we infer a late cell or notice from the time of the teardown.
+
+**A failed attempt.** On a circuit without bulk, a cell that arrived long after an unanswered probe deferred the teardown by only 2.05 s. That spares the slow transfers which the earlier attempt broke.
+But two of the three traces were transfers. Two of six runs still took 5.1 and 5.8 s, and another had a false teardown, against none in the six runs above. We discarded it.
+
+Untried: cells state when they were sent, as heartbeats do, so that an old one defers nothing. `fault-random-moves` is the expected failure.
+
 ## Cost
 
 Twice the heartbeats: by calculation 3.3 kbit/s on each idle link with circuits, and more wake-ups of an idle client. [The busy middle](f53-busy-and-random-networks.md), which is short of CPU, moved a quarter to a third less in single runs. A link survives 2.75 s of silence instead of 2.95. Stall notices may come every 3 s instead of 4.

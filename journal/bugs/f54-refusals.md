@@ -42,10 +42,12 @@ Peers repeat only that one, so any other refusal still fails their scenarios. A 
 | 115%, and of 10 Mbit/s at least: 401 | 0.61-0.89 s (6) | 52 to 86 refusals in each of 6 runs |
 | **125%, likewise: 437** | 0.58-0.86 s (7) | No refusal in 4 runs |
 
-`scripts/check-promises` requires the refusals. On 12 more seeds and both kernels the wait was 0.58 to 1.10 s, and over 1 s in 2 of 24 runs; no open of `cold-wake` failed.
+`scripts/targets.toml` requires the refusals. That line was first in `promises.toml`, where it failed every run, because `check-promises` removes a scenario's own targets. On 12 more seeds and both kernels the wait was 0.58 to 1.10 s, and over 1 s in 2 of 24 runs; no open of `cold-wake` failed.
 We made no real-time run.
 
 **Cost.** A fast cold relay also refuses such a burst at first: 22 to 662 times in `pushed-messages`, `mass-resume`, `typing-1000` and `idle-streams`, one run each. No open failed.
 
 **Open.** Those refusals have a p99 of 12 to 48 ms beyond the round trip, so the last three scenarios and `cold-burst` miss the check of 10 ms. The relay decides on arrival. Most of the time passes before that,
 apparently while a client's 250 requests wait for its quiet link's congestion window. Letting setup frames share packets for 1 ms made it worse (9 to 63 ms, 12 runs). A line below 10 Mbit/s can still admit 437 circuits, unless it has `bandwidth_rate`.
+
+With shortened phases, the p99 was 13 to 16 ms in five runs of `typing-1000`, 13 ms in one of `mass-resume`, and 22 ms in one of `idle-streams`. Only the first is an expected failure in CI, since the others take over twice as long.
