@@ -227,6 +227,27 @@ mod tests {
         assert!(rates.iter().all(|&rate| rate > 175_000.0));
     }
 
+    /// A known issue. See `journal/bugs/n-foreign-queue-limits-downloads.md`.
+    #[test]
+    #[should_panic(expected = "Q2")]
+    fn downloads_recover_soon_after_another_programs_short_upload() {
+        let rates = simulate_download(20, |second, _| second == 6);
+        let is_recovered = rates[90..].iter().all(|&rate| rate == DOWNLINK_RATE);
+        assert!(is_recovered, "Q2: the limit outlasted the upload by 2 s");
+    }
+
+    /// A known issue. See `journal/bugs/n-remote-application-limits-downloads.md`.
+    #[test]
+    #[should_panic(expected = "Q2")]
+    fn downloads_for_a_remote_application_fill_the_shared_interface() {
+        const INTERFACE_RATE: f64 = 625_000.0;
+
+        let rates = simulate_download(30, |_, output_rate| output_rate / 0.04 > INTERFACE_RATE);
+        let delivered_rates = rates.iter().map(|rate| rate.min(INTERFACE_RATE));
+        let mean_rate = delivered_rates.sum::<f64>() / rates.len() as f64;
+        assert!(mean_rate > 0.9 * INTERFACE_RATE, "Q2: {mean_rate} B/s");
+    }
+
     #[test]
     fn another_programs_queue_limits_downloads_only_briefly() {
         let lasting_rates = simulate_download(100, |_, _| true);
