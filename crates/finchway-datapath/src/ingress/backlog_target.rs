@@ -128,13 +128,29 @@ mod tests {
         }))
     }
 
-    #[test]
-    fn a_writer_is_woken_between_two_steps_of_its_readers_window() {
-        let input = measure_read_ahead(100_000_000, MemoryPressure::Low);
+    /// Asserts that a third of the writer's send buffer becomes free every 40 s.
+    fn check_writer_is_woken(memory_pressure: MemoryPressure) {
+        let input = measure_read_ahead(100_000_000, memory_pressure);
         for seconds in input[..100].windows(40) {
-            assert!(seconds.iter().sum::<usize>() > 1_400_000, "{input:?}");
+            assert!(
+                seconds.iter().sum::<usize>() > 1_400_000,
+                "the writer stayed blocked: {input:?}"
+            );
         }
         assert!(input.iter().sum::<usize>() < MAX_READ_AHEAD_BYTES + 5000);
+    }
+
+    #[test]
+    fn a_writer_is_woken_between_two_steps_of_its_readers_window() {
+        check_writer_is_woken(MemoryPressure::Low);
+    }
+
+    /// Known issue: nothing is read ahead once 60% of the memory for windows is used.
+    /// If this no longer panics, remove the issue from the README.
+    #[test]
+    #[should_panic(expected = "the writer stayed blocked")]
+    fn a_writer_is_woken_under_memory_pressure_too() {
+        check_writer_is_woken(MemoryPressure::Moderate);
     }
 
     #[test]

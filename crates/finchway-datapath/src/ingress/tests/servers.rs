@@ -701,3 +701,22 @@ fn a_backlog_outlasts_the_backoff_of_a_server_whose_segments_were_dropped() {
     exit.run_for(backoff.saturating_sub(100));
     assert!(exit.streams[key].unsent_bytes > 0, "{backoff}");
 }
+
+/// Known issue: overdue requests leave together, each with the window of a first flight.
+/// If this no longer panics, remove the issue from the README.
+#[test]
+#[should_panic(expected = "the downlink queued")]
+fn streams_that_opened_sequentially_build_no_queue_when_they_wake_together() {
+    let mut exit = Exit::new();
+    let keys = [(); 160].map(|()| {
+        exit.run_for(30);
+        exit.initial_window_bytes = exit.downlink.reserve_window().get_bytes();
+        exit.send_request(20, 200)
+    });
+    exit.run_for(2500);
+    for key in keys {
+        exit.repeat_request(key, 20_000);
+    }
+    let max_queue = exit.run_for(1500);
+    assert!(max_queue < 50.0, "the downlink queued {max_queue} ms");
+}
