@@ -64,7 +64,7 @@ Cut replies, with a new network for each cell, one run each, and CUBIC at the se
 taking it back gives 0.91 to 1.01 s, against 0.87 to 0.99 s at first. Widening a distant server's first buffer saved the reused connections above (4 of 90, 0 of 30), together with more
 first flights, but `repeated-wake` then added 871 ms.
 
-## Still open: distant servers whose streams open together
+## The limit: distant servers whose streams open together
 
 A distant server sends one flight of 14,480 bytes before its `close`, and only as much of it as the window admits. On a new connection, that is the handshake's window: Linux raises `rcv_ssthresh` only for data that arrives.
 Nor can a window be withdrawn, and a request cannot wait for over a second. So `n` streams with a first flight each need `n × 14,480` bytes within that second, which is at most 80 streams on 10 Mbit/s, where 315 are admitted.
@@ -76,7 +76,7 @@ A first flight for all is therefore impossible under P4. Whatever the first stre
 | 4 | 863 to 1,220 | 2 of 11 |
 | 8 | 875 to 1,124 | 2 of 3 |
 
-A line that is known to be faster has one more for each 5 to 7 Mbit/s. Not tried: delaying a `connect` until a first flight is free, which would make each open wait for the round trips of earlier ones.
+A line that is known to be faster has one more for each 5 to 7 Mbit/s.
 The application gets a reset, never a clean end, and Finchway has accepted none of the missing bytes.
 
 **Tests.** `idle_streams_leave_a_new_one_a_first_flight_within_the_same_total`, `a_single_stream_after_a_near_server_gets_the_ordinary_window` and
@@ -85,3 +85,33 @@ The application gets a reset, never a clean end, and Finchway has accepted none 
 `simultaneous_streams_on_a_slow_line_each_admit_a_first_flight` is expected to fail.
 
 **Cost.** 1 ms on each answer of a near server that is not on loopback.
+
+## The third repair: a delayed `connect`
+
+An exit's connections now queue for a window that admits a first flight (`exit/window_queue.rs`). Each waits at most 0.4 s, and none waits once no such window has become free for 0.15 s, as with silent streams.
+
+Cut replies of 12 kB, from a server 10 ms away, on separate processes. Each figure is one run.
+
+| Connections | Plain TCP | Before | After |
+|---|--:|--:|--:|
+| 30 at once, on a new exit | 0 to 1 | 28, 29 | 0, 1, 0 |
+| Then 200, 8 at a time | 0 to 7 | 83, 17 | 5, 7, 2 |
+| Then 30 at once, answered after 75 ms | 0 to 1 | 23 | 0, 0, 0 |
+| 30 at once, answered after 75 ms, on a new exit | 0 to 1 | 29, 29 | 19, 24 |
+
+**What failed.** A wait of 0.7 s put the first bytes of `symmetric-50` at 1.00 to 1.05 s. It still lost 24 of 30 replies that took 200 ms, and 9 of 30 prompt ones on overloaded cores.
+
+**Other promises**, in virtual time. Four runs each of `surge`, `cold-wake`, `browsers-8` and `symmetric-50` kept them; `browsers-8` misses two speed targets as before. One of two further runs of `cold-wake` had its known gap, 1.10 s.
+
+| Runs that fail | Before | After |
+|---|--:|--:|
+| `wake-all:symmetric-4`, P4 | 1 of 21 (1.24 s) | 1 of 20 (1.18 s) |
+| The same, refusals over 10 ms | 3 of 21 | 4 of 20 |
+| `wake-all:symmetric-10`, refusals over 10 ms | 3 of 5 | 4 of 4 |
+| `wake-all`, the same | Not run | 1 of 4 |
+
+**Cost.** Streams that open together wait: the last first byte of `symmetric-50` moves from 0.38 to 0.70 s. A silent stream can delay the next by 0.15 s.
+
+**Still open.** A window is held for the client's round trip too, so distant clients resemble the table's last row. Reused connections and endpoints with `bandwidth_rate` are unchanged.
+
+**Tests.** `simultaneous_streams_with_prompt_answers_each_admit_a_first_flight` fails without the wait. `silent_servers_and_long_queues_delay_a_connection_only_until_a_timeout` checks both bounds.

@@ -21,7 +21,16 @@ The first rule alone, with [windows that requests widen](f10-early-close-reply.m
 | After, in real time | 1 | 31 |
 
 **What remains.** Streams that were opened one by one keep 17 kB each, which [a reply before a reset](f10-early-close-reply.md) needs. If more of them than the line carries in 0.7 s then get large answers at the
-same instant, a queue forms. We did not run that case.
+same instant, a queue forms. **This is open**, and no fix has been tried: smaller windows would cut replies, and a longer hold would break P4.
+
+| Chat's added p99 behind 10 Mbit/s, ms; two virtual runs each | Started one by one | Started together |
+|---|--:|--:|
+| 80 streams fetch 20 kB, and later again at one instant | 413, 483 | 22, 23 |
+| 18 silent streams start downloads, beside four others | 30, 37 | 17, 25 |
+| The same on a line that was never loaded (`staggered-wake`) | 433, 463 | 132, 133 |
+
+The last row measures only 3 s, so its p99 is nearly the maximum. It is no worse than before the rules above, and reached 684 ms with chat idle beforehand. We did not trace why so few streams suffice there.
+That scenario and `streams_that_opened_sequentially_build_no_queue_when_they_wake_together`, whose model queues 446 ms, are expected failures.
 
 **Tests.** `streams_that_wake_together_repeatedly_build_no_queue` and `a_window_that_never_closes_reports_its_delay` fail without the rules.
 

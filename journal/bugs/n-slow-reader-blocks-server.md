@@ -39,3 +39,13 @@ alone is about half of that share.
 `reader_that_slows_down_blocks_its_server_for_less_than_a_minute` now asserts its bound.
 
 **Cost.** A paused or slow transfer holds up to 4 MiB more, and keeps its backlog longer. An endpoint's service moves at most about 4 MiB per round trip.
+
+## Still open: little memory
+
+Eight readers fell to 40 kB/s after 30 MB. With `max_queue_memory` of 32 MiB, three servers blocked for 72 to 83 s, against 48 s over plain TCP and 37 s at the default (one run each).
+`a_writer_is_woken_under_memory_pressure_too` is expected to fail. It checks the read-ahead's model, because the real case takes minutes.
+
+With 16 or 32 MiB, the exit also closed stalled streams within about 35 s, as its limits say: in 4 of 6 runs, against 1 of 6 before this fix. Larger backlogs may thus make that more frequent.
+We tried no refill for a stream over its share once under a third of the memory is free. One of four runs still closed six streams, so we did not keep it.
+
+**The real-time test** passed 20 simultaneous runs on nine busy cores, with longest waits of 29 to 37.5 s against its 60. The read-ahead's rate accounts for 35 s.
