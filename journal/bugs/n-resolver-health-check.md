@@ -11,7 +11,8 @@ And if that name's own domain broke, at a server that refuses the root, the exit
 
 **Tests.** `cached_names_hide_no_outage` and `failure_of_the_last_resolved_domain_is_no_outage` fail with the old questions. Both scripts pass now.
 
-**A regression.** At a server that refuses everything outside its own zone, one mistyped name then declared an outage, 4 of 4 times in another model's test. The check now also asks for a random name
-under the latest resolved one, and the script sees no outage. Test: `refusal_of_other_zones_is_no_outage`.
+**A regression.** At a server that refuses everything outside its own zone, one mistyped name then declared an outage, 4 of 4 times in another model's test. We added a random name
+under the latest resolved one, and a third model broke that both ways: a list of exact names refuses it too, and a local zone answers it during a real outage.
+The check now repeats the latest successful lookup, but only if the server has *refused* the others. Test: `refusal_of_other_names_is_no_outage`. A cache that refuses whatever it lacks looks like such a list until that name expires.
 
 **Cost.** Up to four lookups in 5 s.

@@ -18,7 +18,10 @@ use std::{
 };
 
 use futures_util::future::select_ok;
-use hickory_proto::rr::{Name, RData, RecordType};
+use hickory_proto::{
+    op::ResponseCode,
+    rr::{Name, RData, RecordType},
+};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -78,8 +81,8 @@ pub struct Resolver {
     health_check_due: Notify,
     /// The latest failed or slow lookup, which the next health check repeats.
     unanswered_question: Mutex<Option<Question>>,
-    /// The latest name that had records. Its zone may be the only one that the servers resolve.
-    resolved_name: Mutex<Option<Name>>,
+    /// The latest lookup that gave records.
+    resolved_question: Mutex<Option<Question>>,
     outage: Mutex<Option<String>>,
 }
 
@@ -173,16 +176,21 @@ impl Resolver {
                 self.health_check_due.notified().await;
                 continue;
             }
-            let [first_domain, second_domain] = HEALTH_CHECK_DOMAINS.map(parse_name);
-            let resolved_name = self.resolved_name.lock().clone();
-            let questions = [first_domain, second_domain, resolved_name].map(|domain| {
+            let questions = HEALTH_CHECK_DOMAINS.map(parse_name).map(|domain| {
                 let label = format!("{:016x}", rand::random::<u64>());
                 let name = domain?.prepend_label(label).ok()?;
                 Some((name, &[RecordType::A][..]))
             });
             let queries = questions.iter().flatten().chain(&question);
             let queries = queries.map(|(name, types)| Box::pin(self.query_servers(name, types)));
-            let result = select_ok(Vec::from_iter(queries)).await.map(drop);
+            let mut result = select_ok(Vec::from_iter(queries)).await.map(drop);
+            // A server with a list of allowed names or zones refuses all others, and still works.
+            let resolved_question = self.resolved_question.lock().clone();
+            if let (Err(cause), Some((name, types))) = (&result, resolved_question)
+                && cause.contains(ResponseCode::Refused.to_str())
+            {
+                result = self.query_servers(&name, types).await.map(drop);
+            }
             if let Err(cause) = result
                 && self.outage.lock().replace(cause.clone()).is_none()
             {
@@ -229,7 +237,7 @@ impl Resolver {
             .as_ref()
             .is_some_and(|answer| !answer.records.is_empty())
         {
-            *self.resolved_name.lock() = Some(name.clone());
+            *self.resolved_question.lock() = Some((name.clone(), types));
         }
         answer.ok_or_else(|| {
             self.request_health_check(&name, types);

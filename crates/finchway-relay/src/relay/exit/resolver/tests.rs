@@ -31,10 +31,10 @@ enum Mode {
     RefusingRoot,
     /// Answers 0.0.0.0 for `filtered.test`.
     FilteringByAddress,
-    /// Answers for the root and `a.test` only, like a cache whose upstream server has failed.
+    /// Answers for the root and the zone `a.test` only, like a cache whose upstream server has failed.
     CacheOnly,
-    /// Refuses every name outside `test`.
-    SingleZone,
+    /// Refuses every name but `a.test`.
+    SingleName,
     /// Has an IPv6 address too, and sends it 600 ms late.
     LateForIpv6,
     NotRecursive,
@@ -129,10 +129,10 @@ impl NameServer {
                     .answers
                     .push(Record::from_rdata(query.name, 1, data));
             }
-            (Mode::SingleZone, name, _) if !name.ends_with(".test.") => {
+            (Mode::SingleName, name, _) if name != "a.test." => {
                 metadata.response_code = ResponseCode::Refused
             }
-            (Mode::CacheOnly, name, _) if name != "." && name != "a.test." => {
+            (Mode::CacheOnly, name, _) if name != "." && !name.ends_with("a.test.") => {
                 metadata.response_code = ResponseCode::ServFail
             }
             (Mode::LateForIpv6, _, RecordType::AAAA) => {
@@ -532,8 +532,8 @@ async fn a_server_without_any_records_is_an_outage() {
 }
 
 #[tokio::test]
-async fn refusal_of_other_zones_is_no_outage() {
-    let resolver = create_resolver(&[&*NameServer::start(Mode::SingleZone).await]);
+async fn refusal_of_other_names_is_no_outage() {
+    let resolver = create_resolver(&[&*NameServer::start(Mode::SingleName).await]);
     resolver.resolve_host("a.test").await.unwrap();
     resolver.resolve_host("a.example").await.unwrap_err();
     timeout(Duration::from_secs(1), resolver.check_health())
