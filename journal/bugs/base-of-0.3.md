@@ -36,3 +36,15 @@ The capability in a relay's record stays 1. Raising it would have made every rel
 | 32 at a time | 5,378, 5,616, 5,053 | 5,417, 5,230, 4,810 |
 | The same, each with its own credentials | 2,111, 2,387, 2,340 | 1,972, 1,919, 1,847 |
 | The same through `connect` | 1,595, 1,598, 1,740 | 1,270, 1,319, 1,159 |
+
+The same comparison of `b52484f` and `5e86091` covers most later fixes. We did not trace the last row, whose time is the client's CPU time.
+
+| | Before | After |
+|---|---|---|
+| 1 GiB down through `connect`, s | 2.54, 2.25, 2.45 | 2.89, 2.29, 2.59 |
+| Up to an endpoint | 3.92, 3.99, 3.59 | 3.96, 3.57, 3.73 |
+| Short SOCKS streams a second, one at a time | 548, 547, 544 | 509, 501, 525 |
+| 32 at a time, each with its own credentials | 2,236, 2,152, 2,311 | 1,703, 1,803, 2,074 |
+| The same through `connect` | 1,277, 1,321, 1,394 | 1,062, 1,021, 1,014 |
+| Opening 10,000 connections, s | 1.76, 1.75, 1.79 | 2.04, 2.17, 2.07 |
+| Fetching 10 kB on each at once, s | 1.55, 1.28, 1.37 | **5.02, 4.83, 6.22** |

@@ -33,3 +33,4 @@ A model that wrote none of these checked them.
 | `early_response_reaches_an_application_that_reads_after_its_upload` | Permits `Connection: close` | Every other byte is still compared |
 | `the_acks_of_all_links_fit_the_uplinks_ceiling` | Lower expected rates | Still exact |
 | The load generator's peers | Repeat a request that was refused during an uplink test | A client does the same, and the refusal's delay is still checked. Any other refusal fails |
+| `finished_stream_whose_last_acknowledgement_is_lost_lasts_for_the_resume_timeout` | Its client stays offline | It had expected a leak. The assertions are the same, and the online case has its own test |

@@ -171,7 +171,11 @@ impl StreamState {
     /// Returns whether only an acknowledgement keeps the other end from closing its socket gracefully
     /// if a node stops ([`Self::may_close_gracefully`]), or from sending its reset.
     fn is_acknowledgement_awaited(&self) -> bool {
-        (self.sender.is_ended() || self.drain.is_some())
+        // One for each small write to a slow server would exceed the client's limit on cells without data.
+        let is_partial =
+            matches!(self.side, Side::Far(_)) && self.receiver.get_undelivered_bytes() > 0;
+        !is_partial
+            && (self.sender.is_ended() || self.drain.is_some())
             && self.receiver.get_unacknowledged_bytes() > 0
     }
 

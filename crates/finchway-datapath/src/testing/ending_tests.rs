@@ -627,3 +627,9 @@ fn far_end_releases_a_reset_stream_wherever_a_fault_interrupts_its_end() {
         assert_eq!(count_streams(&case), 0, "step_count {step_count}");
     }
 }
+
+/// The fuzzer's input selects a half-closed server whose socket takes one byte at a time.
+#[test]
+fn half_closed_server_that_reads_in_small_steps_causes_no_violation() {
+    super::run_case(include_bytes!("small_reads_case.bin"));
+}
