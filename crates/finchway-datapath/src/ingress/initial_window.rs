@@ -90,11 +90,6 @@ impl Downlink {
 }
 
 impl InitialWindow {
-    /// Returns whether a server can send its whole initial congestion window.
-    pub fn admits_first_flight(&self) -> bool {
-        self.byte_count >= BURST_WINDOW_BYTES
-    }
-
     pub(super) fn get_bytes(&self) -> usize {
         self.byte_count
     }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use finchway_protocol::reason::ResetReason;
-use finchway_transport::{Downlink, InitialWindow};
+use finchway_transport::Downlink;
 use ipnet::IpNet;
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -21,10 +21,7 @@ use prometheus_client::{
 use serde::{Deserialize, Serialize};
 use tokio::{net::TcpStream, time::timeout};
 
-use super::{
-    own_networks::read_interface_networks, port_health::PortHealth, resolver::Resolver,
-    window_queue::WindowQueue,
-};
+use super::{own_networks::read_interface_networks, port_health::PortHealth, resolver::Resolver};
 use crate::{
     admission::Holder, destination_pacer::DestinationPacer, server::connect_destination,
     throttle::Throttle,
@@ -57,7 +54,7 @@ pub struct ExitStatus {
 
 /// Lasts across reloads.
 pub struct ExitHost {
-    windows: WindowQueue,
+    downlink: Arc<Downlink>,
     pacer: DestinationPacer,
     resolver: Resolver,
     interface_networks: Mutex<Vec<IpNet>>,
@@ -77,7 +74,7 @@ impl ExitHost {
     ) -> Self {
         let now = Instant::now();
         let host = Self {
-            windows: WindowQueue::new(downlink),
+            downlink,
             resolver: Resolver::new(pacer.clone()),
             pacer,
             interface_networks: Mutex::default(),
@@ -139,13 +136,13 @@ impl ExitHost {
         circuit: Holder,
     ) -> Result<TcpStream, ResetReason> {
         self.pacer.reserve_connection(destination).await;
-        let window = if destination.ip().is_loopback() {
-            InitialWindow::default()
-        } else {
-            self.windows.reserve_window().await
-        };
         let started_at = Instant::now();
-        let mut connect = pin!(connect_destination(destination, source, window));
+        let window = (!destination.ip().is_loopback()).then(|| self.downlink.reserve_window());
+        let mut connect = pin!(connect_destination(
+            destination,
+            source,
+            window.unwrap_or_default()
+        ));
         let is_port_open = || {
             self.port_health
                 .lock()
