@@ -37,7 +37,7 @@ The capability in a relay's record stays 1. Raising it would have made every rel
 | The same, each with its own credentials | 2,111, 2,387, 2,340 | 1,972, 1,919, 1,847 |
 | The same through `connect` | 1,595, 1,598, 1,740 | 1,270, 1,319, 1,159 |
 
-The same comparison of `b52484f` and `5e86091` covers most later fixes. We did not trace the last row, whose time is the client's CPU time.
+The same comparison of `b52484f` and `5e86091` covers most later fixes. The last row is bound by the client's CPU. Its profile is flat, which fits many small writes since streams share cells.
 
 | | Before | After |
 |---|---|---|

@@ -115,3 +115,9 @@ Cut replies of 12 kB, from a server 10 ms away, on separate processes. Each figu
 **Still open.** A window is held for the client's round trip too, so distant clients resemble the table's last row. Reused connections and endpoints with `bandwidth_rate` are unchanged.
 
 **Tests.** `simultaneous_streams_with_prompt_answers_each_admit_a_first_flight` fails without the wait. `silent_servers_and_long_queues_delay_a_connection_only_until_a_timeout` checks both bounds.
+
+## The delayed connection was undone
+
+Another model's test ran six loops of small requests to a server 50 ms away. Each window stays reserved until its server answers, so an idle exit had two permits for everybody: it made 16 connections a second,
+and every other user's request took 0.4 s instead of 5 ms (42 of 42). That breaks P3 in plain use, while the old bug needs a server that closes with unread input, and loses no accepted byte. Commit `ee8eae6` has the code.
+Untried: a reservation that expires after a few milliseconds, or one queue per circuit.

@@ -9,3 +9,6 @@
 **Fix.** A far end acknowledges promptly only when it has delivered all that it has received, so at most once for each of the client's cells. An earlier acknowledgement could not complete the transfer anyway, so there is no cost.
 
 **Test.** `half_closed_server_that_reads_in_small_steps_causes_no_violation` replays the input, which fails without the fix.
+
+**The first suspicion was right too.** The next fuzzing run found eight half-closed streams whose uploads [shared each cell](n-shared-uploads.md), so that one cell drew eight acknowledgements. The client now permits its five answers
+for each stream's data in a cell. That gives a hostile exit more free cells on such circuits. Test: `separate_acknowledgements_of_a_shared_cell_cause_no_violation`, whose input fails without the fix.

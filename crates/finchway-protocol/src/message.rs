@@ -110,6 +110,7 @@ pub struct MoveRequest {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CellContent {
     pub data_length: usize,
+    pub data_message_count: u32,
     /// Its loss would delay an application.
     pub needs_receipt: bool,
     /// It holds more than a receipt.
@@ -126,6 +127,7 @@ impl CellContent {
 
         if let Message::Stream(_, Data(data)) = message {
             self.data_length += data.len();
+            self.data_message_count += 1;
         }
         self.needs_receipt |= matches!(
             message,

@@ -53,8 +53,11 @@ impl InputFilter {
     }
 
     pub fn record_sent_cell(&mut self, content: CellContent) {
-        self.permitted_answer_count +=
-            u64::from(ANSWERS_PER_CELL * u32::from(content.may_be_answered));
+        // Each stream that shares the cell may be answered separately.
+        let request_count = content
+            .data_message_count
+            .max(content.may_be_answered.into());
+        self.permitted_answer_count += u64::from(ANSWERS_PER_CELL * request_count);
     }
 
     /// A stream has left the circuit, and the far end may still send `credit` bytes for it.

@@ -237,7 +237,7 @@ impl Engine {
             if self.streams[key].is_drain_expendable(self.now) {
                 self.evict_stream(key, EvictionReason::DrainTimeout);
             } else if self.streams[key].is_expendable(self.now) {
-                self.fail_stream(key, ResetReason::ResumeTimeout);
+                self.fail_stream(key, self.streams[key].get_expiry_reason());
             }
         }
     }

@@ -401,7 +401,7 @@ impl Engine {
     pub(super) fn maintain_stream(&mut self, key: StreamKey) {
         let (now, stream) = (self.now, &self.streams[key]);
         if stream.has_expired(|| self.shared.get_resume_timeout(), now) {
-            return self.fail_stream(key, ResetReason::ResumeTimeout);
+            return self.fail_stream(key, self.streams[key].get_expiry_reason());
         }
         self.drain_stream(key);
         let stream = &mut *self.streams[key];

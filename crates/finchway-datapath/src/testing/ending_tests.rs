@@ -633,3 +633,30 @@ fn far_end_releases_a_reset_stream_wherever_a_fault_interrupts_its_end() {
 fn half_closed_server_that_reads_in_small_steps_causes_no_violation() {
     super::run_case(include_bytes!("small_reads_case.bin"));
 }
+
+/// The fuzzer's input selects eight uploads that share each cell, to half-closed servers.
+#[test]
+fn separate_acknowledgements_of_a_shared_cell_cause_no_violation() {
+    super::run_case(include_bytes!("shared_cells_case.bin"));
+}
+
+#[test]
+fn reset_that_a_long_outage_has_lost_keeps_its_reason() {
+    for step_count in 0..12 {
+        let mut case = open_stream(EXIT, 1000);
+        run_for(&mut case, 15 * SECOND);
+        case.network.nodes[CLIENT].is_paused = true;
+        get_server(&mut case).reset_connection();
+        (0..step_count).for_each(|_| run_in_steps(&mut case, SECOND / 1000));
+        start_outage(&mut case);
+        case.network.nodes[CLIENT].is_paused = false;
+        end_outage_after(&mut case, 100 * SECOND);
+        run_for(&mut case, 10 * SECOND);
+        let expected = StreamEvent::Closed(Err(ResetReason::ConnectionReset));
+        assert_eq!(
+            case.client.streams[0].last_event,
+            Some(expected),
+            "step_count {step_count}"
+        );
+    }
+}

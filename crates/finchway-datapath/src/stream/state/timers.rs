@@ -2,7 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use finchway_protocol::stream::{ACKNOWLEDGEMENT_DELAY, ACKNOWLEDGEMENT_THRESHOLD, RESUME_WINDOW};
+use finchway_protocol::{
+    reason::ResetReason,
+    stream::{ACKNOWLEDGEMENT_DELAY, ACKNOWLEDGEMENT_THRESHOLD, RESUME_WINDOW},
+};
 
 use super::{Side, StreamState};
 
@@ -83,6 +86,14 @@ impl StreamState {
         let has_only_reset = self.pending_reset.is_some() && self.is_input_acknowledged();
         now - since >= get_resume_timeout()
             || ((is_abandoned || has_only_reset) && self.is_expendable(now))
+    }
+
+    /// Returns the answer to a client that resumes after the stream's expiry.
+    pub fn get_expiry_reason(&self) -> ResetReason {
+        let lost_reset = self.pending_reset.filter(|reason| {
+            *reason == ResetReason::ConnectionReset && self.is_input_acknowledged()
+        });
+        lost_reset.unwrap_or(ResetReason::ResumeTimeout)
     }
 
     pub fn is_draining(&self) -> bool {
