@@ -621,3 +621,21 @@ fn finished_stream_frees_its_group_and_resumes_only_if_its_circuit_fails() {
     simulation.advance_time(2.0);
     assert_eq!(simulation.get_relays(index)[2], exit);
 }
+
+/// A known miss: any middle's refusal prolongs the resume timeout.
+#[test]
+#[should_panic(expected = "a stream has outlasted its resume timeout")]
+fn stream_of_a_silent_exit_is_reset_in_time_although_one_middle_is_full() {
+    for _ in 0..30 {
+        let mut simulation = Simulation::start([2, 3, 1]);
+        let index = simulation.open_stream(0);
+        let [_, middle, exit] = simulation.get_relays(index);
+        simulation.fail_node(middle, FULL);
+        simulation.fail_node(exit, SILENT);
+        simulation.advance_time(70.0);
+        assert!(
+            simulation.streams[index].result.is_some(),
+            "a stream has outlasted its resume timeout"
+        );
+    }
+}
