@@ -660,3 +660,10 @@ fn reset_that_a_long_outage_has_lost_keeps_its_reason() {
         );
     }
 }
+
+/// A known miss: with the fuzzer's input, the endpoint rejects an upload's offset at every resume.
+#[test]
+#[should_panic(expected = "stuck")]
+fn resumed_upload_continues_at_an_offset_that_its_far_end_has() {
+    super::run_case(include_bytes!("rejected_resume_case.bin"));
+}
