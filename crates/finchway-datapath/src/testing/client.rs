@@ -3,6 +3,7 @@
 use std::mem;
 
 use finchway_protocol::{
+    handshake::HandshakeRequest,
     identity::Identity,
     message::{ControlMessage, StreamToken, Target},
     reason::TeardownReason,
@@ -33,6 +34,8 @@ pub(super) struct ClientCircuit {
     pub health: CircuitHealth,
     path: Vec<usize>,
     hop_count: usize,
+    /// Unique to the circuit.
+    handshake: HandshakeRequest,
 }
 
 impl ClientCircuit {
@@ -99,11 +102,14 @@ impl Client {
         self.built_count += 1;
         path.extend((far_end == ENDPOINT).then_some(EXIT));
         path.push(far_end);
-        if let Some(address) = network.request_circuit(CLIENT, path[0], 0) {
+        let handshake =
+            HandshakeRequest::try_from(self.built_count.to_le_bytes().to_vec()).unwrap();
+        if let Some(address) = network.request_circuit(CLIENT, path[0], 0, handshake.clone()) {
             self.circuits.push(ClientCircuit {
                 address,
                 path,
                 hop_count: 0,
+                handshake,
                 health: CircuitHealth::Responsive,
             });
         }
@@ -192,7 +198,7 @@ impl Client {
         } else if let CircuitUpdate::Message(ControlMessage::Extended(_)) = update
             && let Some(&hop) = circuit.path.get(circuit.hop_count)
         {
-            let keys = create_hop_keys(circuit.hop_count as u8);
+            let keys = create_hop_keys(circuit.hop_count as u8, &circuit.handshake);
             node.post_to_circuit(
                 address,
                 CircuitCommand::AddHop(Identity([hop as u8; 32]), keys),
@@ -201,7 +207,10 @@ impl Client {
             if let Some(&next_hop) = circuit.path.get(circuit.hop_count) {
                 node.post_to_circuit(
                     address,
-                    CircuitCommand::SendMessage(create_extend_message(next_hop)),
+                    CircuitCommand::SendMessage(create_extend_message(
+                        next_hop,
+                        circuit.handshake.clone(),
+                    )),
                 );
             }
         } else if !matches!(update, CircuitUpdate::RoundTrip(_)) {

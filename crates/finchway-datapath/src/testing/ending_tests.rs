@@ -661,9 +661,8 @@ fn reset_that_a_long_outage_has_lost_keeps_its_reason() {
     }
 }
 
-/// A known miss: with the fuzzer's input, the endpoint rejects an upload's offset at every resume.
+/// The fuzzer's input selects two uploads on separate circuits, and a move request for one of them.
 #[test]
-#[should_panic(expected = "stuck")]
 fn resumed_upload_continues_at_an_offset_that_its_far_end_has() {
     super::run_case(include_bytes!("rejected_resume_case.bin"));
 }

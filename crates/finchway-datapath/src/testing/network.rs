@@ -64,11 +64,16 @@ pub(super) struct Network {
     pub permits: Arc<()>,
 }
 
-/// The same in both directions, so that the misbehaving peer can seal cells without a handshake.
-pub(super) fn create_hop_keys(position: u8) -> HopKeys {
+/// The ciphers are the same in both directions, so that the misbehaving peer can seal cells without a
+/// handshake. `handshake` selects the circuit's token, which move requests need to be unique.
+pub(super) fn create_hop_keys(position: u8, handshake: &[u8]) -> HopKeys {
+    let mut backward = [position; 32];
+    for (key_byte, handshake_byte) in backward[16..].iter_mut().zip(handshake) {
+        *key_byte ^= handshake_byte;
+    }
     HopKeys {
         forward: [position; 32],
-        backward: [position; 32],
+        backward,
         transcript_hash: [0; 32],
     }
 }
@@ -77,12 +82,12 @@ pub(super) fn create_handshake() -> (HandshakeRequest, HandshakeReply) {
     Default::default()
 }
 
-pub(super) fn create_extend_message(node: usize) -> ControlMessage {
+pub(super) fn create_extend_message(node: usize, handshake: HandshakeRequest) -> ControlMessage {
     ControlMessage::Extend {
         address: SocketAddr::from(([127, 0, 0, 1], node as u16)).into(),
         identity: Identity([node as u8; 32]),
         purpose: CircuitPurpose::Normal,
-        handshake: create_handshake().0,
+        handshake,
     }
 }
 
@@ -146,6 +151,7 @@ impl Network {
         node: usize,
         neighbor: usize,
         position: u8,
+        handshake: HandshakeRequest,
     ) -> Option<Address> {
         if !self.links.contains_key(&(node, neighbor)) && neighbor < NODE_COUNT && neighbor != node
         {
@@ -157,7 +163,7 @@ impl Network {
         let request = CreateRequest {
             position,
             purpose: CircuitPurpose::Normal,
-            handshake: create_handshake().0,
+            handshake,
         };
         let now = self.get_node_time(node);
         let key = self.nodes[node].workers[worker]
@@ -230,7 +236,7 @@ impl Network {
                     .links
                     .retain(|&(owner, _), link| owner != node || *link != (worker, key)),
                 Effect::CircuitRequested { key, request, .. } => {
-                    self.admit_circuit(node, Address { worker, key }, request.position)
+                    self.admit_circuit(node, Address { worker, key }, &request)
                 }
                 effect if node == CLIENT => self.client_effects.push((worker, effect)),
                 Effect::Circuit(key, update) => {
@@ -241,11 +247,12 @@ impl Network {
         }
     }
 
-    fn admit_circuit(&mut self, node: usize, circuit: Address, position: u8) {
+    fn admit_circuit(&mut self, node: usize, circuit: Address, request: &CreateRequest) {
+        let position = request.position;
         let command = if node == CLIENT || mem::take(&mut self.refuses_next_circuit) {
             CircuitCommand::Refuse(RefusalReason::Role)
         } else {
-            let onion = Onion::for_hop(position, &create_hop_keys(position));
+            let onion = Onion::for_hop(position, &create_hop_keys(position, &request.handshake));
             self.nodes[node]
                 .post_to_circuit(circuit, CircuitCommand::Accept(create_handshake().1, onion));
             self.positions.insert((node, circuit), position);
@@ -268,12 +275,13 @@ impl Network {
                 None,
                 CircuitUpdate::Message(ControlMessage::Extend {
                     address: HopAddress::Socket(address),
+                    handshake,
                     ..
                 }),
             ) => {
                 let position = self.positions.remove(&(node, circuit));
                 match position.and_then(|position| {
-                    self.request_circuit(node, address.port().into(), position + 1)
+                    self.request_circuit(node, address.port().into(), position + 1, handshake)
                 }) {
                     Some(next) => {
                         self.extensions.insert((node, next), circuit);

@@ -197,7 +197,7 @@ impl PeerLink {
     fn add_onion(&mut self, circuit_id: CircuitId, position: u8) {
         self.onions.insert(
             circuit_id,
-            Onion::for_hop(position, &create_hop_keys(position)),
+            Onion::for_hop(position, &create_hop_keys(position, &[])),
         );
     }
 }
@@ -234,7 +234,12 @@ fn choose_message(choices: &mut Choices<'_>) -> Message<'static> {
         credit_limit,
     };
     let message = match choices.choose_index(19) {
-        0 => return Message::Control(create_extend_message(choices.choose_index(PEER + 1))),
+        0 => {
+            return Message::Control(create_extend_message(
+                choices.choose_index(PEER + 1),
+                create_handshake().0,
+            ));
+        }
         1 => return Message::Control(ControlMessage::Extended(create_handshake().1)),
         2 | 3 => StreamMessage::Opened(resume_point),
         4 | 5 => StreamMessage::Data(&[7; 2048][..choices.choose_size(11)]),
