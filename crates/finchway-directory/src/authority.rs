@@ -4,6 +4,7 @@ mod catch_up;
 mod chain_recovery;
 mod clock_steps;
 mod connectivity;
+mod denials;
 pub mod history;
 mod history_transfer;
 mod listener;
@@ -35,8 +36,8 @@ use tokio::task::JoinSet;
 
 pub use self::membership::{Membership, RelaySet};
 use self::{
-    clock_steps::ClockSteps, history::HistoryTable, history_transfer::HistoryReports,
-    table::RelayTable,
+    clock_steps::ClockSteps, denials::RecentRelays, history::HistoryTable,
+    history_transfer::HistoryReports, table::RelayTable,
 };
 use crate::{
     DirectoryError, DirectoryHandle, DirectorySettings, DirectoryStatus,
@@ -103,6 +104,7 @@ struct AuthorityState {
     table: Mutex<RelayTable>,
     histories: Mutex<HistoryTable>,
     clock_steps: Mutex<ClockSteps>,
+    recent_relays: Mutex<RecentRelays>,
     history_reports: Mutex<HistoryReports>,
     data_directory: Arc<DataDirectory>,
     /// Set once enough peers have answered to form a majority.
@@ -146,6 +148,7 @@ impl Authority {
             )),
             histories: Mutex::new(HistoryTable::load(&data_directory)),
             clock_steps: Mutex::new(ClockSteps::load(&data_directory)),
+            recent_relays: Mutex::default(),
             history_reports: Mutex::new(history_reports),
             data_directory,
             store,

@@ -28,6 +28,8 @@ pub const UNSTABLE_FLAG: u32 = 2;
 /// The authority could not test the relay's address of that IP version.
 pub const UNVERIFIED_IPV4_FLAG: u32 = 4;
 pub const UNVERIFIED_IPV6_FLAG: u32 = 8;
+/// The entry does not list the relay, but says that the operator has excluded it.
+pub const DENIED_FLAG: u32 = 16;
 /// Hashing in batches keeps the encoded list, 0.6 MB for 6,500 relays, out of memory.
 const HASH_BATCH_SLOTS: usize = 128;
 
@@ -199,7 +201,20 @@ impl SignedList {
         self.signed_header.is_some() && !self.header.is_from_future(now)
     }
 
+    /// Omits denials.
     pub fn iter_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.iter_slot_entries()
+            .filter(|entry| !entry.has_flag(DENIED_FLAG))
+    }
+
+    pub fn iter_denied_relays(&self) -> impl Iterator<Item = Identity> {
+        let denials = self
+            .iter_slot_entries()
+            .filter(|entry| entry.has_flag(DENIED_FLAG));
+        denials.map(|entry| entry.record.identity)
+    }
+
+    fn iter_slot_entries(&self) -> impl Iterator<Item = &Entry> {
         self.body
             .slots
             .iter()

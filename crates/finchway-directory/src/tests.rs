@@ -5,6 +5,7 @@ mod authority_rules;
 mod bandwidth;
 mod clocks;
 mod compatibility;
+mod denials;
 mod diffs;
 mod exit_policies;
 mod fallback;

@@ -3,9 +3,12 @@
 mod guards;
 mod votes;
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
+use std::{
+    collections::HashSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use finchway_protocol::identity::Identity;
@@ -13,7 +16,7 @@ use rand::Rng;
 
 use self::{
     guards::GuardThresholds,
-    votes::{apply_network_limits, combine_lists},
+    votes::{apply_network_limits, combine_denials, combine_lists},
 };
 use crate::{
     DirectorySettings, RelayRecord,
@@ -29,6 +32,7 @@ use crate::{
 pub struct NetworkView {
     /// Sorted by identity.
     entries: Vec<Entry>,
+    denied_relays: HashSet<Identity>,
     position_weights: PositionWeights,
     guard_thresholds: GuardThresholds,
     testing_network: bool,
@@ -61,6 +65,13 @@ impl NetworkView {
         }
         let time = find_majority_time(lists.iter().copied(), majority).unwrap_or(0);
         Self::from_entries(entries, time, settings.testing_network)
+            .with_denied_relays(combine_denials(lists, majority))
+    }
+
+    /// Adds to the relays for which [`Self::is_denied`] is true.
+    pub fn with_denied_relays(mut self, relays: impl IntoIterator<Item = Identity>) -> Self {
+        self.denied_relays.extend(relays);
+        self
     }
 
     /// Builds a view without authorities from records and their weights, for simulations and tests.
@@ -83,6 +94,7 @@ impl NetworkView {
             }),
             guard_thresholds,
             entries,
+            denied_relays: HashSet::new(),
             testing_network,
             time: AtomicU64::new(time),
         }
@@ -95,6 +107,7 @@ impl NetworkView {
                 .is_some_and(|other| other.roles == record.roles && other.family == record.family)
         });
         Self::from_entries(self.entries, self.time.into_inner(), self.testing_network)
+            .with_denied_relays(&self.denied_relays | &other.denied_relays)
     }
 
     /// Returns the Unix time that a majority of the lists has reached, or 0 without a majority.
@@ -109,6 +122,11 @@ impl NetworkView {
 
     pub fn get_relay(&self, identity: &Identity) -> Option<&Arc<RelayRecord>> {
         self.get_entry(identity).map(|entry| &entry.record)
+    }
+
+    /// Returns whether an unlisted relay is one that most authorities have recently excluded.
+    pub fn is_denied(&self, identity: &Identity) -> bool {
+        self.denied_relays.contains(identity)
     }
 
     pub fn get_relay_count(&self) -> usize {

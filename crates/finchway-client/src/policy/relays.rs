@@ -12,7 +12,8 @@ pub struct Relays {
     pub view: Arc<NetworkView>,
     /// `false` while `view` holds only the lists that the previous run stored.
     pub is_current: bool,
-    /// By role, the relays of the last usable view that have since lost it while others kept it.
+    /// By role, the relays of the last usable view that have since been denied, or lost it while others
+    /// kept it.
     pub withdrawn_relays: [HashSet<Identity>; Role::ALL.len()],
     pub settings: PathSettings,
 }
@@ -28,7 +29,7 @@ impl Relays {
             for relay in resume_view.iter_relays() {
                 match self.view.get_relay(&relay.identity).map(has_role) {
                     Some(true) => withdrawn_relays.remove(&relay.identity),
-                    None if !is_role_served => continue,
+                    None if !is_role_served && !self.view.is_denied(&relay.identity) => continue,
                     // A listed relay without `role`, such as a bad exit, has no outage.
                     _ => withdrawn_relays.insert(relay.identity),
                 };

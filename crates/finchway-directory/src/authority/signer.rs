@@ -63,7 +63,14 @@ pub fn sign_list(state: &AuthorityState, now: Instant, unix_time: UnixTime) {
         .filter(|list| list.is_transferable(unix_time));
     let epoch_start = store.timing.get_epoch_start(unix_time);
     let signed_at = epoch_start.max(accepted_list.map_or(0, |list| list.header.signed_at + 1));
-    let entries = assign_weights(&claims, unix_time, store.get_settings().testing_network);
+    let mut entries = assign_weights(&claims, unix_time, store.get_settings().testing_network);
+    if let Some(list) = &previous_list {
+        let mut recent_relays = state.recent_relays.lock();
+        recent_relays.record_list(list);
+        recent_relays.append_denials(&mut entries, |record| {
+            state.table.lock().is_excluded(record)
+        });
+    }
     let slots = assign_slots(previous_list.as_ref(), entries, &view, signed_at);
     if signed_at == epoch_start || accepted_list.is_none_or(|list| list.body.slots != slots) {
         store.insert_lists(

@@ -1,6 +1,8 @@
 //! The majority rule.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{cmp::Reverse, collections::HashSet, sync::Arc};
+
+use finchway_protocol::identity::Identity;
 
 use crate::{
     address::{NetworkCounts, list_network_limits},
@@ -26,6 +28,17 @@ pub fn combine_lists(lists: &[&SignedList], majority: usize) -> Vec<Entry> {
     votes
         .chunk_by(|first, second| first.record.identity == second.record.identity)
         .filter_map(|votes| count_votes(votes, majority))
+        .collect()
+}
+
+/// Returns the relays that `majority` of `lists` deny.
+pub fn combine_denials(lists: &[&SignedList], majority: usize) -> HashSet<Identity> {
+    let list_votes = |list: &&SignedList| list.iter_denied_relays().collect::<HashSet<_>>();
+    let mut votes = Vec::from_iter(lists.iter().flat_map(list_votes));
+    votes.sort_unstable();
+    votes
+        .chunk_by(Identity::eq)
+        .filter_map(|votes| votes.get(majority - 1).copied())
         .collect()
 }
 

@@ -1,5 +1,7 @@
 //! What open streams do when the directory or the settings withdraw relays.
 
+use finchway_directory::NetworkView;
+
 use super::{
     network::{START_TIME, create_records},
     simulation::{STOPPED, Simulation},
@@ -71,7 +73,7 @@ fn open_stream_resumes_without_a_usable_view_but_no_new_one_opens() {
 
 /// Opens a stream over one middle, applies views with `middle_counts` middles, of which that
 /// one is unlisted last, and then stops it. The other middles run and stand for denied relays.
-fn check_resume_after_denial(middle_counts: &[usize], has_exits: bool) {
+fn check_resume_after_denial(middle_counts: &[usize], has_exits: bool, has_denials: bool) {
     let (mut simulation, records) = (
         Simulation::start(RELAY_COUNTS),
         create_records(RELAY_COUNTS),
@@ -86,7 +88,16 @@ fn check_resume_after_denial(middle_counts: &[usize], has_exits: bool) {
     assert_eq!(simulation.get_relays(index)[MIDDLE_POSITION], own_middle);
     let exits = if has_exits { &records[6..] } else { &[] };
     for count in middle_counts {
-        simulation.set_view(&[&records[..2 + count], exits].concat(), START_TIME);
+        let listed_records = records[..2 + count].iter().chain(exits);
+        let denied_records = records[3..6].iter().filter(|_| has_denials);
+        let view =
+            NetworkView::from_records(listed_records.map(|record| (record.clone(), 100)), false)
+                .with_denied_relays(denied_records.map(|record| record.identity));
+        view.set_time(START_TIME);
+        simulation.send_event(Event::View {
+            view: view.into(),
+            is_current: true,
+        });
     }
     simulation.send_event(Event::Reload(PathSettings::default()));
     simulation.advance_time(2.0);
@@ -106,14 +117,12 @@ fn check_resume_after_denial(middle_counts: &[usize], has_exits: bool) {
 #[test]
 fn resume_avoids_a_relay_that_was_denied_while_another_had_its_role() {
     for has_exits in [true, false] {
-        check_resume_after_denial(&[1], has_exits);
-        check_resume_after_denial(&[1, 0], has_exits);
+        check_resume_after_denial(&[1], has_exits, false);
+        check_resume_after_denial(&[1, 0], has_exits, false);
     }
 }
 
-/// Known issue: a list does not distinguish a denial from an outage.
 #[test]
-#[should_panic(expected = "a resume uses a denied relay")]
 fn resume_avoids_relays_that_were_denied_as_the_last_of_their_role() {
-    check_resume_after_denial(&[0], true);
+    check_resume_after_denial(&[0], true, true);
 }
