@@ -32,6 +32,8 @@ const RECOVERY_SUCCESS_COUNT: u32 = 16;
 /// For how long a single relay has to repeat a report about the next node before it is believed.
 /// It is asked repeatedly only if no other route exists.
 const CONFIRMATION_TIME: Duration = Duration::from_secs(2);
+/// A silent node is reported at least this often while builds reach its hop.
+const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(12);
 
 /// A node's failures count for one position, so that no report about a later hop affects a guard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -72,6 +74,8 @@ pub struct Health {
     missing_services: HashMap<(Identity, ExitService), Instant>,
     /// The relay and the far end of each last link over which a handshake has succeeded.
     verified_links: HashSet<(Identity, Identity)>,
+    /// The unanswered handshakes since each far end's last answer. Its failure can expire between two.
+    unreachable_far_ends: HashMap<Identity, Reports>,
 }
 
 /// Why a node does not exist, according to the relays before it.
@@ -83,6 +87,8 @@ pub struct Absence {
     /// The reports have continued for [`CONFIRMATION_TIME`].
     pub is_lasting: bool,
     pub reporter_count: usize,
+    /// The node's own host has closed a link, so the reports do not concern another host.
+    pub has_closed_link: bool,
 }
 
 struct Failure {
@@ -94,6 +100,8 @@ struct Failure {
     absence: Option<AbsenceSeries>,
     /// Those of them that prove a stopped process. No other cause may confirm or verify them.
     closed_port: Option<AbsenceSeries>,
+    /// The node has closed a link or announced its shutdown since its last handshake.
+    has_closed_link: bool,
     /// The first relay that reported a failed handshake, and whether another one has since.
     build_reporter: Option<(Option<Identity>, bool)>,
     probe_count: u32,
@@ -162,6 +170,25 @@ impl Health {
             failure.record_report(step, cause, is_verified, now);
             failure.reports.is_confirmed |= link.is_none() || Some(component) == link;
         }
+        if cause.get_refusal().is_some() {
+            self.unreachable_far_ends.remove(&step.to);
+        } else if cause == Cause::Build(ExtendFailure::Unreachable)
+            && step.position >= EXIT_POSITION
+        {
+            let reports = self
+                .unreachable_far_ends
+                .entry(step.to)
+                .or_insert(Reports::new(step, now));
+            *reports = reports.add_report(step, false, now);
+        }
+    }
+
+    /// Adds to the failure of `step` that its node has closed the link.
+    pub fn record_closed_link(&mut self, step: Step) {
+        let node = Component::Node(step.position, step.to);
+        if let Some(failure) = self.failures.get_mut(&node) {
+            failure.has_closed_link = true;
+        }
     }
 
     /// Returns whether a component of `step` had been failing.
@@ -169,6 +196,7 @@ impl Health {
         if let Some(from) = step.from.filter(|_| step.position >= EXIT_POSITION) {
             self.verified_links.insert((from, step.to));
         }
+        self.unreachable_far_ends.remove(&step.to);
         let mut was_failing = false;
         for component in list_components(step).iter().flatten() {
             if let Some(failure) = self.failures.get_mut(component) {
@@ -236,6 +264,16 @@ impl Health {
             })
     }
 
+    /// Returns whether two relays have had no answer from `far_end` since its last one, and such
+    /// reports continue.
+    pub fn is_unreachable(&self, far_end: Identity, now: Instant) -> bool {
+        self.unreachable_far_ends
+            .get(&far_end)
+            .is_some_and(|reports| {
+                reports.is_confirmed && now - reports.last_time < MAX_REPORT_INTERVAL
+            })
+    }
+
     /// Returns the node's latest answer, if that was a refusal.
     pub fn get_refusal(&self, position: usize, node: Identity) -> Option<RefusalReason> {
         let failure = self.failures.get(&Component::Node(position, node))?;
@@ -261,6 +299,7 @@ impl Health {
             is_verified: series.is_verified,
             is_lasting: series.reports.last_time - series.reports.first_time >= CONFIRMATION_TIME,
             reporter_count: series.reporters.len(),
+            has_closed_link: failure.has_closed_link,
         })
     }
 
@@ -280,8 +319,10 @@ impl Health {
             .is_some_and(|failure| matches!(failure.cause, Cause::Build(_)))
     }
 
-    pub fn retain_verified_links(&mut self, far_ends: &HashSet<Identity>) {
+    pub fn retain_far_ends(&mut self, far_ends: &HashSet<Identity>) {
         self.verified_links.retain(|(_, to)| far_ends.contains(to));
+        self.unreachable_far_ends
+            .retain(|far_end, _| far_ends.contains(far_end));
     }
 
     pub fn record_missing_service(&mut self, exit: Identity, service: ExitService, now: Instant) {
@@ -349,6 +390,7 @@ impl Failure {
             reports: Reports::new(step, now),
             absence: None,
             closed_port: None,
+            has_closed_link: false,
             build_reporter: None,
             probe_count: 0,
             next_probe_time: now,
@@ -404,6 +446,7 @@ impl Failure {
                 }
             }
         }
+        self.has_closed_link |= cause.get_refusal() == Some(RefusalReason::ShuttingDown);
         (self.cause, self.last_time) = (cause, now);
         (self.success_count, self.probe_credit) = (0, 0);
     }
@@ -411,6 +454,7 @@ impl Failure {
     /// Returns whether the failure is over. One admission may only mean that one circuit has closed,
     /// so after a refusal the probes double with each round trip, as in TCP's slow start.
     fn record_success(&mut self) -> bool {
+        self.has_closed_link = false;
         self.success_count += 1;
         self.probe_credit += 2;
         self.cause.get_refusal().is_none() || self.success_count >= RECOVERY_SUCCESS_COUNT

@@ -11,7 +11,7 @@ use finchway_directory::{NetworkView, RelayRecord, Role};
 use finchway_protocol::{
     identity::Identity,
     onion::Report,
-    reason::{ExtendFailure, RefusalReason},
+    reason::{ExtendFailure, RefusalReason, TeardownReason},
 };
 use rand::seq::SliceRandom;
 
@@ -274,12 +274,13 @@ impl Policy {
         let selection = request.select_route(context, &middles, &exits, |guard| {
             self.guards.get_link_state(&guard.identity) == Some(LinkState::Reconnecting)
         });
+        let (_, far_end) = request.far_end.get_node();
         if request.is_resume
             && selection
                 .obstacle
                 .is_some_and(StreamError::extends_resume_timeout)
+            && !health.is_unreachable(far_end, now)
         {
-            let (_, far_end) = request.far_end.get_node();
             self.resume_refusal_times.insert(far_end, now);
         }
         for step in selection.route.iter().flat_map(Route::iter_steps) {
@@ -352,6 +353,9 @@ impl Policy {
     pub fn record_teardown(&mut self, route: &Route, report: Report, now: Instant) {
         if let Some((step, cause)) = attribute_teardown(route, report) {
             self.record_route_failure(route, step, cause, now);
+            if report.reason == TeardownReason::LinkClosed {
+                self.health.record_closed_link(step);
+            }
         }
     }
 
@@ -477,7 +481,7 @@ impl Policy {
     pub fn remove_expired(&mut self, far_ends: &HashSet<Identity>, now: Instant) {
         self.resume_refusal_times
             .retain(|far_end, _| far_ends.contains(far_end));
-        self.health.retain_verified_links(far_ends);
+        self.health.retain_far_ends(far_ends);
         self.health.remove_expired(now);
         self.guards
             .restore_unavailable(|guard| !self.health.has_refused(GUARD_POSITION, guard));

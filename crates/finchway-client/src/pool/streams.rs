@@ -443,9 +443,10 @@ fn check_absence(
         }
         _ if !stream.destination.is_endpoint() && stream.is_pinned => StreamError::ExitStopped,
         _ if !stream.destination.is_endpoint() => return Ok(()),
-        ExtendFailure::NotListening => StreamError::EndpointStopped,
+        ExtendFailure::NotListening if absence.has_closed_link => StreamError::EndpointStopped,
         // The endpoint may still have the stream, perhaps at another address.
         _ if stream.has_opened || stream.abandoned_at.is_some() => return Ok(()),
+        ExtendFailure::NotListening => StreamError::EndpointStopped,
         ExtendFailure::WrongIdentity => StreamError::EndpointIdentity,
         ExtendFailure::HostNotFound => StreamError::EndpointNotFound,
         _ => StreamError::ExitPolicy,

@@ -11,7 +11,7 @@ use finchway_protocol::{identity::Identity, reason::ExtendFailure};
 use finchway_transport::{
     Link,
     connection_refusal::ConnectionRefusal,
-    tcp_socket::connect_node,
+    tcp_socket::{connect_node, ignore_stateless_resets},
     tls::{Connector, Service, TlsStream},
 };
 use tokio::time::timeout;
@@ -103,6 +103,10 @@ impl RelayState {
         let source = exit.and_then(|exit| exit.select_source(address.ip()));
         let connect = async {
             let socket = connect_node(address, source).await?;
+            // Clients take a closed link and then a closed port as proof that the endpoint has stopped.
+            if matches!(next_hop, NextHop::Endpoint(..)) {
+                ignore_stateless_resets(&socket)?;
+            }
             connector
                 .connect_over(socket, identity, Service::Link)
                 .await

@@ -110,6 +110,28 @@ fn endpoint_that_listens_on_one_address_of_its_name_survives_a_pause() {
 }
 
 #[test]
+fn session_survives_while_another_host_refuses_connections_at_the_address_of_its_endpoint() {
+    run_in_namespaces(|| {
+        let testnet = Testnet::start_with_endpoint(start_echo_server());
+        let endpoint = &testnet.manifest.endpoints[0];
+        let port = endpoint.address.unwrap().port();
+        let stream = testnet.open_stream("service.finch:1");
+        // The rules answer as a host without the port does, from one packet to the next.
+        run_script(&format!(
+            "nft 'table ip fault {{ chain input {{ type filter hook input priority 0; \
+             tcp dport {port} reject with tcp reset; tcp sport {port} tcp flags & rst == 0 drop; }}; }}'"
+        ));
+        wait_for_teardown(&testnet);
+        // Twice the time after which the only exit's refusals count.
+        thread::sleep(Duration::from_secs(4));
+        run_script("nft delete table ip fault");
+        assert_echoes(&stream, b"still open");
+        kill_node(endpoint);
+        assert_is_reset(&stream);
+    });
+}
+
+#[test]
 fn client_that_shuts_down_during_an_outage_still_resets_its_streams() {
     let testnet = Testnet::start_minimal();
     let (_application, server) = open_connection(&testnet);

@@ -3,7 +3,10 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use finchway_directory::Role;
-use finchway_protocol::{handshake::OnionPublicKey, reason::ExtendFailure};
+use finchway_protocol::{
+    handshake::OnionPublicKey,
+    reason::{ExtendFailure, TeardownReason},
+};
 
 use super::{
     network::{create_records, get_identity},
@@ -281,21 +284,22 @@ fn simultaneous_requests_for_an_endpoint_survive_the_faster_refusals_of_some_exi
 
 #[test]
 fn stream_waits_while_another_node_has_the_address_of_its_endpoint() {
-    assert_resumes_at_new_address(ExtendFailure::WrongIdentity);
+    assert_resumes_at_new_address(TeardownReason::LinkClosed, ExtendFailure::WrongIdentity);
 }
 
 #[test]
-#[should_panic(expected = "the stream has not resumed")]
 fn stream_waits_while_another_host_refuses_connections_at_the_address_of_its_endpoint() {
-    assert_resumes_at_new_address(STOPPED);
+    // An exit ignores the resets that another host sends for its link.
+    assert_resumes_at_new_address(TeardownReason::LinkTimeout, STOPPED);
 }
 
 /// `fault` is the answer of the endpoint's previous address.
-fn assert_resumes_at_new_address(fault: ExtendFailure) {
+fn assert_resumes_at_new_address(teardown_reason: TeardownReason, fault: ExtendFailure) {
     let [previous, current] = create_endpoint_hops();
     let mut simulation = Simulation::start([2, 3, 3]);
     let index = simulation.request_destination(0, Destination::Endpoint(previous.clone()));
     simulation.advance_time(1.0);
+    simulation.teardown_reason = teardown_reason;
     simulation.fail_node(previous.node_id, fault);
     simulation.advance_time(60.0);
     simulation.send_event(Event::EndpointAddress { previous, current });

@@ -622,9 +622,24 @@ fn finished_stream_frees_its_group_and_resumes_only_if_its_circuit_fails() {
     assert_eq!(simulation.get_relays(index)[2], exit);
 }
 
-/// A known miss: any middle's refusal prolongs the resume timeout.
 #[test]
-#[should_panic(expected = "a stream has outlasted its resume timeout")]
+fn stream_waits_for_full_middles_although_another_one_cannot_reach_its_exit() {
+    let mut simulation = Simulation::start([2, 3, 1]);
+    let index = simulation.open_stream(0);
+    let exit = simulation.get_relays(index)[2];
+    let middles = [0, 1, 2].map(|index| get_identity(Role::Middle, index));
+    simulation.broken_links.insert((middles[0], exit));
+    for middle in middles {
+        simulation.fail_node(middle, FULL);
+    }
+    simulation.faults.remove(&middles[0]);
+    simulation.advance_time(300.0);
+    simulation.faults.clear();
+    simulation.advance_time(10.0);
+    assert!(simulation.streams[index].is_open);
+}
+
+#[test]
 fn stream_of_a_silent_exit_is_reset_in_time_although_one_middle_is_full() {
     for _ in 0..30 {
         let mut simulation = Simulation::start([2, 3, 1]);

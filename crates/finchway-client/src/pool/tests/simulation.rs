@@ -56,6 +56,8 @@ pub struct Simulation {
     pub has_move_reserve: bool,
     /// Whether far ends answer opens and moves.
     pub answers_opens: bool,
+    /// What the previous hop reports when a node fails.
+    pub teardown_reason: TeardownReason,
     pub open_failures: HashMap<Identity, ResetReason>,
     pub streams: Vec<ModelStream>,
     pub circuits: BTreeMap<CircuitId, ModelCircuit>,
@@ -119,6 +121,7 @@ impl Simulation {
             link_delays: HashMap::new(),
             has_move_reserve: false,
             answers_opens: true,
+            teardown_reason: TeardownReason::LinkClosed,
             open_failures: HashMap::new(),
             streams: Vec::new(),
             circuits: BTreeMap::new(),
@@ -484,7 +487,7 @@ impl Simulation {
                 id,
                 Report {
                     position: position.checked_sub(1),
-                    reason: TeardownReason::LinkClosed,
+                    reason: self.teardown_reason,
                 },
             );
         }
