@@ -27,7 +27,7 @@ We first thought that the relays see the same packets as after the endpoint's de
 That alone leaves the third row, since both resets give `ECONNRESET`. Their timing and the unacknowledged bytes overlap too. So an exit's link to an endpoint has a socket filter of five instructions, which drops resets without the ACK flag.
 The link then times out.
 
-**Tests.** `session_survives_while_another_host_refuses_connections_at_the_address_of_its_endpoint` runs on real processes, and ends with a kill and its reset.
+**Tests.** `session_survives_while_another_host_refuses_connections_at_the_address_of_its_endpoint` runs on real processes, fails without the filter, and ends with a kill and its reset.
 The pool's `stream_waits_while_another_host_refuses_connections_at_the_address_of_its_endpoint` had the same input as the test of a killed endpoint, so no fix could have passed both. Its exits now report the timeout.
 
 **Cost.** With one exit and a line of 10 Mbit/s, the reset still came within 2.4 s in 48 of 48 tries: SIGKILL while idle, in a download and in an upload, and SIGTERM. With 3% loss it did not come within 8 s in 1 of 24.

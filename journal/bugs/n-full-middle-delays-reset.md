@@ -7,7 +7,10 @@ A killed exit still gave resets within 1.6 s.
 
 **Fix.** A refusal counts for nothing while the exit's handshakes go unanswered, two middles have reported failed ones, and the latest report is under 12 s old.
 One report is not enough, since that middle's own link may be broken, and a reset would then discard the data of a running exit.
-Our first version read the reporters from the circuit breaker, whose entry can expire between two slow handshakes. The test then failed in 22 of 150 runs.
+
+**A second cause.** The test still failed in 22 of 150 runs. We guessed that the circuit breaker's entry expired between two slow handshakes, and kept the reporters apart from it: 44 of 300 failed.
+A trace showed most builds going to the full middle. Each also reserved the exit's one probe, which it never reached, so the other middles seldom got a turn. That also delayed the resume at an exit that had returned.
+A build now reserves no probe beyond a hop whose latest answer was a refusal. The test then passed 300 runs, as did `probes_of_a_full_middle_do_not_delay_the_resume_at_an_exit_that_returns`, which failed in 5 of 5 before.
 
 We also suspected that one stream's refusals extend other streams' timeouts. Their time is kept for each exit, so they do only for an exit that is not known to be silent.
 

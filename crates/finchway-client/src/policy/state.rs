@@ -285,6 +285,10 @@ impl Policy {
         }
         for step in selection.route.iter().flat_map(Route::iter_steps) {
             self.health.record_probe(step, now);
+            // The build probably ends here, and must not take later hops' probes from other routes.
+            if self.health.get_refusal(step.position, step.to).is_some() {
+                break;
+            }
         }
         selection
     }

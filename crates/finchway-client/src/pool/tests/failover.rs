@@ -640,6 +640,25 @@ fn stream_waits_for_full_middles_although_another_one_cannot_reach_its_exit() {
 }
 
 #[test]
+fn probes_of_a_full_middle_do_not_delay_the_resume_at_an_exit_that_returns() {
+    for _ in 0..100 {
+        let mut simulation = Simulation::start([2, 3, 1]);
+        let index = simulation.open_stream(0);
+        let [_, middle, exit] = simulation.get_relays(index);
+        simulation.fail_node(middle, FULL);
+        simulation.fail_node(exit, SILENT);
+        simulation.faults.remove(&exit);
+        simulation.broken_links = [0, 1, 2]
+            .map(|index| (get_identity(Role::Middle, index), exit))
+            .into();
+        simulation.advance_time(20.0);
+        simulation.broken_links.clear();
+        simulation.advance_time(3.0);
+        assert!(simulation.streams[index].is_open);
+    }
+}
+
+#[test]
 fn stream_of_a_silent_exit_is_reset_in_time_although_one_middle_is_full() {
     for _ in 0..30 {
         let mut simulation = Simulation::start([2, 3, 1]);
