@@ -65,7 +65,8 @@ pub(crate) enum StandbyState {
 
 pub(crate) enum Role {
     /// This node waits for the answer to its request.
-    Requested,
+    /// The time of the request includes the time for which the host had been suspended.
+    Requested(Instant),
     /// The circuit ends here.
     End(Box<Multiplexer>),
     /// Cells pass to and from the circuit's other channel.
@@ -99,7 +100,7 @@ impl Channel {
             socket_index,
             name,
             flow,
-            is_inbound: !matches!(role, Role::Requested),
+            is_inbound: !matches!(role, Role::Requested(_)),
             role,
             onion: Onion::default(),
             queue: CellQueue::default(),

@@ -16,7 +16,7 @@ const ANSWERS_PER_CELL: u32 = 5;
 const ANSWERS_PER_OPEN: u32 = 7;
 
 /// A far end also probes after a stall notice, once per [`NOTICE_PROBE_INTERVAL`].
-const UNREQUESTED_PROBE_BURST: u64 = 4;
+pub(super) const UNREQUESTED_PROBE_BURST: u64 = 4;
 
 /// The least that a cell with data for a departed stream costs, and the room that this rounding needs.
 const MIN_ABSORBED_BYTES: u64 = 128;

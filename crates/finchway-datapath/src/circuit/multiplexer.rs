@@ -18,7 +18,11 @@ use finchway_protocol::{
 use foldhash::HashMap;
 
 use crate::{
-    circuit::{input_filter::InputFilter, monitor::Monitor, send_queue::SendQueue},
+    circuit::{
+        input_filter::{InputFilter, UNREQUESTED_PROBE_BURST},
+        monitor::Monitor,
+        send_queue::SendQueue,
+    },
     table::StreamKey,
 };
 
@@ -98,6 +102,10 @@ pub(crate) struct Multiplexer {
     far_end: Option<Identity>,
     /// At a client, this includes the time for which the host had been suspended.
     handshake_at: Instant,
+    /// Like `handshake_at`, for a client's request to the first hop. No hop's handshake is older.
+    pub requested_at: Instant,
+    /// While a client verifies a handshake's reply: the cells that have followed it.
+    pub early_cells: Option<Vec<Vec<u8>>>,
     pub last_used_at: Instant,
     /// Unlike `last_used_at`, this ignores cells with only probes and receipts.
     last_stream_cell_at: Instant,
@@ -123,6 +131,8 @@ impl Multiplexer {
             next_stream_id: 0,
             far_end: None,
             handshake_at: now,
+            requested_at: now,
+            early_cells: is_client.then(Vec::new),
             last_used_at: now,
             last_stream_cell_at: now,
             last_credit_wait: None,
@@ -158,6 +168,18 @@ impl Multiplexer {
         self.monitor
             .prober
             .assume_round_trip(now - self.last_used_at);
+    }
+
+    /// Keeps `cell` and returns true if the client does not have its key yet.
+    pub fn defer_early_cell(&mut self, cell: &[u8]) -> Result<bool, ProtocolError> {
+        let Some(cells) = &mut self.early_cells else {
+            return Ok(false);
+        };
+        if cells.len() as u64 == UNREQUESTED_PROBE_BURST {
+            return Err(ProtocolError::Unexpected("a cell before the handshake"));
+        }
+        cells.push(cell.to_vec());
+        Ok(true)
     }
 
     pub fn record_control_message(&mut self, message: &ControlMessage, now: Instant) {

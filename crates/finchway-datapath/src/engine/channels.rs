@@ -219,6 +219,30 @@ impl Engine {
         }
     }
 
+    /// Decrypts and dispatches the `cells` of a circuit that ends here.
+    pub(super) fn open_cells(
+        &mut self,
+        key: ChannelKey,
+        cells: &[&[u8]],
+        demand: Demand,
+    ) -> Result<(), ProtocolError> {
+        for cell in cells {
+            let Some(channel) = self.channels.get_mut(key) else {
+                break;
+            };
+            if let Some(multiplexer) = channel.get_multiplexer()
+                && multiplexer.defer_early_cell(cell)?
+            {
+                continue;
+            }
+            let mut cell = Cell::copy_from(cell)?;
+            let payload = channel.onion.open_cell(&mut cell)?;
+            self.handle_payload(key, payload, demand)?;
+        }
+        self.update_monitor(key);
+        Ok(())
+    }
+
     fn handle_cells(
         &mut self,
         key: ChannelKey,
@@ -254,16 +278,7 @@ impl Engine {
             // Stream windows are backed by memory, so the end of a circuit always drains it.
             let next_wait = (demand != Demand::Low).then_some(Duration::ZERO);
             self.record_drained(key, byte_count, next_wait);
-            for cell in cells {
-                let Some(channel) = self.channels.get_mut(key) else {
-                    break;
-                };
-                let mut cell = Cell::copy_from(cell)?;
-                let payload = channel.onion.open_cell(&mut cell)?;
-                self.handle_payload(key, payload, demand)?;
-            }
-            self.update_monitor(key);
-            return Ok(());
+            return self.open_cells(key, cells, demand);
         };
         let mut batch = CellBatch::new(cells, true, self.now)?;
         if channel.is_inbound {

@@ -51,7 +51,8 @@ impl Engine {
 
     fn send_create(&mut self, link_key: LinkKey, request: CreateRequest) -> Option<ChannelKey> {
         let circuit_id = self.links.get_mut(link_key)?.allocate_circuit_id()?;
-        let key = self.insert_channel(link_key, circuit_id, Role::Requested);
+        let role = Role::Requested(self.now + self.suspended_duration);
+        let key = self.insert_channel(link_key, circuit_id, role);
         self.channels[key].set_purpose(request.purpose);
         self.links[link_key].record_admitted_channel();
         let channel = self.channels[key].name;
@@ -119,8 +120,14 @@ impl Engine {
         self.statistics.circuit_count += u64::from(channel.onion.is_empty());
         channel.onion.add_hop(keys);
         let is_complete = channel.onion.get_last_position() >= Some(EXIT_POSITION);
-        if let Some(multiplexer) = channel.get_multiplexer() {
-            multiplexer.add_hop(identity, is_complete, self.suspended_duration, self.now);
+        let Some(multiplexer) = channel.get_multiplexer() else {
+            return;
+        };
+        multiplexer.add_hop(identity, is_complete, self.suspended_duration, self.now);
+        for cell in multiplexer.early_cells.take().into_iter().flatten() {
+            if let Err(error) = self.open_cells(key, &[&cell], Demand::Low) {
+                return self.reject_circuit_input(key, error);
+            }
         }
     }
 
@@ -132,6 +139,15 @@ impl Engine {
         inbound: Address,
         reply: HandshakeReply,
     ) {
+        // Forwarding would omit these cells.
+        if (self.get_multiplexer(key))
+            .is_some_and(|end| end.early_cells.iter().flatten().next().is_some())
+        {
+            self.reject_circuit_input(
+                key,
+                ProtocolError::Unexpected("a cell before the handshake"),
+            );
+        }
         let outbound = self
             .start_forwarding(key, inbound)
             .map(|name| (self.to_address(key), name));
@@ -219,9 +235,10 @@ impl Engine {
         key: ChannelKey,
         reply: HandshakeReply,
     ) -> Result<(), ProtocolError> {
-        self.check_requested(key)?;
+        let mut multiplexer = Box::new(Multiplexer::new(true, self.now));
+        multiplexer.requested_at = self.check_requested(key)?;
         let channel = &mut self.channels[key];
-        channel.role = Role::End(Box::new(Multiplexer::new(true, self.now)));
+        channel.role = Role::End(multiplexer);
         self.history.record_event(|| Event::Created {
             channel: channel.name,
             direction: Direction::Received,
@@ -249,9 +266,10 @@ impl Engine {
         Ok(())
     }
 
-    fn check_requested(&self, key: ChannelKey) -> Result<(), ProtocolError> {
+    /// Returns the time of the channel's unanswered request.
+    fn check_requested(&self, key: ChannelKey) -> Result<Instant, ProtocolError> {
         match self.channels[key].role {
-            Role::Requested => Ok(()),
+            Role::Requested(time) => Ok(time),
             _ => Err(ProtocolError::Unexpected("an answer without a request")),
         }
     }

@@ -100,7 +100,7 @@ impl Engine {
                 }
             }
             Role::Closed => panic!("a closed channel remains"),
-            Role::Requested | Role::Forwarding(_) => {}
+            Role::Requested(_) | Role::Forwarding(_) => {}
         }
     }
 }

@@ -66,7 +66,7 @@ impl Engine {
             }
             multiplexer.input_filter.check_cell(
                 content,
-                multiplexer.compute_age(self.now + self.suspended_duration),
+                self.now + self.suspended_duration - multiplexer.requested_at,
             )?;
         }
         multiplexer
@@ -106,8 +106,9 @@ impl Engine {
             Message::Control(message) => {
                 if is_client {
                     multiplexer.input_filter.check_control_message()?;
-                    multiplexer.monitor.is_extending &=
-                        matches!(message, ControlMessage::Extended(_));
+                    let is_extended = matches!(message, ControlMessage::Extended(_));
+                    multiplexer.monitor.is_extending &= is_extended;
+                    multiplexer.early_cells = is_extended.then(Vec::new);
                 } else if let ControlMessage::Extend { .. } = message {
                     multiplexer.monitor.record_extend_request();
                 }

@@ -170,7 +170,7 @@ impl Engine {
         let channel = &mut self.channels[key];
         channel.record_announcement()?;
         match channel.role {
-            Role::Requested | Role::Closed => {}
+            Role::Requested(_) | Role::Closed => {}
             Role::End(_) => {
                 let report = channel.onion.open_report(ReportKind::Draining, report);
                 if let (Some(position), reason) = (report.position, report.reason) {
@@ -219,7 +219,7 @@ impl Engine {
                 }
                 multiplexer.monitor.handle_stall_notice(self.now);
             }
-            Role::Requested | Role::Closed => {}
+            Role::Requested(_) | Role::Closed => {}
         }
         self.update_monitor(key);
     }

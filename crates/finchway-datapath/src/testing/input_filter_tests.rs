@@ -8,7 +8,9 @@ use finchway_protocol::{
 };
 
 use super::{
-    network::{CLIENT, EXIT},
+    case::Case,
+    choices::Choices,
+    network::{CLIENT, EXIT, NODE_COUNT},
     stream_tests::{
         MIDDLE, SECOND, finish_stream, get_application, get_server, open_idle_stream, run_in_steps,
         tolerates_cells,
@@ -60,4 +62,31 @@ fn client_closes_a_circuit_whose_exit_splits_data_into_single_bytes() {
         !tolerates_cells(false, 200, CellSize::Small, &[message]),
         "known issue: an exit can mark a circuit with 200 cells of one byte"
     );
+}
+
+/// The fuzzer's input delays a handshake's reply by 7 s, so that the new hop's probe follows it.
+#[test]
+fn probe_after_a_delayed_handshake_causes_no_violation() {
+    super::run_case(include_bytes!("delayed_handshake_case.bin"));
+}
+
+#[test]
+fn probe_before_the_client_has_the_key_causes_no_violation() {
+    let mut case = Case::new(&mut Choices(&[]));
+    case.client.build_circuit(&mut case.network, EXIT);
+    case.run_until(|case| !case.network.nodes[EXIT].workers[0].is_empty());
+    // The client's control plane no longer runs, and a pause of its engine makes the exit probe.
+    for step_index in 0..800 {
+        case.network.now += Duration::from_millis(10);
+        case.network.nodes[CLIENT].is_paused = (550..700).contains(&step_index);
+        for wire in &case.network.wires {
+            wire.deliver_bytes(0, usize::MAX);
+            wire.deliver_bytes(1, usize::MAX);
+        }
+        (0..NODE_COUNT).for_each(|node| _ = case.network.run_worker(node, 0));
+    }
+    run_in_steps(&mut case, SECOND);
+    let engine = &case.network.nodes[CLIENT].workers[0].engine;
+    assert_eq!(engine.get_violations(), []);
+    assert_eq!(case.client.circuits.len(), 1);
 }
