@@ -22,6 +22,7 @@ use finchway_transport::{
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 pub use self::pool::{Holder, Lease, Pool};
 use self::{ceiling::Ceiling, rules::Resources};
@@ -96,6 +97,8 @@ pub struct StreamLeases {
 pub struct LinkLeases {
     _descriptor: Lease,
     _incoming_connection: Option<Lease>,
+    /// Whether the peer has requested a circuit. The channel closes after the leases are released.
+    pub is_used: Option<watch::Sender<bool>>,
 }
 
 impl From<Lease> for LinkLeases {
@@ -103,6 +106,7 @@ impl From<Lease> for LinkLeases {
         Self {
             _descriptor: descriptor,
             _incoming_connection: None,
+            is_used: None,
         }
     }
 }
@@ -372,6 +376,7 @@ impl Admission {
         Ok(LinkLeases {
             _descriptor: acquire_from(&self.descriptors, resources.compute_incoming_capacity())?,
             _incoming_connection: Some(acquire_from(&self.incoming_connections, incoming_limit)?),
+            is_used: None,
         })
     }
 

@@ -26,7 +26,7 @@ use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 use tokio::{
-    sync::Notify,
+    sync::{Notify, watch},
     time::{Instant, timeout_at},
 };
 
@@ -103,7 +103,14 @@ struct EndpointState {
     reloaded: Notify,
     stream_owners: StreamOwners,
     /// Oldest first. Closed ones leave when the next is added.
-    links: Mutex<Vec<Link>>,
+    links: Mutex<Vec<IncomingLink>>,
+}
+
+#[derive(Clone)]
+struct IncomingLink {
+    link: Link,
+    source: Holder,
+    is_used: watch::Receiver<bool>,
 }
 
 impl Endpoint {
@@ -232,22 +239,44 @@ impl Hop for EndpointState {
         self: Arc<Self>,
         connection: Accepted,
         holder: Holder,
-        descriptor: LinkLeases,
+        mut descriptor: LinkLeases,
     ) {
+        let is_used = descriptor.is_used.insert(Default::default()).subscribe();
         let peer = Peer {
             identity: connection.peer_identity,
             holder,
         };
         if let Ok(link) = add_link(&self, connection.stream, peer, descriptor).await {
             let mut links = self.links.lock();
-            links.retain(|link| !link.is_closed());
-            links.push(link);
+            links.retain(|entry| !entry.link.is_closed());
+            links.push(IncomingLink {
+                link,
+                source: holder,
+                is_used,
+            });
         }
+    }
+
+    /// An exit requests a circuit as soon as its link is open, so an older link without a request
+    /// is a stream of one of its clients.
+    async fn evict_unused_link(&self, address: Holder) -> bool {
+        let is_unused = |entry: &&IncomingLink| {
+            entry.source == address && !*entry.is_used.borrow() && !entry.link.is_closed()
+        };
+        let Some(mut entry) = self.links.lock().iter().find(is_unused).cloned() else {
+            return false;
+        };
+        entry.link.close();
+        let _ = entry.is_used.changed().await;
+        true
     }
 
     fn list_relay_links(&self, max_count: usize) -> Vec<Link> {
         let links = self.links.lock();
-        let open_links = links.iter().filter(|link| !link.is_closed());
+        let open_links = links
+            .iter()
+            .map(|entry| &entry.link)
+            .filter(|link| !link.is_closed());
         open_links.take(max_count).cloned().collect()
     }
 

@@ -78,6 +78,12 @@ pub trait Hop: Send + Sync + 'static {
         false
     }
 
+    /// Closes a link from `address` that nobody needs, and releases its leases. Returns false if
+    /// there is none.
+    fn evict_unused_link(&self, _address: Holder) -> impl Future<Output = bool> + Send {
+        async { false }
+    }
+
     /// Handles a connection for the directory, which a full node still accepts from an authority.
     fn serve_directory(self: Arc<Self>, _connection: Accepted) -> impl Future<Output = ()> + Send {
         async {}

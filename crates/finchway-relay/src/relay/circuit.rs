@@ -128,6 +128,10 @@ impl RelayState {
                 NextHop::Relay(identity)
             };
             self.get_or_open_link(next_hop, address, circuit)
+                .map_err(move |failure| {
+                    self.stream_destinations
+                        .handle_link_failure(address, failure)
+                })
                 .inspect_ok(move |_| {
                     if is_endpoint {
                         self.endpoint_history.record_link(identity, address);
@@ -224,13 +228,29 @@ impl RelayState {
             return stream.reject(ResetReason::Overloaded);
         }
         let (target, listed_addresses) = (stream.target.clone(), self.get_listed_addresses());
-        let connect = async move { exit.open_target(&target, &listed_addresses, circuit).await };
+        let authority_addresses = self.publisher.get_authority_addresses();
+        let registration = self.stream_destinations.create_registration();
+        let (permit, aborter) = (Box::new(registration.clone()), stream.create_aborter());
+        let connect = async move {
+            let socket = exit
+                .open_target(&target, &listed_addresses, circuit)
+                .await?;
+            // A socket that the server has already reset has no peer, but may hold a reply.
+            if let Ok(address) = socket.peer_addr() {
+                // Streams would take the connections with which this relay publishes and downloads.
+                if authority_addresses.contains(&address) {
+                    return Err(ResetReason::NotPermitted);
+                }
+                registration.set_destination(address, aborter)?;
+            }
+            Ok(socket)
+        };
         open_stream(
             &self.server,
             stream,
             circuit,
             Pacing::Paced,
-            Box::new(()),
+            permit,
             connect,
         );
     }

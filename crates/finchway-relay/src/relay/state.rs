@@ -28,6 +28,7 @@ use super::{
     known_relays::KnownRelays,
     link_table::LinkTable,
     quota::{Quota, QuotaLevel},
+    stream_destinations::StreamDestinations,
     uplink::SharedUplink,
 };
 use crate::{
@@ -51,6 +52,7 @@ pub struct RelayState {
     pub known_relays: KnownRelays,
     pub links: LinkTable,
     pub endpoint_history: EndpointHistory,
+    pub stream_destinations: StreamDestinations,
     pub quota: Quota,
     pub uplink: Arc<SharedUplink>,
 }

@@ -59,7 +59,7 @@ pub async fn add_link(
         hop: Arc::downgrade(hop),
         peer,
         is_loopback: (stream.get_socket().peer_addr()?.ip().to_canonical()).is_loopback(),
-        _descriptor: descriptor,
+        descriptor,
     };
     let server = hop.get_server();
     let link = server
@@ -78,7 +78,7 @@ struct LinkAcceptor<H> {
     peer: Peer,
     /// The peer is one of the operator's own processes, and its link does not cross the uplink.
     is_loopback: bool,
-    _descriptor: LinkLeases,
+    descriptor: LinkLeases,
 }
 
 impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
@@ -89,6 +89,9 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
     ) -> Result<Permit, RefusalReason> {
         let hop = self.hop.upgrade().ok_or(RefusalReason::ShuttingDown)?;
         hop.authorize_circuit(&self.peer, &request)?;
+        if let Some(is_used) = self.descriptor.is_used.take() {
+            is_used.send_replace(true);
+        }
         let server = hop.get_server();
         let result = server.admission.admit_circuit(&request, self.peer.holder);
         if result.is_ok()

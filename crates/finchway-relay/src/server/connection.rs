@@ -112,7 +112,9 @@ async fn accept_connections(
         let mut admission = server.admission.admit_connection(address);
         let has_evicted = match admission {
             Ok(_) => false,
-            Err(RefusalReason::PeerShare) => handshakes.evict_from_source(address).await,
+            Err(RefusalReason::PeerShare) => {
+                handshakes.evict_from_source(address).await || hop.evict_unused_link(address).await
+            }
             Err(_) => handshakes.evict_oldest().await,
         };
         if has_evicted {

@@ -403,7 +403,6 @@ async fn silent_connections_from_an_exits_address_do_not_block_its_link() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the exit's address is locked out")]
 async fn idle_tls_connections_from_an_exits_address_do_not_block_its_link() {
     let fixture = Fixture::start_with(false).await;
     let (address, connector) = (fixture.settings.listen[0], Connector::new(None));
@@ -417,4 +416,53 @@ async fn idle_tls_connections_from_an_exits_address_do_not_block_its_link() {
         .connect(address, identity, Service::Link)
         .await;
     assert!(result.is_ok(), "the exit's address is locked out");
+}
+
+#[tokio::test]
+async fn streams_that_act_as_links_do_not_block_their_exits_link() {
+    let fixture = Fixture::start_with(false).await;
+    let (network, record) = (&fixture.network, &fixture.record);
+    let (stream_circuit, mut other_stream) = network.open_echo_stream().await;
+    let open_stream = || {
+        network
+            .client
+            .open_stream(&stream_circuit, record.addresses[0])
+    };
+    let (connector, mut links) = (Connector::new(None), Vec::new());
+    for _ in 0..128 {
+        let stream = open_stream().await.unwrap();
+        let tls = connector.connect_over(stream.application, record.identity, Service::Link);
+        let mut link = FrameStream::new(tls.await.unwrap());
+        let (_, handshake) = Initiator::start(&record.identity, &record.onion_key, 3).unwrap();
+        link.queue_frame(&Frame::Create {
+            circuit_id: CircuitId(1),
+            request: CreateRequest {
+                position: 3,
+                purpose: CircuitPurpose::Normal,
+                handshake,
+            },
+        });
+        let find_answer = link.find_frame(|frame| {
+            matches!(frame, Frame::Created { .. } | Frame::Refused { .. }).then_some(())
+        });
+        run_with_timeout(find_answer).await.unwrap();
+        links.push((stream.handle, link));
+    }
+
+    run_with_timeout(async {
+        loop {
+            let mut circuit = network.build_circuit(3).await;
+            let result = extend_circuit(&mut circuit, record).await;
+            if result.is_ok() {
+                break;
+            }
+            assert_eq!(
+                get_failure(result),
+                ExtendFailure::Refused(RefusalReason::ConnectionRate)
+            );
+        }
+    })
+    .await;
+    assert_eq!(open_stream().await.err(), Some(ResetReason::NotPermitted));
+    other_stream.check_echo(5000).await;
 }

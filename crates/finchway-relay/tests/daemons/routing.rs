@@ -198,3 +198,12 @@ async fn a_relay_does_not_adopt_a_link_through_the_forwarder_of_a_client() {
     forwarder.abort();
     stream.check_echo(5000).await;
 }
+
+#[tokio::test]
+async fn streams_cannot_hold_an_exits_connections_to_an_authority() {
+    let network = Network::start().await;
+    let address = network.relays[2].settings.directory.authorities[0].address;
+    let circuit = network.build_circuit(3).await;
+    let result = network.client.open_stream(&circuit, address).await;
+    assert_eq!(result.err(), Some(ResetReason::NotPermitted));
+}
