@@ -7,7 +7,7 @@ use std::{
 };
 
 use hickory_proto::{
-    op::{Header, Message, MessageType, Query, ResponseCode},
+    op::{Edns, Header, Message, MessageType, Query, ResponseCode},
     rr::{Name, RData, RecordType},
     serialize::binary::BinDecodable,
 };
@@ -26,6 +26,9 @@ const RESOLUTION_DELAY: Duration = Duration::from_millis(250);
 
 /// Without EDNS the limit is 512 bytes, but not every server keeps to it.
 const MAX_DATAGRAM_BYTES: usize = 4096;
+
+/// Fits the minimum MTU of IPv6, so that no response is fragmented.
+const EDNS_PAYLOAD_BYTES: u16 = 1200;
 
 const MAX_RECORDS_PER_TYPE: usize = 8;
 
@@ -59,6 +62,11 @@ pub async fn query_server(
         let mut query = Message::query();
         query.metadata.recursion_desired = true;
         query.add_query(Query::query(name.clone(), record_type));
+        if config.uses_edns {
+            let mut edns = Edns::new();
+            edns.set_max_payload(EDNS_PAYLOAD_BYTES);
+            query.set_edns(edns);
+        }
         exchange.udp_queries.push(query);
     }
     if config.uses_tcp {

@@ -28,6 +28,7 @@ pub struct SystemConfig {
     /// How long the C library waits for one server before it asks the next.
     pub denial_delay: Duration,
     pub uses_tcp: bool,
+    pub uses_edns: bool,
     pub addresses_by_name: HashMap<String, Vec<IpAddr>>,
     pub names_by_address: HashMap<IpAddr, String>,
     versions: Option<[FileVersion; 2]>,
@@ -62,6 +63,7 @@ impl SystemConfig {
             server_timeout: to_timeout(options.timeout.saturating_mul(options.attempts)),
             denial_delay: to_timeout(options.timeout),
             uses_tcp: options.use_vc,
+            uses_edns: options.edns0,
             ..Self::default()
         };
         for line in hosts.to_ascii_lowercase().lines() {

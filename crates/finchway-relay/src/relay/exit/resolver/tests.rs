@@ -41,6 +41,8 @@ enum Mode {
     Silent,
     SilentForIpv6,
     Truncating,
+    /// Has only responses of 1,000 bytes, and fails over TCP.
+    LargeWithoutTcp,
     TruncatingAndSilentForIpv6,
 }
 
@@ -104,6 +106,7 @@ impl NameServer {
             response.queries[0].clone(),
             parse_name("alias.test").unwrap(),
         );
+        let max_payload = Message::from_vec(bytes).unwrap().max_payload();
         let metadata = &mut response.metadata;
         metadata.recursion_available = true;
         match (*self.mode.lock(), &*query.name.to_ascii(), query.query_type) {
@@ -113,6 +116,7 @@ impl NameServer {
             }
             (Mode::Failing(code), ..) => metadata.response_code = code,
             (Mode::RefusingRoot, ".", _) => metadata.response_code = ResponseCode::Refused,
+            (Mode::LargeWithoutTcp, ..) if max_payload < 1000 => metadata.truncation = true,
             (Mode::NotRecursive, ..) => metadata.recursion_available = false,
             (Mode::Truncating | Mode::TruncatingAndSilentForIpv6, ..) if is_udp => {
                 metadata.truncation = true
@@ -540,4 +544,21 @@ async fn refusal_of_other_names_is_no_outage() {
         .await
         .unwrap_err();
     assert_eq!(resolver.get_outage(), None);
+}
+
+#[tokio::test]
+async fn large_response_needs_no_tcp_with_the_edns0_option() {
+    let server = NameServer::start(Mode::LargeWithoutTcp).await;
+    for (options, is_resolved) in [("", false), ("options edns0 trust-ad", true)] {
+        let (config, name) = (
+            SystemConfig::parse(options, ""),
+            parse_name("a.test").unwrap(),
+        );
+        let result = exchange::query_server(server.address, &config, &name, &[RecordType::A]).await;
+        assert_eq!(
+            result.is_ok_and(|answer| !answer.records.is_empty()),
+            is_resolved,
+            "{options:?}"
+        );
+    }
 }
