@@ -112,6 +112,9 @@ struct AuthorityState {
     /// Set once the authority has signed a list, or a relay has shown that it holds no later one.
     has_latest_list: AtomicBool,
     is_serving: AtomicBool,
+    /// Subtracted from the time of each periodic signature.
+    #[cfg(test)]
+    clock_lag_seconds: Mutex<u64>,
 }
 
 impl Authority {
@@ -155,6 +158,8 @@ impl Authority {
             has_majority: AtomicBool::new(false),
             has_latest_list: AtomicBool::new(false),
             is_serving: AtomicBool::new(false),
+            #[cfg(test)]
+            clock_lag_seconds: Mutex::new(0),
         });
         catch_up::adopt_listed_ages(&state);
         let mut tasks = JoinSet::new();
@@ -185,6 +190,11 @@ impl Authority {
     #[cfg(test)]
     pub(crate) fn sign_list_at(&self, unix_time: u64) {
         signer::sign_list(&self.state, std::time::Instant::now(), unix_time);
+    }
+
+    #[cfg(test)]
+    pub(crate) fn set_clock_lag(&self, seconds: u64) {
+        *self.state.clock_lag_seconds.lock() = seconds;
     }
 
     pub fn get_handle(&self) -> DirectoryHandle {

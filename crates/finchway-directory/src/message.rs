@@ -74,7 +74,7 @@ pub enum Request {
 pub enum Response {
     Lists {
         update: Update,
-        /// Serves only to explain a skewed clock; no decision depends on it.
+        /// Unverified, so it never decides whether a list is valid.
         server_time: UnixTime,
         /// The size of the network, which an authority knows before there is a list.
         relay_count: usize,
@@ -99,6 +99,7 @@ pub enum Response {
     Starting {
         run_id: u64,
         relay_count: usize,
+        server_time: UnixTime,
     },
     /// The sender's authorities have been replaced. It adopts these in order and asks again.
     Successors(

@@ -28,6 +28,7 @@ use crate::{
         limit_time, read_request, write_bytes,
     },
     store::ListStore,
+    time::get_unix_time,
     update::KnownLists,
 };
 
@@ -141,6 +142,7 @@ impl Server {
                     Response::Starting {
                         run_id: self.run_id,
                         relay_count: self.store.estimate_relay_count(),
+                        server_time: get_unix_time(),
                     }
                 } else if accepts_referral && let Some(referral) = self.create_referral() {
                     referral

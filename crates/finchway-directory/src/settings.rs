@@ -31,6 +31,8 @@ pub struct DirectorySettings {
     pub testing_network: bool,
     /// The document that established `authorities`, unless they are the network's first.
     pub successor: Option<Successor>,
+    /// The serial of a signed network file that the operator has edited, or else 0.
+    pub edited_serial: u32,
 }
 
 impl DirectorySettings {
@@ -39,6 +41,7 @@ impl DirectorySettings {
             authorities,
             testing_network,
             successor: None,
+            edited_serial: 0,
         }
     }
 
@@ -76,6 +79,7 @@ impl DirectorySettings {
             authorities: successor.authorities.clone(),
             testing_network: self.testing_network,
             successor: Some(successor.clone()),
+            edited_serial: 0,
         };
         (successor.follows_version(&self.get_version()) && settings.validate().is_ok())
             .then_some(settings)

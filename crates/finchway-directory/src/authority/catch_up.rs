@@ -252,7 +252,7 @@ async fn download_from_relays(state: &Arc<AuthorityState>) -> usize {
     let claims = state.table.lock().get_claims();
     let mut sources = Vec::from_iter(claims.sample(&mut rand::rng(), MAX_RECOVERY_RELAYS));
     let mut downloads = JoinSet::new();
-    let mut confirmation_count = 0;
+    let (mut confirmation_count, mut clock_offsets) = (0, Vec::new());
     while confirmation_count < 3 && !(sources.is_empty() && downloads.is_empty()) {
         if let Some(claim) = sources.pop() {
             let mut dialer = Dialer::new(&state.connector, claim.record.iter_server_addresses());
@@ -264,10 +264,25 @@ async fn download_from_relays(state: &Arc<AuthorityState>) -> usize {
                     .await
             });
         }
-        if let Ok(Some(Ok(Ok(Download::Complete { .. })))) =
-            timeout(RECOVERY_ATTEMPT_DELAY, downloads.join_next()).await
-            && state.store.has_fresh_majority()
+        let result = timeout(RECOVERY_ATTEMPT_DELAY, downloads.join_next()).await;
+        let Ok(Some(Ok(Ok(download)))) = result else {
+            continue;
+        };
+        if let Download::Complete {
+            clock_offset_seconds,
+        }
+        | Download::Starting {
+            clock_offset_seconds,
+        } = download
         {
+            clock_offsets.push(clock_offset_seconds);
+            state.clock_steps.lock().record_relay_offsets(
+                &clock_offsets,
+                get_unix_time(),
+                Instant::now(),
+            );
+        }
+        if matches!(download, Download::Complete { .. }) && state.store.has_fresh_majority() {
             confirmation_count += 1;
         }
     }

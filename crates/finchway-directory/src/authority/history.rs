@@ -134,10 +134,10 @@ impl HistoryTable {
         }
     }
 
-    pub fn raise_adopted_hours(&mut self, get_min_hour: impl Fn(&Identity) -> u32) {
+    pub fn raise_adopted_hours(&mut self, get_min_hour: impl Fn(&Identity, u32) -> u32) {
         for (identity, history) in &mut self.relays {
             if let Some(hour) = &mut history.adopted_hour {
-                *hour = get_min_hour(identity).max(*hour);
+                *hour = get_min_hour(identity, *hour).max(*hour);
             }
         }
     }

@@ -27,7 +27,13 @@ pub async fn sign_lists(state: Arc<AuthorityState>) {
             .is_authority(&state.identity_key.get_identity())
         {
             let signer = state.clone();
-            run_blocking(move || sign_list(&signer, Instant::now(), get_unix_time())).await;
+            run_blocking(move || {
+                let unix_time = get_unix_time();
+                #[cfg(test)]
+                let unix_time = unix_time - *signer.clock_lag_seconds.lock();
+                sign_list(&signer, Instant::now(), unix_time)
+            })
+            .await;
         }
         state.has_latest_list.store(true, Ordering::Relaxed);
         state.store.run_maintenance().await;

@@ -31,7 +31,7 @@ pub enum Download {
         caches: Vec<ServerAddress>,
     },
     /// The server has not caught up yet.
-    Starting,
+    Starting { clock_offset_seconds: i64 },
 }
 
 impl ListStore {
@@ -93,12 +93,18 @@ impl ListStore {
                         caches,
                     });
                 }
-                Response::Starting { run_id, .. } => {
+                Response::Starting {
+                    run_id,
+                    server_time,
+                    ..
+                } => {
                     self.authority_starts.send_if_modified(|starts| {
                         settings.is_authority(&server)
                             && starts.insert(server, run_id) != Some(run_id)
                     });
-                    return Ok(Download::Starting);
+                    return Ok(Download::Starting {
+                        clock_offset_seconds: requested_at.wrapping_sub(server_time) as i64,
+                    });
                 }
                 Response::Successors(successors) => {
                     if !run_blocking(move || store.network.adopt_successors(&successors)).await {
@@ -115,6 +121,9 @@ impl ListStore {
                 None => {
                     if settings.is_authority(&server) {
                         self.record_authority_time();
+                    }
+                    if self.has_fresh_majority() {
+                        self.network.confirm_serial(settings.get_serial());
                     }
                     let clock_offset_seconds = requested_at.wrapping_sub(server_time) as i64;
                     return Ok(Download::Complete {

@@ -168,6 +168,7 @@ impl Network {
                 authorities: successor.authorities.clone(),
                 testing_network: settings.testing_network,
                 successor: Some(successor.clone()),
+                edited_serial: 0,
             };
             if (chain.first()).is_some_and(|next| next.follows_version(&earlier.get_version()))
                 && earlier.validate().is_ok()
@@ -197,7 +198,7 @@ impl Network {
 
     /// Adopts `successors` up to the first invalid one, and returns whether it adopted any.
     pub fn adopt_successors(&self, successors: &[Successor]) -> bool {
-        let mut chain = self.chain.lock();
+        let (origin, mut chain) = (self.origin.lock(), self.chain.lock());
         let previous_serial = self.get_settings().get_serial();
         let mut settings = self.get_settings();
         for successor in successors {
@@ -218,8 +219,19 @@ impl Network {
             authority_count,
             "adopted a successor of the network file"
         );
+        origin.apply_edits(Arc::make_mut(&mut settings));
         self.settings.send_replace(settings);
         true
+    }
+
+    /// Records that a server with current lists has no successor after `serial`.
+    pub fn confirm_serial(&self, serial: u32) {
+        let mut origin = self.origin.lock();
+        if origin.confirm_serial(serial)
+            && let Some(directory) = &self.data_directory
+        {
+            origin.save_to(directory);
+        }
     }
 
     /// Checks that `settings` are unchanged, or later ones of this network.
@@ -227,6 +239,8 @@ impl Network {
         let (current, configured) = (self.get_settings(), self.configured_settings.lock().clone());
         let cause = if settings.authorities == current.authorities {
             return Ok(());
+        } else if settings.edited_serial > 0 && settings.authorities != configured.authorities {
+            "was edited after it was signed; applying the edit requires a restart".to_owned()
         } else if settings.get_serial() < configured.get_serial() {
             format!(
                 "has serial {}, but serial {} is in effect; to return to earlier authorities, sign \

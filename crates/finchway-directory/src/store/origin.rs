@@ -1,7 +1,9 @@
 //! Decides between a node's configured authorities and the successors that it has saved.
 //!
 //! An unsigned set has no serial. The node therefore records when its operator last changed it: the
-//! changed addresses are newer than the successors that were saved by then, and older than later ones.
+//! changed addresses are newer than the successors that were saved by then, and older than those that
+//! follow its next complete download. A successor has no date, so one that arrives in between may be
+//! older or newer, and the node keeps the addresses of both.
 
 use std::{collections::BTreeSet, path::Path};
 
@@ -23,6 +25,8 @@ pub struct Origin {
     adopted_serial: u32,
     /// The authorities whose addresses the operator has changed since that successor.
     edited_authorities: BTreeSet<Identity>,
+    /// The serial of the first complete download after the edit.
+    confirmed_serial: Option<u32>,
 }
 
 impl Origin {
@@ -39,9 +43,15 @@ impl Origin {
         let mut origin = Self {
             authorities,
             configured_serial: settings.get_serial(),
-            adopted_serial: 0,
+            adopted_serial: settings.edited_serial,
             edited_authorities: BTreeSet::new(),
+            confirmed_serial: None,
         };
+        let saved_serial = chain.last().map_or(0, |successor| successor.serial);
+        // The unchanged addresses of such a file are current too.
+        if settings.edited_serial >= saved_serial.max(1) {
+            origin.edited_authorities.extend(settings.get_identities());
+        }
         let Some(previous) = previous else {
             return origin;
         };
@@ -50,10 +60,10 @@ impl Origin {
         {
             return previous.clone();
         }
-        origin.adopted_serial = chain.last().map_or(0, |successor| successor.serial);
-        if settings.successor.is_none() {
+        origin.adopted_serial = saved_serial.max(settings.edited_serial);
+        if settings.successor.is_none() && origin.edited_authorities.is_empty() {
             let is_edited = |identity: &Identity| {
-                origin.adopted_serial == previous.adopted_serial
+                previous.has_edits_at(origin.adopted_serial)
                     && previous.edited_authorities.contains(identity)
                     || !origin
                         .find_addresses(*identity)
@@ -97,16 +107,42 @@ impl Origin {
         let mut settings = chain.iter().fold(settings, |settings, successor| {
             settings.apply_successor(successor).unwrap_or(settings)
         });
-        if (1..=self.adopted_serial).contains(&settings.get_serial()) {
-            for &identity in &self.edited_authorities {
-                let is_edited = |server: &AuthorityAddress| server.identity == identity;
-                let authorities = &mut settings.authorities;
-                if let Some(index) = authorities.iter().position(is_edited) {
-                    authorities.retain(|server| !is_edited(server));
-                    authorities.splice(index..index, self.find_addresses(identity).copied());
-                }
+        self.apply_edits(&mut settings);
+        settings
+    }
+
+    /// Puts the edited addresses before those of the successor in `settings`, or in their place if
+    /// that successor is known to be older.
+    pub fn apply_edits(&self, settings: &mut DirectorySettings) {
+        let serial = settings.get_serial();
+        if serial == 0 || !self.has_edits_at(serial) {
+            return;
+        }
+        let authorities = &mut settings.authorities;
+        for &identity in &self.edited_authorities {
+            if let Some(index) = authorities
+                .iter()
+                .position(|server| server.identity == identity)
+            {
+                authorities.retain(|server| {
+                    server.identity != identity
+                        || serial > self.adopted_serial && !self.authorities.contains(server)
+                });
+                authorities.splice(index..index, self.find_addresses(identity).copied());
             }
         }
-        settings
+    }
+
+    fn has_edits_at(&self, serial: u32) -> bool {
+        (self.confirmed_serial).is_none_or(|confirmed| serial <= confirmed.max(self.adopted_serial))
+    }
+
+    /// Makes the successors after `serial` end the edits. Returns whether that is a change.
+    pub fn confirm_serial(&mut self, serial: u32) -> bool {
+        let is_change = self.confirmed_serial.is_none() && !self.edited_authorities.is_empty();
+        if is_change {
+            self.confirmed_serial = Some(serial);
+        }
+        is_change
     }
 }

@@ -126,7 +126,7 @@ impl<'a> Rounds<'a> {
                         clock_offsets.push(clock_offset_seconds);
                     }
                 }
-                Ok((server, Download::Starting)) => {
+                Ok((server, Download::Starting { .. })) => {
                     let message = format!(
                         "{} is starting, and waits for relays or for a majority of the authorities",
                         server.address
@@ -313,7 +313,7 @@ impl<'a> Rounds<'a> {
 /// Returns whether the cache is worth waiting for. A guard that is starting will soon have lists.
 fn is_answer(result: &io::Result<Download>, is_guard: bool) -> bool {
     match result {
-        Ok(download) => is_guard || !matches!(download, Download::Starting),
+        Ok(download) => is_guard || !matches!(download, Download::Starting { .. }),
         Err(error) => error.kind() == io::ErrorKind::ResourceBusy,
     }
 }

@@ -113,25 +113,22 @@ fn status_names_expired_lists() {
 /// Returns a new relay's age in hours after a run whose clock was 30 days behind.
 async fn measure_age_after_slow_clock(is_first_run: bool) -> u64 {
     let network = Network::new(1, 1);
-    let (authority, _relay) = (
-        network.start_authority(0).await,
-        network.start_relay(0).await,
-    );
+    let authority = network.start_authority(0).await;
+    if is_first_run {
+        authority.set_clock_lag(30 * DAY_SECONDS);
+    }
+    let (_relay, store) = (network.start_relay(0).await, authority.get_handle().0);
     wait_until("the relay is listed", || {
-        authority.get_status().directory.relay_count == 1
+        store
+            .get_lists()
+            .iter()
+            .any(|list| list.iter_entries().count() == 1)
     })
     .await;
-    let store = authority.get_handle().0;
     store.run_maintenance().await;
     authority.sign_list_at(get_unix_time() - 30 * DAY_SECONDS);
     drop((authority, store));
     network.finish_authority(0, false).await;
-    if is_first_run {
-        // An authority whose clock is behind from the start records no step.
-        let directory = &network.authority_hosts[0].data_directory;
-        directory.flush_writes(std::time::Duration::MAX);
-        std::fs::remove_file(directory.get_path().join("clock-steps.json")).unwrap();
-    }
 
     let (start_time, authority) = (get_unix_time(), network.start_authority(0).await);
     let handle = authority.get_handle();
@@ -148,14 +145,10 @@ async fn restart_after_a_clock_that_was_behind_inflates_no_age() {
     assert!(age_hours <= 1, "{age_hours} h");
 }
 
-/// Known issue: to a sole authority, this looks like a long stop. Only reports its outcome, since a
-/// concurrent signature with the correct time hides the bug.
 #[tokio::test]
 async fn first_run_with_a_clock_that_is_behind_inflates_no_age() {
-    match measure_age_after_slow_clock(true).await {
-        0..=1 => eprintln!("the known issue did not occur; if it is fixed, assert the age"),
-        age_hours => eprintln!("expected failure: a new relay has an age of {age_hours} h"),
-    }
+    let age_hours = measure_age_after_slow_clock(true).await;
+    assert!(age_hours <= 1, "{age_hours} h");
 }
 
 #[tokio::test]

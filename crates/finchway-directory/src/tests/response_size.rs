@@ -14,6 +14,7 @@ async fn largest_responses_need_a_second_authority() {
     let response = Response::Starting {
         run_id: 0,
         relay_count: 0,
+        server_time: 0,
     };
     let bytes = encode_message(&(response, vec![0_u8; 12 << 20]));
     for (authority_count, downloads) in [

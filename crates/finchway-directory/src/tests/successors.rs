@@ -167,6 +167,7 @@ fn edited_address_overrides_earlier_successors_but_not_later_ones() {
     };
     let adopt_port = |configured: &DirectorySettings, port| {
         let network = &open_store(configured, &host).network;
+        network.confirm_serial(network.get_settings().get_serial());
         let successor = sign_successor(&network.get_settings(), &move_to_port(port), &signers);
         assert!(network.adopt_successors(&[successor]));
     };
@@ -179,9 +180,7 @@ fn edited_address_overrides_earlier_successors_but_not_later_ones() {
     assert_eq!(read_port_and_serial(&move_to_port(3)), (4, 2));
 }
 
-/// Known issue: a successor has no date, so an unsaved one counts as later than the edit.
 #[test]
-#[should_panic(expected = "an earlier successor ended the edit")]
 fn edited_address_overrides_an_earlier_successor_that_arrives_later() {
     let ((signers, first), host) = (create_signers(3), Host::new());
     let (mut moved, mut edited) = (first.clone(), first.clone());
@@ -193,6 +192,56 @@ fn edited_address_overrides_an_earlier_successor_that_arrives_later() {
     assert!(network.adopt_successors(&[successor]));
     let port = network.get_settings().authorities[0].address.port();
     assert_eq!(port, 3, "an earlier successor ended the edit");
+    // The successor may equally be the newer one.
+    assert_eq!(network.get_settings().authorities[1..], moved.authorities);
+    network.confirm_serial(1);
+    assert_eq!(
+        open_store(&edited, &host).get_settings(),
+        network.get_settings()
+    );
+}
+
+#[test]
+fn edited_signed_file_overrides_its_own_successor_and_requires_a_restart() {
+    let ((signers, first), hosts) = (create_signers(3), [Host::new(), Host::new()]);
+    let (mut moved, mut edited) = (first.clone(), first.clone());
+    moved.authorities[0].address.set_port(2);
+    let successor = sign_successor(&first, &moved, &signers);
+    edited.authorities[0].address.set_port(3);
+    edited.edited_serial = 1;
+    let network = &open_store(&first.apply_successor(&successor).unwrap(), &hosts[0]).network;
+    let message = network.check_reloadable(&edited).unwrap_err().to_string();
+    assert!(message.contains("the edit requires a restart"), "{message}");
+
+    let network = &open_store(&edited, &hosts[1]).network;
+    assert!(network.adopt_successors(&[successor]));
+    assert_eq!(network.get_settings().authorities, edited.authorities);
+    network.check_reloadable(&edited).unwrap();
+}
+
+#[tokio::test]
+async fn successor_that_follows_a_download_ends_an_edit() {
+    let (network, host) = (Network::new(1, 1), Host::new());
+    let _nodes = (
+        network.start_authority(0).await,
+        network.start_relay(0).await,
+    );
+    let (first, mut moved) = (&network.settings, network.settings.clone());
+    moved.authorities[0].address = host.address;
+    open_store(&moved, &host);
+    let store = open_store(first, &host);
+    let client = crate::Subscriber::start_with_store(store.clone(), None);
+    wait_until("the client has current lists", || {
+        client.is_current() && store.has_fresh_majority()
+    })
+    .await;
+    let signers = [Signer::new(&network.authority_hosts[0].key)];
+    assert!(
+        store
+            .network
+            .adopt_successors(&[sign_successor(first, &moved, &signers)])
+    );
+    assert_eq!(store.get_settings().authorities, moved.authorities);
 }
 
 #[test]

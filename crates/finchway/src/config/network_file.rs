@@ -60,12 +60,14 @@ impl NetworkFile {
                 authorities,
                 signatures,
             }),
+            edited_serial: 0,
         };
         if settings
             .successor
             .take_if(|successor| successor.is_edited())
             .is_some()
         {
+            settings.edited_serial = serial;
             tracing::warn!(
                 "network file {path:?} was edited after it was signed; its authorities apply to \
                  this node only, like those of an unsigned file"
@@ -145,5 +147,6 @@ mod tests {
         let edited = sign_and_edit(&keys[1]).unwrap();
         assert_eq!(edited.authorities[1].address.port(), 9102);
         assert_eq!(edited.successor, None);
+        assert_eq!(edited.edited_serial, 1);
     }
 }
