@@ -24,6 +24,10 @@ A floor capped at 1.25 times the input left the third row at 0.002, because the 
 `relay-downlink` 4.1, 5.0; `jitter` 2.1, 3.8. Goodput and the number of failed runs were no worse. Three seeds cannot exclude a few milliseconds.
 
 **Open.** A false delay below 20 ms is what the start of a real queue looks like to sources that are sampled at different times. Liars that send more than any honest source are
-what a queue per flow looks like. Heartbeat times are the peer's own claim, so a receiver cannot tell. We did not try a lower threshold on real lines.
+what a queue per flow looks like. Heartbeat times are the peer's own claim, so a receiver cannot tell.
+
+**A lower threshold** of 10 ms passes the fourth row, but a real queue then counts as disputed: `the_queue_of_a_line_that_slows_tenfold_drains` fails. Liars would also just stay below any new threshold that is above
+the delay to which the estimator reacts. We kept 20 ms, and did not try another on real lines. Unlike the other two items of F28, this one is not shown to be impossible: an estimator that tests a claimed queue
+by raising the limit might tell, but that is a new rate controller.
 
 **Tests.** `two_peers_with_a_long_false_delay_slow_no_peer_that_starts_later` has the first three rows. `two_peers_with_a_short_false_delay_slow_no_peer_that_starts_later` is expected to fail.

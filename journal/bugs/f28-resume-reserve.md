@@ -17,6 +17,10 @@ From [the standby record](../standbys.md) and the limits.
 
 Any proof shows at most that a stream exists and has lost its circuit, and a client can arrange both by closing its own link.
 
+**A second review** asked whether a share could at least bound one client. A guard has one. A middle sees only guards, so one client with *n* circuits over *g* guards
+sends it the same frames as *n* clients of those guards whose middle has failed. It must admit the second, and so admits the first. A per-client tag from the guard would separate them only within one guard, would let middles link
+a client's circuits, and could be forged by any client that runs a guard. A share of 7/8 per link would leave an eighth against a client with one guard and a fifteenth against one with two, and would refuse an eighth of the honest moves in a network with one guard.
+
 **What holds.** `max_circuits` is never exceeded at a guard or middle. At a guard, one client leaves an eighth of the capacity and reserve together. The limits and the threat model say so.
 
 **Test.** `admission::a_client_without_streams_gets_none_of_the_reserve_for_moves` is expected to fail.

@@ -30,3 +30,15 @@ A real partition of 62 minutes left both cut authorities with 1 of 23 relays bef
 **What remains.** Most authorities may be cut off *together* for over an hour, with a relay of another subnet or behind a firewall that answers with resets. Each then receives exactly what it would if the other relays had left for good, so
 no rule can keep them in one case and unlist them in the other. They are listed again when they next publish.
 `partition_of_over_an_hour_with_a_relay_of_another_subnet_unlists_nobody` is the expected failure for this.
+
+**A second review** found no way around that. `silent_majority_is_unlisted_after_an_hour` gives the table the same kind of input as the expected failure, and requires the opposite.
+
+| Other evidence | Why it fails |
+|---|---|
+| The authorities or relays beyond the partition | No message of theirs arrives, by definition |
+| A minority of the authorities is silent too | It may have left for good, and would then stop all unlisting. A sole authority has no peer |
+| The relays that still answer | They see the same silence in both cases |
+| A host outside the network | It can be on either side, and the daemon contacts no host that its operator has not named |
+| A longer wait | It only moves the limit, and keeps dead relays listed for as long |
+
+Until the partition ends, only nodes inside it can download the shorter lists, and for them the lists are correct.

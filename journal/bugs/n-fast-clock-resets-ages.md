@@ -14,4 +14,4 @@ recovers its list from before the step from the relays. The step now holds its o
 **Test.** `only_a_jump_that_reverses_the_step_changes_a_later_relays_date`. The two scripts give 50 h and 0 h.
 
 **Cost.** `clock-steps.json` is written every 10 minutes for up to 3 days after a step. A stop as long as the step still counts as a jump, and takes at most the step's length from the relays that joined since.
-A slow clock that is corrected in several jumps, with signatures between them, leaves ages inflated.
+A slow clock that is corrected in several jumps, with signatures between them, needed [the relays' clocks](n-authority-clock-inflates-ages.md).

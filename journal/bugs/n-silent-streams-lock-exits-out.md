@@ -10,4 +10,25 @@ A minimum age for silent ones was rejected on paper: 128 slots would allow 256 e
 **Tests.** `silent_connections_from_an_exits_address_do_not_block_its_link` and `silent_connections_do_not_block_their_host_at_an_authority` fail without the fix.
 One run of each script: 39 of 39 requests within 0.1 s, and the exit had the new list 4 s after the guard.
 
-**Not covered.** Streams that complete TLS cannot be told from clients behind one NAT, and still count against the address. `idle_tls_connections_from_an_exits_address_do_not_block_its_link` shows that, and is expected to fail.
+## Streams that complete TLS
+
+These still held the address's 128 connections for 3 to 5 minutes. A listener cannot tell them from the exit's own link, which is anonymous, or from clients behind one NAT. The exit can.
+
+| Node | Fix | Test, which fails without it |
+|---|---|---|
+| Relay or endpoint | If it refuses a link with `peer_share` or `connection_rate` while the exit has 8 or more streams to the same address and port, the exit resets those, rejects new ones for 10 minutes, and reports a momentary refusal | `streams_that_act_as_links_do_not_block_their_exits_link` |
+| Endpoint | At an address's limit, it closes that address's oldest link that has requested no circuit. An exit requests one at once | `idle_tls_connections_from_an_exits_address_do_not_block_its_link` |
+| Authority | An exit rejects streams to its authorities' addresses. An authority refuses without a reason, and a missed publication would unlist the exit | `streams_cannot_hold_an_exits_connections_to_an_authority` |
+
+**Rejected on paper.**
+
+- Rejecting streams to every listed relay: a relay can get an untested IPv6 address listed, and would block that server at all exits.
+- Rejecting streams to every endpoint that the exit has reached: one request would show who uses the exit.
+- A limit on streams per destination: popular servers need thousands.
+- Evicting unused links at a relay: a client's link to its second guard can be unused, and the client takes a close for a failed guard.
+
+**Cost.** A table entry per stream. Whoever tunnels Finchway links through Finchway can lose them to a reset, and reaches no authority.
+
+**Open.** Connections that request a circuit, or go to a relay, still count if the refused relay cannot find them: those of another exit or user at its address, or streams to a second port or address of the node.
+In the first case the abused exit itself still connects. `links_of_another_process_at_an_exits_address_do_not_block_its_link` is the expected failure.
+A limit per local address would fix the second case, but would be no limit on a host that answers for a whole prefix.

@@ -19,6 +19,7 @@ use finchway_transport::{
     tls::{Connector, Service},
 };
 use prometheus_client::registry::Registry;
+use tokio::net::TcpStream;
 
 use crate::support::{
     Network, TestStream, extend_circuit, get_failure, reserve_address, run_with_timeout, wait_until,
@@ -428,25 +429,13 @@ async fn streams_that_act_as_links_do_not_block_their_exits_link() {
             .client
             .open_stream(&stream_circuit, record.addresses[0])
     };
-    let (connector, mut links) = (Connector::new(None), Vec::new());
+    let mut links = Vec::new();
     for _ in 0..128 {
         let stream = open_stream().await.unwrap();
-        let tls = connector.connect_over(stream.application, record.identity, Service::Link);
-        let mut link = FrameStream::new(tls.await.unwrap());
-        let (_, handshake) = Initiator::start(&record.identity, &record.onion_key, 3).unwrap();
-        link.queue_frame(&Frame::Create {
-            circuit_id: CircuitId(1),
-            request: CreateRequest {
-                position: 3,
-                purpose: CircuitPurpose::Normal,
-                handshake,
-            },
-        });
-        let find_answer = link.find_frame(|frame| {
-            matches!(frame, Frame::Created { .. } | Frame::Refused { .. }).then_some(())
-        });
-        run_with_timeout(find_answer).await.unwrap();
-        links.push((stream.handle, link));
+        links.push((
+            stream.handle,
+            request_circuit(stream.application, record).await,
+        ));
     }
 
     run_with_timeout(async {
@@ -465,4 +454,41 @@ async fn streams_that_act_as_links_do_not_block_their_exits_link() {
     .await;
     assert_eq!(open_stream().await.err(), Some(ResetReason::NotPermitted));
     other_stream.check_echo(5000).await;
+}
+
+/// Known issue: the endpoint's limit counts these connections, and the exit does not own them.
+#[tokio::test]
+#[should_panic(expected = "the exit's address is locked out")]
+async fn links_of_another_process_at_an_exits_address_do_not_block_its_link() {
+    let fixture = Fixture::start_with(false).await;
+    let mut links = Vec::new();
+    for _ in 0..128 {
+        let socket = connect_node(fixture.settings.listen[0], None)
+            .await
+            .unwrap();
+        links.push(request_circuit(socket, &fixture.record).await);
+    }
+    let mut circuit = fixture.network.build_circuit(3).await;
+    let result = extend_circuit(&mut circuit, &fixture.record).await;
+    assert!(result.is_ok(), "the exit's address is locked out");
+}
+
+/// The handshake is for another position and so is refused. A link without circuits needs no heartbeats.
+async fn request_circuit(socket: TcpStream, endpoint: &RelayRecord) -> FrameStream {
+    let connector = Connector::new(None);
+    let tls = connector.connect_over(socket, endpoint.identity, Service::Link);
+    let mut link = FrameStream::new(tls.await.unwrap());
+    let (_, handshake) = Initiator::start(&endpoint.identity, &endpoint.onion_key, 0).unwrap();
+    link.queue_frame(&Frame::Create {
+        circuit_id: CircuitId(1),
+        request: CreateRequest {
+            position: 3,
+            purpose: CircuitPurpose::Normal,
+            handshake,
+        },
+    });
+    let find_refusal =
+        link.find_frame(|frame| matches!(frame, Frame::Refused { .. }).then_some(()));
+    run_with_timeout(find_refusal).await.unwrap();
+    link
 }
