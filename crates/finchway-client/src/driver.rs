@@ -6,6 +6,7 @@ mod executor;
 mod guard_link;
 mod message;
 mod outage;
+mod request_window;
 mod stream;
 
 pub use self::executor::Driver;

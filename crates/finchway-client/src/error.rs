@@ -68,6 +68,8 @@ pub enum StreamError {
     Timeout,
     #[error("this client has reached its max_queue_memory")]
     ClientMemoryLimit,
+    #[error("this client's uplink or bandwidth_rate is too slow for so many new circuits")]
+    UplinkFull,
     #[error("the exit or endpoint has reached its memory limit")]
     MemoryLimit,
     #[error("the exit or endpoint no longer has the stream after a restart, suspend or outage")]

@@ -3,6 +3,7 @@
 //! A path has *groups* of streams. Each group has a primary circuit and a standby, and its streams
 //! move between them together.
 
+mod build_budget;
 mod circuits;
 mod diagnostics;
 mod engine;

@@ -27,8 +27,25 @@ const SLOW_UPLINK_RATE: f64 = 100_000.0;
 /// after [`MIN_SAMPLE_COUNT`] delayed samples in a row.
 const SLOW_UPLINK_DURATION: Duration = Duration::from_secs(10);
 const SUSPECTED_SLOW_DURATION: Duration = Duration::from_secs(1);
+/// The output does not show the rate of such an uplink, since its queue may be another program's.
+const ASSUMED_SLOW_RATE: f64 = 64_000.0;
 
 const PEAK_TIME_CONSTANT: Duration = Duration::from_secs(30);
+
+/// A lower output fills no uplink, so its queue is another program's.
+const MIN_UPLINK_RATE: f64 = 12_000.0;
+
+/// The mean output of this many consecutive intervals without a queue is safe. After a limit, a
+/// fraction of the peak is.
+const SAFE_INTERVAL_COUNT: usize = 4;
+const SAFE_PEAK_FRACTION: f64 = 0.25;
+
+/// A queue that begins below this multiple of the safe output is probably another program's. It is
+/// ignored for some intervals, and a first limit ends with it. If the queue then returns within the
+/// duration, the uplink has become slower.
+const SAFE_OUTPUT_TOLERANCE: f64 = 1.3;
+const MAX_IGNORED_INTERVAL_COUNT: u32 = 8;
+const RETEST_DURATION: Duration = Duration::from_secs(2);
 
 /// A queue that stands for this many intervals despite a halved output is another program's.
 const MAX_FOREIGN_INTERVAL_COUNT: u32 = 5;
@@ -46,18 +63,37 @@ const MAX_HOLD_DURATION: Duration = Duration::from_mins(8);
 const GROWTH_FACTOR: f64 = 1.1;
 const MAX_UNUSED_RATIO: f64 = 4.0;
 
+/// Another program's queue can coincide with the start of a download. So a first limit that has made
+/// the output safe grows after [`BRIEF_HOLD_DURATION`]. It loses that growth at a sample above this delay.
+const MAX_TRIAL_DELAY: Duration = Duration::from_millis(10);
+
 #[derive(Debug)]
 pub struct InputLimit {
     limit: f64,
     interval: Interval,
     previous_output_rate: f64,
     peak_output_rate: DecayingMaximum,
+    safe_output_rate: DecayingMaximum,
+    /// The outputs of the latest intervals without a queue or a limit.
+    recent_output_rates: Vec<f64>,
+    queue: Option<Queue>,
+    retest_until: Instant,
+    /// Present during the trial of a first limit: its value before any growth.
+    trial_base_limit: Option<f64>,
     queue_interval_count: u32,
     foreign_interval_count: u32,
     consecutive_delayed_count: u32,
     slow_until: Instant,
     limited_at: Instant,
     hold_duration: Duration,
+}
+
+/// Consecutive intervals with a queue.
+#[derive(Debug)]
+struct Queue {
+    interval_count: u32,
+    began_at_safe_output: bool,
+    began_without_limit: bool,
 }
 
 #[derive(Debug)]
@@ -67,6 +103,8 @@ struct Interval {
     input_bytes: usize,
     sample_count: u32,
     delayed_count: u32,
+    max_delay: Duration,
+    application_bytes: u64,
 }
 
 impl InputLimit {
@@ -76,6 +114,11 @@ impl InputLimit {
             interval: Interval::new(0, now),
             previous_output_rate: 0.0,
             peak_output_rate: DecayingMaximum::new(PEAK_TIME_CONSTANT, now),
+            safe_output_rate: DecayingMaximum::new(MAX_HOLD_DURATION, now),
+            recent_output_rates: Vec::new(),
+            queue: None,
+            retest_until: now,
+            trial_base_limit: None,
             queue_interval_count: 0,
             foreign_interval_count: 0,
             consecutive_delayed_count: 0,
@@ -91,15 +134,20 @@ impl InputLimit {
         self.limit.min(compute_limit(ceiling))
     }
 
-    /// Returns whether a burst of handshakes would fill the uplink, or its configured `ceiling`.
-    pub fn is_uplink_slow(&self, ceiling: Option<u64>, now: Instant) -> bool {
-        now < self.slow_until || ceiling.is_some_and(|rate| (rate as f64) < 2.0 * SLOW_UPLINK_RATE)
+    /// Returns the uplink's rate, or its configured `ceiling`, if a burst of handshakes would fill that.
+    pub fn get_slow_uplink_rate(&self, ceiling: Option<u64>, now: Instant) -> Option<f64> {
+        let ceiling = ceiling.map_or(f64::INFINITY, |rate| rate as f64);
+        if now < self.slow_until {
+            return Some(ceiling.min(ASSUMED_SLOW_RATE));
+        }
+        (ceiling < 2.0 * SLOW_UPLINK_RATE).then_some(ceiling)
     }
 
     /// Takes the `delay` of a write in the uplink's queue, and the running total of `output_bytes`.
     pub fn record_delay(&mut self, delay: Duration, output_bytes: u64, now: Instant) {
         self.update_limit(output_bytes, now);
         self.interval.sample_count += 1;
+        self.interval.max_delay = self.interval.max_delay.max(delay);
         if delay <= MIN_QUEUE_DELAY {
             self.consecutive_delayed_count = 0;
             return;
@@ -117,6 +165,19 @@ impl InputLimit {
         self.interval.input_bytes += byte_count;
     }
 
+    /// Returns whether the latest sample was delayed by a queue.
+    pub fn is_delayed(&self) -> bool {
+        self.consecutive_delayed_count > 0
+    }
+
+    /// Takes `byte_count` bytes for an application whose connection has the queueing `delay`.
+    /// They are output if that connection shares the uplink's queue.
+    pub fn record_application_write(&mut self, byte_count: usize, delay: Duration) {
+        if self.is_delayed() && delay > MIN_QUEUE_DELAY / 2 {
+            self.interval.application_bytes += byte_count as u64;
+        }
+    }
+
     fn update_limit(&mut self, output_bytes: u64, now: Instant) {
         let elapsed = now - self.interval.started_at;
         if elapsed < INTERVAL {
@@ -124,26 +185,93 @@ impl InputLimit {
         }
         let interval = mem::replace(&mut self.interval, Interval::new(output_bytes, now));
         let input_rate = interval.input_bytes as f64 / elapsed.as_secs_f64();
-        let output_rate =
-            (output_bytes - interval.initial_output_bytes) as f64 / elapsed.as_secs_f64();
+        let sent_bytes = output_bytes - interval.initial_output_bytes + interval.application_bytes;
+        let output_rate = sent_bytes as f64 / elapsed.as_secs_f64();
         // In the first interval of a burst, socket buffers take more than the uplink carries.
         let previous_rate = mem::replace(&mut self.previous_output_rate, output_rate);
         (self.peak_output_rate).record_sample(
             output_rate.midpoint(previous_rate.max(output_rate / 2.0)),
             now,
         );
-        if interval.sample_count >= MIN_SAMPLE_COUNT {
-            if 4 * interval.delayed_count < 3 * interval.sample_count {
-                self.foreign_interval_count = 0;
-            } else {
-                self.handle_queue(input_rate, output_rate, now);
-            }
+        let is_delayed = 4 * interval.delayed_count >= 3 * interval.sample_count;
+        if !is_delayed {
+            self.end_queue(now);
+        } else if interval.sample_count >= MIN_SAMPLE_COUNT {
+            self.extend_queue(output_rate.midpoint(previous_rate), now);
+            self.handle_queue(input_rate, output_rate, now);
+        } else {
+            // A low output yields few samples.
+            self.interval.sample_count = interval.sample_count;
+            self.interval.delayed_count = interval.delayed_count;
         }
-        if now - self.limited_at > self.hold_duration {
+        self.update_safe_output(&interval, output_rate, now);
+        self.check_trial(interval.max_delay, output_rate.midpoint(previous_rate), now);
+        self.raise_limit(input_rate, now);
+    }
+
+    fn update_safe_output(&mut self, interval: &Interval, output_rate: f64, now: Instant) {
+        if self.limit.is_finite() || 4 * interval.delayed_count > interval.sample_count {
+            return self.recent_output_rates.clear();
+        }
+        self.recent_output_rates.push(output_rate);
+        if self.recent_output_rates.len() == SAFE_INTERVAL_COUNT {
+            let sum: f64 = self.recent_output_rates.drain(..).sum();
+            (self.safe_output_rate).record_sample(sum / SAFE_INTERVAL_COUNT as f64, now);
+        }
+    }
+
+    fn check_trial(&mut self, max_delay: Duration, output_rate: f64, now: Instant) {
+        let age = now - self.limited_at;
+        let has_failed = |base_limit: &mut f64| match *base_limit < self.limit {
+            true => max_delay > MAX_TRIAL_DELAY,
+            false => output_rate > self.safe_output_rate.get_maximum(now),
+        };
+        if age > BRIEF_HOLD_DURATION
+            && let Some(base_limit) = self.trial_base_limit.take_if(has_failed)
+            && age <= self.hold_duration
+        {
+            self.limit = base_limit;
+        }
+    }
+
+    fn raise_limit(&mut self, input_rate: f64, now: Instant) {
+        let hold_duration = match self.trial_base_limit {
+            Some(_) => BRIEF_HOLD_DURATION,
+            None => self.hold_duration,
+        };
+        if now - self.limited_at > hold_duration && self.queue.is_none() {
             self.limit *= GROWTH_FACTOR;
             if self.limit > MAX_UNUSED_RATIO * input_rate {
                 self.limit = f64::INFINITY;
             }
+        }
+    }
+
+    fn remove_limit(&mut self) {
+        (self.limit, self.hold_duration) = (f64::INFINITY, Duration::ZERO);
+        self.trial_base_limit = None;
+    }
+
+    fn extend_queue(&mut self, output_rate: f64, now: Instant) {
+        let safe_rate = SAFE_OUTPUT_TOLERANCE * self.safe_output_rate.get_maximum(now);
+        let is_retest = now < self.retest_until;
+        let queue = self.queue.get_or_insert(Queue {
+            interval_count: 0,
+            began_at_safe_output: output_rate < safe_rate && !is_retest,
+            began_without_limit: self.limit.is_infinite() && !is_retest,
+        });
+        queue.interval_count = queue.interval_count.saturating_add(1);
+    }
+
+    fn end_queue(&mut self, now: Instant) {
+        self.foreign_interval_count = 0;
+        if let Some(queue) = self.queue.take()
+            && queue.began_at_safe_output
+            && queue.began_without_limit
+            && self.limit.is_finite()
+        {
+            self.remove_limit();
+            self.retest_until = now + RETEST_DURATION;
         }
     }
 
@@ -157,14 +285,18 @@ impl InputLimit {
         let peak_rate = self.peak_output_rate.get_maximum(now);
         self.foreign_interval_count += u32::from(output_rate < peak_rate / 2.0);
         if self.foreign_interval_count >= MAX_FOREIGN_INTERVAL_COUNT {
-            (self.limit, self.hold_duration) = (f64::INFINITY, Duration::ZERO);
-            return;
+            return self.remove_limit();
         }
         self.mark_slow(SLOW_UPLINK_DURATION, now);
         // Uploads fill the uplink, and the rate controller paces those.
-        if input_rate <= output_rate / 5.0 {
+        if input_rate <= output_rate / 5.0 || peak_rate < MIN_UPLINK_RATE {
             return;
         }
+        let Some(queue) = self.queue.as_ref().filter(|queue| {
+            !queue.began_at_safe_output || queue.interval_count > MAX_IGNORED_INTERVAL_COUNT
+        }) else {
+            return;
+        };
         let age = now - mem::replace(&mut self.limited_at, now);
         if age > MAX_QUEUE_GAP.max(2 * self.hold_duration) {
             self.queue_interval_count = 0;
@@ -177,6 +309,11 @@ impl InputLimit {
             (factor * self.hold_duration).clamp(MIN_HOLD_DURATION, MAX_HOLD_DURATION)
         };
         self.limit = compute_limit(peak_rate);
+        self.trial_base_limit = queue.began_without_limit.then_some(self.limit);
+        if !(queue.began_at_safe_output && queue.began_without_limit) {
+            self.safe_output_rate = DecayingMaximum::new(MAX_HOLD_DURATION, now);
+            (self.safe_output_rate).record_sample(SAFE_PEAK_FRACTION * peak_rate, now);
+        }
     }
 }
 
@@ -188,6 +325,8 @@ impl Interval {
             input_bytes: 0,
             sample_count: 0,
             delayed_count: 0,
+            max_delay: Duration::ZERO,
+            application_bytes: 0,
         }
     }
 }
@@ -205,7 +344,16 @@ mod tests {
 
     /// Returns the input's rate in each 100 ms of `second_count`. The output is 4% of it, and
     /// `has_queue` takes the time in seconds and the output's rate.
-    fn simulate_download(second_count: u32, has_queue: fn(u32, f64) -> bool) -> Vec<f64> {
+    fn simulate_download(second_count: u32, has_queue: impl Fn(u32, f64) -> bool) -> Vec<f64> {
+        simulate_application(second_count, false, has_queue)
+    }
+
+    /// The application's connection has the uplink's delay if it `shares_uplink`.
+    fn simulate_application(
+        second_count: u32,
+        shares_uplink: bool,
+        has_queue: impl Fn(u32, f64) -> bool,
+    ) -> Vec<f64> {
         let started_at = Instant::now();
         let (mut limit, mut output_bytes) = (InputLimit::new(started_at), 0);
         Vec::from_iter((0..10 * second_count).map(|index| {
@@ -214,6 +362,7 @@ mod tests {
             let delay = u32::from(has_queue(index / 10, 0.04 * rate)) * Duration::from_millis(80);
             limit.record_delay(delay, output_bytes, now);
             limit.record_input(rate as usize / 10, output_bytes, now);
+            limit.record_application_write(rate as usize / 10, u32::from(shares_uplink) * delay);
             output_bytes += (0.004 * rate) as u64;
             rate
         }))
@@ -227,22 +376,55 @@ mod tests {
         assert!(rates.iter().all(|&rate| rate > 175_000.0));
     }
 
-    /// A known issue. See `journal/bugs/n-foreign-queue-limits-downloads.md`.
     #[test]
-    #[should_panic(expected = "Q2")]
     fn downloads_recover_soon_after_another_programs_short_upload() {
         let rates = simulate_download(20, |second, _| second == 6);
         let is_recovered = rates[90..].iter().all(|&rate| rate == DOWNLINK_RATE);
         assert!(is_recovered, "Q2: the limit outlasted the upload by 2 s");
     }
 
-    /// A known issue. See `journal/bugs/n-remote-application-limits-downloads.md`.
     #[test]
-    #[should_panic(expected = "Q2")]
+    fn limit_ends_with_another_programs_upload_of_any_duration_or_period() {
+        for duration in 1..10 {
+            let rates = simulate_download(30, |second, _| (6..6 + duration).contains(&second));
+            let later_rates = &rates[70 + 10 * duration as usize..];
+            assert!(later_rates.iter().all(|&rate| rate == DOWNLINK_RATE));
+        }
+        let rates = simulate_download(300, |second, _| second % 3 == 2);
+        assert!(rates.iter().all(|&rate| rate == DOWNLINK_RATE));
+    }
+
+    #[test]
+    fn download_that_starts_in_another_programs_queue_recovers_within_ten_seconds() {
+        let rates = simulate_download(30, |second, _| second < 2);
+        assert!(rates[120..].iter().all(|&rate| rate == DOWNLINK_RATE));
+    }
+
+    #[test]
+    fn uplink_that_becomes_slow_is_full_for_under_two_percent_of_the_time() {
+        let rates = simulate_download(1000, |second, rate| second >= 10 && rate > 64_000.0);
+        let full_rates = rates[100..].iter().filter(|&rate| 0.04 * rate > 64_000.0);
+        assert!(50 * full_rates.count() < rates.len());
+    }
+
+    #[test]
+    fn queue_does_not_limit_a_nearly_idle_client() {
+        let started_at = Instant::now();
+        let mut limit = InputLimit::new(started_at);
+        for index in 0..50 {
+            let now = started_at + index * Duration::from_millis(100);
+            limit.record_delay(Duration::from_millis(80), 300 * u64::from(index), now);
+            limit.record_input(5000, 300 * u64::from(index), now);
+            assert_eq!(limit.get_limit(None), f64::INFINITY);
+        }
+    }
+
+    #[test]
     fn downloads_for_a_remote_application_fill_the_shared_interface() {
         const INTERFACE_RATE: f64 = 625_000.0;
 
-        let rates = simulate_download(30, |_, output_rate| output_rate / 0.04 > INTERFACE_RATE);
+        let has_queue = |_, output_rate| output_rate / 0.04 > INTERFACE_RATE;
+        let rates = simulate_application(30, true, has_queue);
         let delivered_rates = rates.iter().map(|rate| rate.min(INTERFACE_RATE));
         let mean_rate = delivered_rates.sum::<f64>() / rates.len() as f64;
         assert!(mean_rate > 0.9 * INTERFACE_RATE, "Q2: {mean_rate} B/s");

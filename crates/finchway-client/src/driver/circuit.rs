@@ -10,12 +10,13 @@ use finchway_protocol::{
     onion::Report,
     reason::{ExtendFailure, RefusalReason, TeardownReason},
 };
-use finchway_transport::{BuildError, Circuit, CircuitHealth};
+use finchway_transport::{BuildError, Circuit, CircuitHealth, DataPath};
 use tokio::time::{Instant, timeout};
 
 use super::{
     guard_link::LinkReceiver,
     message::{Message, MessageSender, detect_stall},
+    request_window::RequestWindow,
 };
 use crate::{
     pool::{BuildOrder, CircuitEvent, Event},
@@ -28,6 +29,8 @@ const HOP_TIMEOUT: Duration = Duration::from_secs(20);
 pub struct CircuitTask {
     pub order: BuildOrder,
     pub identity_key: Arc<IdentityKey>,
+    pub data_path: DataPath,
+    pub request_window: Arc<RequestWindow>,
     pub sender: MessageSender,
 }
 
@@ -109,7 +112,19 @@ impl CircuitTask {
             }
             result
         };
-        self.run_handshake(GUARD_POSITION, handshake).await
+        let request = self.run_handshake(GUARD_POSITION, handshake);
+        // The pool limits the builds that it plans for a slow uplink.
+        if self.order.purpose == CircuitPurpose::Resume || self.is_uplink_slow() {
+            return request.await;
+        }
+        (self.request_window)
+            .run_request(request, || self.is_uplink_slow())
+            .await
+    }
+
+    fn is_uplink_slow(&self) -> bool {
+        let uplink = self.data_path.get_uplink();
+        uplink.get_slow_rate(Instant::now().into_std()).is_some()
     }
 
     async fn extend_circuit(

@@ -25,6 +25,7 @@ use super::{
     guard_link::{GuardTask, LinkReceiver, LinkStatus},
     message::{Message, MessageSender, StreamCommand},
     outage::wait_for_network,
+    request_window::RequestWindow,
     stream::StreamTask,
 };
 use crate::{
@@ -63,6 +64,7 @@ struct Executor {
     circuits: HashMap<CircuitId, (Option<Arc<Circuit>>, Task)>,
     streams: HashMap<StreamId, mpsc::UnboundedSender<StreamCommand>>,
     outage_task: Option<Task>,
+    request_window: Arc<RequestWindow>,
 }
 
 impl Driver {
@@ -95,6 +97,7 @@ impl Driver {
             circuits: HashMap::new(),
             streams: HashMap::new(),
             outage_task: None,
+            request_window: Arc::new(RequestWindow::new()),
         };
         tasks.spawn_task(executor.run_pool(pool.clone(), messages));
         Self {
@@ -178,7 +181,8 @@ impl Executor {
                 self.handle_message(pool, message, now);
             }
             pool.handle_timeout(now);
-            pool.set_uplink_slow(self.services.data_path.get_uplink().is_slow(Instant::now()));
+            let uplink = self.services.data_path.get_uplink();
+            pool.set_slow_uplink_rate(uplink.get_slow_rate(Instant::now()));
             while let Some(effect) = pool.poll_effect() {
                 self.execute_effect(effect);
             }
@@ -291,6 +295,8 @@ impl Executor {
         let task = CircuitTask {
             order,
             identity_key: self.identity_key.clone(),
+            data_path: self.services.data_path.clone(),
+            request_window: self.request_window.clone(),
             sender: self.sender.clone(),
         };
         let task = self.spawn_task(async move {

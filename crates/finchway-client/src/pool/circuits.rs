@@ -25,7 +25,7 @@ use crate::{
 const MAX_RUNNING_BUILD_COUNT: usize = 256;
 /// No stream waits for a standby or spare, so one starts only below this number of running builds.
 const STANDBY_BUILD_THRESHOLD: usize = 32;
-/// Both numbers behind a slow uplink, whose queue holds only a few handshakes. Resumes ignore the first.
+/// The minimums of both numbers behind a slow uplink. Resumes ignore the first.
 const SLOW_RUNNING_BUILD_COUNT: usize = 4;
 const SLOW_STANDBY_BUILD_THRESHOLD: usize = 1;
 
@@ -52,6 +52,7 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
     match event {
         CircuitEvent::HopAdded { position, duration } => {
             tables.stall_timer.record_sample(duration);
+            (tables.build_budget).record_handshake(position, duration, now);
             tables.diagnostics.record_admission(path_id, position);
             if let Some(build) = tables.get_group_mut(group_id).find_build(id) {
                 build.hop_count = position + 1;
@@ -191,10 +192,17 @@ pub fn plan_next_build(tables: &mut Tables) -> bool {
     let Some(&(priority, id)) = tables.build_queue.first() else {
         return false;
     };
-    let limit = match (priority, tables.is_uplink_slow) {
-        (Priority::Spare | Priority::Standby, true) => SLOW_STANDBY_BUILD_THRESHOLD,
-        (Priority::Spare | Priority::Standby, false) => STANDBY_BUILD_THRESHOLD,
-        (Priority::Open, true) => SLOW_RUNNING_BUILD_COUNT,
+    let limit = match (
+        priority,
+        tables.build_budget.compute_build_count(tables.now),
+    ) {
+        (Priority::Spare | Priority::Standby, Some(count)) => {
+            count.clamp(SLOW_STANDBY_BUILD_THRESHOLD, STANDBY_BUILD_THRESHOLD)
+        }
+        (Priority::Spare | Priority::Standby, None) => STANDBY_BUILD_THRESHOLD,
+        (Priority::Open, Some(count)) => {
+            count.clamp(SLOW_RUNNING_BUILD_COUNT, MAX_RUNNING_BUILD_COUNT)
+        }
         _ => MAX_RUNNING_BUILD_COUNT,
     };
     if tables.running_builds.len() >= limit {

@@ -53,9 +53,9 @@ impl Pool {
         }
     }
 
-    /// While `is_slow`, only a few builds run at a time.
-    pub fn set_uplink_slow(&mut self, is_slow: bool) {
-        self.tables.is_uplink_slow = is_slow;
+    /// Limits builds to a share of `rate`, in bytes per second, if the uplink is slow.
+    pub fn set_slow_uplink_rate(&mut self, rate: Option<f64>) {
+        self.tables.build_budget.slow_uplink_rate = rate;
     }
 
     pub fn handle_event(&mut self, event: Event, now: Instant) {

@@ -340,8 +340,12 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
     let mut error = stream.obstacle;
     if let Some(group) = group {
         let (position, _) = group.far_end.get_node();
-        error = group
-            .obstacle
+        let awaits_uplink = !has_circuit
+            && !stream.is_pinned
+            && tables.build_budget.slow_uplink_rate.is_some()
+            && matches!(tables.build_queue.first(), Some((Priority::Open, _)));
+        error = (group.obstacle)
+            .or(awaits_uplink.then_some(StreamError::UplinkFull))
             .unwrap_or(StreamError::Unreachable { position });
         // An endpoint's exit is selected only with the route.
         if error == StreamError::ExitPolicy

@@ -9,6 +9,7 @@ use finchway_protocol::{identity::Identity, reason::ResetReason};
 use finchway_scheduler::RateMeter;
 
 use super::{
+    build_budget::BuildBudget,
     diagnostics::Diagnostics,
     event::{CircuitId, Effect, IsolationKey, StreamId},
     group::{Group, GroupId, GroupKind, PathId, Priority},
@@ -60,7 +61,7 @@ pub struct Tables {
     /// The groups that need a circuit and have no route for it.
     pub blocked_groups: BTreeSet<GroupId>,
     pub resume_blocked_at: Option<Instant>,
-    pub is_uplink_slow: bool,
+    pub build_budget: BuildBudget,
     pub stall_timer: StallTimer,
     pub diagnostics: Diagnostics,
 
@@ -132,7 +133,7 @@ impl Tables {
             build_queue: BTreeSet::new(),
             blocked_groups: BTreeSet::new(),
             resume_blocked_at: None,
-            is_uplink_slow: false,
+            build_budget: BuildBudget::new(now),
             stall_timer: StallTimer::default(),
             diagnostics: Diagnostics::default(),
             id_count: 0,

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use finchway_scheduler::Urgency;
 
 use super::{Egress, get_socket};
+use crate::socket::SocketIo;
 
 /// A destination with a shorter RTT is on this host or its LAN.
 const MAX_LOCAL_RTT: Duration = Duration::from_millis(1);
@@ -22,6 +23,18 @@ impl Egress {
         self.get_min_rtt(index) < MAX_LOCAL_RTT
             && self.local_queue_score <= 0
             && self.uplink.get_ceiling().is_none()
+    }
+
+    /// Records `byte_count` bytes for an application's unpaced `socket`, which may cross the uplink.
+    pub fn record_application_write(&self, socket: &dyn SocketIo, byte_count: usize) {
+        if byte_count > 0
+            && self.uplink.is_delayed()
+            && !socket.has_loopback_peer()
+            && let Ok(sample) = socket.read_tcp_info()
+        {
+            let delay = sample.smoothed_rtt.saturating_sub(sample.min_rtt);
+            self.uplink.record_application_write(byte_count, delay);
+        }
     }
 
     /// Like [`record_write`](Self::record_write). A destination's writes are not timed: its `min_rtt`

@@ -120,17 +120,29 @@ impl Uplink {
         state.input_limit.get_limit(state.bandwidth_rate)
     }
 
-    /// See [`InputLimit::is_uplink_slow`].
-    pub fn is_slow(&self, now: Instant) -> bool {
+    /// See [`InputLimit::get_slow_uplink_rate`].
+    pub fn get_slow_rate(&self, now: Instant) -> Option<f64> {
         let state = self.state.lock();
-        state.input_limit.is_uplink_slow(state.bandwidth_rate, now)
+        state
+            .input_limit
+            .get_slow_uplink_rate(state.bandwidth_rate, now)
     }
 
     /// Records `byte_count` bytes of bulk cells that a client has received.
     pub(super) fn record_download(&self, byte_count: usize, now: Instant) {
         let state = &mut *self.state.lock();
-        let output_bytes = state.pacer.get_charged_bytes();
+        let output_bytes = state.describe_pacer(now).charged_bytes;
         (state.input_limit).record_input(byte_count, output_bytes, now);
+    }
+
+    /// See [`InputLimit::is_delayed`].
+    pub(super) fn is_delayed(&self) -> bool {
+        self.state.lock().input_limit.is_delayed()
+    }
+
+    /// See [`InputLimit::record_application_write`].
+    pub(super) fn record_application_write(&self, byte_count: usize, delay: Duration) {
+        (self.state.lock().input_limit).record_application_write(byte_count, delay);
     }
 
     /// Records a `delay` that is too inexact for the rate controller.
@@ -221,7 +233,7 @@ impl Uplink {
 
 impl State {
     fn record_delay(&mut self, delay: Duration, now: Instant) {
-        let output_bytes = self.pacer.get_charged_bytes();
+        let output_bytes = self.describe_pacer(now).charged_bytes;
         self.input_limit.record_delay(delay, output_bytes, now);
     }
 

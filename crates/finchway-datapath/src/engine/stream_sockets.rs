@@ -94,7 +94,12 @@ impl Engine {
         }
         match stream.connection.as_ref().and_then(Connection::get_flow) {
             Some(flow) if stream.can_deliver_data() => self.scheduler.mark_ready(flow, self.now),
-            _ => _ = self.write_stream_data(key, usize::MAX),
+            flow => {
+                let byte_count = self.write_stream_data(key, usize::MAX);
+                if let (None, Some(connection)) = (flow, &self.streams[key].connection) {
+                    (self.egress).record_application_write(&*connection.socket, byte_count);
+                }
+            }
         }
         self.update_stream(key);
     }

@@ -11,6 +11,7 @@ use super::{
     simulation::{FULL, Simulation},
 };
 use crate::{
+    error::StreamError,
     pool::event::{CircuitEvent, Event},
     settings::PathSettings,
     status::CircuitState,
@@ -144,7 +145,7 @@ fn stream_that_is_blocked_twice_gets_a_new_circuit() {
 #[test]
 fn slow_uplink_carries_few_builds_at_a_time() {
     let mut simulation = Simulation::start([2, 3, 3]);
-    simulation.pool.set_uplink_slow(true);
+    simulation.pool.set_slow_uplink_rate(Some(64_000.0));
     for user_index in 0..30 {
         simulation.request_stream(user_index, 443);
     }
@@ -154,6 +155,35 @@ fn slow_uplink_carries_few_builds_at_a_time() {
     }
     assert!(simulation.streams.iter().all(|stream| stream.is_open));
     assert!(simulation.circuits.len() >= 60 && simulation.list_builds().is_empty());
+}
+
+#[test]
+fn builds_behind_a_slow_uplink_are_limited_by_its_rate_and_not_by_their_duration() {
+    let mut simulation = Simulation::start([2, 3, 3]);
+    simulation.pool.set_slow_uplink_rate(Some(187_500.0));
+    simulation.min_handshake_duration = Duration::from_millis(250);
+    simulation.advance_time(130.0);
+    for user_index in 0..200 {
+        simulation.request_stream(user_index, 443);
+    }
+    simulation.advance_time(12.0);
+    assert!(simulation.streams.iter().all(|stream| stream.is_open));
+}
+
+#[test]
+fn opens_that_time_out_behind_a_slow_uplink_name_it() {
+    let mut simulation = Simulation::start([2, 3, 3]);
+    simulation.pool.set_slow_uplink_rate(Some(16_000.0));
+    simulation.min_handshake_duration = Duration::from_millis(250);
+    for user_index in 0..200 {
+        simulation.request_stream(user_index, 443);
+    }
+    simulation.advance_time(31.0);
+    let results = Vec::from_iter(simulation.streams.iter().filter_map(|stream| stream.result));
+    assert_eq!(
+        results,
+        vec![Err(StreamError::UplinkFull); results.len().max(1)]
+    );
 }
 
 #[test]

@@ -52,6 +52,7 @@ pub struct Simulation {
     pub rejected_links: HashSet<(Identity, Identity)>,
     /// Links over which a handshake takes this long. It fails after 10 s.
     pub link_delays: HashMap<(Identity, Identity), Duration>,
+    pub min_handshake_duration: Duration,
     /// Whether a node with the fault [`FULL`] admits resumes.
     pub has_move_reserve: bool,
     /// Whether far ends answer opens and moves.
@@ -119,6 +120,7 @@ impl Simulation {
             broken_links: HashSet::new(),
             rejected_links: HashSet::new(),
             link_delays: HashMap::new(),
+            min_handshake_duration: Duration::ZERO,
             has_move_reserve: false,
             answers_opens: true,
             teardown_reason: TeardownReason::LinkClosed,
@@ -434,6 +436,7 @@ impl Simulation {
                 CircuitEvent::HopOverdue { position }
             }
             (_, Some(&failure)) => CircuitEvent::HopFailed { position, failure },
+            (_, None) if duration < self.min_handshake_duration => return,
             (_, None) => {
                 (circuit.hop_count, circuit.hop_start_time) = (position + 1, self.now);
                 CircuitEvent::HopAdded { position, duration }

@@ -1,0 +1,76 @@
+//! Limits the circuit requests that await a guard's answer.
+//!
+//! A burst would otherwise wait for a link's congestion window, and outrun the measurement of the
+//! client's uplink and of the relays'.
+
+use std::time::Duration;
+
+use tokio::{sync::Semaphore, time::sleep};
+
+use super::message::detect_stall;
+
+/// TCP's initial congestion window has ten segments.
+const MAX_REQUEST_COUNT: usize = 6;
+/// A request counts for at most this long, so distant or silent guards still allow 240 a second.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(25);
+/// The delay of a request that was planned before the uplink proved slow: at most 15 a second.
+const SLOW_UPLINK_DELAY: Duration = Duration::from_millis(400);
+
+pub struct RequestWindow(Semaphore);
+
+impl RequestWindow {
+    pub fn new() -> Self {
+        Self(Semaphore::new(MAX_REQUEST_COUNT))
+    }
+
+    /// Runs `request` once the window has room.
+    pub async fn run_request<T>(
+        &self,
+        request: impl Future<Output = T>,
+        has_uplink_become_slow: impl FnOnce() -> bool,
+    ) -> T {
+        let permit = self.0.acquire().await;
+        if has_uplink_become_slow() {
+            sleep(SLOW_UPLINK_DELAY).await;
+        }
+        detect_stall(ANSWER_TIMEOUT, request, || drop(permit)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tokio::{task::JoinSet, time::Instant};
+
+    use super::*;
+
+    /// Returns the sorted start times, in milliseconds, of 18 simultaneous requests.
+    async fn measure_start_times(round_trip_ms: u64, is_slow: bool) -> Vec<u128> {
+        let (window, start_time) = (Arc::new(RequestWindow::new()), Instant::now());
+        let tasks = JoinSet::from_iter((0..18).map(|_| {
+            let window = window.clone();
+            let request = async move {
+                let delay = start_time.elapsed();
+                sleep(Duration::from_millis(round_trip_ms)).await;
+                delay.as_millis()
+            };
+            async move { window.run_request(request, || is_slow).await }
+        }));
+        let mut start_times = tasks.join_all().await;
+        start_times.sort();
+        start_times
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn burst_of_requests_proceeds_six_at_a_time() {
+        for (round_trip_ms, is_slow, expected) in [
+            (10, false, [0, 10, 20]),
+            (60_000, false, [0, 25, 50]),
+            (10, true, [400, 810, 1220]),
+        ] {
+            let expected = expected.map(|time| [time; 6]).concat();
+            assert_eq!(measure_start_times(round_trip_ms, is_slow).await, expected);
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! The number of concurrent builds whose handshakes fit a slow uplink.
+
+use std::time::{Duration, Instant};
+
+use finchway_scheduler::WindowedMinimum;
+
+use crate::route::ENDPOINT_POSITION;
+
+/// A build and its first stream's request send about this many bytes, with headers and ACKs.
+const BUILD_WIRE_BYTES: f64 = 2500.0;
+const MAX_UPLINK_FRACTION: f64 = 0.4;
+
+const DURATION_WINDOW: Duration = Duration::from_secs(60);
+
+pub struct BuildBudget {
+    /// In bytes per second.
+    pub slow_uplink_rate: Option<f64>,
+    /// The shortest recent handshake with each relay position, which excludes the uplink's queue.
+    hop_durations: [WindowedMinimum<Duration>; ENDPOINT_POSITION],
+}
+
+impl BuildBudget {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            slow_uplink_rate: None,
+            hop_durations: [WindowedMinimum::new(DURATION_WINDOW, now); ENDPOINT_POSITION],
+        }
+    }
+
+    pub fn record_handshake(&mut self, position: usize, duration: Duration, now: Instant) {
+        if let Some(minimum) = self.hop_durations.get_mut(position) {
+            minimum.record_sample(duration, now);
+        }
+    }
+
+    /// Returns `None` unless the uplink is slow.
+    pub fn compute_build_count(&self, now: Instant) -> Option<usize> {
+        let builds_per_second = MAX_UPLINK_FRACTION * self.slow_uplink_rate? / BUILD_WIRE_BYTES;
+        let durations = self.hop_durations.iter();
+        let duration: Duration = durations.filter_map(|hop| hop.get_minimum(now)).sum();
+        Some((builds_per_second * duration.as_secs_f64()) as usize)
+    }
+}
