@@ -24,7 +24,7 @@ An independent model's test of the change found the second and third.
 | A pause of 0.6 s moved every idle stream of a relay | [Its own entry](n-idle-streams-after-pause.md) | |
 | A pause of 2 s tore slow transfers down | The attempt below | Undone |
 
-## Open: cells that a relay has queued
+## Fixed: cells that a relay has queued
 
 Any cell restarts an end's wait. If a relay's queue outlasts a second fault that swallows the `Destroy`, the teardown is late: 5.5 s in `fault-behind-queue`. On a path of
 1.2 s the same two faults take 5.2 s.
@@ -39,11 +39,23 @@ We let a cell defer the deadline only briefly after a notice:
 
 To an end, a late receipt followed by a pause looks the same as a queue followed by a second fault. One ordinary pause is likelier than two faults, and streams move long before either teardown, so we went back.
 
-Untried: relays hold a circuit's queue from a notice until its link recovers. That needs a second frame, which is one more signal across a middle.
-
-`queued_cells_defer_no_teardown_beyond_five_seconds` and `fault-behind-queue` are the expected failures.
-
 After that, 526 random faults in six runs had teardowns of at most 4.4 s, and no false one.
+
+**The fix is at the relays.** The sum arises because a relay can fail just before its own link's timeout, and its neighbour then starts from zero. So it now sends a `TimeoutWarning` when the heartbeat is 1.8 s old, and withdraws it on recovery.
+The neighbour tears the circuit down 2.75 s later, but only if the sender has fallen silent too. A slow link or a single pause therefore cannot trigger it.
+
+We rejected a shorter link timeout (2.4 s would need three times the heartbeats), and the stall notice as the warning: it is never withdrawn, so any short stall would shorten the next tolerated pause.
+
+| `fault-behind-queue` | Runs | Longest teardown of each, s |
+|---|---|---|
+| Before | 8 | 5.1 to 5.5 |
+| After, 20 new seeds on both kernels | 40 | At most 4.74 |
+| After, real time | 3 | At most 4.68 |
+
+`timeouts_of_two_relays_that_fail_in_turn_end_within_five_seconds` fails without the warning, and `withdrawn_timeout_warning_does_not_shorten_the_next_tolerated_pause` without its withdrawal.
+The teardown has the reason `neighbor`, which the history checker does not test for falseness. With `probe_timeout` it reported 32 false ones in 40 runs, because it takes that reason's node for an end, and looked for faults on one side only.
+
+The margin is about 0.3 s, so by calculation a path of over 1 s can still exceed 5 s. The frame is one more signal that crosses a middle.
 
 ## Open: short faults that delay the last cell
 
@@ -66,7 +78,7 @@ So TCP's retransmissions act like the queue above. Cells are logged only in samp
 **A failed attempt.** On a circuit without bulk, a cell that arrived long after an unanswered probe deferred the teardown by only 2.05 s. That spares the slow transfers which the earlier attempt broke.
 But two of the three traces were transfers. Two of six runs still took 5.1 and 5.8 s, and another had a false teardown, against none in the six runs above. We discarded it.
 
-Untried: cells state when they were sent, as heartbeats do, so that an old one defers nothing. `fault-random-moves` is the expected failure.
+Untried: cells state when they were sent, as heartbeats do, so that an old one defers nothing. `fault-random-moves` and `queued_cells_defer_no_teardown_beyond_five_seconds` are the expected failures.
 
 ## Cost
 

@@ -154,6 +154,11 @@ pub(crate) enum WorkerCommand {
     },
     /// A heartbeat is overdue on or behind the circuit's other channel.
     Stall(ChannelKey),
+    /// The link of the circuit's other channel is about to time out, or no longer is.
+    TimeoutWarning {
+        key: ChannelKey,
+        is_active: bool,
+    },
     Failover(ChannelKey, FailoverCommand),
     Stream(StreamToken, Box<StreamAction>),
     /// A stream moves to the engine of the channel that it attaches to.

@@ -61,6 +61,9 @@ pub(crate) struct LinkState {
     heartbeats: HeartbeatSender,
     peer: PeerLiveness,
     is_overdue: bool,
+    is_near_timeout: bool,
+    /// When each of the peer's active timeout warnings arrived.
+    warning_times: HashMap<CircuitId, Instant>,
     last_written_at: Instant,
     last_used_at: Instant,
     /// The link is in the engine's list of readable links.
@@ -96,6 +99,8 @@ impl LinkState {
             heartbeats: HeartbeatSender::new(now),
             peer: PeerLiveness::new(now),
             is_overdue: false,
+            is_near_timeout: false,
+            warning_times: HashMap::default(),
             last_written_at: now,
             last_used_at: now,
             is_readable: false,
@@ -149,6 +154,7 @@ impl LinkState {
 
     pub fn remove_channel(&mut self, circuit_id: CircuitId) {
         self.channels.remove(&circuit_id);
+        self.warning_times.remove(&circuit_id);
     }
 
     pub fn derive_channel_name(&self, circuit_id: CircuitId) -> ChannelName {
@@ -329,6 +335,35 @@ impl LinkState {
         let is_overdue =
             !self.channels.is_empty() && self.has_passed(self.peer.get_overdue_time(), now);
         !mem::replace(&mut self.is_overdue, is_overdue) && is_overdue
+    }
+
+    /// Returns whether the link is about to time out, if that has changed.
+    pub fn take_warning_change(&mut self, now: Instant) -> Option<bool> {
+        let is_near_timeout =
+            !self.channels.is_empty() && self.has_passed(self.peer.get_warning_time(), now);
+        (mem::replace(&mut self.is_near_timeout, is_near_timeout) != is_near_timeout)
+            .then_some(is_near_timeout)
+    }
+
+    pub fn record_timeout_warning(&mut self, circuit_id: CircuitId, is_active: bool, now: Instant) {
+        if is_active {
+            self.warning_times.entry(circuit_id).or_insert(now);
+        } else {
+            self.warning_times.remove(&circuit_id);
+        }
+    }
+
+    /// Returns the channels that the peer would have torn down, had it not fallen silent itself.
+    pub fn collect_expired_channels(&self, now: Instant) -> Vec<ChannelKey> {
+        if !self.is_near_timeout {
+            return Vec::new();
+        }
+        let warnings = self.warning_times.iter();
+        let expired_warnings = warnings.filter(|(_, time)| now - **time >= HEARTBEAT_TIMEOUT);
+        let mut keys =
+            Vec::from_iter(expired_warnings.filter_map(|(id, _)| self.find_channel(*id)));
+        keys.sort_unstable();
+        keys
     }
 
     /// Returns whether the peer may have missed the teardown of the link's last circuits.

@@ -25,6 +25,8 @@ mod peer;
 #[cfg(test)]
 mod stream_tests;
 #[cfg(test)]
+mod teardown_tests;
+#[cfg(test)]
 mod tests;
 pub(crate) mod tls;
 #[cfg(test)]

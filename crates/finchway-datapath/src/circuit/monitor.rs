@@ -573,7 +573,7 @@ mod tests {
     #[test]
     #[should_panic(expected = "P2")]
     fn queued_cells_defer_no_teardown_beyond_five_seconds() {
-        // The relay that sent the notice fails just before its own timeout.
+        // Short faults hold up the last cell, and then the `Destroy`.
         let teardown_ms = compute_teardown_ms(80, 650, 2700);
         assert!(teardown_ms < 5000, "P2: a teardown took {teardown_ms} ms");
     }

@@ -59,6 +59,13 @@ impl Engine {
             }
             Frame::Stall { .. } => self.handle_stall_notice(key),
             Frame::Activate { .. } => self.handle_activation(key),
+            Frame::TimeoutWarning {
+                circuit_id,
+                is_active,
+            } => {
+                let link = &mut self.links[self.channels[key].link];
+                link.record_timeout_warning(circuit_id, is_active, self.now);
+            }
             Frame::Draining { report, .. } => self.handle_draining(key, report)?,
             Frame::Heartbeat { .. }
             | Frame::AckRequest

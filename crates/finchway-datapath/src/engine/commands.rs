@@ -74,6 +74,9 @@ impl Engine {
             }
             WorkerCommand::Failover(key, command) => self.run_failover_command(key, command),
             WorkerCommand::Stall(key) => self.request_stall_notice(key),
+            WorkerCommand::TimeoutWarning { key, is_active } => {
+                self.send_timeout_warning(key, is_active)
+            }
             WorkerCommand::Reset { key, id, reason } => self.send_reset(key, id, reason),
             WorkerCommand::Stream(token, action) => self.route_stream_action(token, *action),
             WorkerCommand::Transfer {

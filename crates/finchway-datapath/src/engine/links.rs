@@ -168,6 +168,7 @@ impl Engine {
                 }
             }
         }
+        self.update_timeout_warnings(key);
         self.ingress
             .maintain_link(self.links[key].socket_index, self.now);
         self.send_announcements();

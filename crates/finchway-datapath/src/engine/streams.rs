@@ -411,6 +411,14 @@ impl Engine {
         if self.is_resetting_streams && stream.update_shutdown(now) {
             return self.discard_stream(key, ResetReason::ConnectionReset);
         }
+        // Only a receipt is missing, which is not worth the wait for another circuit.
+        if self.is_resetting_streams
+            && stream.needs_final_receipt()
+            && stream.is_finished()
+            && stream.attachment.is_none()
+        {
+            return self.close_stream(key, Ok(()));
+        }
         stream.run_timers(now);
         self.pace_stream_credit(key);
         self.report_blocking(key);

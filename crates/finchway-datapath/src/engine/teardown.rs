@@ -240,6 +240,34 @@ impl Engine {
         }
     }
 
+    /// Keeps the timeouts of two links that fail in turn from adding up. The circuit's end cannot, while
+    /// a relay's queue still sends it cells.
+    pub(super) fn update_timeout_warnings(&mut self, link: LinkKey) {
+        if let Some(is_active) = self.links[link].take_warning_change(self.now) {
+            for key in self.links[link].collect_channels() {
+                if let Role::Forwarding(Address { worker, key }) = self.channels[key].role {
+                    self.send_command(worker, WorkerCommand::TimeoutWarning { key, is_active });
+                }
+            }
+        }
+        for key in self.links[link].collect_expired_channels(self.now) {
+            self.tear_down_circuit(key, TeardownReason::Neighbor);
+        }
+    }
+
+    pub(super) fn send_timeout_warning(&mut self, key: ChannelKey, is_active: bool) {
+        if let Some(channel) = self.channels.get(key) {
+            let (link, circuit_id) = (channel.link, channel.get_circuit_id());
+            self.send_paced_frame(
+                link,
+                &Frame::TimeoutWarning {
+                    circuit_id,
+                    is_active,
+                },
+            );
+        }
+    }
+
     fn send_paced_frame(&mut self, link: LinkKey, frame: &Frame<'_>) {
         let needs_write = !self.links[link].has_control_bytes();
         let delay = self.teardowns.schedule_frame(needs_write, self.now);

@@ -591,6 +591,26 @@ fn far_end_releases_a_stream_whose_final_acknowledgement_was_lost() {
 }
 
 #[test]
+fn finished_stream_does_not_wait_for_a_circuit_when_its_client_shuts_down() {
+    let mut case = open_stream(EXIT, 100);
+    get_application(&mut case).write_limit = usize::MAX;
+    run_for(&mut case, 15 * SECOND);
+    get_server(&mut case).write_limit = usize::MAX;
+    pause_node(&mut case, CLIENT, SECOND / 2);
+    start_outage(&mut case);
+    assert_eq!(read_remainder(&mut case, get_application), 101);
+    run_for(&mut case, SECOND);
+    assert!(case.network.nodes[CLIENT].shared.has_streams());
+    case.network.nodes[CLIENT].post_command(0, Command::ResetStreams);
+    run_for(&mut case, 5 * SECOND);
+    assert!(!case.network.nodes[CLIENT].shared.has_streams());
+    assert_eq!(
+        case.client.streams[0].last_event,
+        Some(StreamEvent::Closed(Ok(())))
+    );
+}
+
+#[test]
 fn far_end_releases_a_stream_whose_reply_and_end_find_no_application() {
     for far_end in [EXIT, ENDPOINT] {
         let mut case = open_stream(far_end, 100);

@@ -60,6 +60,13 @@ fn frames_match_their_vectors() {
         (Frame::Stall { circuit_id }, "0b ac02"),
         (Frame::Activate { circuit_id }, "0d ac02"),
         (
+            Frame::TimeoutWarning {
+                circuit_id,
+                is_active: true,
+            },
+            "0e ac02 01",
+        ),
+        (
             Frame::Surplus {
                 circuit_id,
                 byte_count: 5,
