@@ -23,6 +23,12 @@ use crate::{
 const MIDDLE_COUNT: usize = 3;
 /// A failed middle is replaced only if fewer than this remain, one for each of two circuits.
 const MIN_USABLE_MIDDLE_COUNT: usize = 2;
+/// A path gets one more middle when a resume has waited for each of these times.
+const BACKUP_MIDDLE_DELAYS: [Duration; 3] = [
+    Duration::from_secs(20),
+    Duration::from_secs(30),
+    Duration::from_secs(40),
+];
 /// Further exits serve the destinations that the first cannot.
 const MAX_EXIT_COUNT: usize = 8;
 /// A destination can make any exit appear to lack a service. If more of a path's exits do, that is
@@ -52,6 +58,8 @@ pub struct Path {
     /// What the path's own requests have found. Other paths' findings only affect its draws.
     missing_services: HashSet<(Identity, ExitService)>,
     middles: Vec<Identity>,
+    /// Only resumes build circuits through these.
+    backup_middles: Vec<Identity>,
     draw_limit: TokenBucket,
     /// Oldest first. They have their own limit, so that a stopped endpoint affects no other stream.
     backup_exits: Vec<Identity>,
@@ -94,6 +102,7 @@ impl Path {
             exits: Vec::new(),
             missing_services: HashSet::new(),
             middles: Vec::new(),
+            backup_middles: Vec::new(),
             draw_limit: TokenBucket::new(DRAWS_PER_SECOND, DRAW_BURST_SIZE, now),
             backup_exits: Vec::new(),
             backup_draw_limit: TokenBucket::new(DRAWS_PER_SECOND, DRAW_BURST_SIZE, now),
@@ -320,6 +329,49 @@ impl Path {
         middles
             .filter_map(|middle| relays.get_relay(middle, Role::Middle))
             .collect()
+    }
+
+    /// Adds a middle, if one is due for a resume at `exit` after `wait`. It is one of `working_middles`,
+    /// which carry circuits to `exit` and so know a guard already. A hostile exit could provoke a draw.
+    pub(super) fn add_backup_middle(
+        &mut self,
+        context: Context<'_>,
+        exit: &RelayRecord,
+        wait: Duration,
+        working_middles: impl Iterator<Item = Identity>,
+    ) {
+        let delay = BACKUP_MIDDLE_DELAYS.get(self.backup_middles.len());
+        if delay.is_none_or(|delay| wait < *delay) {
+            return;
+        }
+        let Context {
+            relays,
+            health,
+            guards,
+            now,
+        } = context;
+        let is_suitable = |middle: &RelayRecord| {
+            !self.middles.contains(&middle.identity)
+                && !self.backup_middles.contains(&middle.identity)
+                && !health.is_suspect(MIDDLE_POSITION, middle.identity, now)
+                && guards
+                    .iter()
+                    .any(|guard| relays.can_join([guard, middle, exit]))
+        };
+        let middle = working_middles
+            .filter_map(|middle| relays.get_relay(&middle, Role::Middle))
+            .filter(|middle| is_suitable(middle))
+            .choose(&mut create_rng());
+        self.backup_middles
+            .extend(middle.map(|middle| middle.identity));
+    }
+
+    pub(super) fn iter_backup_middles<'a>(
+        &self,
+        relays: &'a Relays,
+    ) -> impl Iterator<Item = &'a Relay> {
+        let middles = self.backup_middles.iter();
+        middles.filter_map(|middle| relays.get_relay(middle, Role::Middle))
     }
 
     fn iter_exits<'a>(&self, relays: &'a Relays) -> impl Iterator<Item = &'a Relay> {

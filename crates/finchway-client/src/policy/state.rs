@@ -185,6 +185,26 @@ impl Policy {
             })
     }
 
+    /// See [`Path::add_backup_middle`].
+    pub fn add_backup_middle(
+        &self,
+        path: &mut Path,
+        exit: &RelayRecord,
+        wait: Duration,
+        working_middles: impl Iterator<Item = Identity>,
+        now: Instant,
+    ) {
+        let (relays, health) = (&self.relays, &self.health);
+        let guards = &list_guards(&self.guards, relays, health, 0, now);
+        let context = Context {
+            relays,
+            health,
+            guards,
+            now,
+        };
+        path.add_backup_middle(context, exit, wait, working_middles);
+    }
+
     /// The caller has to build the route that this returns, because it may be a relay's only probe.
     pub fn select_route(
         &mut self,
@@ -270,7 +290,10 @@ impl Policy {
                     .any(|exit| relays.can_join([guard, middle, exit]))
             })
         };
-        let middles = path.update_middles(context, &mut self.recent_middles, is_compatible);
+        let mut middles = path.update_middles(context, &mut self.recent_middles, is_compatible);
+        if request.is_resume {
+            middles.extend(path.iter_backup_middles(relays));
+        }
         let selection = request.select_route(context, &middles, &exits, |guard| {
             self.guards.get_link_state(&guard.identity) == Some(LinkState::Reconnecting)
         });

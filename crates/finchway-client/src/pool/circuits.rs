@@ -11,14 +11,15 @@ use finchway_transport::CircuitHealth;
 use super::{
     event::{BuildOrder, CircuitEvent, CircuitId, Effect},
     fallback,
-    group::{Build, Circuit, GroupId, GroupKind, Priority},
+    group::{Build, Circuit, Group, GroupId, GroupKind, Priority},
     paths, shedding, streams,
     tables::{Tables, Timer},
 };
 use crate::{
     backoff::{add_jitter, compute_backoff},
+    error::StreamError,
     policy::{LinkState, RouteSelection},
-    route::{GUARD_POSITION, MIDDLE_POSITION, Route},
+    route::{EXIT_POSITION, FarEnd, GUARD_POSITION, MIDDLE_POSITION, Route},
 };
 
 /// Spreads a mass resume over several round trips, so that it cannot flood the next relay.
@@ -309,6 +310,9 @@ fn plan_build(tables: &mut Tables, id: GroupId, priority: Priority) {
     {
         paths::replace_spare_exit(tables, id);
     }
+    if priority.is_resume() {
+        add_backup_middles(tables, id);
+    }
     let RouteSelection {
         route,
         obstacle,
@@ -332,6 +336,40 @@ fn plan_build(tables: &mut Tables, id: GroupId, priority: Priority) {
     }
     if obstacle.is_some() && priority != Priority::Standby {
         streams::update_group_streams(tables, id);
+    }
+}
+
+/// Widens the path of a group whose middles have long failed to reach its exit.
+fn add_backup_middles(tables: &mut Tables, id: GroupId) {
+    let (group, now) = (&tables.groups[&id], tables.now);
+    let (
+        FarEnd::Exit(exit),
+        Some(StreamError::Unreachable {
+            position: EXIT_POSITION,
+        }),
+        Some(online_since),
+    ) = (
+        &group.far_end,
+        group.obstacle,
+        tables.policy.get_online_since(),
+    )
+    else {
+        return;
+    };
+    let streams = group.streams.iter().map(|id| &tables.streams[id]);
+    let streams = streams.filter(|stream| stream.abandoned_at.is_none());
+    let waiting_since = streams.filter_map(|stream| stream.waiting_since).min();
+    let start_time = waiting_since.unwrap_or(now).max(online_since);
+    let wait = now - start_time.max(tables.suspend_end_time.unwrap_or(start_time));
+    let working_middles = (tables.groups.values().flat_map(Group::iter_circuits))
+        .filter(|circuit| {
+            circuit.is_sound() && circuit.route.relays[EXIT_POSITION].identity == exit.identity
+        })
+        .map(|circuit| circuit.route.relays[MIDDLE_POSITION].identity);
+    if let Some(entry) = tables.paths.get_mut(&group.path_id) {
+        tables
+            .policy
+            .add_backup_middle(&mut entry.path, exit, wait, working_middles, now);
     }
 }
 

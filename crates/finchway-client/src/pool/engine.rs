@@ -24,6 +24,8 @@ use crate::{
 };
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(5);
+/// A timer that is later than this shows that the process was paused.
+const MAX_TIMER_LATENESS: Duration = Duration::from_secs(2);
 
 /// After each [`Self::handle_event`] or [`Self::handle_timeout`], the caller drains
 /// [`Self::poll_effect`] and then waits for an event or for [`Self::get_timeout`].
@@ -59,8 +61,8 @@ impl Pool {
     }
 
     pub fn handle_event(&mut self, event: Event, now: Instant) {
+        self.advance_clock(now);
         let tables = &mut self.tables;
-        tables.now = now;
         match event {
             Event::View { view, is_current } => {
                 // Spares from the first lists of a new network would overload its first relays.
@@ -114,7 +116,7 @@ impl Pool {
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
-        self.tables.now = now;
+        self.advance_clock(now);
         while let Some(timer) = self.tables.timers.pop_expired(now) {
             match timer {
                 Timer::Maintenance => self.run_maintenance(now),
@@ -188,6 +190,14 @@ impl Pool {
         let mut circuits: Vec<_> = groups.flat_map(|group| group.iter_statuses(now)).collect();
         circuits.sort_unstable_by_key(|circuit| circuit.id);
         circuits
+    }
+
+    /// A pause counts as a suspend, although no clock shows it.
+    fn advance_clock(&mut self, now: Instant) {
+        if now > self.get_timeout() + MAX_TIMER_LATENESS {
+            self.tables.suspend_end_time = Some(now);
+        }
+        self.tables.now = now;
     }
 
     fn update_guards(&mut self) {

@@ -5,6 +5,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use finchway_directory::Role;
 use finchway_protocol::{
     handshake::OnionPublicKey,
+    identity::Identity,
     reason::{ExtendFailure, TeardownReason},
 };
 
@@ -352,4 +353,59 @@ fn guard_that_conflicts_with_the_exit_does_not_hide_an_outage() {
         simulation.streams[index].result,
         Some(Err(StreamError::NoPath))
     );
+}
+
+#[test]
+fn pause_of_the_client_does_not_count_toward_the_resume_timeout() {
+    let mut simulation = Simulation::start([2, 3, 1]);
+    let index = simulation.open_stream(0);
+    simulation.fail_node(get_identity(Role::Exit, 0), SILENT);
+    simulation.advance_time(1.0);
+    simulation.faults.clear();
+    simulation.now += Duration::from_secs(65);
+    simulation.advance_time(5.0);
+    assert!(simulation.streams[index].is_open);
+}
+
+/// Tears down the circuits to `exit`, which then only `working_middle` of 200 middles can reach.
+fn partition_exit(simulation: &mut Simulation, exit: Identity, working_middle: Option<Identity>) {
+    let middles = (0..200).map(|index| get_identity(Role::Middle, index));
+    let middles = middles.filter(|middle| Some(*middle) != working_middle);
+    simulation.broken_links = middles.map(|middle| (middle, exit)).collect();
+    simulation.fail_node(exit, SILENT);
+    simulation.faults.clear();
+}
+
+#[test]
+fn stream_whose_middles_cannot_reach_its_exit_resumes_over_that_of_another_stream() {
+    for _ in 0..10 {
+        let mut simulation = Simulation::start([2, 200, 1]);
+        let [index, other_index] = [0, 1].map(|user_index| simulation.open_stream(user_index));
+        let [_, middle, exit] = simulation.get_relays(other_index);
+        partition_exit(&mut simulation, exit, Some(middle));
+        simulation.advance_time(60.0);
+        assert!(simulation.streams[index].is_open);
+    }
+}
+
+/// A known issue. See `journal/bugs/n-partial-partition-resets-streams.md`.
+#[test]
+#[should_panic(expected = "the stream has not resumed")]
+fn only_stream_of_an_exit_resumes_although_its_three_middles_cannot_reach_it() {
+    for _ in 0..10 {
+        let mut simulation = Simulation::start([2, 200, 200]);
+        let index = simulation.open_stream(0);
+        let exit = simulation.get_relays(index)[2];
+        partition_exit(&mut simulation, exit, None);
+        simulation.advance_time(10.0);
+        let tried_middles = simulation.collect_hops(1);
+        simulation
+            .broken_links
+            .retain(|(middle, _)| tried_middles.contains(middle));
+        simulation.advance_time(50.0);
+        assert!(
+            simulation.streams[index].is_open,
+            "the stream has not resumed"
+        );
+    }
 }
