@@ -20,8 +20,9 @@ const CONNECTION_WIRE_BYTES: usize = 3 * PACKET_HEADER_BYTES;
 /// The Ethernet, IPv4, UDP and DNS headers, and a question without its name.
 const QUERY_HEADER_BYTES: usize = 60;
 
-/// The pacer collects at most as many unpaced bytes as the data path writes, so this is below half.
-const MAX_CEILING_SHARE: f64 = 0.4;
+/// The pacer collects at most as many unpaced bytes as the data path writes, so this and the links'
+/// ACKs for the same connections stay well below half.
+const MAX_CEILING_SHARE: f64 = 0.3;
 
 const BURST_SECONDS: f64 = 0.1;
 

@@ -14,6 +14,8 @@ const DELAYED_ACK_TIMEOUT: Duration = Duration::from_millis(40);
 pub struct AckPredictor {
     /// The bytes that the delayed ACK covers, and when it is due.
     delayed_ack: Option<(usize, Instant)>,
+    /// The counted ACKs that no [`Self::record_sent_acks`] has confirmed.
+    unconfirmed_count: usize,
 }
 
 impl AckPredictor {
@@ -30,12 +32,24 @@ impl AckPredictor {
         };
         let remaining_bytes = total_bytes % BYTES_PER_ACK;
         self.delayed_ack = (remaining_bytes > 0).then_some((remaining_bytes, due_at));
+        self.unconfirmed_count = self.unconfirmed_count.saturating_add(ack_count);
         ack_count
     }
 
     /// Returns the number of counted ACKs, 0 or 1, that a write at `now` replaces.
     pub fn record_write(&mut self, now: Instant) -> usize {
-        self.take_delayed_ack(now).is_some().into()
+        let ack_count = self.take_delayed_ack(now).is_some().into();
+        self.unconfirmed_count -= ack_count;
+        ack_count
+    }
+
+    /// The kernel has sent `ack_count` ACKs since the previous call. Returns how many were not counted.
+    pub fn record_sent_acks(&mut self, ack_count: usize, now: Instant) -> usize {
+        let expected_count = self.unconfirmed_count;
+        // A write cannot replace an ACK that has left.
+        self.delayed_ack = (self.take_delayed_ack(now)).filter(|_| ack_count < expected_count);
+        self.unconfirmed_count = self.delayed_ack.is_some().into();
+        ack_count.saturating_sub(expected_count)
     }
 
     fn take_delayed_ack(&mut self, now: Instant) -> Option<(usize, Instant)> {
@@ -66,6 +80,18 @@ mod tests {
         let ack_counts = [80; 3].map(|byte_count| predictor.record_read(byte_count, MSS, now));
         assert_eq!(ack_counts, [1, 0, 0]);
         assert_eq!([(); 2].map(|()| predictor.record_write(now)), [1, 0]);
+    }
+
+    #[test]
+    fn an_ack_that_precedes_a_prompt_answer_counts_once() {
+        for is_sampled_before_write in [false, true] {
+            let (mut predictor, now) = (AckPredictor::default(), Instant::now());
+            let mut ack_count = predictor.record_read(80, MSS, now);
+            ack_count += predictor.record_sent_acks(is_sampled_before_write.into(), now);
+            ack_count -= predictor.record_write(now);
+            ack_count += predictor.record_sent_acks((!is_sampled_before_write).into(), now);
+            assert_eq!(ack_count, 1);
+        }
     }
 
     #[test]

@@ -11,7 +11,7 @@ use finchway_scheduler::{
     SocketWindow, TimeoutRecovery, UNSENT_LOW_WATER_BYTES,
 };
 
-use super::Uplink;
+use super::{PACKET_HEADER_BYTES, Uplink};
 use crate::socket::{Socket, SocketOption};
 
 const MAX_RETRANSMISSION_AGE: Duration = Duration::from_secs(1);
@@ -59,6 +59,14 @@ impl GatedSocket {
         let previous = self.window.get_sample();
         let sample = self.stream.read_tcp_info().unwrap_or(*previous);
         let has_timed_out = self.timeout_recovery.handle_sample(&sample);
+        let ack_count = sample.empty_segments.wrapping_sub(previous.empty_segments);
+        // An estimated rate adapts to unpredicted ACKs by itself, but `bandwidth_rate` does not.
+        if let excess_count @ 1.. = self.acks.record_sent_acks(ack_count as usize, now)
+            && now - self.window.get_sample_time() < MAX_RETRANSMISSION_AGE
+            && uplink.get_ceiling().is_some()
+        {
+            uplink.charge_external_bytes(excess_count * PACKET_HEADER_BYTES, now);
+        }
         if sample.retransmitted_bytes > previous.retransmitted_bytes && !has_timed_out {
             // Old retransmissions do not show a rate that is too high now.
             if now - self.window.get_sample_time() < MAX_RETRANSMISSION_AGE {

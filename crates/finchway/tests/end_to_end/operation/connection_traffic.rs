@@ -96,24 +96,17 @@ fn endpoint_counts_the_empty_segments_of_short_connections() {
     });
 }
 
-/// An expected failure that a starved node does not show, so it only reports its outcome.
 #[test]
 fn exit_with_short_connections_stays_below_its_ceiling() {
-    let result = std::panic::catch_unwind(|| {
-        run_in_namespaces(|| {
-            run_script("ip link set lo gso_max_segs 1");
-            let share = assert_rate_covers_connections("exit0", "relay", "192.0.2.1");
-            if share > 1.0 {
-                eprintln!("exit0 sent {share:.3} times bandwidth_rate");
-                // A panic would be caught in this process too.
-                std::process::exit(1);
-            }
-        });
+    /// The pacer's overdraft and its deferred charges, 16.7 kB each, as a share of the 8 s.
+    const BURST_SHARE: f64 = 33_400.0 / (8 * RATE_BYTES) as f64;
+
+    run_in_namespaces(|| {
+        run_script("ip link set lo gso_max_segs 1");
+        let share = assert_rate_covers_connections("exit0", "relay", "192.0.2.1");
+        assert!(
+            share <= 1.0 + BURST_SHARE,
+            "exit0 sent {share:.3} times bandwidth_rate"
+        );
     });
-    let outcome = if result.is_err() {
-        "showed"
-    } else {
-        "did not show"
-    };
-    eprintln!("expected failure: the excess over bandwidth_rate {outcome}");
 }
