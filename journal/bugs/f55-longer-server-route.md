@@ -31,3 +31,7 @@ The minimum passed the unit model. A real kernel sometimes offers more than a tu
 
 **Tests.** `downloads_fill_the_line_again_after_their_route_has_become_longer` has the six downloads. Its variants for one and for a few fail without the trial.
 `longer-server-route.toml` is an expected failure.
+
+**A further attempt.** In a traced slow run, the new round trips were 39, 46 and 55 ms instead of 65, and the rest counted as delay. Taking the mean of the late refills gave 60 to 62 ms,
+but 11 of 24 runs stayed below 6 Mbit/s, against 3 of 12, so it was not kept. In two traces the limit then stayed flat for over 10 s, at 67 to 75% of the line, while servers reported almost no delay.
+The next place to look is how the downlink's estimator recovers from the false queue.

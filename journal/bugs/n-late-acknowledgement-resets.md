@@ -20,3 +20,11 @@
 
 **Cost.** One more cell for each message toward a half-closed end, and up to five a second for a transfer. A node that is killed while an acknowledgement is on its way, for a round trip and up to 0.2 s, still resets. It cannot know that the bytes have arrived,
 and a graceful close would hide their loss. `killed_node_sends_no_reset_for_input_whose_acknowledgement_is_in_flight` is expected to fail.
+
+## Why the rest has no fix
+
+Take two runs that are equal until the node has sent the application's last bytes, and kill it before any answer can arrive. In one the bytes reach the server; in the other their packet is lost, and the kill prevents its retransmission.
+A killed process runs no code, so its socket closes as `SO_LINGER` was set before, which is the same in both runs. The first run asks for no reset. In the second the application already has its end of file, and a reset is the only sign of its loss.
+
+Leaving the bytes unread until they are acknowledged changes nothing, because Linux resets a socket that closes with unread bytes. Withholding the end of file until the application has finished would break half-closed streams.
+Immediate acknowledgements would remove the 0.2 s, but not the round trip. We keep the false reset, and not the silent loss.

@@ -22,3 +22,10 @@ F42 had rejected that, because `connect` then skips the port until its last conn
 
 **Cost and rest.** A kernel without the option can lose the use of up to half of its source ports while as many connections last. There, no unprivileged check is possible on a port that another program shares:
 `a_kernel_without_port_ranges_shares_the_port_with_another_program` is expected to fail.
+
+## Attempts at the rest
+
+- **Sharing the port afterwards.** `SO_REUSEPORT`, `SO_BINDTODEVICE` and `IP_FREEBIND`, each with the exact and the wildcard address, all gave `EADDRINUSE` against another program's plain connection. Raw sockets and `TCP_REPAIR` need capabilities.
+- **Keeping other programs off the port**, by binding each stream's port before `connect`. That would work only until half of the range is bound, and it harms the host: with 13,815 such ports, an ordinary `connect` took 649 µs of CPU time instead of 34. It was not built.
+
+So no complete fix is possible without privileges. Such a server is in the same state as over plain TCP after a lost RST, and learns of the reset when it next sends.
