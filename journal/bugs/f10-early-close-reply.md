@@ -121,3 +121,43 @@ Cut replies of 12 kB, from a server 10 ms away, on separate processes. Each figu
 Another model's test ran six loops of small requests to a server 50 ms away. Each window stays reserved until its server answers, so an idle exit had two permits for everybody: it made 16 connections a second,
 and every other user's request took 0.4 s instead of 5 ms (42 of 42). That breaks P3 in plain use, while the old bug needs a server that closes with unread input, and loses no accepted byte. Commit `ee8eae6` has the code.
 Untried: a reservation that expires after a few milliseconds, or one queue per circuit.
+
+## The fourth repair: a queue per circuit
+
+A circuit's connections within 0.1 s of each other are spaced by the time that the downlink needs for one first flight, 15 ms on an unmeasured line. Each then gets one, while unused windows take under half of their bound.
+None waits over 0.5 s, and a connection outside a burst of its own circuit never waits. After a request on a reused connection to a near server, the exit also turns delayed ACKs off: plain TCP cut the same replies, at 30 segments.
+
+Cut replies on a new exit, with equal credentials. Each figure is one run.
+
+| Server, reply | Connections | Replies | Plain TCP | Before | After |
+|---|---|--:|--:|--:|--:|
+| Loopback; 60 kB | 8 at a time | 2,000 | 0 | Not run | 0 |
+| Behind a veth pair; 60 kB | 8 at a time | 2,000 | 1 | 0 | 0 |
+| | Reused, 30 at a time | 300 | 75, 104 | 254 | 0 |
+| 10 ms away; 12 kB | 8 at a time | 2,000 | 21, 25, 56 | 35 | 2 |
+| | 30 at once, answered after 75 ms | 30 | | 29 | 0, 0 |
+| | The same after 200 ms | 30 | | Not run | 0 |
+| | Reused, 30 at a time | 90 | | 65 | 1 |
+| | Reused after 2.2 s | 30 | | 29 | 0 |
+| | 100 at a time | 300 | | 254 | 69 |
+| | 30 at once, unused for 2.2 s | 30 | | Not run | 21 |
+| | 30 at once, each with its own credentials | 30 | | 29 | 29 |
+
+The test that undid the third repair now passes in all eight variants: 0 of 623 opens took over 50 ms.
+
+**What failed**, in virtual time on Linux 6.12:
+
+| First flights | Own credentials: cut, of 30 | `wake-all:symmetric-4`: longest gap | `surge`: added p99, ms |
+|---|--:|---|---|
+| Before | 29 | 0.84 to 0.91 s (4 runs) | 19 to 29 |
+| For every connection, as over plain TCP | Not run | Over 3 s, at 10 Mbit/s too (3 runs each) | Not run |
+| For any circuit, up to 75% of the bound | 19 | Over 1 s in 3 of 7 runs | 23 to 55 |
+
+Giving up as soon as half of the bound was reserved cut 22 of 30 replies. A burst now waits for its own windows to be used.
+
+**Still open:** the last three rows. At `connect`, an exit cannot tell them from the first streams of `wake-all`. A first flight for each breaks P4, and a queue that circuits share breaks P3.
+Endpoints with `bandwidth_rate` have no queue.
+
+**Tests.** `simultaneous_streams_of_a_circuit_each_admit_a_first_flight` and `a_burst_waits_only_until_the_timeout_and_delays_no_other_circuit` fail without the queue. Only the measurement covers the ACKs.
+
+**Cost.** A burst waits up to 0.5 s. On an unmeasured line, a circuit opens about 65 connections a second to distant servers until that timeout applies.

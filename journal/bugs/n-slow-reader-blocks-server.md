@@ -50,3 +50,28 @@ We tried no refill for a stream over its share once under a third of the memory 
 
 **The real-time test** passed 20 simultaneous runs on nine busy cores, with longest waits of 29 to 37.5 s against its 60. The read-ahead's rate accounts for 35 s.
 But in one run of CI on a loaded host, a write blocked for 101 s at the default memory limit. We have not found that cause, so the test reports its outcome again instead of asserting it.
+
+## The second repair
+
+| Cause | Fix | Test |
+|---|---|---|
+| A holder counted as stalled by the age of its oldest byte, which for any slow reader exceeds 8 s | A stream must also have moved under 32 KiB for as long as a reader of 4 kB/s can keep its window closed: 16 s per MiB transferred, up to 512 s | `a_slow_reader_that_fills_the_memory_for_windows_is_not_evicted` |
+| Nothing tied a distant server's window to the memory. Three streams filled 16 MiB | It exceeds the kernel's allowance by at most a stream's share | `a_distant_window_stays_within_its_share_of_the_memory` |
+| A stream over its share returned only half of what was read as credit. Later streams lower that share, so this happened at the client with the default limit too | It returns 15/16, and so does a backlog | `a_slow_reader_beyond_its_memory_share_returns_most_credit_to_its_sender` |
+
+The first and third tests fail without their fixes; the second compares both settings. Eight readers fell to 40 kB/s after 30 MB, for 130 s. Each cell is one run.
+
+| Exit's memory, server | Before | Without the third fix: longest write | After |
+|---|---|--:|--:|
+| 16 MiB, near | 3 evicted; 1 in another run | 32 s | Not run |
+| 16 MiB, 10 ms away | 2 evicted, 5 refused | 77 s | 43 s |
+| 32 MiB, 10 ms away | 4 evicted | 74 s | 44 s |
+| Default, near; 40 readers at 64 kB/s | Not run | 4 over 60 s, up to 85 | 1 over 60 s: 82 |
+
+No stream was evicted or refused in the last two columns.
+
+**Wrong guess.** We blamed the exit's own halving under pressure. Returning 7/8 there changed nothing, because the client's credit was the limit.
+
+**Open.** Without free memory there is still no read-ahead, which is the likely cause of the last row. The 101 s in CI fit the third cause: a writer then needs two or three steps of 32 s. But we could not reproduce them in 16 transfers, so that test still only reports.
+
+**Cost.** Slow readers release memory eight times more slowly, and other streams have smaller windows meanwhile. A stopped reader of a long transfer is evicted after up to 512 s, and one that takes 32 KiB in that time only at 100% of the limit.

@@ -193,3 +193,28 @@ async fn a_destination_is_reset_if_its_socket_closes_right_after_the_handshake()
         assert_eq!(result, Err(std::io::ErrorKind::ConnectionReset));
     }
 }
+
+#[tokio::test]
+async fn a_pending_connection_to_a_silent_host_releases_its_window() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    // The classic BPF instruction `ret #0` drops every SYN.
+    let filter = [socket2::SockFilter::new(0x06, 0, 0, 0)];
+    socket2::SockRef::from(&listener)
+        .attach_filter(&filter)
+        .unwrap();
+    let downlink = Arc::new(Downlink::new(1, Instant::now()));
+    let window = downlink.reserve_window();
+    let expected_bytes = window.get_bytes();
+    assert!(downlink.reserve_window().get_bytes() < expected_bytes);
+    let release = async {
+        while downlink.reserve_window().get_bytes() < expected_bytes {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        result = connect_destination(listener.local_addr().unwrap(), None, window) => {
+            panic!("the window stayed reserved until {result:?}")
+        }
+        () = release => {}
+    }
+}

@@ -25,6 +25,13 @@ const NORMAL_WAIT: Duration = Duration::from_secs(3);
 /// Beyond the normal wait, this outlasts a teardown and a resume.
 const STALL_DELAY: Duration = Duration::from_secs(5);
 
+/// Linux reopens a closed window when a sixteenth of the buffer, of up to 32 MiB, is free.
+const READER_STEP_COUNT: u64 = 16;
+const MAX_READER_BUFFER_BYTES: u64 = 32 << 20;
+
+/// In bytes per second. A reader at this rate is slow, and not stalled.
+const MIN_READER_RATE: u64 = 4096;
+
 struct Holder {
     owner: Owner,
     used_bytes: usize,
@@ -48,6 +55,12 @@ impl Holder {
             self.transferred_bytes,
             Reverse(self.wait),
         )
+    }
+
+    /// Returns how long a reader at [`MIN_READER_RATE`] may keep its window closed.
+    fn compute_progress_timeout(&self) -> Duration {
+        let buffer_bytes = self.transferred_bytes.min(MAX_READER_BUFFER_BYTES);
+        Duration::from_secs(buffer_bytes / READER_STEP_COUNT / MIN_READER_RATE)
     }
 
     fn compute_excess_wait(&self) -> Duration {
@@ -79,7 +92,14 @@ impl Engine {
         let mut holders = self.collect_holders();
         holders.retain(|holder| {
             holder.compute_excess_wait() >= STALL_DELAY
-                && !matches!(holder.owner, Owner::ClientStream(_))
+                && match holder.owner {
+                    Owner::Channel(_) => true,
+                    Owner::ClientStream(_) => false,
+                    Owner::FarStream(key) => {
+                        self.streams[key].compute_progress_age(self.now)
+                            >= holder.compute_progress_timeout()
+                    }
+                }
         });
         holders.sort_by_key(|holder| Reverse(holder.used_bytes));
         let stalled_bytes: usize = holders.iter().map(|holder| holder.used_bytes).sum();
@@ -110,8 +130,7 @@ impl Engine {
             },
             used_bytes: stream.charge.used,
             wait: stream.compute_data_age(self.now),
-            transferred_bytes: stream.sender.get_acknowledged_offset()
-                + stream.receiver.get_delivered_offset(),
+            transferred_bytes: stream.count_transferred_bytes(),
         });
         channels
             .chain(streams)

@@ -9,6 +9,7 @@ use finchway_scheduler::priority::Source;
 use super::{Engine, IO_BUFFER_SIZE};
 use crate::{
     ingress::ReadKind,
+    memory::Charge,
     socket::table::SocketOwner,
     stream::{connection::Connection, state::StreamState},
     table::StreamKey,
@@ -167,6 +168,7 @@ impl Engine {
         }
         let spare_bytes = self.memory.get_spare_window_bytes(charge);
         let (input, unsent_bytes) = (&mut connection.input, sender.get_unsent_bytes());
+        input.set_memory_share(self.memory.get_spare_window_bytes(Charge::default()));
         input.limit_growth(&*connection.socket, spare_bytes);
         let byte_count = input.count_arrivals(&*connection.socket, unsent_bytes);
         if byte_count == 0 {

@@ -61,7 +61,7 @@ impl BacklogTarget {
         self.detect_stall(backlog_bytes, now);
         self.has_stalled &= backlog_bytes >= STARVED_BYTES;
         let shrink_bytes = match self.memory_pressure {
-            MemoryPressure::High => byte_count / 2,
+            MemoryPressure::High => byte_count / 16,
             _ => byte_count / 64,
         };
         let total_bytes = backlog_bytes + byte_count;

@@ -14,13 +14,17 @@ use std::{
 use super::{
     Downlink, SEGMENT_PAYLOAD_BYTES,
     receive_buffer::{SEGMENT_BYTES, WINDOW_UNIT_BYTES},
+    to_wire_bytes,
 };
 use crate::socket::{SocketIo, SocketOption};
 
 /// What Linux offers by default.
 pub(super) const ORDINARY_WINDOW_BYTES: usize = 46 * SEGMENT_BYTES;
 
-/// Admits a server's initial congestion window, and a low-rate burst of 16 KiB.
+/// A server's initial congestion window.
+const FIRST_FLIGHT_BYTES: usize = 10 * SEGMENT_PAYLOAD_BYTES;
+
+/// Admits a first flight, and a low-rate burst of 16 KiB.
 pub(super) const BURST_WINDOW_BYTES: usize = 12 * SEGMENT_BYTES;
 
 /// Admits most interactive answers.
@@ -34,6 +38,11 @@ pub(super) const MIN_WINDOW_BYTES: usize = 9 * WINDOW_UNIT_BYTES;
 
 /// What each circuit may bring at once: a request, the least window and a receipt.
 const CIRCUIT_BYTES: usize = 2 * SEGMENT_BYTES;
+
+/// The parts of the bound on unused windows within which a connection gets a first flight. One
+/// circuit's burst leaves room for the single connections of others.
+const MAX_SPACED_FRACTION: f64 = 0.5;
+const MAX_ISOLATED_FRACTION: f64 = 0.9;
 
 /// A stream is idle if its window is unused for this long, which covers a held request and a distant answer.
 pub(super) const IDLE_WINDOW_DELAY: Duration = Duration::from_secs(1);
@@ -52,6 +61,32 @@ pub struct InitialWindow {
 impl Downlink {
     /// Selects the window of a new connection.
     pub fn reserve_window(self: &Arc<Self>) -> InitialWindow {
+        self.reserve_bytes(self.select_window_size(0.0))
+    }
+
+    /// As [`Self::reserve_window`], at least [`Self::compute_flight_duration`] after the previous
+    /// connection of the same circuit.
+    pub fn reserve_spaced_window(self: &Arc<Self>) -> InitialWindow {
+        self.reserve_bytes(self.select_window_size(MAX_SPACED_FRACTION))
+    }
+
+    /// As [`Self::reserve_window`], for a connection that is part of no burst.
+    pub fn reserve_isolated_window(self: &Arc<Self>) -> InitialWindow {
+        self.reserve_bytes(self.select_window_size(MAX_ISOLATED_FRACTION))
+    }
+
+    /// Returns whether the next window, which `is_spaced` or not, would admit a first flight.
+    pub fn admits_first_flight(&self, is_spaced: bool) -> bool {
+        self.select_window_size(f64::from(is_spaced) * MAX_SPACED_FRACTION) >= FIRST_FLIGHT_BYTES
+    }
+
+    /// Returns how long a server's first flight occupies the downlink.
+    pub fn compute_flight_duration(&self) -> Duration {
+        Duration::from_secs_f64(to_wire_bytes(FIRST_FLIGHT_BYTES) / self.guess_rate())
+    }
+
+    /// Admits a first flight at least while all unused windows take `fraction` of their bound.
+    fn select_window_size(&self, fraction: f64) -> usize {
         let (budget, rate) = (self.get_budget(), self.guess_rate());
         let to_seconds = |byte_count: usize| byte_count as f64 / rate;
         // An unmeasured line may have half of the guessed rate.
@@ -61,7 +96,7 @@ impl Downlink {
         // A guess of the rate must not cost a single fetch from a near server the end of its reply.
         let is_unused = reserved_bytes == 0 && !budget.is_measured && !budget.is_loaded;
         if is_unused && free_seconds > 0.35 && self.has_near_server.load(Relaxed) {
-            return self.reserve_bytes(ORDINARY_WINDOW_BYTES);
+            return ORDINARY_WINDOW_BYTES;
         }
         let idle_seconds = to_seconds(self.idle_window_bytes.load(Relaxed));
         let burst_seconds: f64 = if budget.is_loaded { 0.02 } else { 0.03 };
@@ -70,13 +105,15 @@ impl Downlink {
             (ORDINARY_WINDOW_BYTES, 0.015),
             (
                 BURST_WINDOW_BYTES,
-                burst_seconds.max((burst_seconds + idle_seconds).min(0.75 * free_seconds)),
+                burst_seconds
+                    .max((burst_seconds + idle_seconds).min(0.75 * free_seconds))
+                    .max(fraction * free_seconds),
             ),
             (SMALL_WINDOW_BYTES, free_seconds.max(0.05)),
         ];
         let tier = (tiers.into_iter())
             .find(|&(byte_count, seconds)| to_seconds(reserved_bytes + byte_count) <= seconds);
-        self.reserve_bytes(tier.map_or(MIN_WINDOW_BYTES, |(byte_count, _)| byte_count))
+        tier.map_or(MIN_WINDOW_BYTES, |(byte_count, _)| byte_count)
     }
 
     pub(super) fn reserve_bytes(self: &Arc<Self>, byte_count: usize) -> InitialWindow {
@@ -90,7 +127,11 @@ impl Downlink {
 }
 
 impl InitialWindow {
-    pub(super) fn get_bytes(&self) -> usize {
+    pub fn admits_first_flight(&self) -> bool {
+        self.byte_count >= FIRST_FLIGHT_BYTES
+    }
+
+    pub fn get_bytes(&self) -> usize {
         self.byte_count
     }
 
@@ -174,7 +215,8 @@ mod tests {
     }
 
     /// Known issue: a server that closes with unread input loses the part of its first flight that
-    /// the window does not admit. If this no longer panics, remove the issue from the README.
+    /// the window does not admit. These are the windows of streams on separate circuits.
+    /// If this no longer panics, remove the issue from the README.
     #[test]
     #[should_panic(expected = "admits less than a first flight")]
     fn simultaneous_streams_on_a_slow_line_each_admit_a_first_flight() {

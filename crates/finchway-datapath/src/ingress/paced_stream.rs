@@ -62,6 +62,8 @@ pub(super) struct PacedStream {
     /// Limits the window until [`SURGE_ANSWER_BYTES`] have arrived since the stream woke.
     pub surge_limit_bytes: usize,
     pub bytes_since_wake_up: usize,
+    /// Limits the window, which the server fills even if the reader has stopped.
+    pub memory_limit_bytes: usize,
     /// The window that brings the backlog up to its target.
     pub deficit_bytes: usize,
     pub refills: RefillTimer,
@@ -84,6 +86,8 @@ pub(super) struct PacedStream {
     /// The time of the latest turn for which the server seemed to wait, until the next arrival.
     pub opened_at: Option<Instant>,
     pub request: Request,
+    /// The answer to the held request is taken to fill the window.
+    pub expects_full_answer: bool,
     /// When the turn that has been paid for starts, and the bytes by which it opens the window.
     pub turn: Option<(Instant, usize)>,
     /// When a turn no longer waits for the rest of a step to arrive.
@@ -129,6 +133,7 @@ impl PacedStream {
             window: WindowSize::new(window_bytes, refills.get_min_rtt(), now),
             surge_limit_bytes: usize::MAX,
             bytes_since_wake_up: 0,
+            memory_limit_bytes: usize::MAX,
             deficit_bytes: 0,
             refills,
             flights: FlightTimer::default(),
@@ -142,6 +147,7 @@ impl PacedStream {
             active_at: None,
             opened_at: None,
             request: Request::Unpaced,
+            expects_full_answer: false,
             turn: None,
             step_due_at: None,
             reopen_at: None,
@@ -326,8 +332,9 @@ impl PacedStream {
         now: Instant,
     ) {
         let flight_bytes = self.window.compute_flight_bytes(limits.rate);
-        let max_open_bytes =
-            (flight_bytes + limits.burst_bytes).clamp(BURST_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        let max_open_bytes = (flight_bytes + limits.burst_bytes)
+            .clamp(BURST_WINDOW_BYTES, MAX_WINDOW_BYTES)
+            .min(self.memory_limit_bytes);
         self.window.update_size(
             buffer.get_unread_bytes(),
             unsent_bytes + buffer.get_pending_bytes(),

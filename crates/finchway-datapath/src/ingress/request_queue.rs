@@ -20,6 +20,9 @@ const ANSWER_COUNT: f64 = 8.0;
 /// The windows of the requests that skip the queue within this time pass the downlink in this time.
 const UNHELD_DURATION: Duration = Duration::from_millis(35);
 
+/// Requests that have arrived at a steady rate for about this long are no surge.
+const BASELINE_DURATION: Duration = Duration::from_millis(500);
+
 /// Spacing follows a rate and never an answer, so a server that does not answer holds nothing.
 pub(super) struct RequestQueue {
     /// Oldest first.
@@ -27,6 +30,8 @@ pub(super) struct RequestQueue {
     /// The fraction of their windows that recent answers have used.
     mean_fraction: f64,
     unheld_windows: RateMeter,
+    /// The windows of [`Self::detect_surge`], over [`UNHELD_DURATION`] and over [`BASELINE_DURATION`].
+    large_windows: [RateMeter; 2],
 }
 
 impl RequestQueue {
@@ -35,6 +40,8 @@ impl RequestQueue {
             requests: VecDeque::new(),
             mean_fraction: 1.0,
             unheld_windows: RateMeter::new(UNHELD_DURATION, now),
+            large_windows: [UNHELD_DURATION, BASELINE_DURATION]
+                .map(|duration| RateMeter::new(duration, now)),
         }
     }
 
@@ -49,6 +56,16 @@ impl RequestQueue {
         // Held ones count too, so that only the start of a surge passes.
         self.unheld_windows.record_amount(window_bytes as f64, now);
         self.unheld_windows.get_rate(now) <= rate
+    }
+
+    /// Takes a request whose `window_bytes` admit a first flight. Returns whether such requests have
+    /// suddenly exceeded a downlink of `rate`, so that earlier answers predict nothing about theirs.
+    pub fn detect_surge(&mut self, window_bytes: usize, rate: f64, now: Instant) -> bool {
+        let [recent_rate, baseline_rate] = self.large_windows.each_mut().map(|meter| {
+            meter.record_amount(window_bytes as f64, now);
+            meter.get_rate(now)
+        });
+        recent_rate > rate + 2.0 * baseline_rate
     }
 
     pub fn push_request(&mut self, key: StreamKey, now: Instant) {

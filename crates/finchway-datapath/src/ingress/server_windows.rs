@@ -20,7 +20,9 @@ use super::{
     cpu_shortage::CpuShortage,
     downlink::{Budget, DelaySample},
     estimator::INITIAL_RATE,
-    initial_window::{BURST_WINDOW_BYTES, ORDINARY_WINDOW_BYTES, SMALL_WINDOW_BYTES},
+    initial_window::{
+        BURST_WINDOW_BYTES, IDLE_WINDOW_DELAY, ORDINARY_WINDOW_BYTES, SMALL_WINDOW_BYTES,
+    },
     meter::{ServerDelayMeter, SourceMeter},
     paced_stream::{MAX_CLOSED_DURATION, NEAR_BURST_DURATION, PacedStream, Request},
     receive_buffer::ReceiveBuffer,
@@ -40,6 +42,9 @@ const BACKLOGGED: Source = Source::Declared(Demand::NEW_BACKLOG);
 
 /// After this long without traffic, a stream's next request may start a download.
 const IDLE_DURATION: Duration = Duration::from_secs(2);
+
+/// Covers the round trip after which the answers to a surge load the downlink.
+const ANTICIPATED_LOAD_DURATION: Duration = Duration::from_millis(200);
 
 /// For this long after a window update seems to have been lost, others may be lost too.
 const LOSS_MEMORY: Duration = Duration::from_secs(20);
@@ -74,6 +79,8 @@ pub(crate) struct ServerWindows {
     limits: TurnLimits,
     /// Until then, window updates are taken to get lost.
     lossy_until: Instant,
+    /// Until then, the downlink counts as loaded.
+    loaded_until: Instant,
     delay: ServerDelayMeter,
     pub(super) cpu_shortage: CpuShortage,
     min_quantum: usize,
@@ -91,6 +98,7 @@ impl ServerWindows {
             timers: BinaryHeap::new(),
             limits: TurnLimits::new(INITIAL_RATE, false),
             lossy_until: now,
+            loaded_until: now,
             delay: ServerDelayMeter::new(now),
             cpu_shortage: CpuShortage::new(now),
             min_quantum: 0,
@@ -108,7 +116,9 @@ impl ServerWindows {
             .min(MAX_HEADROOM_RATE)
             .min(MAX_HEADROOM_FRACTION * rate);
         let rate = rate - f64::from(has_headroom) * headroom;
-        let is_loaded = budget.arrival_rate > rate / 2.0 || self.requests.has_backlog(now);
+        let is_loaded = budget.arrival_rate > rate / 2.0
+            || now < self.loaded_until
+            || self.requests.has_backlog(now);
         self.limits = TurnLimits::new(rate, is_loaded);
         self.min_quantum = self.cpu_shortage.compute_min_quantum(budget.rate, now);
         // A rate that is only a guess must not slow a single fetch down.
@@ -387,6 +397,13 @@ impl ServerWindows {
             }
         }
         if is_waking {
+            let size = input.buffer.get_size();
+            stream.expects_full_answer = size >= BURST_WINDOW_BYTES
+                && !stream.has_small_answer()
+                && self.requests.detect_surge(size, self.limits.rate, now);
+            if stream.expects_full_answer && now - stream.connected_at >= IDLE_WINDOW_DELAY {
+                self.anticipate_load(now);
+            }
             stream.request = Request::Held;
             self.requests.push_request(stream.key, now);
             self.answer_windows.record_wake_up(now);
@@ -435,7 +452,11 @@ impl ServerWindows {
         };
         // Overdue requests would accumulate a debt without a bound.
         if !is_overdue {
-            stream.precharged_bytes = self.requests.predict_answer(window_bytes);
+            stream.precharged_bytes = if stream.expects_full_answer {
+                window_bytes
+            } else {
+                self.requests.predict_answer(window_bytes)
+            };
             (self.pacer).charge_opening(stream.precharged_bytes, stream.refills.get_min_rtt(), now);
         }
     }
@@ -455,6 +476,13 @@ impl ServerWindows {
         let mut sample = (self.delay).compute_sample(self.meter.get_rate(now), now)?;
         sample.delay = (sample.delay - self.cpu_shortage.compute_own_delay(now)).max(0.0);
         Some(sample)
+    }
+
+    /// Applies the limits of a loaded downlink before the answers to a surge of requests arrive.
+    fn anticipate_load(&mut self, now: Instant) {
+        self.loaded_until = now + ANTICIPATED_LOAD_DURATION;
+        self.limits = TurnLimits::new(self.limits.rate, true);
+        self.pacer.set_rate(self.limits.rate, 0.0, now);
     }
 
     fn prepare_answer(&self, stream: &mut PacedStream, buffer: &ReceiveBuffer, now: Instant) {

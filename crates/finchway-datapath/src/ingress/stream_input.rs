@@ -59,6 +59,16 @@ impl StreamInput {
             .is_some_and(|pacing| pacing.request == Request::Held)
     }
 
+    /// Call after a write, which makes Linux delay its ACKs if it follows an arrival. A near server
+    /// needs them to exceed its congestion window before it closes.
+    pub fn request_quick_acks(&self, socket: &dyn SocketIo) {
+        if (self.pacing.as_ref())
+            .is_some_and(|pacing| pacing.expects_burst && pacing.initial_window.is_none())
+        {
+            let _ = socket.set_option(SocketOption::QuickAck);
+        }
+    }
+
     /// Keeps the unused window of an idle stream from shrinking those of new ones.
     pub fn mark_idle_window(&mut self, now: Instant) {
         if let Some(pacing) = &mut self.pacing
@@ -82,6 +92,13 @@ impl StreamInput {
 
     pub fn set_memory_pressure(&mut self, pressure: MemoryPressure) {
         self.backlog_target.memory_pressure = pressure;
+    }
+
+    /// Lets a paced window exceed [`KERNEL_BUFFER_BYTES`] by at most `share_bytes`.
+    pub fn set_memory_share(&mut self, share_bytes: usize) {
+        if let Some(pacing) = &mut self.pacing {
+            pacing.memory_limit_bytes = KERNEL_BUFFER_BYTES.saturating_add(share_bytes);
+        }
     }
 
     /// Returns the bytes to take now only so that the socket's peer is not blocked for long.

@@ -194,6 +194,7 @@ impl Connection {
             Ok(written) => {
                 let byte_count = written.unwrap_or(0);
                 self.is_writable = byte_count == front.len() + back.len();
+                self.input.request_quick_acks(&*self.socket);
                 byte_count
             }
             Err(error) => {

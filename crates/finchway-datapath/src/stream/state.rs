@@ -63,6 +63,7 @@ pub(crate) struct StreamState {
     pub charge: Charge,
     /// Of the resend buffer and the receive buffer.
     buffer_ages: [BufferAge; 2],
+    progress_age: BufferAge,
 }
 
 pub(crate) enum Side {
@@ -101,6 +102,7 @@ impl StreamState {
             has_stopped_receiving: false,
             pending_reset: None,
             last_progress_at: now,
+            progress_age: BufferAge::default(),
             last_acknowledged_at: now,
             is_acknowledgement_due: false,
             charge: Charge::default(),

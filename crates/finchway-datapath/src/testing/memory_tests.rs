@@ -84,3 +84,42 @@ fn only_the_largest_of_too_many_stalled_uploads_are_reset() {
         .count();
     assert!((1..50).contains(&reset_count), "reset_count {reset_count}");
 }
+
+/// Returns what an exit receives in 20 s of an upload whose server has slowed down to 30 kB/s.
+/// The exit has `memory_limit` bytes during that time.
+fn count_slow_upload_bytes(memory_limit: u64) -> u64 {
+    let mut case = Case::new(&mut Choices(&[]));
+    case.client
+        .open_stream(&mut case.network, EXIT, (24 << 20, 1));
+    run_slow_rounds(&mut case, |case| {
+        (case.network.servers.first()).is_some_and(|(_, server)| server.read_bytes > 4 << 20)
+    });
+    let read_slowly = |case: &mut Case| {
+        for _ in 0..20 {
+            let server = &mut case.network.servers[0].1;
+            server.is_reading = true;
+            server.exchange_bytes(30_000);
+            server.is_reading = false;
+            run_for(case, Duration::from_secs(1));
+        }
+        let statistics = case.network.nodes[EXIT].shared.sum_statistics();
+        assert_eq!(statistics.eviction_counts, [0, 0]);
+        statistics.received_bytes
+    };
+    let previous_bytes = read_slowly(&mut case);
+    case.network.nodes[EXIT]
+        .shared
+        .set_memory_limit(memory_limit);
+    read_slowly(&mut case) - previous_bytes
+}
+
+#[test]
+fn a_slow_reader_that_fills_the_memory_for_windows_is_not_evicted() {
+    assert!(count_slow_upload_bytes(16 << 20) > 200_000);
+}
+
+#[test]
+fn a_slow_reader_beyond_its_memory_share_returns_most_credit_to_its_sender() {
+    let byte_count = count_slow_upload_bytes(64 << 20);
+    assert!(byte_count > 500_000, "byte_count {byte_count}");
+}

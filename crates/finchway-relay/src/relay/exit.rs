@@ -7,6 +7,7 @@ mod own_routes;
 mod port_health;
 mod racing;
 mod resolver;
+mod window_queue;
 
 use std::{
     net::{IpAddr, Ipv6Addr, SocketAddr},

@@ -92,6 +92,13 @@ impl Exit {
 
     /// Sends a request on a new stream with a window of `initial_window_bytes`.
     fn send_request(&mut self, round_trip_milliseconds: u64, answer_bytes: usize) -> StreamKey {
+        let key = self.open_stream(round_trip_milliseconds, answer_bytes);
+        self.servers
+            .handle_request(&mut self.streams[key].input, self.now);
+        key
+    }
+
+    fn open_stream(&mut self, round_trip_milliseconds: u64, answer_bytes: usize) -> StreamKey {
         let settings = WireSettings {
             capacity: 2 * self.initial_window_bytes,
             ..WireSettings::default()
@@ -107,7 +114,6 @@ impl Exit {
         wire.set_capacity(ENDLESS);
         let window = self.downlink.reserve_bytes(input.buffer.get_size());
         input.pacing = Some(self.servers.add_stream(key, window, &sample, self.now));
-        self.servers.handle_request(&mut input, self.now);
         self.streams.insert(Stream {
             input,
             wire,
@@ -700,6 +706,40 @@ fn a_backlog_outlasts_the_backoff_of_a_server_whose_segments_were_dropped() {
     let backoff = (exit.now - closed_at).as_millis() as usize;
     exit.run_for(backoff.saturating_sub(100));
     assert!(exit.streams[key].unsent_bytes > 0, "{backoff}");
+}
+
+#[test]
+fn a_distant_window_stays_within_its_share_of_the_memory() {
+    let mut exit = Exit::new();
+    let key = exit.send_request(200, ENDLESS);
+    let [limited_bytes, unlimited_bytes] = [0, usize::MAX].map(|share_bytes| {
+        exit.streams[key].input.set_memory_share(share_bytes);
+        (0..2000).fold(0, |max_bytes, _| {
+            exit.run_for(10);
+            exit.streams[key].input.buffer.get_size().max(max_bytes)
+        })
+    });
+    assert!(
+        limited_bytes < 270_000 && unlimited_bytes > 400_000,
+        "{limited_bytes} {unlimited_bytes}"
+    );
+}
+
+#[test]
+fn unused_streams_build_no_queue_when_they_wake_together_after_small_answers() {
+    let mut exit = Exit::new();
+    (0..50).for_each(|_| _ = exit.send_request(20, 200));
+    exit.initial_window_bytes = 12 * SEGMENT_BYTES;
+    let keys = [(); 30].map(|()| exit.open_stream(20, 0));
+    exit.run_for(2500);
+    exit.servers
+        .set_rate(RATE, &exit.downlink.get_budget(), exit.now);
+    exit.run_for(100);
+    for key in keys {
+        exit.repeat_request(key, ENDLESS);
+    }
+    let max_queue = exit.run_for(1000);
+    assert!(max_queue < 25.0, "{max_queue}");
 }
 
 /// Known issue: overdue requests leave together, each with the window of a first flight.

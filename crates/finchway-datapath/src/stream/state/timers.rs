@@ -9,6 +9,9 @@ use finchway_protocol::{
 
 use super::{Side, StreamState};
 
+/// Less does not keep a stream from being closed when memory is short.
+const MIN_PROGRESS_BYTES: usize = 32 * 1024;
+
 /// A client looks for its application's socket once the stream has not moved for this long.
 const BLOCKED_STREAM_DELAY: Duration = Duration::from_secs(20);
 
@@ -214,6 +217,17 @@ impl StreamState {
             receiver.get_undelivered_bytes(),
             now,
         );
+        self.progress_age
+            .update(self.count_transferred_bytes(), MIN_PROGRESS_BYTES, now);
+    }
+
+    pub fn count_transferred_bytes(&self) -> u64 {
+        self.sender.get_acknowledged_offset() + self.receiver.get_delivered_offset()
+    }
+
+    /// Returns for how long the stream has transferred less than [`MIN_PROGRESS_BYTES`].
+    pub fn compute_progress_age(&self, now: Instant) -> Duration {
+        self.progress_age.compute_age(now)
     }
 
     pub fn compute_data_age(&self, now: Instant) -> Duration {

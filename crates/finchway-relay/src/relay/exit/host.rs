@@ -10,7 +10,7 @@ use std::{
 };
 
 use finchway_protocol::reason::ResetReason;
-use finchway_transport::Downlink;
+use finchway_transport::{Downlink, InitialWindow};
 use ipnet::IpNet;
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -21,7 +21,10 @@ use prometheus_client::{
 use serde::{Deserialize, Serialize};
 use tokio::{net::TcpStream, time::timeout};
 
-use super::{own_networks::read_interface_networks, port_health::PortHealth, resolver::Resolver};
+use super::{
+    own_networks::read_interface_networks, port_health::PortHealth, resolver::Resolver,
+    window_queue::WindowQueue,
+};
 use crate::{
     admission::Holder, destination_pacer::DestinationPacer, server::connect_destination,
     throttle::Throttle,
@@ -54,7 +57,7 @@ pub struct ExitStatus {
 
 /// Lasts across reloads.
 pub struct ExitHost {
-    downlink: Arc<Downlink>,
+    windows: WindowQueue,
     pacer: DestinationPacer,
     resolver: Resolver,
     interface_networks: Mutex<Vec<IpNet>>,
@@ -74,7 +77,7 @@ impl ExitHost {
     ) -> Self {
         let now = Instant::now();
         let host = Self {
-            downlink,
+            windows: WindowQueue::new(downlink),
             resolver: Resolver::new(pacer.clone()),
             pacer,
             interface_networks: Mutex::default(),
@@ -136,13 +139,13 @@ impl ExitHost {
         circuit: Holder,
     ) -> Result<TcpStream, ResetReason> {
         self.pacer.reserve_connection(destination).await;
+        let window = if destination.ip().is_loopback() {
+            InitialWindow::default()
+        } else {
+            self.windows.reserve_window(circuit).await
+        };
         let started_at = Instant::now();
-        let window = (!destination.ip().is_loopback()).then(|| self.downlink.reserve_window());
-        let mut connect = pin!(connect_destination(
-            destination,
-            source,
-            window.unwrap_or_default()
-        ));
+        let mut connect = pin!(connect_destination(destination, source, window));
         let is_port_open = || {
             self.port_health
                 .lock()
