@@ -5,6 +5,8 @@ shift 2
 mount -t proc proc /proc
 mount -t sysfs sysfs /sys
 ulimit -n 1000000
+# All emulated hosts share tcp_mem, in pages. By default, 250 MB of buffers shrink every window.
+echo 524288 524288 524288 >/proc/sys/net/ipv4/tcp_mem
 # The shell's working directory remains the host's directory below the mount.
 cd "$output_directory" || exit
 mount -t tmpfs tmpfs "$output_directory"
