@@ -54,6 +54,8 @@ pub struct Egress {
     /// Present if the write that is being prepared will be timed: the bytes that it stands for.
     sample_bytes: Option<u64>,
     ticks_until: Instant,
+    /// As `ticks_until`, but a wait for a peer's rate does not extend it.
+    pacer_limited_until: Instant,
     /// Of the writes to local destinations while the uplink had a queue, those that were delayed
     /// too, minus those that were not. They are paced while this is positive.
     local_queue_score: i32,
@@ -77,6 +79,7 @@ impl Egress {
             meter: DelayMeter::new(now),
             sample_bytes: None,
             ticks_until: now,
+            pacer_limited_until: now,
             local_queue_score: 0,
             kist_rounds: KistRounds::new(now),
         }
@@ -126,9 +129,10 @@ impl Egress {
 
     /// Returns the size of the next write, or the time at which to ask again.
     fn check_pacer(&mut self, urgency: Urgency, now: Instant) -> Result<usize, Instant> {
-        self.uplink
-            .check_write(urgency, now)
-            .inspect_err(|_| self.ticks_until = now + TICK_HOLD_DURATION)
+        self.uplink.check_write(urgency, now).inspect_err(|_| {
+            self.ticks_until = now + TICK_HOLD_DURATION;
+            self.pacer_limited_until = self.ticks_until;
+        })
     }
 
     /// Returns the number of bytes, at least one, that the socket may receive.
@@ -160,14 +164,18 @@ impl Egress {
     pub fn record_write(&mut self, index: usize, byte_count: usize, now: Instant) {
         let wire_bytes = self.record_socket_write(index, byte_count, now);
         let mut start = self.uplink.charge_write(wire_bytes, now);
-        // On a path this short, feedback ends any excess at once, so short bursts count too.
-        start.is_pacer_limited |= now < self.ticks_until && self.get_min_rtt(index) < TICK;
+        start.is_pacer_limited |= self.is_burst_limited(index, now);
         if let Some(sample_bytes) = self.sample_bytes.take().filter(|_| byte_count > 1) {
             start.byte_count = sample_bytes;
             let socket = get_socket(&mut self.sockets, index);
             self.meter
                 .time_write(index, socket, byte_count, start, &self.uplink);
         }
+    }
+
+    /// On a path shorter than a tick, feedback ends any excess at once, so short bursts count as load.
+    fn is_burst_limited(&self, index: usize, now: Instant) -> bool {
+        now < self.pacer_limited_until && self.get_min_rtt(index) < TICK
     }
 
     /// Charges the ACKs for `byte_count` received bytes.

@@ -98,6 +98,18 @@ fn set_local_rtt(egress: &mut Egress, rtt_ms: u64, now: Instant) {
 }
 
 #[test]
+fn wait_for_the_peers_rate_is_no_load_on_the_pacer() {
+    let (egress, now) = (&mut create_gate(SchedulerKind::Paced), Instant::now());
+    set_local_rtt(egress, 0, now);
+    egress.set_peer_rate(0, 10_000, 0, now);
+    egress.record_write(0, 20_000, now);
+    assert!(egress.check_socket(0, Urgency::Bulk, now).is_err());
+    assert!(egress.ticks_until > now && !egress.is_burst_limited(0, now));
+    assert!(egress.check_pacer(Urgency::Bulk, now).is_err());
+    assert!(egress.is_burst_limited(0, now));
+}
+
+#[test]
 fn local_destination_is_charged_only_while_it_shares_the_queue() {
     let (egress, now) = (&mut create_gate(SchedulerKind::Paced), Instant::now());
     for (queue_ms, rtt_ms, is_charged) in

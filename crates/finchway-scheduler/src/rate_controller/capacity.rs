@@ -12,6 +12,8 @@ pub(super) struct Capacity {
     confirmed: Option<(f64, Instant)>,
     /// The rate of the latest queue that several links shared.
     pub shared_rate: f64,
+    /// The highest rate that pulses or acknowledged bytes have proved since `confirmed` was set.
+    pub proven_rate: f64,
     /// The link of the latest sample, and when another link last had one.
     latest_link: (Option<usize>, Option<Instant>),
 }
@@ -20,6 +22,10 @@ impl Capacity {
     pub fn get_rate(&self, now: Instant) -> Option<f64> {
         let (rate, expires_at) = self.confirmed?;
         (now < expires_at).then_some(rate)
+    }
+
+    pub fn record_proof(&mut self, rate: f64) {
+        self.proven_rate = self.proven_rate.max(rate);
     }
 
     pub fn record_link(&mut self, link: usize, now: Instant) {
@@ -38,6 +44,7 @@ impl Capacity {
         if is_confirmed && (is_shared || is_only_link) {
             let min_rate = RESTART_GAIN * self.get_rate(now).unwrap_or(0.0);
             self.confirmed = Some((rate.max(min_rate), now + LIFETIME));
+            self.proven_rate = 0.0;
         }
     }
 }

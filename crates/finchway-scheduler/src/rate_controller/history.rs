@@ -1,6 +1,6 @@
 //! The samples since the latest drain, and what they show on each time scale.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use super::queue_model::{Fit, QueueModel};
 
@@ -8,6 +8,10 @@ use super::queue_model::{Fit, QueueModel};
 /// one finds a large excess early, and a long one finds a small excess under noise.
 pub(super) const MIN_WINDOW: f64 = 0.02;
 const WINDOW_COUNT: u32 = 8;
+/// The latest delay is the mean of a batch of this many samples.
+const BATCH_SIZE: usize = 16;
+/// A standing delay shows in this many consecutive batches, which one stall of the host does not.
+const STANDING_BATCH_COUNT: usize = 3;
 
 /// One sample, or the mean of several.
 #[derive(Clone, Copy, Debug, Default)]
@@ -67,7 +71,17 @@ impl History {
     }
 
     pub fn compute_latest_delay(&self) -> f64 {
-        Point::compute_mean(&self.samples[self.samples.len().saturating_sub(16)..]).delay
+        Point::compute_mean(&self.samples[self.samples.len().saturating_sub(BATCH_SIZE)..]).delay
+    }
+
+    /// Returns the mean of the latest batch, if each recent batch has a mean delay within `range`.
+    pub fn find_standing_delay(&self, range: Range<f64>) -> Option<Point> {
+        let start = (self.samples.len()).checked_sub(STANDING_BATCH_COUNT * BATCH_SIZE)?;
+        (self.samples[start..].chunks(BATCH_SIZE))
+            .map(Point::compute_mean)
+            .try_fold(Point::default(), |_, mean| {
+                range.contains(&mean.delay).then_some(mean)
+            })
     }
 
     /// Looks for a queue that a line just above `rate` would not have, and keeps only its samples.

@@ -35,6 +35,18 @@ pub(super) struct Fit {
     misfit: f64,
 }
 
+impl Fit {
+    /// Describes a line that was found without the model.
+    pub fn new(rate: f64, base_delay: f64, last: Point) -> Self {
+        Self {
+            rate,
+            base_delay,
+            last,
+            misfit: 0.0,
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct QueueModel {
     points: Vec<Point>,
@@ -59,7 +71,7 @@ impl QueueModel {
         Some(Self {
             points,
             noise,
-            error: RESOLUTION.0 + RESOLUTION.1 / rate + noise.max(min_noise),
+            error: compute_resolution(rate) + noise.max(min_noise),
         })
     }
 
@@ -145,6 +157,11 @@ impl QueueModel {
             .map(compute_misfit)
             .fold(f64::MAX, f64::min)
     }
+}
+
+/// Returns the shortest delay that can be measured at `rate`.
+pub(super) fn compute_resolution(rate: f64) -> f64 {
+    RESOLUTION.0 + RESOLUTION.1 / rate
 }
 
 /// Gives the n-th write the n-th departure. Every queue discipline then looks like a FIFO with the

@@ -110,6 +110,18 @@ fn capacity_rises_without_a_queue_and_expires_after_an_hour() {
 }
 
 #[test]
+fn bursts_that_raise_the_rate_do_not_raise_the_capacity() {
+    for mut line in create_lines(10.0) {
+        line.run_until_settled();
+        line.is_always_pacer_limited = true;
+        line.senders[0].offered_rate = 8.0 * MBIT;
+        line.run_for(5);
+        assert!(get_rate_mbit(&line) > 20.0, "{}", get_rate_mbit(&line));
+        assert!(line.get_capacity().unwrap() < 11.0 * MBIT);
+    }
+}
+
+#[test]
 fn preempted_worker_may_report_an_earlier_time() {
     let start = Instant::now();
     let (mut controller, sent_at) = (RateController::new(start), start + Duration::from_secs(1));

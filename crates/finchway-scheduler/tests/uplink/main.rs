@@ -64,6 +64,15 @@ fn queues_per_flow_stay_short_also_after_the_link_slows() {
 }
 
 #[test]
+fn backlog_of_a_link_with_few_samples_stays_short() {
+    check_median_seed(&[(12.0, 20)], |line| {
+        line.run_until_settled();
+        line.has_unsampled_backlog = true;
+        vec![(line.run_for(60), 0.95, 10.0)]
+    });
+}
+
+#[test]
 fn own_queue_on_a_line_far_below_the_initial_rate_is_no_competitor() {
     check_all_seeds(&[(1.6, 5)], |line| {
         (line.has_flow_queues, line.fifo_seconds, line.jitter_seconds) = (true, 0.9, 0.005);

@@ -45,10 +45,14 @@ pub struct Simulation {
     pub scatter_seconds: f64,
     /// Whether the line serves a queue per link, as fq_codel does. Links are written in turns of 7 ms.
     pub has_flow_queues: bool,
+    /// Whether a link with few samples holds the backlog, so that the others wait for up to 4 ms of it.
+    pub has_unsampled_backlog: bool,
     /// Whether the queue is a slow peer's, and the few writes to other peers meet none.
     pub has_single_queued_link: bool,
     /// If set, the first sender alternates between a backlog and this rate, ten times a second on average.
     pub pause_rate: Option<f64>,
+    /// Whether every write counts as limited by the pacer, as short bursts do on a short path.
+    pub is_always_pacer_limited: bool,
     /// The bytes that the link's token bucket passes at once.
     pub burst_bytes: f64,
     /// The size of a write. Each carries at most one probe.
@@ -90,7 +94,9 @@ impl Simulation {
             scatter_seconds: 0.0,
             burst_bytes: 0.0,
             pause_rate: None,
+            is_always_pacer_limited: false,
             has_flow_queues: false,
+            has_unsampled_backlog: false,
             has_single_queued_link: false,
             flow_queues: FlowQueues::default(),
             write_bytes: MIN_BULK_WRITE_BYTES,
@@ -192,7 +198,10 @@ impl Simulation {
         }
     }
 
-    fn send_probes(&mut self, delay_seconds: f64) {
+    fn send_probes(&mut self, mut delay_seconds: f64) {
+        if self.has_unsampled_backlog {
+            delay_seconds = delay_seconds.min(0.004) * self.rng.random::<f64>();
+        }
         for sender in &mut self.senders {
             if sender.charged_bytes < sender.next_probe_bytes {
                 continue;
@@ -223,7 +232,8 @@ impl Simulation {
                 sent_at: self.now,
                 charged_bytes: sender.charged_bytes as u64,
                 byte_count: byte_count as u64,
-                is_pacer_limited: sender.offered_rate >= sender.pacing_rate,
+                is_pacer_limited: self.is_always_pacer_limited
+                    || sender.offered_rate >= sender.pacing_rate,
                 delay: delay.saturating_sub(poll_error) * u32::from(is_queued),
             };
             if self.has_flow_queues {
