@@ -78,6 +78,9 @@ pub enum ExtendFailure {
     WrongIdentity,
     #[error("the next hop's host name has no address")]
     HostNotFound,
+    /// Unlike `Refused`, this concerns the exit that reports it, and not the endpoint.
+    #[error("the exit has no room for a link: {0}")]
+    ExitFull(RefusalReason),
 }
 
 /// Why a circuit was torn down.

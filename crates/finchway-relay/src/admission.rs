@@ -93,6 +93,11 @@ pub struct StreamLeases {
     pub connecting: [Lease; 2],
 }
 
+pub struct StreamRefusal {
+    pub reason: RefusalReason,
+    pub answer: ResetReason,
+}
+
 /// What one link holds.
 pub struct LinkLeases {
     _descriptor: Lease,
@@ -131,6 +136,8 @@ pub struct Admission {
     incoming_connections: Pool,
     streams: Pool,
     connecting_streams: Pool,
+    /// Those of `connecting_streams` that are unlikely to return a descriptor soon.
+    pub slow_connects: Pool,
     serves_streams: AtomicBool,
 }
 
@@ -161,6 +168,7 @@ impl Admission {
             incoming_connections: Pool::default(),
             streams: Pool::default(),
             connecting_streams: Pool::default(),
+            slow_connects: Pool::default(),
             serves_streams: AtomicBool::new(true),
         })
     }
@@ -297,32 +305,45 @@ impl Admission {
         self.ceiling.lock().record_lost_circuit(Instant::now());
     }
 
-    pub fn admit_stream(&self, circuit: Holder) -> Result<StreamLeases, ResetReason> {
+    pub fn admit_stream(&self, circuit: Holder) -> Result<StreamLeases, StreamRefusal> {
         let resources = self.get_resources();
         let capacity = resources.compute_flow_capacity().unwrap_or(usize::MAX);
         let share = self
             .streams
             .acquire_lease(Some(circuit), capacity, capacity)
             .map_err(|shortage| {
-                self.data_path
-                    .count_refusal(shortage.to_reason(RefusalReason::Streams));
-                ResetReason::Overloaded
+                let reason = shortage.to_reason(RefusalReason::Streams);
+                self.data_path.count_refusal(reason);
+                StreamRefusal {
+                    reason,
+                    answer: ResetReason::Overloaded,
+                }
             })?;
         let acquire_leases = || {
-            Some(StreamLeases {
+            Ok(StreamLeases {
                 lasting: [share, self.admit_destination(circuit)?],
                 connecting: [
                     self.admit_destination(circuit)?,
                     self.connecting_streams
                         .acquire_lease(None, capacity, capacity)
-                        .ok()?,
+                        .map_err(|_| RefusalReason::Streams)?,
                 ],
             })
         };
-        acquire_leases().ok_or_else(|| match self.connecting_streams.get_used_count() {
-            // Each will give one descriptor back, and a new stream needs two.
-            2.. => ResetReason::Busy,
-            _ => ResetReason::Overloaded,
+        acquire_leases().map_err(|reason| {
+            let slow_count = self.slow_connects.get_used_count();
+            let recent_count = self
+                .connecting_streams
+                .get_used_count()
+                .saturating_sub(slow_count);
+            // Each will give one descriptor back, and a new stream needs two. If most connects are
+            // slow, the recent ones will be too.
+            let answer = if recent_count >= slow_count.max(2) {
+                ResetReason::Busy
+            } else {
+                ResetReason::Overloaded
+            };
+            StreamRefusal { reason, answer }
         })
     }
 
@@ -412,12 +433,12 @@ impl Admission {
     }
 
     /// Takes a descriptor for a connection to an address that the client of `circuit` chose.
-    pub fn admit_destination(&self, circuit: Holder) -> Option<Lease> {
+    pub fn admit_destination(&self, circuit: Holder) -> Result<Lease, RefusalReason> {
         let (capacity, reason) = self.get_resources().compute_stream_capacity();
         self.descriptors
             .acquire_lease(Some(circuit), capacity, MAX_DESCRIPTORS_PER_CIRCUIT)
-            .inspect_err(|shortage| self.data_path.count_refusal(shortage.to_reason(reason)))
-            .ok()
+            .map_err(|shortage| shortage.to_reason(reason))
+            .inspect_err(|&reason| self.data_path.count_refusal(reason))
     }
 
     pub fn get_circuit_count(&self) -> usize {
@@ -436,6 +457,10 @@ impl Admission {
         let (normal_capacity, _) =
             self.compute_capacity(&resources, CircuitPurpose::Normal, position::GUARD);
         let (incoming_capacity, incoming_reason) = resources.compute_incoming_capacity();
+        let (stream_capacity, stream_reason) = resources.compute_stream_capacity();
+        // A stream connects with two descriptors, and a circuit's share leaves one more free.
+        let lacks_stream_descriptors =
+            resources.serves_streams && resources.descriptor_count + 3 > stream_capacity;
         let has_only_reserved_slots =
             !(self.ceiling.lock()).has_free_slot(self.circuits.get_whole_count(), Instant::now());
         let refusal_reason = resources
@@ -443,6 +468,7 @@ impl Admission {
             .or((resources.circuit_count >= normal_capacity).then_some(reason))
             .or(has_only_reserved_slots.then_some(RefusalReason::MaxCircuits))
             .or((resources.descriptor_count >= incoming_capacity).then_some(incoming_reason))
+            .or(lacks_stream_descriptors.then_some(stream_reason))
             .or(self
                 .is_full_of_streams(&resources)
                 .then_some(RefusalReason::Streams))

@@ -194,6 +194,15 @@ impl CircuitTask {
                 return Ok(output);
             }
             Ok(Err(BuildError::Closed(report))) => return Err(CircuitEvent::Closed(report)),
+            Ok(Err(BuildError::Failed(ExtendFailure::ExitFull(reason)))) => {
+                if position == ENDPOINT_POSITION {
+                    return Err(CircuitEvent::HopFailed {
+                        position: position - 1,
+                        failure: ExtendFailure::Refused(reason),
+                    });
+                }
+                ExtendFailure::Unreachable
+            }
             Ok(Err(BuildError::Failed(failure))) => failure,
             Ok(Err(BuildError::Handshake(_))) | Err(_) => ExtendFailure::Unreachable,
         };

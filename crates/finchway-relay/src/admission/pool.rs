@@ -61,7 +61,8 @@ impl Shortage {
     }
 }
 
-#[derive(Default)]
+/// A clone shares the units.
+#[derive(Clone, Default)]
 pub struct Pool(Arc<Mutex<Usage>>);
 
 #[derive(Default)]

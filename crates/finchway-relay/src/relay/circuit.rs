@@ -191,7 +191,7 @@ impl RelayState {
                 (
                     host,
                     port,
-                    Some(descriptor.ok_or(ExtendFailure::Unreachable)?),
+                    Some(descriptor.map_err(ExtendFailure::ExitFull)?),
                 )
             }
         };
@@ -271,11 +271,18 @@ fn select_failure(addresses: &[SocketAddr], mut failures: Vec<ExtendFailure>) ->
         .filter(|address| !lacks_ipv6_route(**address));
     let is_unanimous = failures.len() >= routable.count();
     let failure = failures.into_iter().max_by_key(|failure| match failure {
-        ExtendFailure::Refused(_) => 2,
+        ExtendFailure::Refused(_) => 3,
+        ExtendFailure::ExitFull(_) => 2,
         ExtendFailure::WrongIdentity => 1,
         _ => 0,
     });
     failure
-        .filter(|failure| is_unanimous || matches!(failure, ExtendFailure::Refused(_)))
+        .filter(|failure| {
+            is_unanimous
+                || matches!(
+                    failure,
+                    ExtendFailure::Refused(_) | ExtendFailure::ExitFull(_)
+                )
+        })
         .unwrap_or(ExtendFailure::Unreachable)
 }

@@ -82,18 +82,24 @@ impl RelayState {
         self.server.check_descriptors();
         let admission = &self.server.admission;
         let (identity, connector, descriptor) = match next_hop {
-            NextHop::Relay(identity) => {
-                (identity, &self.connector, admission.admit_outgoing_link())
-            }
+            NextHop::Relay(identity) => (
+                identity,
+                &self.connector,
+                admission
+                    .admit_outgoing_link()
+                    .ok_or(ExtendFailure::Unreachable),
+            ),
             // Anonymous, because `address` may forward to a relay, which would adopt an
             // authenticated link and send other clients' circuits through the forwarder.
             NextHop::Endpoint(identity, _) => (
                 identity,
                 &Connector::new(None),
-                admission.admit_destination(circuit),
+                admission
+                    .admit_destination(circuit)
+                    .map_err(ExtendFailure::ExitFull),
             ),
         };
-        let descriptor = descriptor.ok_or(ExtendFailure::Unreachable)?.into();
+        let descriptor = descriptor?.into();
         charge_outgoing_handshake(self.server.data_path.get_uplink());
         let exit = self
             .exit

@@ -2,15 +2,22 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use finchway_protocol::reason::ResetReason;
+use finchway_protocol::reason::{RefusalReason, ResetReason};
 use finchway_transport::{Pacing, PendingStream, Permit, Reservation, reset_check::confirm_reset};
-use tokio::{net::TcpStream, runtime::Handle, time::timeout};
+use tokio::{
+    net::TcpStream,
+    runtime::Handle,
+    time::{sleep, timeout},
+};
 
 use super::Server;
-use crate::admission::{Holder, Lease, StreamLeases};
+use crate::admission::{Holder, Lease, Pool, StreamLeases};
 
 /// Covers name resolution and all connection attempts, and ends before the client's own timeout.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A connect that outlasts the first check also counts as slow.
+const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 struct StreamPermit {
     _uplink_share: Lease,
@@ -59,11 +66,22 @@ pub fn open_stream(
         connecting,
     } = match result {
         Ok(leases) => leases,
-        Err(_) if server.sweep_detached_streams() => return stream.reject(ResetReason::Busy),
-        Err(reason) => return stream.reject(reason),
+        // Other clients' detached streams do not count against this circuit's share.
+        Err(refusal)
+            if refusal.reason != RefusalReason::PeerShare && server.sweep_detached_streams() =>
+        {
+            return stream.reject(ResetReason::Busy);
+        }
+        Err(refusal) => return stream.reject(refusal.answer),
     };
+    let slow_connects = server.admission.slow_connects.clone();
     server.tasks.spawn_control(async move {
-        match timeout(OPEN_TIMEOUT, connect).await {
+        let result = tokio::select! {
+            biased;
+            result = timeout(OPEN_TIMEOUT, connect) => result,
+            () = wait_for_cancellation(&stream, &slow_connects) => return,
+        };
+        match result {
             Ok(Ok(socket)) => {
                 let addresses = socket.local_addr().ok().zip(socket.peer_addr().ok());
                 let permit = StreamPermit {
@@ -84,4 +102,12 @@ pub fn open_stream(
         }
         drop(connecting);
     });
+}
+
+async fn wait_for_cancellation(stream: &PendingStream, slow_connects: &Pool) {
+    sleep(CANCELLATION_CHECK_INTERVAL).await;
+    let _lease = slow_connects.acquire_lease(None, usize::MAX, usize::MAX);
+    while !stream.is_closed() {
+        sleep(CANCELLATION_CHECK_INTERVAL).await;
+    }
 }

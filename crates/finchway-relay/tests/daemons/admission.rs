@@ -402,3 +402,22 @@ async fn a_client_without_streams_gets_none_of_the_reserve_for_moves() {
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
 }
+
+/// The exit answers `Busy` when it has begun to give up detached streams.
+#[tokio::test]
+async fn one_circuit_at_its_share_makes_the_exit_give_up_no_streams() {
+    let mut network = Network::start().await;
+    network.relays[2].reload_with(|settings| settings.data_path.bandwidth_rate = Some(50 * 3584));
+    let (circuit, mut streams) = (network.build_circuit(3).await, Vec::new());
+    let reason = loop {
+        match network
+            .client
+            .open_stream(&circuit, network.echo_address)
+            .await
+        {
+            Ok(stream) => streams.push(stream),
+            Err(reason) => break reason,
+        }
+    };
+    assert_eq!(reason, ResetReason::Overloaded);
+}

@@ -18,8 +18,12 @@ use finchway_transport::{
     tcp_socket::connect_node,
     tls::{Connector, Service},
 };
+use futures_util::future::select_all;
 use prometheus_client::registry::Registry;
-use tokio::net::TcpStream;
+use tokio::{
+    net::TcpStream,
+    time::{sleep, timeout},
+};
 
 use crate::support::{
     Network, TestStream, extend_circuit, get_failure, reserve_address, run_with_timeout, wait_until,
@@ -491,4 +495,48 @@ async fn request_circuit(socket: TcpStream, endpoint: &RelayRecord) -> FrameStre
         link.find_frame(|frame| matches!(frame, Frame::Refused { .. }).then_some(()));
     run_with_timeout(find_refusal).await.unwrap();
     link
+}
+
+/// Both steps must end before the connects time out, after 20 s.
+#[tokio::test]
+async fn slow_connects_make_no_request_wait_and_end_with_their_streams() {
+    let fixture = Fixture::start().await;
+    let (socket, forward) = reserve_address();
+    // A full accept queue drops SYNs.
+    let _server = (
+        socket.listen(0).unwrap(),
+        TcpStream::connect(forward).await.unwrap(),
+    );
+    let mut settings = EndpointSettings {
+        forward,
+        ..fixture.settings.clone()
+    };
+    // Allows about 80 descriptors.
+    settings.data_path.max_queue_memory = 1 << 20;
+    fixture.endpoint.reload(settings).unwrap();
+    let circuit = fixture
+        .build_authenticated_circuit(&fixture.client_key)
+        .await;
+    let get_descriptor_count = || fixture.endpoint.get_status().admission.descriptor_count;
+    let idle_count = get_descriptor_count();
+    let repeat_request = || async {
+        loop {
+            match fixture.open_stream(&circuit).await.err() {
+                Some(ResetReason::Busy) => sleep(Duration::from_millis(100)).await,
+                reason => break reason,
+            }
+        }
+    };
+    let requests = select_all((0..60).map(|_| Box::pin(repeat_request())));
+    let step_timeout = Duration::from_secs(9);
+    let (reason, _, requests) = timeout(step_timeout, requests)
+        .await
+        .expect("the endpoint stays busy");
+    assert_eq!(reason, Some(ResetReason::Overloaded));
+    assert!(get_descriptor_count() > idle_count);
+    drop(requests);
+    let release = wait_until(|| get_descriptor_count() == idle_count);
+    timeout(step_timeout, release)
+        .await
+        .expect("reset streams keep their descriptors");
 }

@@ -215,6 +215,11 @@ impl PendingStream {
         Ok(())
     }
 
+    /// Returns whether the stream has ended without an answer, for example by its client's reset.
+    pub fn is_closed(&self) -> bool {
+        self.inboxes.shared.find_stream_worker(self.token).is_none()
+    }
+
     pub fn create_aborter(&self) -> StreamAborter {
         StreamAborter {
             inboxes: self.inboxes.clone(),

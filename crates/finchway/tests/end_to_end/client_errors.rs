@@ -43,3 +43,25 @@ fn full_position_is_named_with_the_refusal_reason() {
         "every usable middle refuses new circuits: max_circuits",
     );
 }
+
+#[test]
+fn exit_without_a_descriptor_is_not_reported_as_an_unreachable_endpoint() {
+    let server = start_echo_server();
+    let testnet = Testnet::start_with_endpoint(server);
+    let exit = testnet.get_node("exit0");
+    let _process = restart_under(&["prlimit", "--nofile=128"], "relay", exit);
+    let fetch_admission = || fetch_status(exit)["relay"]["admission"].clone();
+    let max_count = fetch_admission()["max_descriptors"].as_u64().unwrap();
+    let _streams = Vec::from_iter((0..max_count / 2).map(|_| testnet.open_stream(server)));
+    // Connections may take 85% of the descriptors, and a link to an endpoint only 75%.
+    let connect = |_| std::net::TcpStream::connect(exit.address.unwrap()).unwrap();
+    let _connections = Vec::from_iter((0..max_count / 4).map(connect));
+    wait_until("the exit reports its shortage", || {
+        fetch_admission()["refusal_reason"] == "descriptors"
+    });
+    assert_reports_cause(
+        &testnet,
+        "service.finch",
+        "exit refuses new circuits: descriptors",
+    );
+}
