@@ -38,7 +38,7 @@ use self::{circuit::PendingHandshake, tasks::Tasks, tls_pacer::TlsPacer};
 pub use self::{
     circuit::{Peer, add_link},
     connection::{bind_listeners, remove_covered_addresses, start_accepting},
-    destination::{connect_destination, lacks_ipv6_route, report_shortage},
+    destination::{connect_destination, lacks_ipv6_route, lacks_route, report_shortage},
     stream::open_stream,
     tls_pacer::charge_outgoing_handshake,
     uplink_retest::{RESULT_LIFETIME, retest_full_uplink, send_padding},

@@ -14,12 +14,12 @@ use finchway_transport::{
     tcp_socket::{connect_node, ignore_stateless_resets},
     tls::{Connector, Service, TlsStream},
 };
-use tokio::time::timeout;
+use tokio::{net::TcpStream, time::timeout};
 
-use super::{link_table::NextHop, state::RelayState};
+use super::{exit::race_attempts, link_table::NextHop, state::RelayState};
 use crate::{
     admission::{Holder, LinkLeases},
-    server::{Peer, add_link, charge_outgoing_handshake},
+    server::{Peer, add_link, charge_outgoing_handshake, lacks_route},
 };
 
 /// Covers the TCP and TLS handshakes with two lost SYNs.
@@ -108,7 +108,10 @@ impl RelayState {
             .filter(|_| matches!(next_hop, NextHop::Endpoint(..)));
         let source = exit.and_then(|exit| exit.select_source(address.ip()));
         let connect = async {
-            let socket = connect_node(address, source).await?;
+            let socket = match next_hop {
+                NextHop::Relay(_) => self.connect_relay(identity, address).await?,
+                NextHop::Endpoint(..) => connect_node(address, source).await?,
+            };
             // Clients take a closed link and then a closed port as proof that the endpoint has stopped.
             if matches!(next_hop, NextHop::Endpoint(..)) {
                 ignore_stateless_resets(&socket)?;
@@ -128,6 +131,36 @@ impl RelayState {
         self.uplink.count_handshake(&stream);
         let link = add_link(self, stream, peer, descriptor).await;
         link.map_err(|_| ExtendFailure::Unreachable)
+    }
+
+    /// Also tries the relay's other listed addresses. Clients take a refusal as evidence that the relay
+    /// has stopped, so that is the result only if every address with a route refuses.
+    async fn connect_relay(
+        &self,
+        identity: Identity,
+        first_address: SocketAddr,
+    ) -> io::Result<TcpStream> {
+        let mut addresses = self
+            .known_relays
+            .get_addresses(&identity)
+            .unwrap_or_default();
+        addresses.retain(|&address| address != first_address && !lacks_route(address));
+        addresses.insert(0, first_address);
+        let result = race_attempts(addresses, |address| async move {
+            let admit_attempt = || {
+                self.server
+                    .admission
+                    .admit_outgoing_link()
+                    .ok_or(ErrorKind::ResourceBusy)
+            };
+            let _descriptor = (address != first_address).then(admit_attempt).transpose()?;
+            connect_node(address, None).await
+        });
+        result.await.map_err(|errors| {
+            (errors.into_iter())
+                .min_by_key(|error| error.kind() == ErrorKind::ConnectionRefused)
+                .expect("the last attempt has failed")
+        })
     }
 
     /// Closes `link` when the quota runs out, and removes it from the table once it is closed.

@@ -75,11 +75,14 @@ fn lacks_source_address(address: SocketAddr, source: Option<IpAddr>) -> bool {
 
 /// Returns whether `address` is an IPv6 address that this host cannot send to.
 pub fn lacks_ipv6_route(address: SocketAddr) -> bool {
-    address.is_ipv6()
-        && matches!(
-            check_route(address, None),
-            Err(Errno::NETUNREACH | Errno::AFNOSUPPORT | Errno::ADDRNOTAVAIL)
-        )
+    address.is_ipv6() && lacks_route(address)
+}
+
+pub fn lacks_route(address: SocketAddr) -> bool {
+    matches!(
+        check_route(address, None),
+        Err(Errno::NETUNREACH | Errno::AFNOSUPPORT | Errno::ADDRNOTAVAIL)
+    )
 }
 
 /// UDP's `connect` selects a route and a source address, and sends nothing.

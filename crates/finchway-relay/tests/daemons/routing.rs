@@ -18,7 +18,9 @@ use tokio::{
     time::sleep,
 };
 
-use crate::support::{LOOPBACK, Network, extend_circuit, get_failure, reserve_address, wait_until};
+use crate::support::{
+    LOOPBACK, Network, extend_circuit, get_failure, reserve_address, run_with_timeout, wait_until,
+};
 
 #[tokio::test]
 async fn a_position_needs_the_role_and_a_listed_previous_hop() {
@@ -206,4 +208,50 @@ async fn streams_cannot_hold_an_exits_connections_to_an_authority() {
     let circuit = network.build_circuit(3).await;
     let result = network.client.open_stream(&circuit, address).await;
     assert_eq!(result.err(), Some(ResetReason::NotPermitted));
+}
+
+#[tokio::test]
+async fn a_relay_whose_requested_address_refuses_is_reached_at_its_other_one() {
+    let mut network = Network::start().await;
+    let exit = &mut network.relays[2];
+    let ipv4_address = exit.interceptor.address;
+    // The first socket keeps the port from other tests once the second stops listening.
+    let [reservation, socket] = [(); 2].map(|()| {
+        let socket = tokio::net::TcpSocket::new_v6().unwrap();
+        socket.set_reuseaddr(true).unwrap();
+        socket
+    });
+    reservation.bind("[::1]:0".parse().unwrap()).unwrap();
+    let ipv6_address = reservation.local_addr().unwrap();
+    socket.bind(ipv6_address).unwrap();
+    let listener = socket.listen(16).unwrap();
+    let forwarder = tokio::spawn(async move {
+        loop {
+            let (mut peer, _) = listener.accept().await.unwrap();
+            let mut relay = tokio::net::TcpStream::connect(ipv4_address).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut peer, &mut relay).await });
+        }
+    });
+    exit.reload_with(|settings| settings.advertised_addresses.push(ipv6_address));
+    let record = exit.get_record();
+    let subscriber = network.relays[1]
+        .get_daemon()
+        .get_publisher()
+        .get_subscriber();
+    wait_until(|| {
+        (subscriber.get_view().get_relay(&record.identity))
+            .is_some_and(|exit| exit.addresses.len() == 2)
+    })
+    .await;
+    let mut circuit = network.build_circuit(2).await;
+    forwarder.abort();
+    forwarder.await.unwrap_err();
+
+    let extend = circuit.extend_to(
+        ipv6_address,
+        record.identity,
+        &record.onion_key,
+        CircuitPurpose::Normal,
+    );
+    run_with_timeout(extend).await.unwrap();
 }
