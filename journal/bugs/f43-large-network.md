@@ -34,3 +34,12 @@ On two cores, networks of 150 and 60 relays with three authorities were not read
 
 **A way to that stall** was found later, and [fixed](n-separated-transfers-reset.md). A stream that waited for a circuit of its own did not follow its present circuit's move to the standby, and stalled until its own build succeeded.
 On starved relays a build can take 20 s to fail. The records of run E no longer exist, so we cannot tell whether that was its cause.
+
+**A second attempt** used 40 relays and 160 clients, and killed no exit, so that any unknown stream would be a bug. Guards and middles were killed, terminated, paused and cut for 90 s, and exits paused and cut.
+
+| Cores | The emulated network's lateness p99, ms | Teardowns without a fault | Records of `unknown_token` | Of `resume_timeout` | Unresumed streams |
+|--:|--:|--:|--:|--:|--:|
+| 2 | 2,703 | 456 | 0 | 19 | 2 |
+| 1 | 6,672 | 72 | 0 | 10 | 34 |
+
+A third run on one core was stopped after 7 minutes, also without an unknown stream. The emulation itself dropped thousands of packets, as in B and C, and we did not trace the expired and unresumed streams.
