@@ -218,7 +218,7 @@ impl Prober {
     /// Returns whether a receipt is overdue on a circuit with bulk, whose cells relays cannot reorder.
     pub fn has_bulk_queue(&self, now: Instant) -> bool {
         self.get_oldest_wait().is_some_and(|since| {
-            self.bulk_gaps.is_recent(since)
+            (self.bulk_gaps.is_recent(since) || self.is_behind_bulk())
                 && now - since > self.round_trip.compute_timeout() + RECEIPT_DELAY
         })
     }
@@ -233,7 +233,7 @@ impl Prober {
     /// Lets a stall last until the bulk cells sent so far have arrived. A stream that returned
     /// earlier would wait behind them.
     pub fn prolong_stall(&mut self) {
-        if self.is_stalled && self.queued_probes.end > self.answered_probe_count + 1 {
+        if self.is_stalled && self.has_unconfirmed_bulk() {
             self.recovery_probe_number = self.require_probe();
         }
     }
@@ -295,7 +295,7 @@ impl Prober {
         if is_bulk {
             self.expect_bulk(now);
             let number = self.get_next_probe_number();
-            if self.queued_probes.end <= self.answered_probe_count + 1 {
+            if !self.has_unconfirmed_bulk() {
                 self.queued_probes.start = number;
             }
             self.queued_probes.end = number + 1;
@@ -385,6 +385,11 @@ impl Prober {
         if is_due(self.get_stall_time()) {
             self.declare_stall(now);
         }
+    }
+
+    /// Returns whether this end has sent bulk cells that no receipt covers.
+    pub fn has_unconfirmed_bulk(&self) -> bool {
+        self.queued_probes.end > self.answered_probe_count + 1
     }
 
     /// Returns whether the oldest unanswered probe, or else the next, may be queued behind bulk cells.

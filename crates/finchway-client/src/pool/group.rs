@@ -38,6 +38,8 @@ const MIN_RETURN_GAIN: Duration = Duration::from_millis(5);
 const MOVE_MARGIN: Duration = Duration::from_millis(100);
 /// By then a transfer has ended, or has a circuit of its own.
 const CONGESTION_DURATION: Duration = Duration::from_secs(4);
+/// The cells that transfers have left behind may drain at only the progress floor.
+const STALE_QUEUE_DURATION: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GroupKind {
@@ -162,8 +164,11 @@ impl Group {
     }
 
     pub fn is_congested(&self, now: Instant) -> bool {
-        self.congested_at
-            .is_some_and(|time| now - time < CONGESTION_DURATION)
+        let duration = match self.streams.is_empty() {
+            true => STALE_QUEUE_DURATION,
+            false => CONGESTION_DURATION,
+        };
+        self.congested_at.is_some_and(|time| now - time < duration)
     }
 
     /// Returns whether the cells in the circuit can belong to more than one stream.

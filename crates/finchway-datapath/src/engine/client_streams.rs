@@ -150,6 +150,7 @@ impl Engine {
                 multiplexer.monitor.prober.has_bulk_queue(self.now),
                 multiplexer.monitor.prober.get_last_bulk_input_time(),
                 stream.sender.get_unsent_bytes(),
+                client.is_awaiting_confirmation(),
             )
         {
             self.effects
@@ -291,6 +292,10 @@ impl Engine {
         multiplexer.input_filter.record_unacknowledged_bytes(
             sender.get_sent_offset() - sender.get_acknowledged_offset(),
         );
+        // An upload may leave the circuit without credit for a cell, and thus without a probe, for seconds.
+        if multiplexer.monitor.prober.has_unconfirmed_bulk() {
+            multiplexer.monitor.prober.request_probe(self.now);
+        }
         let id = multiplexer.allocate_stream_id();
         self.attach_stream(key, channel, id, message, resume_point.received_offset);
     }

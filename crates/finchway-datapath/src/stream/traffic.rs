@@ -175,16 +175,19 @@ impl StreamTraffic {
 
     /// Returns whether the stream should leave a circuit that `has_queue`, if that has changed. A
     /// transfer stays, since it would fill the next circuit too, and leave stale cells in this one.
+    /// It has no such cells yet if its attachment `is_unconfirmed`.
     pub fn poll_blocking(
         &mut self,
         has_queue: bool,
         last_bulk_input_at: Option<Instant>,
         unsent_bytes: usize,
+        is_unconfirmed: bool,
     ) -> Option<StreamEvent> {
         let is_absent = (self.run.zip(last_bulk_input_at))
             .is_some_and(|(run, time)| time - run.updated_at > MAX_ABSENCE_DURATION);
         let is_backlogged = ((self.is_transfer() || self.expects_data) && !is_absent)
             || unsent_bytes > MAX_UNCONFIRMED_BYTES;
+        let is_backlogged = is_backlogged && !is_unconfirmed;
         let event = match self.is_blocked {
             false if has_queue && !is_backlogged => StreamEvent::Blocked,
             true if is_backlogged => StreamEvent::Backlogged,
@@ -292,7 +295,21 @@ mod tests {
         let mut traffic = StreamTraffic::new(now);
         traffic.record_data(2 * BURST_BYTES, Demand::NEW_BACKLOG, now);
         assert_eq!(
-            [1, 4].map(|count| traffic.poll_blocking(true, Some(now + count * INTERVAL), 0)),
+            [1, 4].map(|count| traffic.poll_blocking(true, Some(now + count * INTERVAL), 0, false)),
+            [None, Some(StreamEvent::Blocked)]
+        );
+    }
+
+    #[test]
+    fn a_transfer_leaves_a_queue_only_while_its_move_is_unconfirmed() {
+        let mut traffic = StreamTraffic::new(Instant::now());
+        assert_eq!(
+            [false, true].map(|is_unconfirmed| traffic.poll_blocking(
+                true,
+                None,
+                BURST_BYTES,
+                is_unconfirmed
+            )),
             [None, Some(StreamEvent::Blocked)]
         );
     }

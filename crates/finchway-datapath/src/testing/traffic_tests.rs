@@ -258,3 +258,64 @@ fn padding_pauses_after_a_low_rate_cell_has_waited() {
     });
     assert_eq!(has_padded, [false, true]);
 }
+
+/// Returns a case whose guard forwards 3 kB/s, once its first `stream_count` streams are open and silent.
+fn open_uploads_behind_slow_guard(stream_count: usize, byte_count: usize) -> Case {
+    let mut case = Case::new(&mut Choices(&[]));
+    for index in 0..stream_count {
+        case.client
+            .open_stream(&mut case.network, EXIT, (byte_count, 1));
+        case.client.streams[index]
+            .application
+            .as_mut()
+            .unwrap()
+            .write_limit = 0;
+    }
+    run_rounds(&mut case, 2000);
+    let uplink = case.network.nodes[1].shared.get_uplink();
+    uplink.set_bandwidth_rate(Some(3000), case.network.now);
+    case
+}
+
+fn assert_blocked_within_a_second(case: &mut Case, index: usize) {
+    let start_time = case.network.now;
+    while case.client.streams[index].last_event != Some(StreamEvent::Blocked) {
+        assert!(
+            case.network.now - start_time < Duration::from_secs(1),
+            "stream {index} is not reported as blocked"
+        );
+        run_rounds(case, 1);
+    }
+}
+
+#[test]
+fn open_is_reported_behind_the_old_queue_of_an_upload() {
+    for byte_count in [28_000, 1 << 20] {
+        let mut case = open_uploads_behind_slow_guard(1, byte_count);
+        get_application(&mut case).write_limit = byte_count - 1;
+        run_rounds(&mut case, 2500);
+        case.client
+            .open_stream(&mut case.network, EXIT, (1 << 20, 1));
+        assert_blocked_within_a_second(&mut case, 1);
+    }
+}
+
+/// Known issue: an upload stays on its circuit, whose cells no relay can reorder.
+#[test]
+#[should_panic(expected = "no byte of the upload has arrived")]
+fn upload_that_starts_behind_the_queue_of_another_progresses_or_is_reported() {
+    let mut case = open_uploads_behind_slow_guard(2, 1 << 20);
+    get_application(&mut case).write_limit = 24_000;
+    run_rounds(&mut case, 50);
+    case.client.streams[1]
+        .application
+        .as_mut()
+        .unwrap()
+        .write_limit = usize::MAX;
+    run_rounds(&mut case, 1000);
+    assert!(
+        case.network.servers[1].1.read_bytes > 0
+            || case.client.streams[1].last_event == Some(StreamEvent::Blocked),
+        "no byte of the upload has arrived after 1 s"
+    );
+}

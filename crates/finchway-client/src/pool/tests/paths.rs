@@ -143,6 +143,21 @@ fn stream_that_is_blocked_twice_gets_a_new_circuit() {
 }
 
 #[test]
+fn transfer_does_not_move_behind_the_cells_that_others_have_left() {
+    let mut simulation = Simulation::start([1, 1, 1]);
+    let [first, second] = [0; 2].map(|user_index| simulation.open_stream(user_index));
+    let stale_id = simulation.streams[first].circuit_id;
+    for index in [first, second] {
+        simulation.send_stream_event(index, StreamEvent::Blocked);
+    }
+    simulation.advance_time(10.0);
+    simulation.send_stream_event(first, StreamEvent::SustainedBulk);
+    simulation.advance_time(1.0);
+    let [first_id, second_id] = [first, second].map(|index| simulation.streams[index].circuit_id);
+    assert!(first_id != stale_id && first_id != second_id);
+}
+
+#[test]
 fn slow_uplink_carries_few_builds_at_a_time() {
     let mut simulation = Simulation::start([2, 3, 3]);
     simulation.pool.set_slow_uplink_rate(Some(64_000.0));

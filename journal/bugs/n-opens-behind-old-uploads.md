@@ -1,0 +1,35 @@
+# Opens and moves waited behind an upload's old queue (partly fixed)
+
+**Found by** an independent model's test of the core. With no fault, twelve workers with equal credentials repeated transfers of 30 kB to 1 MB through two guards of 3 Mbit/s.
+Streams stalled for up to 22 s (P4), and one open took 30 s.
+
+**Cause.** A guard takes at least 32 KiB of each circuit. With a hundred uploads it forwards 3 to 7 kB/s of each, so that queue lasts 5 to 10 s, and longer after a fast start. Other streams are meant to leave it.
+The histories of the client and the exit showed four ways in which they did not.
+
+| Why the stream stayed | Fix | Test |
+|---|---|---|
+| A circuit counted as congested only if it had *sent* bulk within 2 s. Its cells outlast that | Any bulk without a receipt counts | `open_is_reported_behind_the_old_queue_of_an_upload` |
+| The queue was timed only as a cell left, and none does while the circuit has no credit | An open or a move starts the timer | The same |
+| A transfer never counts as blocked, even while its own move waits | It does until the move is confirmed | `a_transfer_leaves_a_queue_only_while_its_move_is_unconfirmed` |
+| A circuit that its transfers had left counted as free after 4 s. One still had 26 s of their cells | Moves avoid it for 60 s | `transfer_does_not_move_behind_the_cells_that_others_have_left` |
+
+The first and last tests fail without their fixes. The third needs the new parameter.
+
+**Results** on real processes on a busy host, one run of 50 s per figure (70 s before).
+
+| Seconds | Before | Kept | With the attempt below |
+|---|---|---|---|
+| Slowest open, mixed transfers | 4.4, 1.0, 4.3, 8.1 | 0.5, 0.7, 0.6, 0.7 | 0.8, 0.7, 0.5, 0.5 |
+| Longest gap, mixed transfers | 6.1, 0.8, 1.3, 0.8 | 0.5, 0.8, 1.7, 3.1 | 1.3, 0.6, 1.5, 0.6 |
+| Slowest open, up to 300 uploads | 8.1, 30, 30 | 4.9, 8.7, 5.7, 19.8 | 9.3, 10.4, 23.2, 4.6 |
+| Longest gap, up to 300 uploads | 3.9, 7.3, 2.0 | 3.5, 1.8, 4.5, 0.9 | 10.9, 2.4, 0.9, 7.5 |
+
+So the opens have improved, and these runs do not show that the gaps have. With that many uploads the guards refuse further circuits, so a blocked stream has nowhere to go.
+
+**Failed attempt.** An upload that *starts* behind another's queue still stays. We sent a probe with its first bulk cell, and moved it if that was overdue. Each such move leaves up to 50 kB of stale cells and needs a circuit.
+`shared-transfers:many-uploads` then broke P4 in 3 of 6 runs, against none. A first version also took a slow upload for a new one whenever it had had no credit for 10 s.
+
+**Open.** `upload_that_starts_behind_the_queue_of_another_progresses_or_is_reported` is expected to fail. A smaller initial window at a crowded relay would shorten the queue itself, and is untried.
+
+**Cost.** More circuits are built, so a full guard refuses more of them. Those refusals took 10 and 14 ms at p99 in 2 of 6 runs of `:many-uploads`, against a bound of 10; all 6 passed before.
+Seven other scenarios with shared circuits kept the promises in 6 runs each. One fetch of `shared-cold-start` took 1.04 s, against its target of 1.
