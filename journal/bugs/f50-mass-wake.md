@@ -54,3 +54,18 @@ With only 6 s of load, where the p99 is nearly the maximum, 2 of 10 runs added o
 
 The slow exchanges start within 60 ms of the wake, while the middle's FIFO holds 25 ms. Both long gaps came after the first byte. In those runs the middle's uplink fell to 38 and 56% for a moment,
 and in another to 14% while the exit's was still full. So the next place to look is the rate of the link from the middle to the guard, and not the servers' windows. Nothing has been tried there.
+
+## `wake-all:symmetric-4` is open again
+
+A sweep of all scenarios found a gap of 1.04 s. Every long gap is a first byte's, and the exit's downlink is nearly full until the last one has passed.
+
+| Linux 6.12, until 2 or 4 s after the wake | Longest gap, ms | Runs over 1 s |
+|---|--:|--:|
+| An earlier build of 0.3.0 | 855-1,115 | 1 of 10 |
+| Now | 874-1,062 | 5 of 10 |
+| Requests held for at most 550 ms | 988-1,084 | 8 of 10 |
+| Answer windows of 0.25 s of the downlink instead of 0.5 | 941-1,099 | 4 of 9 |
+| Unchanged, but 92 streams wake instead of 115 | 806-906 | 0 of 9 |
+
+We did not find the change that added about 100 ms. Admitting a fifth fewer circuits on such a line should fix it, but would refuse part of this scenario's workload.
+In three of the ten present runs, refusals also took 14 to 51 ms. Both checks are expected failures.

@@ -20,11 +20,21 @@ CoDel's drops made many of those inconclusive. The other links saw 1 to 4 ms wha
 
 The last failure looked like an unlucky seed, and was not. Under stalls at 200 ms, 15 of 40 seeds overshot instead of 2: one low measurement moved the fast part of the ramp below the line's rate. The final rule has 2 of 40 again.
 
-**Test.** `backlog_of_a_link_with_few_samples_stays_short`. Without the rule, all nine seeds fill the FIFO.
+**Test.** `backlog_of_a_link_with_few_samples_stays_short`. Without the rule, all nine seeds fill the FIFO. Real time was not run, since the host has no fq_codel.
 
 **Cost.** None measured: 7.6 to 7.7 Mbit/s before and after.
 
 ## Open: the first load
 
 The scenario does not measure its warm-up. There, pulses can "measure" 15 to 18 Mbit/s, because the delayed samples are still missing, and three low measurements must undo that.
-In about one run of ten, chat then gains up to 0.6 s for 2 to 3 s.
+A fast ramp from a low estimate overshoots too.
+
+| The first 5 s of load, Linux 6.12 | Runs | Added p99: median, worst (ms) |
+|---|--:|--:|
+| 0.2.0 | 12 | 42, 139 |
+| Now | 12 | 86, 631 |
+| A pulse's low measurement replaces a single earlier one at once | 12 | 61, 486 |
+| A pulse raises the rate only by the acknowledged share of its bytes. Three tests of the model fail | 15 | 43, 178 |
+| That, only after reordering on a quiet path. The model passes | 24 | 55, 257 |
+
+We kept none. The last is the place to continue, but it does not keep P3 either, and its slower start was not tried against P4. `many-clients` without a warm-up is an expected failure.

@@ -15,3 +15,11 @@ A sender without an unanswered probe, which is the usual case, has always counte
 **Test.** `wait_behind_own_bulk_before_a_notice_does_not_shorten_the_tolerated_pause`, seen to fail without the fix.
 
 **Cost.** After a real fault, such a circuit's teardown comes as late as an idle one's.
+
+## Uploads through a guard of 2 Mbit/s
+
+A later test had 19 to 193 teardowns in 4 of 8 runs of this script, with several networks on three cores. We reproduced it only with ten networks on one core.
+There, two of five runs had over 300 teardowns. In both, the guard's [estimate had run away](n-uplink-estimate-runs-away.md), and it held 210 circuits instead of about 70.
+
+With that fixed, and no timer changed, six runs on two cores had no teardown. With a draft of the fix and ten networks on one core, four of five runs still had 3 to 21.
+Those guards held 81 to 114 circuits, and we did not trace them.
