@@ -44,3 +44,16 @@ That is no better, and costs every failover time, so we removed it. `fault-rando
 A moved upload's first flight is now [256 bytes](n-shared-uploads.md). That did not help here: four runs added 193 to 721 ms, against 243 to 456 without it. One of them had a gap of 1.03 s.
 
 Untried: fewer probes after a notice on circuits that share a link.
+
+## What fills the middle in `fault-short-cuts`
+
+We counted the low-rate cells that the ends received in the busiest 2 s of three runs: 0.8 to 1.2 MB, against 0.33 otherwise. Cells with only a probe or a receipt were 380 to 500 kB, and data for streams that had moved up to about 250 kB.
+Before thinning the probes, we removed whole mechanisms to see the most that could gain:
+
+| Variant, six runs | Added p99, ms |
+|---|---|
+| Unchanged | 21, 56, 232, 286, 425, 762 |
+| No probe after a stall notice | 5, 5, 108, 135, 145, 223 |
+| That, and no move to a standby that has not answered | 5, 6, 8, 111, 160, 493 |
+
+Even without the probes that P2 needs, half of the runs miss P3. It stays **open**.

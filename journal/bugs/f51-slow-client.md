@@ -12,3 +12,5 @@ stands for longer. We did not change it blindly: a base that cannot rise takes a
 Ten more shortened runs, after the fixes to shared circuits and slow uplinks, added 24 to 35 ms.
 
 **Test.** `slow-client` is an expected failure of `scripts/check-promises`, which reports its outcome.
+
+Ten further shortened runs, on five unused seeds, added 24 to 39 ms. The collapse has still not recurred.

@@ -21,6 +21,9 @@ That refused users who fit. An independent model's test had an idle guard of 1 G
 A second attempt refused nobody earlier, and served at 1.5 s those whose turn would come within 3 s more. In `connection-flood` the slowest answer then took 1.7 to 4.5 s (4 runs), against 1.5 s, and no more were served.
 That only queues longer, so we discarded it. No rule can pass both that test and `a_burst_waits_for_a_lower_bound_to_rise`: for 300 ms they show the relay the same, and one demands a refusal within 10 ms while the other forbids any.
 
+A third attempt ran the uplink test at a relay's first circuit, up to 30 Mbit/s. The slowest answer still took 1.5 s in 2 of 4 runs, against 4 of 4, so we did not make every relay send padding.
+It may suit other cold starts: with a warm-up of only 1 s, `slow-relays` added 8 to 33 ms instead of 48 to 169 (four runs each).
+
 ## An unmeasured relay admitted a whole burst
 
 `cold-burst` requests 1,000 circuits at once through a cold 10 Mbit/s middle, whose limit is 348. All are admitted before the uplink test ends. When they wake, writes wait for 1.4 s and gaps reach 2.1 s.
@@ -47,7 +50,35 @@ We made no real-time run.
 
 **Cost.** A fast cold relay also refuses such a burst at first: 22 to 662 times in `pushed-messages`, `mass-resume`, `typing-1000` and `idle-streams`, one run each. No open failed.
 
-**Open.** Those refusals have a p99 of 12 to 48 ms beyond the round trip, so the last three scenarios and `cold-burst` miss the check of 10 ms. The relay decides on arrival. Most of the time passes before that,
+**What remained, until the request window below.** Those refusals have a p99 of 12 to 48 ms beyond the round trip, so the last three scenarios and `cold-burst` miss the check of 10 ms. The relay decides on arrival. Most of the time passes before that,
 apparently while a client's 250 requests wait for its quiet link's congestion window. Letting setup frames share packets for 1 ms made it worse (9 to 63 ms, 12 runs). A line below 10 Mbit/s can still admit 437 circuits, unless it has `bandwidth_rate`.
 
 With shortened phases, the p99 was 13 to 16 ms in five runs of `typing-1000`, 13 ms in one of `mass-resume`, and 22 ms in one of `idle-streams`. Only the first is an expected failure in CI, since the others take over twice as long.
+
+## The request window
+
+The histories confirmed that guess: a client's first ten requests took the path's delay, and the next 240 about 10 ms more. The whole burst arrived before the uplink test had completed a round trip.
+So the client now spreads it. Two runs of each limit, in the pool:
+
+| Limit | `typing-1000`: refusals | `cold-burst`: refusal p99, ms |
+|---|---|---|
+| None | 83, 341 | 17, 23 |
+| 32 running builds | 0 | 2, 3 |
+| Six requests that await a guard | 0 | 2, 10 |
+
+A limit on whole builds lets the path's length set the rate, [as it did on slow uplinks](n-slow-uplink-serializes-opens.md). We kept the last row, and a request counts for at most 25 ms. Resumes are exempt.
+In the pool that failed three tests, which expect 300 to 600 builds a second. It is now in the driver, where a guard that is still connecting holds no permit. The pool's simulation therefore does not include it.
+
+| Both kernels | Runs | With refusals | Refusal p99, ms |
+|---|--:|--:|---|
+| `typing-1000`, shortened, 20 unused seeds | 40 | 3 | At most 2.4 |
+| The same in real time, on a busy host that missed the emulation's targets | 3 | 1 | 7.2 |
+| `mass-resume`, `idle-streams` | 2 each | 0 | |
+| `cold-burst` | 18 | 18 | At most 4.6, but three times 10.8 to 11.1. **Open** |
+
+**Cost.** Behind guards that are over 25 ms away, a client starts 240 circuits a second, and a later request can wait about 1 s behind a burst. The idle p99 of `mass-resume` rose from 88 ms to 126 and 138, which we did not trace.
+
+It also caused a regression: `wake-all:symmetric-4` had gaps of up to 1.14 s in 4 of 8 runs, against none. Streams that open earlier find an exit with few circuits, and get larger initial windows.
+Ten permits had no such gap in 8 runs, but left `cold-burst` at 8 to 11 ms, and users who arrive gradually cause the same. That fix belongs in the exit's initial windows.
+
+**Test.** `burst_of_requests_proceeds_six_at_a_time`, which fails without the limit. `typing-1000` has too little margin to require its refusal delay in CI.

@@ -22,3 +22,14 @@ The root is the first flight of each circuit, which is far too large for a crowd
 **Tests.** `stream_that_is_blocked_twice_gets_a_new_circuit` and `a_download_leaves_a_queue_that_holds_none_of_its_data`, each seen to fail without its fix. The third fix has none of its own.
 
 **Cost.** More circuits for streams that start beside transfers. An idle connection that once downloaded now also leaves a congested circuit.
+
+## Another attempt
+
+We traced the longest gap of 24 runs of `shared-transfers:downloads:slow-downlink`, half of them staggered. There is no single cause. A gap adds up from:
+
+- 0.3 to 0.8 s until the stream counts as blocked;
+- 0.2 to 0.4 s on an existing circuit that proves congested too;
+- up to 0.6 s for a build, while the first flights fill the downlink's FIFO.
+
+In several gaps the old circuit delivered 43 bytes, which the client discarded. So a departed stream took up to 86 bytes from it, and one that had been blocked within 15 s avoided circuits with other streams.
+8 of 32 runs had a gap over 1 s, against 7 of 32, so we kept neither. The request window did not change it either: 4 of 20 runs, against 5 of 20.

@@ -40,9 +40,23 @@ queue is another program's. Behind an uplink below 1.6 Mbit/s, four builds run a
 - A congestion window for builds, driven by the guard's handshake times, worked about as well. But it slowed spares and standbys on fast lines, and two pool tests failed.
 - Delaying the race of an overdue build by 2 s failed 4 of 15 runs, against none without it.
 
-**Open.** The first 30 builds start before anything is measured. TCP loses packets, and a link can stay in backoff for seconds. Pacing the first builds too would slow every burst on fast lines.
+**What remained.** The first 30 builds start before anything is measured. TCP loses packets, and a link can stay in backoff for seconds. Pacing the first builds too would slow every burst on fast lines.
 
 **Tests.** `acknowledgements_fill_a_slow_uplink_for_under_one_percent_of_the_time` and `slow_uplink_carries_few_builds_at_a_time`, each seen to fail without its fix.
 `slow-client-uplink.toml` stays an expected failure. `the_acks_of_all_links_fit_the_uplinks_ceiling` now expects the lower limit.
 
 **Cost.** The downloads in the table. A second of another program's upload can also cut a client's downloads to between a tenth and a half for 30 s, by calculation, and further if it was nearly idle.
+
+## The first burst
+
+[The request window](f54-refusals.md#the-request-window) spreads the first builds, and slows those that still wait to 15 a second once the uplink shows a queue. Retransmissions had also inflated the peak output, to as much as 2.6 times the line.
+
+| Both kernels | Runs | Chat's added p99 | Longest gap | A `Create` over 1 s | False teardowns |
+|---|--:|---|---|---|--:|
+| With both changes | 58 | At most 19 ms | 0.85 s | 5 runs, up to 1.3 s | 0 |
+| The same in real time | 3 | 4 ms | 0.47 s | None | 0 |
+| Also a pause of 250 ms after a burst's first eight requests | 40 | Once 78 ms | 0.90 s | 3 runs, up to 1.8 s | 0 |
+
+The pause nearly halved the median of the slowest `Create`, but not the failures, so we discarded it. Downloads fell from 2.0 to 1.6 Mbit/s.
+
+**Open.** Downloads run unlimited for their first 0.3 to 0.6 s. We suspect that their ACKs overflow the FIFO then, and put a link into backoff. The scenario does not measure chat in those first seconds.
