@@ -69,3 +69,16 @@ A sweep of all scenarios found a gap of 1.04 s. Every long gap is a first byte's
 
 We did not find the change that added about 100 ms. Admitting a fifth fewer circuits on such a line should fix it, but would refuse part of this scenario's workload.
 In three of the ten present runs, refusals also took 14 to 51 ms. Both checks are expected failures.
+
+## The repair of those gaps
+
+A sweep found gaps over 1 s in 5 of 8 runs of `wake-all:symmetric-4` at `509b4c9`, against none at `9feb52e` (Linux 6.1). We did not bisect it. We suspect `da251a4`:
+with paced circuit requests, an exit knows of fewer circuits when it sizes the first windows.
+
+On an unmeasured line, each circuit now counts twice against the initial windows. The same seeds then had 820 to 975 ms in 16 runs on both kernels.
+Lowering the whole bound from 0.4 to 0.3 s also worked, but would take first flights from a single circuit's burst.
+
+**Test.** `the_windows_of_circuits_that_arrive_sequentially_leave_room_for_the_later_ones`.
+
+**Cost.** An unmeasured exit stops giving [additional first flights](f10-early-close-reply.md#the-fourth-repair-a-queue-per-circuit) at about 65 circuits instead of 130.
+From about 40 circuits with unused streams, a first large answer takes one more round trip: the idle p99 of `symmetric-50` and `surge` is 115 ms instead of 75 to 78.

@@ -89,9 +89,13 @@ impl Downlink {
     fn select_window_size(&self, fraction: f64) -> usize {
         let (budget, rate) = (self.get_budget(), self.guess_rate());
         let to_seconds = |byte_count: usize| byte_count as f64 / rate;
+        let circuit_seconds = to_seconds(self.circuit_count.load(Relaxed) * CIRCUIT_BYTES);
         // An unmeasured line may have half of the guessed rate.
-        let free_seconds = if budget.is_measured { 0.7 } else { 0.4 }
-            - to_seconds(self.circuit_count.load(Relaxed) * CIRCUIT_BYTES);
+        let free_seconds = if budget.is_measured {
+            0.7 - circuit_seconds
+        } else {
+            0.4 - 2.0 * circuit_seconds
+        };
         let reserved_bytes = self.reserved_window_bytes.load(Relaxed);
         // A guess of the rate must not cost a single fetch from a near server the end of its reply.
         let is_unused = reserved_bytes == 0 && !budget.is_measured && !budget.is_loaded;
@@ -250,6 +254,17 @@ mod tests {
             windows.last_mut().unwrap().mark_idle();
         }
         assert!(windows.iter().map(InitialWindow::get_bytes).sum::<usize>() < 410_000);
+    }
+
+    #[test]
+    fn the_windows_of_circuits_that_arrive_sequentially_leave_room_for_the_later_ones() {
+        let downlink = Arc::new(Downlink::new(1, Instant::now()));
+        let windows = [(); 125].map(|()| {
+            downlink.circuit_count.fetch_add(1, Relaxed);
+            downlink.reserve_window()
+        });
+        let total_bytes: usize = windows.iter().map(InitialWindow::get_bytes).sum();
+        assert!(total_bytes < 300_000, "total_bytes {total_bytes}");
     }
 
     #[test]
