@@ -40,6 +40,9 @@ because their stream had been idle for 2 s.
 The 20 runs are ten unused seeds on both kernels. The margin is too thin for `must_pass`. Clearing the stale expiry left unused charges uncounted, so a turn now restarts it.
 `an_interactive_request_is_held_only_in_a_surge` fails without its rule, and `the_expiry_of_an_earlier_charge_leaves_that_of_the_next_turn` passes. Only the scenario covers the unused rate.
 
+**It is open again.** On Linux 6.1, `5b0b9d7` added 55 to 178 ms in four of seven runs. A later commit with that change reverted added 100 and 143 ms in two of three.
+Fifteen runs of builds up to `7e30388` passed, three of them with that change's draft applied. We did not find the cause. Its P3 is an expected failure.
+
 ## The busy relays
 
 One real-time run each, with 8 s of load, on a host where one core cannot fill their line.
