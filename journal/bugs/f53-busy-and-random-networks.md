@@ -41,7 +41,7 @@ The 20 runs are ten unused seeds on both kernels. The margin is too thin for `mu
 `an_interactive_request_is_held_only_in_a_surge` fails without its rule, and `the_expiry_of_an_earlier_charge_leaves_that_of_the_next_turn` passes. Only the scenario covers the unused rate.
 
 **It is open again.** On Linux 6.1, `5b0b9d7` added 55 to 178 ms in four of seven runs. A later commit with that change reverted added 100 and 143 ms in two of three.
-Fifteen runs of builds up to `7e30388` passed, three of them with that change's draft applied. We did not find the cause. Its P3 is an expected failure.
+Of 21 runs of builds up to `7e30388`, three of them with a draft of that change, one added 54 ms and the others passed. We did not find the cause, and cannot rule out that `5b0b9d7` contributes. Its P3 is an expected failure.
 
 ## The busy relays
 
