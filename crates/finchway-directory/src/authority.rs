@@ -166,6 +166,7 @@ impl Authority {
         tasks.spawn(listener::accept_connections(state.clone(), listener));
         tasks.spawn(probe::retest_relays(state.clone()));
         tasks.spawn(signer::sign_lists(state.clone()));
+        tasks.spawn(chain_recovery::poll_successors(state.clone()));
         tasks.spawn(mirror::mirror_peers(state.clone()));
         Ok(Self {
             state,

@@ -113,6 +113,13 @@ impl DirectorySettings {
         identities
     }
 
+    /// Compares `authorities`, ignoring their order.
+    pub(crate) fn has_same_authorities(&self, other: &Self) -> bool {
+        let [left, right] = [&self.authorities, &other.authorities];
+        left.iter().all(|server| right.contains(server))
+            && right.iter().all(|server| left.contains(server))
+    }
+
     pub fn is_authority(&self, identity: &Identity) -> bool {
         self.find_addresses(*identity).next().is_some()
     }

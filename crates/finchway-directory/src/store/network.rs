@@ -237,9 +237,9 @@ impl Network {
     /// Checks that `settings` are unchanged, or later ones of this network.
     pub fn check_reloadable(&self, settings: &DirectorySettings) -> Result<(), DirectoryError> {
         let (current, configured) = (self.get_settings(), self.configured_settings.lock().clone());
-        let cause = if settings.authorities == current.authorities {
+        let cause = if settings.has_same_authorities(&current) {
             return Ok(());
-        } else if settings.edited_serial > 0 && settings.authorities != configured.authorities {
+        } else if settings.edited_serial > 0 && !settings.has_same_authorities(&configured) {
             "was edited after it was signed; applying the edit requires a restart".to_owned()
         } else if settings.get_serial() < configured.get_serial() {
             format!(
@@ -248,7 +248,7 @@ impl Network {
                 settings.get_serial(),
                 current.get_serial()
             )
-        } else if settings.authorities == configured.authorities
+        } else if settings.has_same_authorities(&configured)
             || settings.successor.as_ref().is_some_and(|successor| {
                 self.chain.lock().contains(successor)
                     || current.apply_successor(successor).is_some()

@@ -378,3 +378,34 @@ async fn authority_that_was_replaced_two_successors_ago_starts_with_the_newest_f
         network.finish_authority(0, false).await;
     }
 }
+
+#[tokio::test]
+async fn authority_whose_peers_were_all_replaced_adopts_the_successor_from_a_relay() {
+    let mut network = Network::new(3, 1);
+    let first = network.settings.clone();
+    let next = DirectorySettings::new(first.authorities[..1].into(), true);
+    let signers = [1, 2].map(|index| Signer::new(&network.authority_hosts[index].key));
+    let successor = sign_successor(&first, &next, &signers);
+    let authority = network.start_authority(0).await;
+    network.settings = first.apply_successor(&successor).unwrap();
+    let _relay = network.start_relay(0).await;
+    wait_until("the authority lists the relay", || {
+        authority.get_status().directory.relay_count == 1
+    })
+    .await;
+}
+
+#[test]
+fn reload_accepts_reordered_authorities() {
+    let (signers, first) = create_signers(3);
+    let successor = sign_successor(&first, &create_signers(3).1, &signers);
+    let network = &create_store(&first).network;
+    let mut reordered = first.clone();
+    for expected_serial in [0, 1] {
+        reordered.authorities.rotate_left(1);
+        network.check_reloadable(&reordered).unwrap();
+        network.reload_settings(&reordered);
+        assert_eq!(network.get_settings().get_serial(), expected_serial);
+        network.adopt_successors(std::slice::from_ref(&successor));
+    }
+}
