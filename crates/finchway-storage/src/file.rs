@@ -76,12 +76,14 @@ pub fn remove_temporary_files(directory: &Path) -> Result<(), StorageError> {
 }
 
 /// [`AtomicWriteFile`] names its temporary file `.NAME.` and six random letters and digits.
+/// A suffix that can be a word or a date may be an operator's backup, as may any copy of a key.
 fn is_temporary_name(file_name: &str) -> bool {
     let parts: Vec<_> = file_name.split('.').collect();
-    matches!(parts[..], ["", _, "json" | "bin" | "key", suffix]
+    matches!(parts[..], ["", _, "json" | "bin", suffix]
         if suffix.len() == 6
             && suffix.bytes().all(|byte| byte.is_ascii_alphanumeric())
-            && suffix != "backup")
+            && suffix.bytes().any(|byte| byte.is_ascii_lowercase())
+            && suffix.bytes().skip(1).any(|byte| byte.is_ascii_uppercase()))
 }
 
 pub fn read_file(path: &Path) -> Result<Option<Vec<u8>>, StorageError> {

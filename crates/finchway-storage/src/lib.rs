@@ -108,6 +108,14 @@ impl DataDirectory {
             .write_file(self.path.join(file_name), content.into());
     }
 
+    /// Creates an empty file at once, unless it exists.
+    pub fn create_empty_file(&self, file_name: &str) -> Result<(), StorageError> {
+        let path = self.path.join(file_name);
+        file::open_lock_file(&path)
+            .map(drop)
+            .map_err(|cause| StorageError::from_io("create", &path, cause))
+    }
+
     /// Waits at most `timeout` for an attempt at each unsaved file. Returns whether all are saved.
     pub fn flush_writes(&self, timeout: Duration) -> bool {
         self.state_writer.flush_writes(timeout)

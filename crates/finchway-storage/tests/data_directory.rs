@@ -146,6 +146,10 @@ fn open_removes_temporary_files_only() {
         (".identity.key.backup", true),
         ("identity.key.aB3xY9", true),
         (".profile", true),
+        (".identity.key.270109", true),
+        (".identity.key.oldKey", true),
+        (".guards.json.before", true),
+        (".quota.json.Jan027", true),
     ];
     for (name, _) in cases {
         fs::write(root.path().join(name), "content").unwrap();

@@ -27,6 +27,8 @@ const MAX_CONNECTIONS: usize = 8;
 const MAX_REQUEST_SIZE: u64 = 64;
 /// Enough for a connection and for the files that a reload reads.
 const RESERVED_DESCRIPTOR_COUNT: usize = 3;
+/// Holds the socket's inode while the daemon is stopped, so that it can restart on a full disk.
+const INODE_RESERVE_FILE_NAME: &str = "status.reserve";
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Descriptors that are held back, so that status and reload work at the descriptor limit.
@@ -59,6 +61,7 @@ impl StatusServer {
         let path = server.get_socket_path();
         // This process holds the directory's lock, so an existing socket is a dead daemon's.
         let _ = fs::remove_file(&path);
+        let _ = fs::remove_file(path.with_file_name(INODE_RESERVE_FILE_NAME));
         let listener = call_with_socket_path(server.data_directory.get_path(), bind_private_socket)
             .with_context(|| format!("cannot create status socket {}", path.display()))?;
         tokio::spawn(accept_connections(
@@ -77,6 +80,9 @@ impl StatusServer {
 impl Drop for StatusServer {
     fn drop(&mut self) {
         let _ = fs::remove_file(self.get_socket_path());
+        let _ = self
+            .data_directory
+            .create_empty_file(INODE_RESERVE_FILE_NAME);
     }
 }
 

@@ -52,3 +52,22 @@ fn guards_and_quota_survive_a_full_disk_and_a_crash() {
         assert_eq!(testnet.list_guards(), expected_guards);
     });
 }
+
+#[test]
+fn daemon_restarts_on_a_disk_without_free_inodes() {
+    run_in_namespaces(|| {
+        let (server, testnet) = (start_echo_server(), Testnet::start(&[]));
+        let client = testnet.get_node("client0");
+        let data_directory = client.config.with_file_name("disk");
+        run_script(&format!(
+            "mkdir {0}; mount -t tmpfs -o nr_inodes=32,mode=700 disk {0}",
+            data_directory.display()
+        ));
+        edit_config(client, "data_directory = 'disk'");
+        restart_under(&[], "client", client).stop(Signal::TERM);
+        let create_file = |index: usize| fs::write(data_directory.join(index.to_string()), "");
+        assert!((0..32).try_for_each(create_file).is_err());
+        let _process = start_under(&[], "client", client);
+        assert_echoes(&testnet.open_stream(server), &PAYLOAD[..1000]);
+    });
+}
