@@ -81,8 +81,14 @@ impl<K: KindConfig> Config<K> {
             .into_iter()
             // `check_network` decides on a change from `authorities` to `network_file`.
             .filter(|&key| key != "authorities" || self.common.network_file.is_none())
-            .find(|&key| table.get(key) != running_table.get(key))
-        {
+            .find(|&key| match key {
+                // Paths compare by their components, so that `data/` equals `./data`.
+                "data_directory" => {
+                    std::path::absolute(&self.common.data_directory).ok()
+                        != std::path::absolute(&running_config.common.data_directory).ok()
+                }
+                _ => table.get(key) != running_table.get(key),
+            }) {
             Some(key) => Err(self
                 .file
                 .reject_key(key, "changing this key requires a restart")),

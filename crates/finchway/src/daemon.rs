@@ -171,15 +171,16 @@ async fn handle_signals<D: Daemon>(
     .await?;
     notify_service_manager(&[NotifyState::Ready]);
 
-    loop {
-        tokio::select! {
-            _ = hangups.recv() => {
-                let service = service.clone();
-                tokio::spawn(async move { service.reload_config().await });
-            }
-            _ = terminations.recv() => break,
-            _ = interrupts.recv() => return Ok((data_directory, INTERRUPT_FLUSH_TIMEOUT)),
+    let reloaded_service = service.clone();
+    tokio::spawn(async move {
+        while hangups.recv().await.is_some() {
+            let service = reloaded_service.clone();
+            tokio::spawn(async move { service.reload_config().await });
         }
+    });
+    tokio::select! {
+        _ = terminations.recv() => {}
+        _ = interrupts.recv() => return Ok((data_directory, INTERRUPT_FLUSH_TIMEOUT)),
     }
 
     notify_service_manager(&[NotifyState::Stopping]);

@@ -106,6 +106,11 @@ fn exit_drains_until_its_last_stream_ends() {
     wait_until("the exit drains", || {
         !finchway_metrics::is_ready(exit.metrics_address)
     });
+    reload_with_signal(
+        exit,
+        "no_such_key = 1",
+        "keeping the previous configuration",
+    );
     assert_echoes(&stream, &PAYLOAD);
     drop(stream);
     wait_until("the exit exits", || !is_running(exit.pid));

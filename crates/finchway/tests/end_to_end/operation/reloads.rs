@@ -234,3 +234,11 @@ fn reload_without_arguments_skips_no_invalid_file() {
         assert_contains(&error, "/etc/finchway/relay.toml");
     });
 }
+
+#[test]
+fn reload_accepts_another_spelling_of_data_directory() {
+    let testnet = Testnet::start_minimal();
+    let relay = testnet.get_node("middle0");
+    edit_config(relay, "data_directory = './data/'");
+    create_reload_command(&relay.config).read_output();
+}
