@@ -18,3 +18,6 @@ We also suspected that one stream's refusals extend other streams' timeouts. The
 In one run of the script, 6 of 6 streams were reset after 59 s; refusals before the second report still count.
 
 **Cost.** An exit that returns in the last 12 s of the 55, just as every middle fills, loses its streams. If all middles but one are full, a silent exit's reset still takes up to 15 minutes.
+
+**That wait is no bug.** The client then has the same reports as for a running exit behind one broken link, whose streams the manual promises to keep for 15 minutes while the middles are full.
+`stream_waits_15_minutes_if_only_one_middle_can_report_its_silent_exit` shows that the reset comes at that limit.

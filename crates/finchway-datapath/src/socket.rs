@@ -41,6 +41,18 @@ pub trait SocketIo: Debug + Send + Sync {
     fn count_unacknowledged_bytes(&self) -> io::Result<usize>;
     /// Returns whether no ACK has followed the latest keepalive or window probe. A reset is no ACK.
     fn has_unanswered_probe(&self) -> bool;
+    /// Returns `None` unless a filter is attached to the socket.
+    fn read_filtered_segment_counts(&self) -> Option<SegmentCounts> {
+        None
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct SegmentCounts {
+    /// The segments that have passed the filter. It is read before `dropped_count`.
+    pub received_count: u32,
+    /// The segments that the filter or TCP has dropped.
+    pub dropped_count: u32,
 }
 
 #[derive(Clone, Copy, Debug)]

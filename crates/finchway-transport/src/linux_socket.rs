@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use finchway_datapath::{SocketIo, SocketOption};
+use finchway_datapath::{SegmentCounts, SocketIo, SocketOption};
 use finchway_scheduler::TcpSample;
 use libc::{IPPROTO_TCP, SOL_SOCKET};
 use socket2::{SockRef, TcpKeepalive};
@@ -106,6 +106,10 @@ impl<T: AsFd + Debug + Send + Sync> SocketIo for LinuxSocket<T> {
 
     fn has_unanswered_probe(&self) -> bool {
         tcp_info::has_unanswered_probe(&self.0)
+    }
+
+    fn read_filtered_segment_counts(&self) -> Option<SegmentCounts> {
+        tcp_info::read_filtered_segment_counts(self.0.as_fd())
     }
 
     fn count_unacknowledged_bytes(&self) -> io::Result<usize> {

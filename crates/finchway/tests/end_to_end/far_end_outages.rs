@@ -6,7 +6,7 @@ use std::{
     net::TcpStream,
     sync::mpsc,
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use finchway_testnet::up::ManifestEntry;
@@ -170,4 +170,30 @@ fn server_gets_a_reset_when_its_exit_returns_after_the_client_gave_up() {
     let (application, server) = open_connection(&testnet);
     pause_node(testnet.get_node("exit0"), || assert_is_reset(&application));
     assert_is_reset(&server);
+}
+
+#[test]
+fn session_resumes_before_the_heartbeat_timeout_when_a_router_resets_the_link_to_its_endpoint() {
+    run_in_namespaces(|| {
+        let testnet = Testnet::start_with_endpoint(start_echo_server());
+        let port = testnet.manifest.endpoints[0].address.unwrap().port();
+        let stream = testnet.open_stream("service.finch:1");
+        // A link's timeout takes over 2.2 s in each attempt, and a busy host slows only some.
+        let has_resumed_early = (0..8).any(|_| {
+            assert_echoes(&stream, b"open");
+            run_script(&format!(
+                "nft 'table ip fault {{ set known {{ type inet_service; flags dynamic; }}; \
+                 chain input {{ type filter hook input priority 0; \
+                 tcp dport {port} tcp flags syn add @known {{ tcp sport }}; \
+                 tcp dport {port} tcp sport != @known reject with tcp reset; \
+                 tcp sport {port} tcp dport != @known tcp flags & rst == 0 drop; }}; }}'"
+            ));
+            let start_time = Instant::now();
+            assert_echoes(&stream, b"still open");
+            let duration = start_time.elapsed();
+            run_script("nft delete table ip fault");
+            duration < Duration::from_millis(1800)
+        });
+        assert!(has_resumed_early);
+    });
 }

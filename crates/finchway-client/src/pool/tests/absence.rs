@@ -11,7 +11,7 @@ use finchway_protocol::{
 
 use super::{
     network::{create_records, get_identity},
-    simulation::{ENDPOINT, SILENT, STOPPED, Simulation},
+    simulation::{ENDPOINT, FULL, SILENT, STOPPED, Simulation},
 };
 use crate::{
     destination::Destination, error::StreamError, pool::Event, route::Hop, settings::PathSettings,
@@ -408,4 +408,70 @@ fn only_stream_of_an_exit_resumes_although_its_three_middles_cannot_reach_it() {
             "the stream has not resumed"
         );
     }
+}
+
+/// A known issue. See `journal/bugs/n-exit-address-taken.md`.
+#[test]
+#[should_panic(expected = "the stream has not resumed")]
+fn stream_waits_while_another_host_refuses_connections_at_the_address_of_its_exit() {
+    let mut simulation = Simulation::start([2, 3, 1]);
+    let index = simulation.open_stream(0);
+    simulation.teardown_reason = TeardownReason::LinkTimeout;
+    simulation.fail_node(get_identity(Role::Exit, 0), STOPPED);
+    simulation.advance_time(20.0);
+    simulation.faults.clear();
+    simulation.advance_time(5.0);
+    assert!(
+        simulation.streams[index].is_open,
+        "the stream has not resumed"
+    );
+}
+
+#[test]
+fn stream_waits_15_minutes_if_only_one_middle_can_report_its_silent_exit() {
+    let mut simulation = Simulation::start([2, 3, 1]);
+    let index = simulation.open_stream(0);
+    for middle_index in [0, 1] {
+        simulation.fail_node(get_identity(Role::Middle, middle_index), FULL);
+    }
+    simulation.fail_node(get_identity(Role::Exit, 0), SILENT);
+    simulation.advance_time(890.0);
+    assert_eq!(simulation.streams[index].result, None);
+    simulation.advance_time(20.0);
+    assert!(matches!(simulation.streams[index].result, Some(Err(_))));
+}
+
+#[test]
+fn stream_of_a_killed_endpoint_is_reset_although_no_exit_saw_its_link_close() {
+    for exit_count in [1, 3, 200] {
+        let mut simulation = Simulation::start([2, 3, exit_count]);
+        let index = simulation.request_endpoint_stream();
+        simulation.advance_time(5.0);
+        simulation.teardown_reason = TeardownReason::LinkTimeout;
+        simulation.fail_node(ENDPOINT, STOPPED);
+        simulation.advance_time(115.0);
+        assert_eq!(simulation.streams[index].result, None);
+        simulation.advance_time(25.0);
+        assert_eq!(
+            simulation.streams[index].result,
+            Some(Err(StreamError::EndpointStopped)),
+            "exit_count {exit_count}"
+        );
+    }
+}
+
+/// A known issue. See `journal/bugs/n-endpoint-reset-regressions.md`.
+#[test]
+#[should_panic(expected = "the stream has not been reset")]
+fn stream_of_a_killed_endpoint_is_reset_promptly_although_its_link_timed_out() {
+    let mut simulation = Simulation::start([2, 3, 3]);
+    let index = simulation.request_endpoint_stream();
+    simulation.advance_time(5.0);
+    simulation.teardown_reason = TeardownReason::LinkTimeout;
+    simulation.fail_node(ENDPOINT, STOPPED);
+    simulation.advance_time(5.0);
+    assert!(
+        simulation.streams[index].result.is_some(),
+        "the stream has not been reset"
+    );
 }
