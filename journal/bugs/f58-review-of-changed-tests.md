@@ -34,3 +34,9 @@ A model that wrote none of these checked them.
 | `the_acks_of_all_links_fit_the_uplinks_ceiling` | Lower expected rates | Still exact |
 | The load generator's peers | Repeat a request that was refused during an uplink test | A client does the same, and the refusal's delay is still checked. Any other refusal fails |
 | `finished_stream_whose_last_acknowledgement_is_lost_lasts_for_the_resume_timeout` | Its client stays offline | It had expected a leak. The assertions are the same, and the online case has its own test |
+| `resume_avoids_relays_that_were_denied_as_the_last_of_their_role` | Its view names the denials | As strict. The old input equalled that of an outage, for which another test requires a resume |
+| `stream_waits_while_another_host_refuses_connections_at_the_address_of_its_endpoint` | Exits report a timeout | Likewise. A new test on real processes shows what they report |
+| `edited_address_overrides_earlier_successors_but_not_later_ones` | Records a download first | That is what makes the successor a later one. Same assertions |
+| `first_run_with_a_clock_that_is_behind_inflates_no_age` | A slow clock from the start | Stricter: it now asserts |
+| `tcp_socket_on_standard_output_ends_as_the_stream_does_after_all_data` | A broken download ends in a reset | It had expected [a false end of file](n-connect-reset-under-supervisor.md) |
+| Two tests of invalid header lines | Lines that can affect the length | The rule itself became narrower. They cover more lines, and a new test covers the others |

@@ -307,6 +307,8 @@ impl Routing {
 impl Proxy {
     async fn serve_request(self: Arc<Self>, socket: TcpStream, request: Request) -> io::Result<()> {
         let (protocol, departure) = (request.protocol, request.departure.clone());
+        // A shutdown fails the stream, and would otherwise cancel this task before its reply.
+        let shutdown_token = self.tasks.delay_shutdown();
         let result = {
             let routing = self.routing.lock();
             match routing.route_request(&request) {
@@ -339,13 +341,24 @@ impl Proxy {
             }
         }
         if let Err(error) = stream.wait_for_result().await {
-            let cause = self.record_error(error);
+            let (error, cause) = match error {
+                // The data path reports its own shutdown as a reset, which needs no warning.
+                StreamError::ConnectionReset if self.stop_accepting.is_cancelled() => (
+                    StreamError::ShuttingDown,
+                    StreamError::ShuttingDown.to_string(),
+                ),
+                error => (error, self.record_error(error)),
+            };
             let reply = protocol.encode_failure(classify_error(error), &cause);
             if let Some(socket) = stream.abort_stream(&self.tasks).await {
                 proxy::reject_request(socket, &reply).await;
             }
             return Err(io::Error::other(cause));
         }
+        if let Some(sender) = request.completion_sender {
+            let _ = sender.send(());
+        }
+        drop(shutdown_token);
         let result = stream.close_socket(&self.tasks).await;
         result.map_err(|error| io::Error::other(self.record_error(error)))
     }

@@ -81,6 +81,8 @@ pub struct Request {
     pub early_data: Vec<u8>,
     /// Present if the proxy writes to the stream on the application's behalf.
     pub departure: Option<Departure>,
+    /// Signalled once both directions are complete. The socket's send buffer may still hold data.
+    pub completion_sender: Option<tokio::sync::oneshot::Sender<()>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -154,6 +156,7 @@ pub async fn read_request(
         target,
         early_data: socket.buffer().to_vec(),
         departure: None,
+        completion_sender: None,
     })
 }
 

@@ -18,7 +18,7 @@ use finchway_protocol::{
 };
 use finchway_transport::{
     DataPath,
-    listener::{RESERVED_DESCRIPTORS, read_descriptor_limit},
+    listener::{count_reserved_descriptors, read_descriptor_limit},
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -28,7 +28,7 @@ pub use self::pool::{Holder, Lease, Pool};
 use self::{ceiling::Ceiling, rules::Resources};
 use crate::{DaemonError, position};
 
-const MIN_DESCRIPTOR_LIMIT: usize = 64;
+const MIN_UNRESERVED_DESCRIPTORS: usize = 16;
 /// A typical relay has up to 7,000 links.
 const RECOMMENDED_DESCRIPTOR_LIMIT: usize = 16_384;
 
@@ -148,7 +148,7 @@ impl Admission {
         max_circuits: Option<usize>,
         testing_network: bool,
     ) -> Result<Self, DaemonError> {
-        let max_descriptors = check_descriptor_limit()? - RESERVED_DESCRIPTORS;
+        let max_descriptors = check_descriptor_limit()? - count_reserved_descriptors();
         let mut ceiling = Ceiling::default();
         ceiling.max_circuits = max_circuits;
         Ok(Self {
@@ -536,11 +536,9 @@ fn compute_reserve(capacity: usize, percent: usize) -> usize {
 
 fn check_descriptor_limit() -> Result<usize, DaemonError> {
     let limit = read_descriptor_limit();
-    if limit < MIN_DESCRIPTOR_LIMIT {
-        return Err(DaemonError::DescriptorLimit {
-            limit,
-            minimum: MIN_DESCRIPTOR_LIMIT,
-        });
+    let minimum = count_reserved_descriptors() + MIN_UNRESERVED_DESCRIPTORS;
+    if limit < minimum {
+        return Err(DaemonError::DescriptorLimit { limit, minimum });
     }
     if limit < RECOMMENDED_DESCRIPTOR_LIMIT {
         tracing::warn!(

@@ -1,6 +1,11 @@
 //! Listening sockets, as every daemon needs them.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 
 use rustix::process::{Resource, getrlimit};
 use socket2::SockRef;
@@ -15,7 +20,22 @@ const BACKLOG: u32 = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// For listeners, event loops, files, the directory and the metrics and status servers.
-pub const RESERVED_DESCRIPTORS: usize = 48;
+const RESERVED_DESCRIPTORS: usize = 48;
+
+/// An epoll instance, an eventfd and a history file. [`RESERVED_DESCRIPTORS`] covers one worker.
+const DESCRIPTORS_PER_WORKER: usize = 3;
+
+/// Belongs to the process, like the descriptor limit.
+static WORKER_COUNT: AtomicUsize = AtomicUsize::new(1);
+
+pub(crate) fn reserve_worker_descriptors(worker_count: usize) {
+    WORKER_COUNT.fetch_max(worker_count, Relaxed);
+}
+
+/// Returns how many descriptors connections must leave free. Call it after the data path has started.
+pub fn count_reserved_descriptors() -> usize {
+    RESERVED_DESCRIPTORS + DESCRIPTORS_PER_WORKER * (WORKER_COUNT.load(Relaxed) - 1)
+}
 
 /// Returns the process's limit, or less, so that percentages of it stay within 32 bits.
 pub fn read_descriptor_limit() -> usize {

@@ -39,7 +39,7 @@ use tokio::{
 };
 
 use self::tcp_output::TcpOutput;
-use crate::config::DEFAULT_SOCKS_LISTEN;
+use crate::{config::DEFAULT_SOCKS_LISTEN, logging::print_fatal_error};
 
 const COPY_BUFFER_BYTES: usize = 256 << 10;
 
@@ -73,8 +73,13 @@ pub fn run_connect(arguments: &ConnectArguments) -> Result<()> {
         .map(Arc::new)?;
     let mut tcp_output = TcpOutput::acquire(false)?;
     let result = copy_stream(arguments, &runtime, &mut tcp_output);
-    if let Some(output) = tcp_output {
-        runtime.block_on(output.prepare_close(false));
+    if let (Some(output), Err(error)) = (tcp_output, &result) {
+        // Standard input and error may be the same socket. The lock keeps the upload thread from
+        // reporting the reset in place of `error`.
+        let _lock = io::stderr().lock();
+        runtime.block_on(output.reset_connection());
+        print_fatal_error(error);
+        process::exit(1);
     }
     result
 }
@@ -105,14 +110,14 @@ fn copy_stream(
         (early_success.clone(), arguments.socks, password.clone());
     thread::spawn(move || {
         // The client may have stopped by the time that standard output has taken the download.
-        let needs_confirmation = upload_standard_input(
+        let is_complete = upload_standard_input(
             &upload_runtime,
             &upload_socket,
             &upload_sender,
             &shared_error,
         );
         let query = wait_for_outcome(&socks, &query_password);
-        success.set(needs_confirmation && matches!(upload_runtime.block_on(query), Ok(Ok(()))))
+        success.set(is_complete && matches!(upload_runtime.block_on(query), Ok(Ok(()))))
     });
 
     match copy_until_end(&socket, io::stdout(), &output_error) {
@@ -140,7 +145,7 @@ fn copy_stream(
         result => result,
     };
     if let Some(output) = tcp_output.take() {
-        runtime.block_on(output.prepare_close(true));
+        runtime.block_on(output.prepare_close());
     }
     if upload_result.is_none() {
         if io::stdin().is_terminal() {
@@ -170,10 +175,8 @@ fn copy_stream(
     if let Some(cause) = socket.take_error()? {
         return Err(describe_stream_failure(cause));
     }
-    // A plain download is whole even if the client has stopped before it was read.
-    let is_download_only = matches!(upload_result, Some(Ok(0)));
     upload_result.map_or_else(|| upload.recv(), Ok)??;
-    if is_confirmed || is_download_only || *early_success.wait() {
+    if is_confirmed || *early_success.wait() {
         return Ok(());
     }
     fetch_outcome().context("the upload may be incomplete")?
@@ -268,22 +271,21 @@ fn is_reset_after_end(error: &anyhow::Error) -> bool {
     error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe)
 }
 
-/// Sends `result` the uploaded byte count, before the destination can react to the end of file.
-/// Returns whether the upload has data and is complete.
+/// Sends to `result` before the destination can react to the end of file. Returns whether the upload
+/// is complete.
 fn upload_standard_input(
     runtime: &Runtime,
     socket: &TcpStream,
-    result: &mpsc::Sender<Result<u64>>,
+    result: &mpsc::Sender<Result<()>>,
     output_error: &WriteError,
 ) -> bool {
-    let copy_result = match copy_until_end(io::stdin(), socket, &WriteError::default()) {
-        Ok(_) if has_output_taken_reset(output_error) => Err(CopyError::Read(Errno::CONNRESET)),
-        result => result,
-    };
-    let needs_confirmation = matches!(copy_result, Ok(1..));
+    let copy_result = copy_until_end(io::stdin(), socket, &WriteError::default()).and_then(|()| {
+        find_consumed_error(output_error).map_or(Ok(()), |cause| Err(CopyError::Read(cause)))
+    });
+    let is_complete = copy_result.is_ok();
     match copy_result {
-        Ok(byte_count) => {
-            let _ = result.send(Ok(byte_count));
+        Ok(()) => {
+            let _ = result.send(Ok(()));
             // If either fails the stream has been reset, which the main thread reports.
             let _ = set_socket_linger(socket, None);
             let _ = socket.shutdown(Shutdown::Write);
@@ -295,22 +297,24 @@ fn upload_standard_input(
         }
         // The main thread may be blocked in a read. Exiting also resets the stream.
         Err(CopyError::Read(cause)) => {
-            eprintln!("error: cannot read standard input: {cause}");
+            print_fatal_error(&anyhow!("cannot read standard input: {cause}"));
             runtime.block_on(wait_until_delivered(socket));
             process::exit(1);
         }
     }
-    needs_confirmation
+    is_complete
 }
 
-/// Returns whether the end of standard input is false, because Linux reports a reset only once.
-fn has_output_taken_reset(output_error: &WriteError) -> bool {
+/// Returns the error of standard input that a write to standard output has consumed. Linux reports a
+/// socket's error once, and later reads return a false end of file.
+fn find_consumed_error(output_error: &WriteError) -> Option<Errno> {
+    if !is_bidirectional_socket().ok()? || !has_hung_up(io::stdin()) {
+        return None;
+    }
     // No write to a socket that has hung up holds the lock for long.
-    is_bidirectional_socket().unwrap_or(false)
-        && has_hung_up(io::stdin())
-        && output_error
-            .lock()
-            .is_ok_and(|error| *error == Some(Errno::CONNRESET))
+    let error = *output_error.lock().ok()?;
+    // EPIPE means that the peer's FIN came first.
+    error.filter(|&error| error != Errno::PIPE)
 }
 
 fn is_bidirectional_socket() -> io::Result<bool> {
@@ -364,17 +368,16 @@ fn copy_until_end(
     source: impl AsFd,
     sink: impl AsFd,
     write_error: &WriteError,
-) -> Result<u64, CopyError> {
-    let (mut buffer, mut byte_count) = (vec![0; COPY_BUFFER_BYTES], 0);
+) -> Result<(), CopyError> {
+    let mut buffer = vec![0; COPY_BUFFER_BYTES];
     loop {
         let length = block_on_operation(&source, PollFlags::IN, || {
             rustix::io::read(&source, &mut buffer[..])
         })
         .map_err(CopyError::Read)?;
         if length == 0 {
-            return Ok(byte_count);
+            return Ok(());
         }
-        byte_count += length as u64;
         let mut offset = 0;
         while offset < length {
             let mut error = write_error.lock().expect("no holder panics");

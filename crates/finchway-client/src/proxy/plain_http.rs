@@ -195,6 +195,7 @@ impl Session {
             target,
             early_data: Vec::new(),
             departure: Some(departure.clone()),
+            completion_sender: None,
         };
         let (socket, descriptor) = self.router.open_internal_stream(request).await?;
         let server = Connection::new(socket);

@@ -6,8 +6,14 @@ use finchway_transport::{
     connection_slots::{ConnectionSlot, ConnectionSlots},
     socket_pair::create_socket_pair,
 };
-use futures_util::future::BoxFuture;
-use tokio::{net::TcpStream, sync::Mutex};
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, FusedFuture},
+};
+use tokio::{
+    net::TcpStream,
+    sync::{Mutex, oneshot},
+};
 
 use super::{
     Credentials, Request,
@@ -85,11 +91,23 @@ impl Router {
         if request.credentials == Credentials::Withheld {
             request.credentials = Credentials::Unique(rand::random());
         }
-        let password = request.credentials.get_connect_password().map(Vec::from);
-        let stream = (self.serve_stream)(socket, request);
-        match password {
-            Some(password) => Box::pin(self.outcomes.record_outcome(password, stream)).await,
-            None => stream.await,
+        let Some(password) = request.credentials.get_connect_password().map(Vec::from) else {
+            return (self.serve_stream)(socket, request).await;
+        };
+        let (completion_sender, completion) = oneshot::channel();
+        request.completion_sender = Some(completion_sender);
+        let mut stream = (self.serve_stream)(socket, request).fuse();
+        // The client may stop before a paused command has read the socket's send buffer.
+        let outcome = async {
+            tokio::select! {
+                Ok(()) = completion => Ok(()),
+                result = &mut stream => result,
+            }
+        };
+        Box::pin(self.outcomes.record_outcome(password, outcome)).await?;
+        if !stream.is_terminated() {
+            stream.await?;
         }
+        Ok(())
     }
 }

@@ -12,7 +12,7 @@ use tokio::{
 
 use super::{
     OpenError, Protocol, REQUEST_TIMEOUT, Request, RequestError,
-    descriptors::{DescriptorShortage, acquire_descriptor},
+    descriptors::{DescriptorShortage, RevocablePermit, acquire_descriptor},
     lookup::serve_lookup,
     plain_http::serve_plain_http,
     read_request, reject_request,
@@ -53,9 +53,12 @@ async fn serve_connection(
         .run_handshake(timeout(REQUEST_TIMEOUT, read_request(&mut socket)))
         .await;
     let result = result.ok_or(io::ErrorKind::TimedOut)??;
+    if let Err(RequestError::OutcomeQuery { password }) = &result {
+        return Box::pin(serve_outcome_query(&router, socket, password)).await;
+    }
     let _permit = match acquire_descriptor() {
         Ok(permit) => permit,
-        Err(cause) => return Box::pin(reply_at_limit(&router, socket, result, cause)).await,
+        Err(cause) => return Box::pin(reply_at_limit(socket, result, cause)).await,
     };
     // The rarer cases are boxed, so that a stream's task stays small.
     match result {
@@ -66,20 +69,35 @@ async fn serve_connection(
         Err(RequestError::PlainHttp { received }) => {
             Box::pin(serve_plain_http(router, socket, received)).await?
         }
-        Err(RequestError::OutcomeQuery { password }) => {
-            let reply = Box::pin(router.outcomes.fetch_reply(&password, true)).await;
-            reject_request(socket, &reply).await
-        }
         Err(RequestError::Rejected { reply }) => reject_request(socket, &reply).await,
-        Err(RequestError::Io(error)) => return Err(error),
+        Err(error) => return Err(io::Error::other(error)),
     }
     Ok(())
 }
 
-/// Does not wait for the application, because other connections wait for this one's slot.
-async fn reply_at_limit(
+/// Waits for the outcome only while no other request needs the descriptor.
+async fn serve_outcome_query(
     router: &Router,
-    mut socket: TcpStream,
+    socket: TcpStream,
+    password: &[u8],
+) -> io::Result<()> {
+    // A shutdown ends the stream, and the command cannot ask again afterwards.
+    let _shutdown_token = router.tasks.delay_shutdown();
+    let wait_for_reply = async {
+        let reply = router.outcomes.fetch_reply(password, true);
+        RevocablePermit::try_acquire()?
+            .run_until_revoked(reply)
+            .await
+    };
+    let reply = match wait_for_reply.await {
+        Some(reply) => reply,
+        None => router.outcomes.fetch_reply(password, false).await,
+    };
+    send_final_reply(socket, &reply).await
+}
+
+async fn reply_at_limit(
+    socket: TcpStream,
     result: Result<Request, RequestError>,
     cause: DescriptorShortage,
 ) -> io::Result<()> {
@@ -87,13 +105,15 @@ async fn reply_at_limit(
     let reply = match result {
         Ok(request) => encode_failure(request.protocol),
         Err(RequestError::PlainHttp { .. }) => encode_failure(Protocol::PlainHttp),
-        Err(RequestError::OutcomeQuery { password }) => {
-            router.outcomes.fetch_reply(&password, false).await
-        }
         Err(RequestError::Rejected { reply }) => reply,
-        Err(RequestError::Io(error)) => return Err(error),
+        Err(error) => return Err(io::Error::other(error)),
     };
-    socket.write_all(&reply).await?;
+    send_final_reply(socket, &reply).await
+}
+
+/// Does not wait for the application, because other connections may wait for this one's slot.
+async fn send_final_reply(mut socket: TcpStream, reply: &[u8]) -> io::Result<()> {
+    socket.write_all(reply).await?;
     // The end of file precedes the reset that unread input causes.
     socket.shutdown().await
 }

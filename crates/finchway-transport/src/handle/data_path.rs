@@ -68,6 +68,7 @@ impl DataPath {
         crate::tcp_info::check_kernel_support()?;
         let polls = (0..settings.worker_threads.max(1)).map(|_| mio::Poll::new());
         let polls = polls.collect::<io::Result<Vec<_>>>()?;
+        crate::listener::reserve_worker_descriptors(polls.len());
         let engine_settings = EngineSettings {
             scheduler: settings.scheduler,
             bandwidth_rate: settings.bandwidth_rate,

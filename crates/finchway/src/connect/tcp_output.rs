@@ -5,7 +5,10 @@ use std::{fs, io, os::unix::process::parent_id, time::Duration};
 use finchway_transport::tcp_socket::wait_until_delivered;
 use rustix::{
     fs::{fstat, stat},
-    net::sockopt::{set_socket_linger, tcp_nodelay},
+    net::{
+        connect_unspec,
+        sockopt::{set_socket_linger, tcp_nodelay},
+    },
 };
 
 use super::is_same_file;
@@ -16,9 +19,8 @@ pub struct TcpOutput;
 impl TcpOutput {
     /// Returns `None` if standard output is not a TCP socket.
     ///
-    /// The linger time belongs to the socket, and can discard what a script writes afterwards. So a
-    /// socket that the parent may also have open qualifies only while it carries both
-    /// directions of an open stream.
+    /// After a failed open, a script may use the socket for a fallback. So a socket that the parent
+    /// may also have open qualifies only if `is_stream_open`.
     pub fn acquire(is_stream_open: bool) -> io::Result<Option<Self>> {
         let output = fstat(io::stdout())?;
         let is_shared = || {
@@ -30,20 +32,24 @@ impl TcpOutput {
                     files.any(|other| is_same_file(&output, &other))
                 })
         };
-        let carries_stream = is_stream_open && is_same_file(&output, &fstat(io::stdin())?);
-        if tcp_nodelay(io::stdout()).is_err() || (!carries_stream && is_shared()) {
+        if tcp_nodelay(io::stdout()).is_err() || (!is_stream_open && is_shared()) {
             return Ok(None);
         }
         set_socket_linger(io::stdout(), Some(Duration::ZERO))?;
         Ok(Some(Self))
     }
 
-    /// Waits until the peer has all output. The close is then an end of file if `is_complete`.
-    pub async fn prepare_close(self, is_complete: bool) {
-        if is_complete {
-            // This fails only for a descriptor that is not a socket.
-            let _ = set_socket_linger(io::stdout(), None);
-        }
+    /// Waits until the peer has all output. The close is then an end of file.
+    pub async fn prepare_close(self) {
+        // This fails only for a descriptor that is not a socket.
+        let _ = set_socket_linger(io::stdout(), None);
         wait_until_delivered(&io::stdout()).await;
+    }
+
+    /// Sends a reset once the peer has all output, even if other processes have the socket open.
+    pub async fn reset_connection(self) {
+        wait_until_delivered(&io::stdout()).await;
+        // If this fails, the last close sends the reset.
+        let _ = connect_unspec(io::stdout());
     }
 }

@@ -262,10 +262,11 @@ fn tcp_socket_on_standard_output_ends_as_the_stream_does_after_all_data() {
         (format!("exec {connect}"), true, "", reset),
         (format!("exec {connect}"), false, "", Ok(())),
         (format!("{connect} && echo done"), false, "done\n", Ok(())),
+        (format!(": | {connect} || echo failed"), true, "", reset),
         (
-            format!(": | {connect} || echo failed"),
-            true,
-            "failed\n",
+            format!(": | {connect} && echo done"),
+            false,
+            "done\n",
             Ok(()),
         ),
     ] {
@@ -378,4 +379,143 @@ fn complete_exchange_is_exit_status_0_although_the_client_stops_before_it_is_rea
     kill_node(testnet.get_node("client0"));
     assert!(read_all(&application).unwrap().ends_with(b"reply"));
     assert_eq!(process.wait().unwrap().code(), Some(0));
+}
+
+#[test]
+fn reset_reaches_a_tcp_socket_that_the_parent_keeps_open() {
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    for is_also_input_and_error in [false, true] {
+        let application = std::net::TcpStream::connect(server).unwrap();
+        application.set_read_timeout(Some(TIMEOUT)).unwrap();
+        let standard_io = connections.recv_timeout(TIMEOUT).unwrap();
+        let clone_descriptor = || OwnedFd::from(standard_io.try_clone().unwrap());
+        let mut command = testnet.create_connect_command("127.0.0.1", server.port());
+        command.stdin(Stdio::null()).stderr(Stdio::null());
+        if is_also_input_and_error {
+            command.stdin(clone_descriptor()).stderr(clone_descriptor());
+        }
+        let mut process = command.stdout(clone_descriptor()).spawn().unwrap();
+        let mut destination = connections.recv_timeout(TIMEOUT).unwrap();
+        destination.write_all(b"part").unwrap();
+        reset_after_delivery(destination);
+        assert_eq!(process.wait().unwrap().code(), Some(1));
+        // Some supervisors do this before they close their copy.
+        let _ = standard_io.shutdown(Shutdown::Write);
+        let expected = (b"part".into(), Err(io::ErrorKind::ConnectionReset));
+        assert_eq!(read_until_end(&application), expected);
+    }
+}
+
+#[test]
+fn timeout_of_standard_input_resets_the_destination_although_a_write_has_consumed_it() {
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let application = std::net::TcpStream::connect(server).unwrap();
+    let standard_io = Socket::from(connections.recv_timeout(TIMEOUT).unwrap());
+    let clone_descriptor = || OwnedFd::from(standard_io.try_clone().unwrap());
+    let mut command = testnet.create_connect_command("127.0.0.1", server.port());
+    command.stdin(clone_descriptor()).stdout(clone_descriptor());
+    let mut process = command.stderr(Stdio::null()).spawn().unwrap();
+    let destination = connections.recv_timeout(TIMEOUT).unwrap();
+    let stall_timeout = Some(Duration::from_secs(1));
+    // A zero window that lasts this long ends the connection with ETIMEDOUT.
+    standard_io.set_tcp_user_timeout(stall_timeout).unwrap();
+    // Blocks the command's upload in a write, and then its download.
+    standard_io.set_send_buffer_size(4096).unwrap();
+    application.set_write_timeout(stall_timeout).unwrap();
+    while (&application).write(&PAYLOAD[..1 << 16]).is_ok() {}
+    destination.set_write_timeout(Some(TIMEOUT)).unwrap();
+    let write_result = (&destination)
+        .write_all(&PAYLOAD[..1 << 20])
+        .map_err(|error| error.kind());
+    wait_until("the socket has timed out", || {
+        standard_io.peer_addr().is_err()
+    });
+    // After a stall of the host, the last write may have consumed the reset.
+    let results = [write_result, read_until_end(&destination).1];
+    assert!(
+        results.contains(&Err(io::ErrorKind::ConnectionReset)),
+        "{results:?}"
+    );
+    assert_eq!(process.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+fn empty_input_that_ends_after_the_client_has_stopped_is_exit_status_1() {
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let (application, mut standard_io) = Socket::pair(Domain::UNIX, Type::STREAM, None).unwrap();
+    // A full standard output blocks the command's first write.
+    standard_io.set_nonblocking(true).unwrap();
+    while standard_io.write(&[0; 4096]).is_ok() {}
+    let standard_io = OwnedFd::from(standard_io);
+    let mut process = testnet
+        .create_connect_command("127.0.0.1", server.port())
+        .stdin(standard_io.try_clone().unwrap())
+        .stdout(standard_io)
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
+    let mut destination = connections.recv_timeout(TIMEOUT).unwrap();
+    destination.write_all(b"reply").unwrap();
+    destination.shutdown(Shutdown::Write).unwrap();
+    let port = testnet.get_proxy_address().port();
+    let is_half_closed =
+        || !run_script(&format!("ss -Htn state close-wait 'dport = :{port}'")).is_empty();
+    wait_until("the command's socket has received the FIN", is_half_closed);
+    kill_node(testnet.get_node("client0"));
+    application.shutdown(Shutdown::Write).unwrap();
+    wait_until("the command has sent its FIN", || !is_half_closed());
+    assert!(read_all(&application).unwrap().ends_with(b"reply"));
+    assert_eq!(process.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+fn client_reports_a_success_while_its_send_buffer_holds_part_of_the_download() {
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let send_command = |command: u8| {
+        let mut socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.set_recv_buffer_size(2048).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        socket.connect(&testnet.get_proxy_address().into()).unwrap();
+        let request = [
+            &b"\x05\x01\x02\x01\x10finchway-connect\x01x"[..],
+            &[5, command, 0, 1, 127, 0, 0, 1],
+            &server.port().to_be_bytes(),
+        ];
+        socket.write_all(&request.concat()).unwrap();
+        let mut replies = [0; 14];
+        socket.read_exact(&mut replies).unwrap();
+        assert_eq!(replies[4..6], [5, 0]);
+        socket
+    };
+    let application = send_command(1);
+    application.shutdown(Shutdown::Write).unwrap();
+    let mut destination = connections.recv_timeout(TIMEOUT).unwrap();
+    // More than the application's receive buffer takes.
+    let reply = &PAYLOAD[..8000];
+    destination.write_all(reply).unwrap();
+    destination.shutdown(Shutdown::Write).unwrap();
+    send_command(finchway_client::proxy::OUTCOME_COMMAND);
+    assert!(read_all(&application).unwrap() == reply);
+}
+
+#[test]
+fn request_that_is_pending_at_a_shutdown_names_that_cause() {
+    let testnet = Testnet::start_minimal();
+    // A listener with a full backlog drops further SYN segments.
+    let listener = Socket::from(std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    listener.listen(0).unwrap();
+    let address = listener.local_addr().unwrap().as_socket().unwrap();
+    let _queued_connection = std::net::TcpStream::connect(address).unwrap();
+    let mut application = testnet.connect_to_proxy();
+    write!(application, "CONNECT {address} HTTP/1.1\r\n\r\n").unwrap();
+    wait_until("the exit is connecting", || {
+        !run_script(&format!("ss -Htn state syn-sent 'dst {address}'")).is_empty()
+    });
+    send_signal(
+        testnet.get_node("client0").pid,
+        rustix::process::Signal::TERM,
+    );
+    let response = String::from_utf8(read_until_end(&application).0).unwrap();
+    assert_contains(&response, " 503 ");
+    assert_contains(&response, "shutting down");
 }

@@ -3,6 +3,7 @@
 use std::{
     io::{Read, Write},
     net::{SocketAddr, TcpStream},
+    process::Stdio,
 };
 
 use finchway_transport::tls::{Connector, Service};
@@ -128,5 +129,52 @@ fn sockets_of_plain_requests_count_against_the_limit() {
     });
     let _connections = open_silent_connections(testnet.get_proxy_address());
     assert_echoes(&testnet.open_stream(start_echo_server()), b"hello");
+    assert!(!process.read_log().contains("Too many open files"));
+}
+
+#[test]
+fn outcome_queries_of_connect_yield_their_descriptors_to_streams() {
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let client = testnet.get_node("client0");
+    let _process = restart_under(&["prlimit", "--nofile=80"], "client", client);
+    // The client has 24 permits.
+    let exchanges = [(); 20].map(|()| {
+        let mut command = testnet.create_connect_command("127.0.0.1", server.port());
+        let mut process = command.stdin(Stdio::piped()).spawn().unwrap();
+        process.stdin.take().unwrap().write_all(b"request").unwrap();
+        let destination = connections.recv_timeout(TIMEOUT).unwrap();
+        assert_eq!(read_until_end(&destination), (b"request".into(), Ok(())));
+        (process, destination)
+    });
+    for (mut process, destination) in exchanges {
+        drop(destination);
+        assert_eq!(process.wait().unwrap().code(), Some(0));
+    }
+}
+
+#[test]
+fn worker_threads_leave_the_descriptor_reserve_free() {
+    let (server, testnet) = (start_echo_server(), Testnet::start_minimal());
+    let client = testnet.get_node("client0");
+    edit_config(client, "worker_threads = 24");
+    let process = restart_under(&["prlimit", "--nofile=200"], "client", client);
+    let _connections = open_silent_connections(testnet.get_proxy_address());
+    assert_echoes(&testnet.open_stream(server), b"hello");
+    assert!(!process.read_log().contains("Too many open files"));
+}
+
+#[test]
+fn relay_admits_no_more_connections_than_its_worker_threads_leave_descriptors() {
+    let testnet = Testnet::start_minimal();
+    let guard = testnet.get_node("guard0");
+    edit_config(guard, "worker_threads = 24");
+    let process = restart_under(&["prlimit", "--nofile=160"], "relay", guard);
+    let (runtime, connector) = (
+        tokio::runtime::Runtime::new().unwrap(),
+        Connector::new(None),
+    );
+    let connect = || connector.connect(guard.address.unwrap(), guard.identity, Service::Link);
+    let links = Vec::from_iter((0..160).map_while(|_| runtime.block_on(connect()).ok()));
+    assert!(!links.is_empty());
     assert!(!process.read_log().contains("Too many open files"));
 }

@@ -450,3 +450,27 @@ fn killed_endpoint_resets_its_sessions_although_aaaa_queries_fail() {
         );
     });
 }
+
+#[test]
+fn corrected_resolv_conf_ends_an_outage_without_a_new_stream() {
+    run_in_namespaces(|| {
+        let name_server = UdpSocket::bind("127.0.0.2:53").unwrap();
+        thread::spawn(move || {
+            let mut query = [0; 512];
+            while let Ok((length, peer)) = name_server.recv_from(&mut query) {
+                // The flags of a response, and one A record for the question's name.
+                (query[2], query[3], query[7]) = (0x81, 0x80, 1);
+                let record = [0xc0, 12, 0, 1, 0, 1, 0, 0, 0, 0, 0, 4, 127, 0, 0, 1];
+                let _ = name_server.send_to(&[&query[..length], &record].concat(), peer);
+            }
+        });
+        let testnet = Testnet::start_minimal();
+        let has_outage = || {
+            fetch_status(testnet.get_node("exit0"))["relay"]["exit"]["resolver_error"].is_string()
+        };
+        testnet.create_connect_command("a.test", 80).read_error(1);
+        wait_until("the exit reports the outage", has_outage);
+        fs::write("/etc/resolv.conf", "nameserver 127.0.0.2 # corrected\n").unwrap();
+        wait_until("the outage has ended", || !has_outage());
+    });
+}

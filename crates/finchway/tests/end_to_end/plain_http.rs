@@ -420,7 +420,10 @@ fn pipelined_requests_reach_their_servers_after_the_application_has_left() {
 #[test]
 fn announced_close_drops_pipelined_requests_only_if_the_application_can_read_it() {
     let testnet = Testnet::start_minimal();
-    for lines in ["X Powered By: a\r\nContent-Length: 0", "Content-Length: x"] {
+    for lines in [
+        "Content Length: 1\r\nContent-Length: 0",
+        "Content-Length: x",
+    ] {
         for has_closed in [true, false] {
             let (address, connections) = start_accepting_server();
             let head = format_put(1).replace("SERVER", &address.to_string());
@@ -448,14 +451,42 @@ fn announced_close_drops_pipelined_requests_only_if_the_application_can_read_it(
 }
 
 #[test]
+fn invalid_header_line_that_cannot_affect_the_length_drops_no_pipelined_request() {
+    let ((address, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let head = format_put(1).replace("SERVER", &address.to_string());
+    let mut application = testnet.connect_to_proxy();
+    application
+        .write_all(format!("{head}0{head}1{head}2").as_bytes())
+        .unwrap();
+    let (mut application, mut server) = (
+        Some(application),
+        connections.recv_timeout(TIMEOUT).unwrap(),
+    );
+    for index in 0..3 {
+        read_http_head(&server).unwrap();
+        assert_receives_text(&server, &index.to_string());
+        if let Some(application) = application.take() {
+            server
+                .write_all(b"HTTP/1.1 204 OK\r\nX By: a\r\n\r\n")
+                .unwrap();
+            // The application closes with this response unread.
+            application.peek(&mut [0]).unwrap();
+        }
+    }
+}
+
+#[test]
 fn nonconforming_response_head_keeps_its_lines() {
     let testnet = Testnet::start_minimal();
     for (lines, expected) in [
         ("A: \x01\r\nB: 1\r\n 2\r\r\n", "A: \x01\r\nB: 1 2\r\n"),
+        ("no colon\r\nA: 1\r\n", "A: 1\r\nno colon\r\n"),
         (
-            "no colon\r\nA: 1\r\n",
-            "A: 1\r\nConnection: close\r\nno colon\r\n",
+            "Content-Length 1\r\nA: 1\r\n",
+            "A: 1\r\nConnection: close\r\nContent-Length 1\r\n",
         ),
+        ("\x0b\r\n", "Connection: close\r\n\x0b\r\n"),
+        ("HTTP/1.1 204\r\n", "Connection: close\r\nHTTP/1.1 204\r\n"),
         (
             "Content-Length: 1\r\n",
             "Content-Length: 1\r\nConnection: close\r\n",

@@ -154,8 +154,9 @@ impl RequestHead {
         };
         let is_delimited = framing != Framing::UntilClose;
         let is_interim = is_delimited && matches!(code, Some(100..200));
-        // The application may derive another length from an invalid line.
-        let is_reusable = is_delimited && is_request_received && invalid_lines.is_empty();
+        let is_reusable = is_delimited
+            && is_request_received
+            && !invalid_lines.iter().copied().any(may_affect_framing);
         let reuse = Reuse {
             is_application_reusable: is_reusable && self.is_persistent,
             is_server_reusable: is_reusable
@@ -238,6 +239,19 @@ fn parse_header(line: &[u8]) -> Option<Header<'_>> {
         name: str::from_utf8(name).ok()?,
         value: line[colon_index + 1..].trim_ascii(),
     })
+}
+
+/// Returns whether a lenient parser could take the invalid header `line` for the end of the head, a
+/// status line, `Content-Length`, `Transfer-Encoding` or `Connection`.
+fn may_affect_framing(line: &[u8]) -> bool {
+    let name = line.iter().take_while(|&&byte| byte != b':');
+    let letters = name.filter(|byte| byte.is_ascii_alphabetic());
+    let letters = String::from_iter(letters.map(|byte| char::from(byte.to_ascii_lowercase())));
+    !line.first().is_some_and(u8::is_ascii_graphic)
+        || letters.starts_with("http")
+        || ["length", "transfer", "connection"]
+            .iter()
+            .any(|keyword| letters.contains(keyword))
 }
 
 /// Returns the target, the value of `Host`, and the path with its query, whose characters are the

@@ -13,11 +13,14 @@ use std::{
     io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     pin::pin,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
-use futures_util::future::select_ok;
+use futures_util::{FutureExt, TryFutureExt, future::select_ok};
 use hickory_proto::{
     op::ResponseCode,
     rr::{Name, RData, RecordType},
@@ -26,7 +29,7 @@ use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
     task::yield_now,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use self::{
@@ -83,6 +86,10 @@ pub struct Resolver {
     unanswered_question: Mutex<Option<Question>>,
     /// The latest lookup that gave records.
     resolved_question: Mutex<Option<Question>>,
+    /// The present name servers have been asked for a random name after a lookup that gave records.
+    has_probed_servers: AtomicBool,
+    /// One of the present name servers has answered for a random name, so it has no allowlist.
+    has_unrestricted_server: AtomicBool,
     outage: Mutex<Option<String>>,
 }
 
@@ -98,6 +105,10 @@ impl Resolver {
     pub fn refresh_config(&self) {
         let current = self.get_config();
         if let Some(config) = current.read_if_changed() {
+            if config.name_servers != current.name_servers {
+                self.has_probed_servers.store(false, Relaxed);
+                self.has_unrestricted_server.store(false, Relaxed);
+            }
             *self.config.lock() = Arc::new(config);
         }
     }
@@ -173,21 +184,39 @@ impl Resolver {
         loop {
             let question = self.unanswered_question.lock().take();
             if question.is_none() && self.get_outage().is_none() {
-                self.health_check_due.notified().await;
-                continue;
+                let probe_once = async {
+                    if self.resolved_question.lock().is_some()
+                        && !self.has_probed_servers.swap(true, Relaxed)
+                    {
+                        let _ = self.query_random_names().await;
+                    }
+                    std::future::pending().await
+                };
+                tokio::select! {
+                    biased;
+                    () = self.health_check_due.notified() => continue,
+                    () = probe_once => {}
+                }
             }
-            let questions = HEALTH_CHECK_DOMAINS.map(parse_name).map(|domain| {
-                let label = format!("{:016x}", rand::random::<u64>());
-                let name = domain?.prepend_label(label).ok()?;
-                Some((name, &[RecordType::A][..]))
-            });
-            let queries = questions.iter().flatten().chain(&question);
-            let queries = queries.map(|(name, types)| Box::pin(self.query_servers(name, types)));
-            let mut result = select_ok(Vec::from_iter(queries)).await.map(drop);
+            // The operator of an exit without streams may have corrected the files.
+            if self.get_config().is_from_files() {
+                self.refresh_config();
+            }
+            let repetition = question
+                .iter()
+                .map(|(name, types)| self.query_servers(name, types).map_ok(drop).boxed());
+            let queries = Vec::from_iter(
+                [self.query_random_names().boxed()]
+                    .into_iter()
+                    .chain(repetition),
+            );
+            let mut result = select_ok(queries).await.map(drop);
             // A server with a list of allowed names or zones refuses all others, and still works.
+            // Only its earlier answers tell it from a cache that has lost its upstream server.
             let resolved_question = self.resolved_question.lock().clone();
             if let (Err(cause), Some((name, types))) = (&result, resolved_question)
                 && cause.contains(ResponseCode::Refused.to_str())
+                && !self.has_unrestricted_server.load(Relaxed)
             {
                 result = self.query_servers(&name, types).await.map(drop);
             }
@@ -201,6 +230,21 @@ impl Resolver {
             }
             sleep(HEALTH_CHECK_INTERVAL).await;
         }
+    }
+
+    /// Succeeds if a name server answers for a name that no cache has.
+    async fn query_random_names(&self) -> Result<(), String> {
+        let names = HEALTH_CHECK_DOMAINS.map(|domain| {
+            let label = format!("{:016x}", rand::random::<u64>());
+            parse_name(domain)?.prepend_label(label).ok()
+        });
+        let queries = names
+            .iter()
+            .flatten()
+            .map(|name| Box::pin(self.query_servers(name, &[RecordType::A])));
+        select_ok(Vec::from_iter(queries)).await?;
+        self.has_unrestricted_server.store(true, Relaxed);
+        Ok(())
     }
 
     fn request_health_check(&self, name: &Name, types: &'static [RecordType]) {
@@ -238,6 +282,9 @@ impl Resolver {
             .is_some_and(|answer| !answer.records.is_empty())
         {
             *self.resolved_question.lock() = Some((name.clone(), types));
+            if !self.has_probed_servers.load(Relaxed) {
+                self.health_check_due.notify_one();
+            }
         }
         answer.ok_or_else(|| {
             self.request_health_check(&name, types);
@@ -300,10 +347,21 @@ impl Resolver {
         name: &Name,
         types: &[RecordType],
     ) -> io::Result<Answer> {
-        self.pacer
-            .reserve_queries(server, name.len(), types.len())
-            .await;
-        let answer = query_server(server, config, name, types).await?;
+        let reserve_queries = || self.pacer.reserve_queries(server, name.len(), types.len());
+        reserve_queries().await;
+        let deadline = Instant::now() + config.server_timeout;
+        let mut result = query_server(server, config, name, types).await;
+        for _ in 1..config.attempt_count {
+            // Only an error response has this kind.
+            if result
+                .as_ref()
+                .is_err_and(|error| error.kind() == io::ErrorKind::Other)
+            {
+                let retry = reserve_queries().then(|()| query_server(server, config, name, types));
+                result = timeout_at(deadline, retry).await.unwrap_or(result);
+            }
+        }
+        let answer = result?;
         if let Some(record) = answer.records.first() {
             self.denial_check
                 .record_resolution(server, name, record.record_type());

@@ -30,6 +30,9 @@ const MAX_DATAGRAM_BYTES: usize = 4096;
 /// Fits the minimum MTU of IPv6, so that no response is fragmented.
 const EDNS_PAYLOAD_BYTES: u16 = 1200;
 
+/// The offsets of NSCOUNT and ARCOUNT in a header.
+const AUTHORITY_AND_ADDITIONAL_COUNTS: std::ops::Range<usize> = 8..12;
+
 const MAX_RECORDS_PER_TYPE: usize = 8;
 
 #[derive(Clone, Default)]
@@ -211,7 +214,10 @@ fn parse_response(bytes: &[u8], query: &Message) -> Option<Message> {
         ResponseCode::NoError | ResponseCode::NXDomain
     );
     if is_answer && !metadata.truncation {
-        return Message::from_vec(bytes)
+        // Like the C library, this ignores the later sections, whose records may be unparsable.
+        let mut bytes = bytes.to_vec();
+        bytes[AUTHORITY_AND_ADDITIONAL_COUNTS].fill(0);
+        return Message::from_vec(&bytes)
             .ok()
             .filter(|response| response.queries == query.queries);
     }

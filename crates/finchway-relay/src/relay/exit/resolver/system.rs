@@ -17,6 +17,9 @@ const DNS_PORT: u16 = 53;
 /// Leaves time for the connection, and leaves a client the time to try another exit.
 const MAX_SERVER_TIMEOUT_SECONDS: u32 = 15;
 
+/// The C library's limit on the option `attempts`.
+const MAX_ATTEMPT_COUNT: u32 = 5;
+
 /// A file's inode, size and modification time, if it exists.
 type FileVersion = Option<(u64, u64, SystemTime)>;
 
@@ -27,6 +30,8 @@ pub struct SystemConfig {
     pub server_timeout: Duration,
     /// How long the C library waits for one server before it asks the next.
     pub denial_delay: Duration,
+    /// How often a server that responds with an error is asked.
+    pub attempt_count: u32,
     pub uses_tcp: bool,
     pub uses_edns: bool,
     pub addresses_by_name: HashMap<String, Vec<IpAddr>>,
@@ -48,6 +53,10 @@ impl SystemConfig {
         })
     }
 
+    pub fn is_from_files(&self) -> bool {
+        self.versions.is_some()
+    }
+
     /// Skips invalid lines, as the C library does.
     pub fn parse(resolv_conf: &str, hosts: &str) -> Self {
         let [resolv_conf, hosts] =
@@ -62,6 +71,7 @@ impl SystemConfig {
             name_servers: options.nameservers.iter().map(convert_server).collect(),
             server_timeout: to_timeout(options.timeout.saturating_mul(options.attempts)),
             denial_delay: to_timeout(options.timeout),
+            attempt_count: options.attempts.min(MAX_ATTEMPT_COUNT),
             uses_tcp: options.use_vc,
             uses_edns: options.edns0,
             ..Self::default()

@@ -35,6 +35,12 @@ enum Mode {
     CacheOnly,
     /// Refuses every name but `a.test`.
     SingleName,
+    /// Drops the queries for every name but `a.test`.
+    SilentForOtherNames,
+    /// Answers its first two queries with SERVFAIL.
+    FailingAtFirst,
+    /// Appends an additional A record of one byte.
+    InvalidAdditionalRecord,
     /// Has an IPv6 address too, and sends it 600 ms late.
     LateForIpv6,
     NotRecursive,
@@ -78,7 +84,7 @@ impl NameServer {
                 Ok((length, peer)) = socket.recv_from(&mut buffer) => {
                     if let Some(response) = self.answer_query(&buffer[..length], true) {
                         let (socket, mut delay) = (socket.clone(), *self.udp_delay.lock());
-                        let query_type = Message::from_vec(&response).unwrap().queries[0].query_type;
+                        let query_type = Message::from_vec(&buffer[..length]).unwrap().queries[0].query_type;
                         if (*self.mode.lock(), query_type) == (Mode::LateForIpv6, RecordType::AAAA) {
                             delay += Duration::from_millis(600);
                         }
@@ -100,7 +106,7 @@ impl NameServer {
     }
 
     fn answer_query(&self, bytes: &[u8], is_udp: bool) -> Option<Vec<u8>> {
-        self.query_count.fetch_add(1, Relaxed);
+        let query_index = self.query_count.fetch_add(1, Relaxed);
         let mut response = Message::from_vec(bytes).unwrap().into_response();
         let (query, alias) = (
             response.queries[0].clone(),
@@ -113,6 +119,10 @@ impl NameServer {
             (Mode::Silent, ..)
             | (Mode::SilentForIpv6 | Mode::TruncatingAndSilentForIpv6, _, RecordType::AAAA) => {
                 return None;
+            }
+            (Mode::SilentForOtherNames, name, _) if name != "a.test." => return None,
+            (Mode::FailingAtFirst, ..) if query_index < 2 => {
+                metadata.response_code = ResponseCode::ServFail
             }
             (Mode::Failing(code), ..) => metadata.response_code = code,
             (Mode::RefusingRoot, ".", _) => metadata.response_code = ResponseCode::Refused,
@@ -159,7 +169,12 @@ impl NameServer {
             }
             _ => {}
         }
-        Some(response.to_vec().unwrap())
+        let mut bytes = response.to_vec().unwrap();
+        if *self.mode.lock() == Mode::InvalidAdditionalRecord {
+            bytes[11] += 1;
+            bytes.extend([0, 0, 1, 0, 1, 0, 0, 0, 0, 0, 1, 0]);
+        }
+        Some(bytes)
     }
 }
 
@@ -561,4 +576,60 @@ async fn large_response_needs_no_tcp_with_the_edns0_option() {
             "{options:?}"
         );
     }
+}
+
+#[tokio::test]
+async fn one_error_response_or_an_invalid_additional_record_fails_no_lookup() {
+    for mode in [Mode::FailingAtFirst, Mode::InvalidAdditionalRecord] {
+        let resolver = create_resolver(&[&*NameServer::start(mode).await]);
+        let result = resolver.resolve_host("a.test").await;
+        assert_eq!(result, Ok(vec![ADDRESS.into()]), "{mode:?}");
+    }
+}
+
+#[tokio::test]
+async fn server_that_starts_to_refuse_uncached_names_is_an_outage() {
+    let server = NameServer::start(Mode::Answering).await;
+    let resolver = create_resolver(&[&server]);
+    let break_server = async {
+        resolver.resolve_host("a.test").await.unwrap();
+        while !resolver.has_unrestricted_server.load(Relaxed) {
+            sleep(Duration::from_millis(10)).await;
+        }
+        *server.mode.lock() = Mode::SingleName;
+    };
+    tokio::select! {
+        () = resolver.check_health() => {}
+        result = timeout(Duration::from_secs(60), break_server) => result.unwrap(),
+    }
+    resolver.resolve_host("b.test").await.unwrap_err();
+    wait_for_outage(&resolver).await;
+}
+
+/// Returns whether a server in `mode` has an outage after one successful and one failed lookup.
+async fn detect_outage(mode: Mode, check_duration: Duration) -> bool {
+    let mut config = SystemConfig::parse("options timeout:2 attempts:1", "");
+    let server = NameServer::start(mode).await;
+    let resolver = create_resolver(&[&server]);
+    resolver.resolve_host("a.test").await.unwrap();
+    config.name_servers = vec![server.address];
+    *resolver.config.lock() = Arc::new(config);
+    resolver.resolve_host("b.test").await.unwrap_err();
+    timeout(check_duration, wait_for_outage(&resolver))
+        .await
+        .is_ok()
+}
+
+#[tokio::test]
+#[should_panic(expected = "false outage")]
+async fn allowlist_that_drops_other_queries_is_no_outage() {
+    let has_outage = detect_outage(Mode::SilentForOtherNames, Duration::from_secs(30)).await;
+    assert!(!has_outage, "false outage");
+}
+
+#[tokio::test]
+#[should_panic(expected = "hidden outage")]
+async fn cache_that_refuses_other_names_from_the_start_is_an_outage() {
+    let has_outage = detect_outage(Mode::SingleName, Duration::from_millis(500)).await;
+    assert!(has_outage, "hidden outage");
 }
