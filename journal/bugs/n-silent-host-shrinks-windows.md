@@ -14,3 +14,23 @@ Any other user's unanswered requests had the same effect for a second.
 **Tests.** `a_pending_connection_to_a_silent_host_releases_its_window` and `unanswered_connections_of_one_circuit_leave_another_a_first_flight`.
 
 **Cost.** Up to 21 unused streams hold a first flight on an unmeasured line, instead of 17. That worsens [their wake-up](n-staggered-wake.md).
+
+## Two regressions and a gap
+
+An independent model tested both repairs. Each result below is one run of its script.
+
+| Symptom | Cause | Fix | After |
+|---|---|---|---|
+| Beside 16 unanswered requests, another user's second fetch took 526 ms instead of 25 | It waited for room that others held | Only a connection that queued behind a spaced first flight waits for room | None over 300 ms |
+| So did a fetch from another host on the same circuit | One queue for all destinations | One for each circuit and destination | 25 to 64 ms |
+| 120 connections made during a server's outage later stalled chat for 1.4 to 1.8 s | Each had released its reservation, and kept its 17 kB | A destination that has left a handshake unanswered for 0.5 s gets the least window | 0.22 to 0.34 s |
+| With 30 silent requests a second, 17 of 24 replies were still cut at 50 Mbit/s | Any other circuit within 0.1 s made a burst | Circuits are a burst once their first flights take 25 ms of the line | 0 of 12 |
+
+**What failed.** Keeping pending windows reserved, as idle ones, filled the bound: 10 of 12 replies were cut, and chat still stalled for 1.1 to 1.8 s.
+
+**Cost.** Without an outage, a simultaneous push on those 120 streams stalled chat for 0.69 to 1.8 s. Bursts now get only a quarter of a measured line's bound, and beside six unused first flights no buffer is enlarged in advance.
+That leaves 0.66 to 1.03 s in 12 rounds, against 0.45 to 1.00 s in 8 before both repairs. In 2 and 3 of those rounds, most pushes were incomplete after 6 s; we did not find out why.
+Simultaneous connections to different destinations are now treated like those of different circuits.
+
+**Tests.** `unanswered_requests_delay_no_sequential_connections_of_another_circuit`, one more row of `a_burst_waits_only_until_the_timeout_and_delays_no_other_circuit`,
+and `a_destination_is_silent_only_while_an_old_handshake_is_pending_and_none_succeeds`. None was run without its fix. Only the script covers the last row.

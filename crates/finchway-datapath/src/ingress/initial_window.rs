@@ -67,7 +67,7 @@ impl Downlink {
     /// As [`Self::reserve_window`], at least [`Self::compute_flight_duration`] after the previous
     /// connection of the same circuit.
     pub fn reserve_spaced_window(self: &Arc<Self>) -> InitialWindow {
-        self.reserve_bytes(self.select_window_size(MAX_SPACED_FRACTION))
+        self.reserve_bytes(self.select_window_size(self.get_spaced_fraction()))
     }
 
     /// As [`Self::reserve_window`], for a connection that is part of no burst.
@@ -75,14 +75,25 @@ impl Downlink {
         self.reserve_bytes(self.select_window_size(MAX_ISOLATED_FRACTION))
     }
 
+    /// As [`Self::reserve_window`], for a destination that leaves handshakes unanswered.
+    pub fn reserve_min_window(self: &Arc<Self>) -> InitialWindow {
+        self.reserve_bytes(MIN_WINDOW_BYTES)
+    }
+
     /// Returns whether the next window, which `is_spaced` or not, would admit a first flight.
     pub fn admits_first_flight(&self, is_spaced: bool) -> bool {
-        self.select_window_size(f64::from(is_spaced) * MAX_SPACED_FRACTION) >= FIRST_FLIGHT_BYTES
+        self.select_window_size(f64::from(is_spaced) * self.get_spaced_fraction())
+            >= FIRST_FLIGHT_BYTES
     }
 
     /// Returns how long a server's first flight occupies the downlink.
     pub fn compute_flight_duration(&self) -> Duration {
         Duration::from_secs_f64(to_wire_bytes(FIRST_FLIGHT_BYTES) / self.guess_rate())
+    }
+
+    /// The bound of a measured line is nearly twice as long, and leaves P4 no margin once it is reached.
+    fn get_spaced_fraction(&self) -> f64 {
+        MAX_SPACED_FRACTION / (1.0 + f64::from(self.get_budget().is_measured))
     }
 
     /// Admits a first flight at least while all unused windows take `fraction` of their bound.
@@ -143,6 +154,13 @@ impl InitialWindow {
         if let Some(downlink) = &self.downlink {
             downlink.has_near_server.store(is_near, Relaxed);
         }
+    }
+
+    /// Returns whether all unused windows are so few that second flights need no pacing either.
+    pub(super) fn allows_second_flight(&self) -> bool {
+        (self.downlink.as_ref()).is_some_and(|downlink| {
+            downlink.reserved_window_bytes.load(Relaxed) <= 6 * BURST_WINDOW_BYTES
+        })
     }
 
     pub(super) fn mark_idle(&mut self) {

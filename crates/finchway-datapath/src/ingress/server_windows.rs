@@ -429,7 +429,7 @@ impl ServerWindows {
             return;
         };
         let mut window_bytes = input.buffer.get_size().clamp(1, ORDINARY_WINDOW_BYTES);
-        if stream.initial_window.is_some()
+        if (stream.initial_window.as_ref()).is_some_and(InitialWindow::allows_second_flight)
             && window_bytes == BURST_WINDOW_BYTES
             && !self.limits.is_loaded
         {

@@ -4,6 +4,7 @@ mod host;
 mod late_addresses;
 mod own_networks;
 mod own_routes;
+mod pending_handshakes;
 mod port_health;
 mod racing;
 mod resolver;

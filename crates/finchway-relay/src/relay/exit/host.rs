@@ -22,8 +22,8 @@ use serde::{Deserialize, Serialize};
 use tokio::{net::TcpStream, time::timeout};
 
 use super::{
-    own_networks::read_interface_networks, port_health::PortHealth, resolver::Resolver,
-    window_queue::WindowQueue,
+    own_networks::read_interface_networks, pending_handshakes::PendingHandshakes,
+    port_health::PortHealth, resolver::Resolver, window_queue::WindowQueue,
 };
 use crate::{
     admission::Holder, destination_pacer::DestinationPacer, server::connect_destination,
@@ -57,7 +57,9 @@ pub struct ExitStatus {
 
 /// Lasts across reloads.
 pub struct ExitHost {
+    downlink: Arc<Downlink>,
     windows: WindowQueue,
+    handshakes: PendingHandshakes,
     pacer: DestinationPacer,
     resolver: Resolver,
     interface_networks: Mutex<Vec<IpNet>>,
@@ -77,7 +79,9 @@ impl ExitHost {
     ) -> Self {
         let now = Instant::now();
         let host = Self {
-            windows: WindowQueue::new(downlink),
+            windows: WindowQueue::new(downlink.clone()),
+            downlink,
+            handshakes: PendingHandshakes::new(),
             resolver: Resolver::new(pacer.clone()),
             pacer,
             interface_networks: Mutex::default(),
@@ -139,10 +143,13 @@ impl ExitHost {
         circuit: Holder,
     ) -> Result<TcpStream, ResetReason> {
         self.pacer.reserve_connection(destination).await;
+        let handshake = self.handshakes.start_handshake(destination, Instant::now());
         let window = if destination.ip().is_loopback() {
             InitialWindow::default()
+        } else if handshake.is_destination_silent(Instant::now()) {
+            self.downlink.reserve_min_window()
         } else {
-            self.windows.reserve_window(circuit).await
+            self.windows.reserve_window((circuit, destination)).await
         };
         let started_at = Instant::now();
         let mut connect = pin!(connect_destination(destination, source, window));
@@ -173,6 +180,7 @@ impl ExitHost {
         result
             .inspect(|_| {
                 self.pacer.charge_connection(destination);
+                self.handshakes.record_success(destination);
                 self.port_health
                     .lock()
                     .record_success(destination, Instant::now())

@@ -1,11 +1,12 @@
-//! Spaces a circuit's connections, so that each handshake can offer its server a whole first flight.
+//! Spaces a circuit's connections to one destination, so that each handshake can offer its server a whole first flight.
 //!
 //! A server that closes with unread input discards what its window has not admitted. But servers
 //! may use such windows at once, so a circuit gets them only as fast as the downlink carries them.
-//! A connection outside a burst of its own circuit never waits.
+//! A connection outside such a burst never waits.
 
-use std::{num::NonZero, sync::Arc, time::Duration};
+use std::{net::SocketAddr, num::NonZero, sync::Arc, time::Duration};
 
+use finchway_scheduler::RateMeter;
 use finchway_transport::{Downlink, InitialWindow};
 use lru::LruCache;
 use tokio::{
@@ -26,18 +27,25 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A forgotten circuit starts a new burst.
 const MAX_REMEMBERED_CIRCUITS: NonZero<usize> = NonZero::new(1024).unwrap();
 
+/// Recent first connections are no surge while their first flights pass the downlink in this time.
+const MAX_FIRST_FLIGHTS_DURATION: Duration = Duration::from_millis(25);
+
+/// A circuit and a destination.
+type QueueKey = (Holder, SocketAddr);
+
 #[derive(Clone, Copy)]
 struct Grant {
     time: Instant,
-    admits_first_flight: bool,
+    /// The window is spaced, and admits a first flight.
+    is_spaced_flight: bool,
 }
 
 pub struct WindowQueue {
     downlink: Arc<Downlink>,
     /// A circuit's connections wait for the inner lock in FIFO order.
-    latest_grants: parking_lot::Mutex<LruCache<Holder, Arc<Mutex<Option<Grant>>>>>,
-    /// The time of the latest [`Self::reserve_first_window`].
-    latest_first_time: parking_lot::Mutex<Option<Instant>>,
+    latest_grants: parking_lot::Mutex<LruCache<QueueKey, Arc<Mutex<Option<Grant>>>>>,
+    /// Counts the calls of [`Self::reserve_first_window`] in about [`MIN_ISOLATED_GAP`].
+    first_connections: parking_lot::Mutex<RateMeter>,
 }
 
 impl WindowQueue {
@@ -45,27 +53,31 @@ impl WindowQueue {
         Self {
             downlink,
             latest_grants: LruCache::new(MAX_REMEMBERED_CIRCUITS).into(),
-            latest_first_time: None.into(),
+            first_connections: RateMeter::new(MIN_ISOLATED_GAP, Instant::now().into_std()).into(),
         }
     }
 
-    /// Returns a window for a connection of `circuit`, after at most [`MAX_DELAY`].
-    pub async fn reserve_window(&self, circuit: Holder) -> InitialWindow {
-        (timeout(MAX_DELAY, self.wait_for_window(circuit)).await)
+    /// Returns a window for a connection with `key`, after at most [`MAX_DELAY`].
+    pub async fn reserve_window(&self, key: QueueKey) -> InitialWindow {
+        (timeout(MAX_DELAY, self.wait_for_window(key)).await)
             .unwrap_or_else(|_| self.downlink.reserve_window())
     }
 
-    async fn wait_for_window(&self, circuit: Holder) -> InitialWindow {
+    async fn wait_for_window(&self, key: QueueKey) -> InitialWindow {
         let latest_grant = (self.latest_grants.lock())
-            .get_or_insert(circuit, Arc::default)
+            .get_or_insert(key, Arc::default)
             .clone();
+        let arrived_at = Instant::now();
         let mut latest_grant = latest_grant.lock().await;
-        let window = match latest_grant.filter(|grant| grant.time.elapsed() < MIN_ISOLATED_GAP) {
+        let recent_grant = latest_grant.filter(|grant| grant.time.elapsed() < MIN_ISOLATED_GAP);
+        let window = match recent_grant {
             None => self.reserve_first_window(),
             Some(grant) => {
                 // The timer rounds up to a millisecond.
                 let due_at = grant.time + self.downlink.compute_flight_duration() - POLL_INTERVAL;
-                while self.must_wait(due_at, grant) {
+                // The window of the predecessor in the queue becomes free when its server answers.
+                let expects_room = grant.is_spaced_flight && grant.time >= arrived_at;
+                while self.must_wait(due_at, expects_room) {
                     sleep(POLL_INTERVAL).await;
                 }
                 self.downlink.reserve_spaced_window()
@@ -73,24 +85,25 @@ impl WindowQueue {
         };
         *latest_grant = Some(Grant {
             time: Instant::now(),
-            admits_first_flight: window.admits_first_flight(),
+            is_spaced_flight: recent_grant.is_some() && window.admits_first_flight(),
         });
         window
     }
 
-    fn must_wait(&self, due_at: Instant, latest_grant: Grant) -> bool {
+    fn must_wait(&self, due_at: Instant, expects_room: bool) -> bool {
         if self.downlink.admits_first_flight(true) {
             Instant::now() < due_at && !self.downlink.admits_first_flight(false)
         } else {
-            // That window becomes free when its server answers.
-            latest_grant.admits_first_flight
+            expects_room
         }
     }
 
     /// Returns the window of a circuit without a recent connection.
     fn reserve_first_window(&self) -> InitialWindow {
-        let previous_time = self.latest_first_time.lock().replace(Instant::now());
-        if previous_time.is_some_and(|time| time.elapsed() < MIN_ISOLATED_GAP) {
+        let (mut meter, now) = (self.first_connections.lock(), Instant::now().into_std());
+        meter.record_amount(1.0, now);
+        let duration = self.downlink.compute_flight_duration();
+        if duration.mul_f64(meter.get_sum(now)) > MAX_FIRST_FLIGHTS_DURATION {
             // Waiting for other circuits would break P3, and a first flight for each of them P4.
             self.downlink.reserve_window()
         } else {
@@ -105,9 +118,13 @@ mod tests {
 
     use super::*;
 
+    fn create_key() -> QueueKey {
+        (Holder::create_unique(), ([192, 0, 2, 1], 80).into())
+    }
+
     /// Opens a stream on each of `circuits` at once, whose server answers after 170 ms.
     /// Returns whether each window admitted a first flight, and how long it took.
-    async fn open_streams(circuits: &[Holder]) -> Vec<(bool, Duration)> {
+    async fn open_streams(circuits: &[QueueKey]) -> Vec<(bool, Duration)> {
         let started_at = Instant::now();
         let queue = &WindowQueue::new(Arc::new(Downlink::new(1, started_at.into_std())));
         join_all(circuits.iter().map(|&circuit| async move {
@@ -121,16 +138,16 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn simultaneous_streams_of_a_circuit_each_admit_a_first_flight() {
-        let results = open_streams(&[Holder::create_unique(); 30]).await;
+        let results = open_streams(&[create_key(); 30]).await;
         assert!(results.iter().all(|result| result.0), "{results:?}");
     }
 
     #[tokio::test(start_paused = true)]
     async fn unanswered_connections_of_one_circuit_leave_another_a_first_flight() {
         let queue = WindowQueue::new(Arc::new(Downlink::new(1, Instant::now().into_std())));
-        let circuits = [Holder::create_unique(); 40];
+        let circuits = [create_key(); 40];
         let _windows = join_all(circuits.map(|circuit| queue.reserve_window(circuit))).await;
-        let other_circuit = Holder::create_unique();
+        let other_circuit = create_key();
         for _ in 0..3 {
             sleep(MIN_ISOLATED_GAP).await;
             assert!(queue.reserve_window(other_circuit).await.get_bytes() >= 14_480);
@@ -138,10 +155,27 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn unanswered_requests_delay_no_sequential_connections_of_another_circuit() {
+        let queue = WindowQueue::new(Arc::new(Downlink::new(1, Instant::now().into_std())));
+        let mut windows = Vec::new();
+        for _ in 0..25 {
+            sleep(MAX_DELAY).await;
+            windows.push(queue.reserve_window(create_key()).await);
+            sleep(MAX_DELAY).await;
+            let (key, started_at) = (create_key(), Instant::now());
+            queue.reserve_window(key).await;
+            queue.reserve_window(key).await;
+            assert!(started_at.elapsed() < Duration::from_millis(20));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_burst_waits_only_until_the_timeout_and_delays_no_other_circuit() {
-        let mut circuits = [Holder::create_unique(); 101];
-        circuits[100] = Holder::create_unique();
+        let mut circuits = [create_key(); 101];
+        circuits[100] = create_key();
+        circuits[50].1.set_port(443);
         let results = open_streams(&circuits).await;
+        assert_eq!(results[50].1, Duration::ZERO);
         assert!(results[99].1.abs_diff(MAX_DELAY) <= POLL_INTERVAL);
         assert_eq!(results[100].1, Duration::ZERO);
     }
