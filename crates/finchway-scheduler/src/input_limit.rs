@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use crate::DecayingMaximum;
+use crate::{DecayingMaximum, baseline_delay::BaselineDelay};
 
 /// The shortest interval of a measurement, and the delay samples that it needs.
 const INTERVAL: Duration = Duration::from_millis(300);
@@ -23,8 +23,8 @@ const INPUT_RATIO: f64 = 15.0;
 const SLOW_INPUT_RATIO: f64 = 3.0;
 const SLOW_UPLINK_RATE: f64 = 100_000.0;
 
-/// An uplink with an output below twice that rate counts as slow for this long after a queue, and
-/// after [`MIN_SAMPLE_COUNT`] delayed samples in a row.
+/// An uplink with an output below twice that rate counts as slow for this long after a burst's queue, and
+/// after [`MIN_SAMPLE_COUNT`] delayed samples in a row. Both count only delays above the [`BaselineDelay`].
 const SLOW_UPLINK_DURATION: Duration = Duration::from_secs(10);
 const SUSPECTED_SLOW_DURATION: Duration = Duration::from_secs(1);
 /// The output does not show the rate of such an uplink, since its queue may be another program's.
@@ -82,8 +82,14 @@ pub struct InputLimit {
     trial_base_limit: Option<f64>,
     queue_interval_count: u32,
     foreign_interval_count: u32,
+    is_delayed: bool,
+    baseline: BaselineDelay,
     consecutive_delayed_count: u32,
     slow_until: Instant,
+    /// The largest delay that marked the uplink slow. The mark holds only while it exceeds the baseline.
+    slow_delay: Duration,
+    /// Until then a steady output continues a burst, since a full uplink keeps the output steady too.
+    own_queue_until: Instant,
     limited_at: Instant,
     hold_duration: Duration,
 }
@@ -104,6 +110,7 @@ struct Interval {
     sample_count: u32,
     delayed_count: u32,
     max_delay: Duration,
+    delay_sum: Duration,
     application_bytes: u64,
 }
 
@@ -121,8 +128,12 @@ impl InputLimit {
             trial_base_limit: None,
             queue_interval_count: 0,
             foreign_interval_count: 0,
+            is_delayed: false,
+            baseline: BaselineDelay::default(),
             consecutive_delayed_count: 0,
             slow_until: now,
+            slow_delay: Duration::ZERO,
+            own_queue_until: now,
             limited_at: now,
             hold_duration: Duration::ZERO,
         }
@@ -137,7 +148,7 @@ impl InputLimit {
     /// Returns the uplink's rate, or its configured `ceiling`, if a burst of handshakes would fill that.
     pub fn get_slow_uplink_rate(&self, ceiling: Option<u64>, now: Instant) -> Option<f64> {
         let ceiling = ceiling.map_or(f64::INFINITY, |rate| rate as f64);
-        if now < self.slow_until {
+        if now < self.slow_until && self.exceeds_baseline(self.slow_delay) {
             return Some(ceiling.min(ASSUMED_SLOW_RATE));
         }
         (ceiling < 2.0 * SLOW_UPLINK_RATE).then_some(ceiling)
@@ -148,14 +159,16 @@ impl InputLimit {
         self.update_limit(output_bytes, now);
         self.interval.sample_count += 1;
         self.interval.max_delay = self.interval.max_delay.max(delay);
-        if delay <= MIN_QUEUE_DELAY {
+        self.interval.delay_sum += delay;
+        self.is_delayed = delay > MIN_QUEUE_DELAY;
+        self.interval.delayed_count += u32::from(self.is_delayed);
+        if !self.exceeds_baseline(delay) {
             self.consecutive_delayed_count = 0;
             return;
         }
-        self.interval.delayed_count += 1;
         self.consecutive_delayed_count = self.consecutive_delayed_count.saturating_add(1);
         if self.consecutive_delayed_count == MIN_SAMPLE_COUNT {
-            self.mark_slow(SUSPECTED_SLOW_DURATION, now);
+            self.mark_slow(SUSPECTED_SLOW_DURATION, delay, now);
         }
     }
 
@@ -167,7 +180,7 @@ impl InputLimit {
 
     /// Returns whether the latest sample was delayed by a queue.
     pub fn is_delayed(&self) -> bool {
-        self.consecutive_delayed_count > 0
+        self.is_delayed
     }
 
     /// Takes `byte_count` bytes for an application whose connection has the queueing `delay`.
@@ -193,20 +206,49 @@ impl InputLimit {
             output_rate.midpoint(previous_rate.max(output_rate / 2.0)),
             now,
         );
+        let burst_delay = self.attribute_delay(&interval, output_rate.max(previous_rate), now);
+        self.baseline.record_output(output_rate, elapsed);
         let is_delayed = 4 * interval.delayed_count >= 3 * interval.sample_count;
         if !is_delayed {
             self.end_queue(now);
         } else if interval.sample_count >= MIN_SAMPLE_COUNT {
             self.extend_queue(output_rate.midpoint(previous_rate), now);
-            self.handle_queue(input_rate, output_rate, now);
+            self.handle_queue(input_rate, output_rate, burst_delay, now);
         } else {
             // A low output yields few samples.
             self.interval.sample_count = interval.sample_count;
             self.interval.delayed_count = interval.delayed_count;
+            self.interval.delay_sum = interval.delay_sum;
         }
         self.update_safe_output(&interval, output_rate, now);
         self.check_trial(interval.max_delay, output_rate.midpoint(previous_rate), now);
         self.raise_limit(input_rate, now);
+    }
+
+    /// Returns the mean delay of `interval` if a burst of `output_rate` caused it. Without a burst,
+    /// that delay updates the baseline.
+    fn attribute_delay(
+        &mut self,
+        interval: &Interval,
+        output_rate: f64,
+        now: Instant,
+    ) -> Option<Duration> {
+        let mean_delay = interval.delay_sum.checked_div(interval.sample_count)?;
+        let safe_rate = SAFE_OUTPUT_TOLERANCE * self.safe_output_rate.get_maximum(now);
+        let is_burst = output_rate > safe_rate && self.baseline.is_burst(output_rate);
+        if output_rate > MIN_UPLINK_RATE && (is_burst || now < self.own_queue_until) {
+            let has_queue = self.exceeds_baseline(mean_delay);
+            if has_queue && self.baseline.is_conclusive(mean_delay) {
+                self.own_queue_until = now + SLOW_UPLINK_DURATION;
+            }
+            return has_queue.then_some(mean_delay);
+        }
+        self.baseline.record_delay(mean_delay);
+        None
+    }
+
+    fn exceeds_baseline(&self, delay: Duration) -> bool {
+        delay > MIN_QUEUE_DELAY + self.baseline.get_max_delay()
     }
 
     fn update_safe_output(&mut self, interval: &Interval, output_rate: f64, now: Instant) {
@@ -275,19 +317,30 @@ impl InputLimit {
         }
     }
 
-    fn mark_slow(&mut self, duration: Duration, now: Instant) {
+    fn mark_slow(&mut self, duration: Duration, delay: Duration, now: Instant) {
         if self.peak_output_rate.get_maximum(now) < 2.0 * SLOW_UPLINK_RATE {
+            if now >= self.slow_until || delay > self.slow_delay {
+                self.slow_delay = delay;
+            }
             self.slow_until = self.slow_until.max(now + duration);
         }
     }
 
-    fn handle_queue(&mut self, input_rate: f64, output_rate: f64, now: Instant) {
+    fn handle_queue(
+        &mut self,
+        input_rate: f64,
+        output_rate: f64,
+        burst_delay: Option<Duration>,
+        now: Instant,
+    ) {
         let peak_rate = self.peak_output_rate.get_maximum(now);
         self.foreign_interval_count += u32::from(output_rate < peak_rate / 2.0);
         if self.foreign_interval_count >= MAX_FOREIGN_INTERVAL_COUNT {
             return self.remove_limit();
         }
-        self.mark_slow(SLOW_UPLINK_DURATION, now);
+        if let Some(delay) = burst_delay {
+            self.mark_slow(SLOW_UPLINK_DURATION, delay, now);
+        }
         // Uploads fill the uplink, and the rate controller paces those.
         if input_rate <= output_rate / 5.0 || peak_rate < MIN_UPLINK_RATE {
             return;
@@ -326,6 +379,7 @@ impl Interval {
             sample_count: 0,
             delayed_count: 0,
             max_delay: Duration::ZERO,
+            delay_sum: Duration::ZERO,
             application_bytes: 0,
         }
     }
@@ -400,11 +454,74 @@ mod tests {
         assert!(rates[120..].iter().all(|&rate| rate == DOWNLINK_RATE));
     }
 
+    /// Known issue: remove `should_panic` and the README's row once this test no longer panics.
+    #[test]
+    #[should_panic(expected = "Q2: the limit outlasted the upload by 2 s")]
+    fn download_that_starts_in_another_programs_queue_recovers_soon() {
+        let rates = simulate_download(30, |second, _| second < 2);
+        let is_recovered = rates[40..].iter().all(|&rate| rate == DOWNLINK_RATE);
+        assert!(is_recovered, "Q2: the limit outlasted the upload by 2 s");
+    }
+
     #[test]
     fn uplink_that_becomes_slow_is_full_for_under_two_percent_of_the_time() {
         let rates = simulate_download(1000, |second, rate| second >= 10 && rate > 64_000.0);
         let full_rates = rates[100..].iter().filter(|&rate| 0.04 * rate > 64_000.0);
         assert!(50 * full_rates.count() < rates.len());
+    }
+
+    /// Returns whether the uplink counts as slow in each 100 ms of a burst, which adds 50 kB/s to
+    /// `usual_rate` from index 200 to 250. `get_delay_ms` takes the index.
+    fn simulate_burst(usual_rate: u64, get_delay_ms: impl Fn(u64) -> u64) -> Vec<bool> {
+        let started_at = Instant::now();
+        let mut limit = InputLimit::new(started_at);
+        let mut states = Vec::from_iter((0..250_u64).map(|index| {
+            let now = started_at + Duration::from_millis(100 * index);
+            let output_bytes = usual_rate / 10 * index + 5000 * index.saturating_sub(200);
+            limit.record_delay(
+                Duration::from_millis(get_delay_ms(index)),
+                output_bytes,
+                now,
+            );
+            limit.get_slow_uplink_rate(None, now).is_some()
+        }));
+        states.split_off(200)
+    }
+
+    #[test]
+    fn jitter_does_not_mark_the_uplink_slow() {
+        for usual_rate in [2000, 20_000, 100_000] {
+            let states = simulate_burst(usual_rate, |index| index * 37 % 120);
+            assert!(!states.contains(&true), "usual_rate = {usual_rate}");
+        }
+    }
+
+    #[test]
+    fn slow_mark_ends_when_its_delay_persists_at_a_steady_output() {
+        let started_at = Instant::now();
+        let mut limit = InputLimit::new(started_at);
+        for index in 0..100 {
+            let now = started_at + Duration::from_millis(100 * index);
+            limit.record_delay(Duration::from_millis(60), 2000 * index, now);
+            assert!(index < 50 || limit.get_slow_uplink_rate(None, now).is_none());
+        }
+    }
+
+    #[test]
+    fn longer_route_does_not_mark_the_uplink_slow() {
+        for usual_rate in [2000, 20_000, 100_000] {
+            let states = simulate_burst(usual_rate, |index| 60 * u64::from(index >= 180));
+            assert!(!states.contains(&true), "usual_rate = {usual_rate}");
+        }
+    }
+
+    #[test]
+    fn delay_that_rises_with_a_burst_marks_the_uplink_slow() {
+        for (usual_ms, burst_ms) in [(0, 60), (60, 400)] {
+            let get_delay_ms = |index| if index > 200 { burst_ms } else { usual_ms };
+            let states = simulate_burst(2000, get_delay_ms);
+            assert!(!states[3..].contains(&false), "usual_ms = {usual_ms}");
+        }
     }
 
     #[test]

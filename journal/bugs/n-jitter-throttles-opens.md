@@ -1,0 +1,29 @@
+# Jitter or a longer route limits a fast client to 13 opens a second
+
+**Found by** an independent model's test, as a regression of `ac4e16c` and `da251a4`. Opens of an unshaped client waited or failed with a false "uplink too slow". **Fixed.**
+
+**Cause.** Any delay of 25 ms above a link's minimum, at an output below 200 kB/s, marked the uplink slow. The build budget then kept the output too low to disprove that.
+
+**Fix.** The client averages the delay at its usual output. It marks the uplink slow only for a delay above three times that baseline plus 25 ms, and for more than a second only if its output rose too.
+While such a queue stands, the baseline is frozen. A mark that rests on a baseline of under eight intervals and a delay below 200 ms ends when the baseline explains it.
+
+| Slowest of 300 opens, in real time | Before (the tester's runs) | After |
+|---|---|---|
+| 40 ms plus 0 to 120 ms of jitter | 24 s | 1.2 to 1.7 s, 6 runs |
+| Round trip rose from 40 to 100 ms, one session | 23 s | 1.1, 1.2 s |
+| From 100 to 160 ms, ten sessions | 46 fail | 2.0, 2.5 s |
+
+| Slow uplinks | Before | After |
+|---|---|---|
+| `slow-client-uplink`: runs with any failed check, and with P3 | 5 and 2 of 28 | 3 and 2 of 28 |
+| 200 opens with `bandwidth_rate = "1.5 Mbit/s"`: median | 4 s | 4.0, 4.1 s |
+| 150 opens behind 512 kbit/s: slowest open, slowest chat (one run) | 23 s, 1.5 s | 20 s, 1.5 s |
+| 150 opens behind 256 kbit/s: failures, slowest chat (one run) | 45, 0.8 s | 55, 1.0 s |
+
+**Wrong turns.** Without the early end, a client that started under jitter marked itself slow before it had a baseline: 8.5 s. Without the freeze, a full uplink's steady output
+passed for the usual one, and its queue became the baseline: chat took 14 s behind 256 kbit/s.
+
+**What remains**, by reading. A delay that rises during a burst, or as a small download starts, still counts as the client's own queue.
+
+**Tests.** `jitter_does_not_mark_the_uplink_slow`, `longer_route_does_not_mark_the_uplink_slow` and `slow_mark_ends_when_its_delay_persists_at_a_steady_output` fail without the fix.
+`delay_that_rises_with_a_burst_marks_the_uplink_slow` fails without the freeze.
