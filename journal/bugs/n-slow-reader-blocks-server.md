@@ -75,3 +75,7 @@ No stream was evicted or refused in the last two columns.
 **Open.** Without free memory there is still no read-ahead, which is the likely cause of the last row. The 101 s in CI fit the third cause: a writer then needs two or three steps of 32 s. But we could not reproduce them in 16 transfers, so that test still only reports.
 
 **Cost.** Slow readers release memory eight times more slowly, and other streams have smaller windows meanwhile. A stopped reader of a long transfer is evicted after up to 512 s, and one that takes 32 KiB in that time only at 100% of the limit.
+
+**A regression.** An independent model's test stopped 300 uploads after 12 MB each, at an exit with 16 MiB. All were within their progress timeout, so the memory stayed above the 80% at which admission refuses, and another user got 92 refusals in a row.
+Above 75% in all, streams with old data are now closed regardless, longest without progress first. One run then had 0 refusals of 130, and eight slow readers at 16 MiB were still not evicted.
+`a_slow_reader_is_evicted_if_it_keeps_admission_refusing` fails without that rule. So a healthy slow stream can still be evicted, but only where the exit would otherwise refuse everybody.

@@ -21,6 +21,9 @@ const MAX_ELASTIC_PERCENT: usize = 50;
 /// Elastic memory and state together. Admission starts to refuse at 80%.
 const MAX_TOTAL_PERCENT: usize = 70;
 
+/// Beyond this total, slow streams are closed too, so that they cannot keep admission refusing.
+const MAX_SLOW_TOTAL_PERCENT: usize = 75;
+
 /// Standing queues need to cover about two scheduler rounds, and no more than one full write per flow.
 /// A transfer that slows down keeps a larger queue for seconds, when new circuits may need the memory.
 const STANDING_QUEUE_SECONDS: f64 = 0.4;
@@ -147,6 +150,8 @@ pub(crate) struct MemoryAccount {
     published_state: usize,
     limit: usize,
     elastic_limit: usize,
+    /// Of all workers.
+    total_state: usize,
 }
 
 impl MemoryAccount {
@@ -172,7 +177,7 @@ impl MemoryAccount {
             publish(&budget.reserved, self.own.reserved, self.published.reserved);
         let total_state = state_bytes + publish(&budget.state, state_bytes, self.published_state);
         (self.published, self.published_state) = (self.own, state_bytes);
-        self.limit = budget.get_limit();
+        (self.limit, self.total_state) = (budget.get_limit(), total_state);
         self.elastic_limit = (self.limit / 100 * MAX_TOTAL_PERCENT)
             .saturating_sub(total_state)
             .min(self.limit / 100 * MAX_ELASTIC_PERCENT);
@@ -208,6 +213,13 @@ impl MemoryAccount {
     pub fn get_stalled_allowance(&self) -> Option<usize> {
         let limit = self.elastic_limit / 100 * MAX_STALLED_PERCENT;
         (self.own.used + self.others.used > limit).then(|| self.compute_own_share(limit))
+    }
+
+    /// Returns what this worker must free for the total to return to [`MAX_SLOW_TOTAL_PERCENT`].
+    pub fn get_slow_excess_bytes(&self) -> Option<usize> {
+        let limit = (self.limit / 100 * MAX_SLOW_TOTAL_PERCENT).saturating_sub(self.total_state);
+        let used = self.own.used + self.others.used;
+        (used > limit).then(|| self.compute_own_share(used - limit))
     }
 
     /// As [`Self::get_spare_bytes`], for a channel of a worker that sends `rate` bytes per second.

@@ -104,6 +104,26 @@ impl Engine {
         holders.sort_by_key(|holder| Reverse(holder.used_bytes));
         let stalled_bytes: usize = holders.iter().map(|holder| holder.used_bytes).sum();
         self.close_holders(holders, stalled_bytes.saturating_sub(allowed_bytes));
+        self.evict_slow_streams();
+    }
+
+    /// Closes streams with old data before admission would refuse others, longest without progress first.
+    fn evict_slow_streams(&mut self) {
+        let Some(excess_bytes) = self.memory.get_slow_excess_bytes() else {
+            return;
+        };
+        let compute_progress_age = |holder: &Holder| match holder.owner {
+            Owner::FarStream(key) => Some(self.streams[key].compute_progress_age(self.now)),
+            Owner::Channel(_) | Owner::ClientStream(_) => None,
+        };
+        let mut holders = self.collect_holders();
+        holders.retain(|holder| {
+            holder.compute_excess_wait() >= STALL_DELAY && compute_progress_age(holder).is_some()
+        });
+        if !holders.is_empty() {
+            holders.sort_by_key(|holder| Reverse(compute_progress_age(holder)));
+            self.close_holders(holders, excess_bytes);
+        }
     }
 
     pub(super) fn synchronize_memory(&mut self) {

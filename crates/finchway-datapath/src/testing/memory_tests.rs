@@ -86,8 +86,8 @@ fn only_the_largest_of_too_many_stalled_uploads_are_reset() {
 }
 
 /// Returns what an exit receives in 20 s of an upload whose server has slowed down to 30 kB/s.
-/// The exit has `memory_limit` bytes during that time.
-fn count_slow_upload_bytes(memory_limit: u64) -> u64 {
+/// The exit has `memory_limit` bytes during that time. Returns `None` if it evicts the stream.
+fn count_slow_upload_bytes(memory_limit: u64) -> Option<u64> {
     let mut case = Case::new(&mut Choices(&[]));
     case.client
         .open_stream(&mut case.network, EXIT, (24 << 20, 1));
@@ -103,23 +103,28 @@ fn count_slow_upload_bytes(memory_limit: u64) -> u64 {
             run_for(case, Duration::from_secs(1));
         }
         let statistics = case.network.nodes[EXIT].shared.sum_statistics();
-        assert_eq!(statistics.eviction_counts, [0, 0]);
-        statistics.received_bytes
+        (statistics.eviction_counts == [0, 0]).then_some(statistics.received_bytes)
     };
-    let previous_bytes = read_slowly(&mut case);
+    let previous_bytes = read_slowly(&mut case).unwrap();
     case.network.nodes[EXIT]
         .shared
         .set_memory_limit(memory_limit);
-    read_slowly(&mut case) - previous_bytes
+    Some(read_slowly(&mut case)? - previous_bytes)
 }
 
 #[test]
 fn a_slow_reader_that_fills_the_memory_for_windows_is_not_evicted() {
-    assert!(count_slow_upload_bytes(16 << 20) > 200_000);
+    assert!(count_slow_upload_bytes(16 << 20).unwrap() > 200_000);
 }
 
 #[test]
 fn a_slow_reader_beyond_its_memory_share_returns_most_credit_to_its_sender() {
-    let byte_count = count_slow_upload_bytes(64 << 20);
+    let byte_count = count_slow_upload_bytes(64 << 20).unwrap();
     assert!(byte_count > 500_000, "byte_count {byte_count}");
+}
+
+#[test]
+fn a_slow_reader_is_evicted_if_it_keeps_admission_refusing() {
+    // The stream holds about 11 MB.
+    assert_eq!(count_slow_upload_bytes(13 << 20), None);
 }
