@@ -138,6 +138,8 @@ pub struct Admission {
     connecting_streams: Pool,
     /// Those of `connecting_streams` that are unlikely to return a descriptor soon.
     pub slow_connects: Pool,
+    /// Those of `slow_connects` that continue after their streams have closed.
+    pub cancelled_opens: Pool,
     serves_streams: AtomicBool,
 }
 
@@ -169,6 +171,7 @@ impl Admission {
             streams: Pool::default(),
             connecting_streams: Pool::default(),
             slow_connects: Pool::default(),
+            cancelled_opens: Pool::default(),
             serves_streams: AtomicBool::new(true),
         })
     }
@@ -336,15 +339,16 @@ impl Admission {
                 .connecting_streams
                 .get_used_count()
                 .saturating_sub(slow_count);
-            // Each will give one descriptor back, and a new stream needs two. If most connects are
-            // slow, the recent ones will be too.
-            let answer = if recent_count >= slow_count.max(2) {
-                ResetReason::Busy
-            } else {
-                ResetReason::Overloaded
-            };
+            let answer = select_stream_answer(recent_count, slow_count);
             StreamRefusal { reason, answer }
         })
+    }
+
+    /// Returns whether the share of `circuit` would not grow if other circuits' streams ended.
+    pub fn has_largest_share(&self, circuit: Holder) -> bool {
+        // Some of its connects may have ended since its refusal.
+        self.descriptors.get_held_count(circuit) > MAX_DESCRIPTORS_PER_CIRCUIT * 7 / 8
+            || self.streams.get_held_count(circuit) >= self.streams.get_used_count()
     }
 
     /// Admits a circuit to a full node for one of its streams, which have nowhere else to go. Other
@@ -547,4 +551,25 @@ fn check_descriptor_limit() -> Result<usize, DaemonError> {
         );
     }
     Ok(limit)
+}
+
+/// Each recent connect will give one descriptor back, and a new stream needs two. If nearly all
+/// connects are slow, the recent ones will be too.
+fn select_stream_answer(recent_count: usize, slow_count: usize) -> ResetReason {
+    if recent_count >= (slow_count / 8).max(2) {
+        ResetReason::Busy
+    } else {
+        ResetReason::Overloaded
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_beside_slow_connects_waits_but_a_steady_flow_of_them_is_refused() {
+        assert_eq!(select_stream_answer(140, 220), ResetReason::Busy);
+        assert_eq!(select_stream_answer(18, 342), ResetReason::Overloaded);
+    }
 }

@@ -21,6 +21,8 @@ pub struct Origin {
     /// Sorted, so that their order is no change.
     authorities: Vec<AuthorityAddress>,
     configured_serial: u32,
+    #[serde(default)]
+    edited_serial: u32,
     /// The last successor that the node had when it first read these settings.
     adopted_serial: u32,
     /// The authorities whose addresses the operator has changed since that successor.
@@ -43,6 +45,7 @@ impl Origin {
         let mut origin = Self {
             authorities,
             configured_serial: settings.get_serial(),
+            edited_serial: settings.edited_serial,
             adopted_serial: settings.edited_serial,
             edited_authorities: BTreeSet::new(),
             confirmed_serial: None,
@@ -57,6 +60,7 @@ impl Origin {
         };
         if previous.authorities == origin.authorities
             && previous.configured_serial == origin.configured_serial
+            && previous.edited_serial == origin.edited_serial
         {
             return previous.clone();
         }

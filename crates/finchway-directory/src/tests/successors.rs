@@ -409,3 +409,21 @@ fn reload_accepts_reordered_authorities() {
         network.adopt_successors(std::slice::from_ref(&successor));
     }
 }
+
+#[test]
+fn signed_file_can_be_edited_back_to_the_first_address() {
+    let ((signers, first), host) = (create_signers(1), Host::new());
+    let (mut moved, mut edited) = (first.clone(), first.clone());
+    moved.authorities[0].address.set_port(2);
+    let successor = sign_successor(&first, &moved, &signers);
+    assert!(
+        open_store(&first, &host)
+            .network
+            .adopt_successors(&[successor])
+    );
+    edited.edited_serial = 1;
+    assert_eq!(
+        open_store(&edited, &host).get_settings().authorities,
+        first.authorities
+    );
+}

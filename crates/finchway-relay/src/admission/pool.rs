@@ -114,6 +114,12 @@ impl Pool {
         usage.lease_count - usage.count_tenths()
     }
 
+    /// Returns the units that `holder` uses, rounded up.
+    pub fn get_held_count(&self, holder: Holder) -> usize {
+        let weight = self.0.lock().by_holder.get(&holder).copied();
+        weight.unwrap_or(0).div_ceil(UNIT_WEIGHT)
+    }
+
     pub fn get_lease_count(&self) -> usize {
         self.0.lock().lease_count
     }

@@ -24,6 +24,8 @@ use crate::{
 
 /// Covers the TCP and TLS handshakes with two lost SYNs.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// For a TCP handshake in an address family that this relay is not listed with.
+const UNLISTED_FAMILY_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl RelayState {
     pub async fn accept_link(
@@ -108,14 +110,12 @@ impl RelayState {
             .filter(|_| matches!(next_hop, NextHop::Endpoint(..)));
         let source = exit.and_then(|exit| exit.select_source(address.ip()));
         let connect = async {
-            let socket = match next_hop {
-                NextHop::Relay(_) => self.connect_relay(identity, address).await?,
-                NextHop::Endpoint(..) => connect_node(address, source).await?,
-            };
-            // Clients take a closed link and then a closed port as proof that the endpoint has stopped.
-            if matches!(next_hop, NextHop::Endpoint(..)) {
-                ignore_stateless_resets(&socket)?;
+            if let NextHop::Relay(_) = next_hop {
+                return self.connect_relay(identity, address).await;
             }
+            let socket = connect_node(address, source).await?;
+            // Clients take a closed link and then a closed port as proof that the endpoint has stopped.
+            ignore_stateless_resets(&socket)?;
             connector
                 .connect_over(socket, identity, Service::Link)
                 .await
@@ -133,34 +133,68 @@ impl RelayState {
         link.map_err(|_| ExtendFailure::Unreachable)
     }
 
-    /// Also tries the relay's other listed addresses. Clients take a refusal as evidence that the relay
-    /// has stopped, so that is the result only if every address with a route refuses.
+    /// Also tries the relay's other listed addresses. Clients take a closed port or another identity as
+    /// evidence that the relay has stopped, so that is the result only if every address gives it.
     async fn connect_relay(
         &self,
         identity: Identity,
         first_address: SocketAddr,
-    ) -> io::Result<TcpStream> {
+    ) -> io::Result<TlsStream> {
         let mut addresses = self
             .known_relays
             .get_addresses(&identity)
             .unwrap_or_default();
         addresses.retain(|&address| address != first_address && !lacks_route(address));
         addresses.insert(0, first_address);
-        let result = race_attempts(addresses, |address| async move {
-            let admit_attempt = || {
-                self.server
-                    .admission
-                    .admit_outgoing_link()
-                    .ok_or(ErrorKind::ResourceBusy)
+        let connect_address = |address| async move {
+            let result = match address == first_address {
+                true => connect_node(address, None).await,
+                false => self.connect_alternative(address).await,
             };
-            let _descriptor = (address != first_address).then(admit_attempt).transpose()?;
-            connect_node(address, None).await
-        });
-        result.await.map_err(|errors| {
-            (errors.into_iter())
-                .min_by_key(|error| error.kind() == ErrorKind::ConnectionRefused)
-                .expect("the last attempt has failed")
-        })
+            result.map(|socket| (address, socket))
+        };
+        let mut errors = Vec::new();
+        while !addresses.is_empty() {
+            let (address, socket) = match race_attempts(addresses.clone(), connect_address).await {
+                Ok(connection) => connection,
+                Err(connect_errors) => {
+                    errors.extend(connect_errors);
+                    break;
+                }
+            };
+            match self
+                .connector
+                .connect_over(socket, identity, Service::Link)
+                .await
+            {
+                Err(error)
+                    if !error
+                        .get_ref()
+                        .is_some_and(|cause| cause.is::<ConnectionRefusal>()) =>
+                {
+                    errors.push(error)
+                }
+                result => return result,
+            }
+            addresses.retain(|&other| other != address);
+        }
+        let shows_absence = |error: &io::Error| {
+            matches!(
+                error.kind(),
+                ErrorKind::ConnectionRefused | ErrorKind::InvalidData
+            )
+        };
+        Err((errors.into_iter().min_by_key(shows_absence)).expect("the last attempt has failed"))
+    }
+
+    async fn connect_alternative(&self, address: SocketAddr) -> io::Result<TcpStream> {
+        let _descriptor =
+            (self.server.admission.admit_outgoing_link()).ok_or(ErrorKind::ResourceBusy)?;
+        let connect = connect_node(address, None);
+        if (self.get_listed_addresses().iter()).any(|own| own.is_ipv6() == address.is_ipv6()) {
+            return connect.await;
+        }
+        connect_unlisted_family(connect).await
     }
 
     /// Closes `link` when the quota runs out, and removes it from the table once it is closed.
@@ -188,5 +222,35 @@ fn classify_connect_error(error: io::Error) -> ExtendFailure {
         Err(ErrorKind::InvalidData) => ExtendFailure::WrongIdentity,
         Err(ErrorKind::ConnectionRefused) => ExtendFailure::NotListening,
         Err(_) => ExtendFailure::Unreachable,
+    }
+}
+
+/// A family that this relay is not listed with may not work here, so a failure of `connect` must not
+/// contradict a closed port at the requested address.
+async fn connect_unlisted_family(
+    connect: impl Future<Output = io::Result<TcpStream>>,
+) -> io::Result<TcpStream> {
+    match timeout(UNLISTED_FAMILY_TIMEOUT, connect).await {
+        Ok(Ok(socket)) => Ok(socket),
+        _ => Err(ErrorKind::ConnectionRefused.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_broken_unlisted_family_does_not_hide_a_stopped_relay() {
+        let silent = timeout(CONNECT_TIMEOUT / 2, connect_unlisted_family(pending())).await;
+        let unreachable = connect_unlisted_family(ready(Err(ErrorKind::HostUnreachable.into())));
+        for result in [silent.unwrap(), unreachable.await] {
+            assert_eq!(
+                classify_connect_error(result.unwrap_err()),
+                ExtendFailure::NotListening
+            );
+        }
     }
 }

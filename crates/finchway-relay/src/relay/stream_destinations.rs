@@ -17,8 +17,9 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use slab::Slab;
 
-/// Fewer streams cannot be the cause of a refusal.
-const MIN_EVICTED_STREAM_COUNT: usize = 8;
+/// Three quarters of a node's connections per address. With fewer streams, a refusal has another
+/// cause, and they may belong to another service that shares the port.
+const MIN_EVICTED_STREAM_COUNT: usize = 96;
 /// A client would otherwise reopen its streams before the exit's next attempt.
 const BLOCK_DURATION: Duration = Duration::from_mins(10);
 const MAX_BLOCKED_ADDRESSES: NonZero<usize> = NonZero::new(4096).unwrap();
@@ -70,7 +71,14 @@ impl StreamDestinations {
             && streams.len() >= MIN_EVICTED_STREAM_COUNT
         {
             streams.iter().for_each(|(_, stream)| stream.abort_stream());
-            table.eviction_times.put(address, Instant::now());
+            let stream_count = streams.len();
+            let previous_time = table.eviction_times.put(address, Instant::now());
+            if previous_time.is_none_or(|time| time.elapsed() >= BLOCK_DURATION) {
+                tracing::warn!(
+                    stream_count,
+                    "reset the streams to a node that refuses this exit's link"
+                );
+            }
             return ExtendFailure::Refused(RefusalReason::ConnectionRate);
         }
         failure

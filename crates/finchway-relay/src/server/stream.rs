@@ -19,6 +19,10 @@ const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
 /// A connect that outlasts the first check also counts as slow.
 const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A few cancelled opens continue, so that a slow lookup is cached for the application's next attempt.
+const MAX_CANCELLED_OPENS: usize = 8;
+const CANCELLED_OPEN_TIMEOUT: Duration = Duration::from_secs(4);
+
 struct StreamPermit {
     _uplink_share: Lease,
     descriptor: Option<Lease>,
@@ -66,20 +70,22 @@ pub fn open_stream(
         connecting,
     } = match result {
         Ok(leases) => leases,
-        // Other clients' detached streams do not count against this circuit's share.
         Err(refusal)
-            if refusal.reason != RefusalReason::PeerShare && server.sweep_detached_streams() =>
+            if (refusal.reason != RefusalReason::PeerShare
+                || !server.admission.has_largest_share(circuit))
+                && server.sweep_detached_streams() =>
         {
             return stream.reject(ResetReason::Busy);
         }
         Err(refusal) => return stream.reject(refusal.answer),
     };
     let slow_connects = server.admission.slow_connects.clone();
+    let cancelled_opens = server.admission.cancelled_opens.clone();
     server.tasks.spawn_control(async move {
         let result = tokio::select! {
             biased;
             result = timeout(OPEN_TIMEOUT, connect) => result,
-            () = wait_for_cancellation(&stream, &slow_connects) => return,
+            () = wait_for_cancellation(|| stream.is_closed(), &slow_connects, &cancelled_opens) => return,
         };
         match result {
             Ok(Ok(socket)) => {
@@ -104,10 +110,36 @@ pub fn open_stream(
     });
 }
 
-async fn wait_for_cancellation(stream: &PendingStream, slow_connects: &Pool) {
+async fn wait_for_cancellation(
+    is_closed: impl Fn() -> bool,
+    slow_connects: &Pool,
+    cancelled_opens: &Pool,
+) {
     sleep(CANCELLATION_CHECK_INTERVAL).await;
     let _lease = slow_connects.acquire_lease(None, usize::MAX, usize::MAX);
-    while !stream.is_closed() {
+    while !is_closed() {
         sleep(CANCELLATION_CHECK_INTERVAL).await;
+    }
+    if let Ok(_lease) = cancelled_opens.acquire_lease(None, MAX_CANCELLED_OPENS, usize::MAX) {
+        sleep(CANCELLED_OPEN_TIMEOUT).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_bounded_number_of_cancelled_opens_outlast_a_slow_lookup() {
+        let (slow_connects, cancelled_opens) = (Pool::default(), Pool::default());
+        let opens = (0..50).map(|_| {
+            let cancellation = wait_for_cancellation(|| true, &slow_connects, &cancelled_opens);
+            timeout(Duration::from_millis(3500), cancellation)
+        });
+        let results = join_all(opens).await;
+        let running_count = results.iter().filter(|result| result.is_err()).count();
+        assert_eq!(running_count, MAX_CANCELLED_OPENS);
     }
 }

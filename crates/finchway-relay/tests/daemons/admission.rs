@@ -406,18 +406,33 @@ async fn a_client_without_streams_gets_none_of_the_reserve_for_moves() {
 /// The exit answers `Busy` when it has begun to give up detached streams.
 #[tokio::test]
 async fn one_circuit_at_its_share_makes_the_exit_give_up_no_streams() {
+    assert_eq!(fill_circuit_share(0).await, ResetReason::Overloaded);
+}
+
+#[tokio::test]
+async fn exit_gives_up_detached_streams_if_other_streams_reduce_a_circuits_share() {
+    assert_eq!(fill_circuit_share(15).await, ResetReason::Busy);
+}
+
+/// Returns the first rejection on one circuit, while another has `other_stream_count` streams.
+async fn fill_circuit_share(other_stream_count: usize) -> ResetReason {
     let mut network = Network::start().await;
     network.relays[2].reload_with(|settings| settings.data_path.bandwidth_rate = Some(50 * 3584));
     let (circuit, mut streams) = (network.build_circuit(3).await, Vec::new());
-    let reason = loop {
+    let other_circuit = network.build_circuit(3).await;
+    loop {
+        let circuit = if streams.len() < other_stream_count {
+            &other_circuit
+        } else {
+            &circuit
+        };
         match network
             .client
-            .open_stream(&circuit, network.echo_address)
+            .open_stream(circuit, network.echo_address)
             .await
         {
             Ok(stream) => streams.push(stream),
             Err(reason) => break reason,
         }
-    };
-    assert_eq!(reason, ResetReason::Overloaded);
+    }
 }

@@ -10,7 +10,7 @@ use finchway_protocol::{
     reason::{ExtendFailure, RefusalReason, ResetReason},
 };
 use finchway_storage::load_or_create_identity_key;
-use finchway_transport::BuildError;
+use finchway_transport::{BuildError, connection_refusal::refuse_connection, tls::Acceptor};
 use tokio::{
     io::copy_bidirectional,
     net::{TcpListener, TcpStream},
@@ -212,6 +212,15 @@ async fn streams_cannot_hold_an_exits_connections_to_an_authority() {
 
 #[tokio::test]
 async fn a_relay_whose_requested_address_refuses_is_reached_at_its_other_one() {
+    assert_reached_at_other_address(false).await;
+}
+
+#[tokio::test]
+async fn a_relay_whose_requested_address_has_another_identity_is_reached_at_its_other_one() {
+    assert_reached_at_other_address(true).await;
+}
+
+async fn assert_reached_at_other_address(has_other_identity: bool) {
     let mut network = Network::start().await;
     let exit = &mut network.relays[2];
     let ipv4_address = exit.interceptor.address;
@@ -246,6 +255,15 @@ async fn a_relay_whose_requested_address_refuses_is_reached_at_its_other_one() {
     let mut circuit = network.build_circuit(2).await;
     forwarder.abort();
     forwarder.await.unwrap_err();
+    if has_other_identity {
+        let listener = reservation.listen(16).unwrap();
+        let acceptor = Acceptor::new(&network.relays[0].key);
+        tokio::spawn(async move {
+            loop {
+                let _ = acceptor.accept(listener.accept().await.unwrap().0).await;
+            }
+        });
+    }
 
     let extend = circuit.extend_to(
         ipv6_address,
@@ -254,4 +272,39 @@ async fn a_relay_whose_requested_address_refuses_is_reached_at_its_other_one() {
         CircuitPurpose::Normal,
     );
     run_with_timeout(extend).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_refused_link_resets_no_streams_of_a_service_that_shares_its_port() {
+    let network = Network::start().await;
+    let listener = TcpListener::bind(LOOPBACK).await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let (stream_circuit, mut streams) = (network.build_circuit(3).await, Vec::new());
+    let open_stream = || network.client.open_stream(&stream_circuit, address);
+    for _ in 0..10 {
+        streams.push(open_stream().await.unwrap());
+        let (mut reader, mut writer) = listener.accept().await.unwrap().0.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut reader, &mut writer).await });
+    }
+    tokio::spawn(async move {
+        loop {
+            let (socket, _) = listener.accept().await.unwrap();
+            socket.readable().await.unwrap();
+            refuse_connection(socket, RefusalReason::ConnectionRate);
+        }
+    });
+    let record = RelayRecord {
+        identity: finchway_protocol::identity::Identity([7; 32]),
+        addresses: vec![address],
+        ..RelayRecord::clone(&network.relays[0].get_record())
+    };
+    let result = extend_circuit(&mut network.build_circuit(3).await, &record).await;
+    assert_eq!(
+        get_failure(result),
+        ExtendFailure::Refused(RefusalReason::ConnectionRate)
+    );
+    for stream in &mut streams {
+        stream.check_echo(100).await;
+    }
+    open_stream().await.unwrap();
 }
