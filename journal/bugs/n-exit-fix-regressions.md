@@ -27,3 +27,6 @@ Each figure after a fix is from one run. The four scripts of the original bugs i
 An address that accepts and stays silent still hides the other; racing whole handshakes would give the peer two links, of which it might keep the loser.
 
 **No bug.** A plain HTTP request is delivered although its application has reset the connection. It has no reply from the proxy to wait for, and plain TCP delivers sent bytes too.
+
+**A flaky test.** On starved cores, an open in `streams_that_act_as_links_do_not_block_their_exits_link` failed once in 20 runs, and never in 289 more.
+By reading, the tests' client took a `Blocked` event before the answer for a reset. It now skips that event.

@@ -78,7 +78,14 @@ impl TestClient {
 impl TestStream {
     pub async fn attach_to(&mut self, circuit: &Circuit) -> Result<(), ResetReason> {
         self.handle.attach_to(circuit);
-        match run_with_timeout(self.handle.receive_event()).await {
+        let event = loop {
+            match run_with_timeout(self.handle.receive_event()).await {
+                // These precede the answer if the circuit has a queue.
+                StreamEvent::Blocked | StreamEvent::Backlogged => {}
+                event => break event,
+            }
+        };
+        match event {
             StreamEvent::Opened => Ok(()),
             StreamEvent::OpenFailed(reason) => Err(reason),
             _ => Err(ResetReason::ConnectionReset),
