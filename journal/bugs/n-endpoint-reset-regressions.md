@@ -14,6 +14,8 @@ With 0.1 s of loss or a paused client around the kill, no reset came in 60 s; th
 **Cost.** A user whose endpoint's old address refuses connections has two minutes to correct it, not 15.
 The reset is still late, so the README lists it, with `stream_of_a_killed_endpoint_is_reset_promptly_although_its_link_timed_out`.
 
+That change lost sessions and was [undone](n-closed-port-timeout.md).
+
 ## A router's reset stalled sessions for 2.5 s
 
 A NAT router that has lost its table answers with resets without the ACK flag. The filter dropped them, and each exit kept its dead link until the heartbeat timeout.

@@ -5,7 +5,6 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    ops::Range,
     time::{Duration, Instant},
 };
 
@@ -90,8 +89,6 @@ pub struct Absence {
     pub reporter_count: usize,
     /// The node's own host has closed a link, so the reports do not concern another host.
     pub has_closed_link: bool,
-    /// For how long relays have kept finding the node's port closed.
-    pub closed_port_duration: Duration,
 }
 
 struct Failure {
@@ -103,8 +100,6 @@ struct Failure {
     absence: Option<AbsenceSeries>,
     /// Those of them that prove a stopped process. No other cause may confirm or verify them.
     closed_port: Option<AbsenceSeries>,
-    /// From the first to the last report of a closed port, with gaps under [`MAX_REPORT_INTERVAL`].
-    closed_port_period: Option<Range<Instant>>,
     /// The node has closed a link or announced its shutdown since its last handshake.
     has_closed_link: bool,
     /// The first relay that reported a failed handshake, and whether another one has since.
@@ -305,8 +300,6 @@ impl Health {
             is_lasting: series.reports.last_time - series.reports.first_time >= CONFIRMATION_TIME,
             reporter_count: series.reporters.len(),
             has_closed_link: failure.has_closed_link,
-            closed_port_duration: (failure.closed_port_period.as_ref())
-                .map_or(Duration::ZERO, |period| period.end - period.start),
         })
     }
 
@@ -397,7 +390,6 @@ impl Failure {
             reports: Reports::new(step, now),
             absence: None,
             closed_port: None,
-            closed_port_period: None,
             has_closed_link: false,
             build_reporter: None,
             probe_count: 0,
@@ -426,9 +418,7 @@ impl Failure {
             *has_other |= *first_reporter != step.from;
         }
         match cause {
-            Cause::Build(Refused(_)) => {
-                (self.absence, self.closed_port, self.closed_port_period) = (None, None, None)
-            }
+            Cause::Build(Refused(_)) => (self.absence, self.closed_port) = (None, None),
             Cause::Teardown | Cause::InvalidReport | Cause::Build(Unreachable) => {}
             // The previous relay's directory lacks the node.
             Cause::Build(NotPermitted) if step.position < ENDPOINT_POSITION => {}
@@ -453,9 +443,6 @@ impl Failure {
                 add_report(&mut self.absence);
                 if failure == ExtendFailure::NotListening {
                     add_report(&mut self.closed_port);
-                    let period = &mut self.closed_port_period;
-                    period.take_if(|period| now - period.end >= MAX_REPORT_INTERVAL);
-                    period.get_or_insert(now..now).end = now;
                 }
             }
         }
@@ -468,7 +455,6 @@ impl Failure {
     /// so after a refusal the probes double with each round trip, as in TCP's slow start.
     fn record_success(&mut self) -> bool {
         self.has_closed_link = false;
-        self.closed_port_period = None;
         self.success_count += 1;
         self.probe_credit += 2;
         self.cause.get_refusal().is_none() || self.success_count >= RECOVERY_SUCCESS_COUNT

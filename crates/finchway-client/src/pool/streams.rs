@@ -35,8 +35,6 @@ const MIN_REFUSAL_TIMEOUT: Duration = Duration::from_millis(400);
 /// teardown, the application has its reset within a minute.
 const EXIT_RESUME_TIMEOUT: Duration = Duration::from_secs(55);
 const ENDPOINT_RESUME_TIMEOUT: Duration = Duration::from_mins(15);
-/// For how long a stream waits at a closed port if its endpoint may only have changed its address.
-const CLOSED_PORT_TIMEOUT: Duration = Duration::from_mins(2);
 /// How long the reset of an abandoned stream is offered while the client is online. An exit keeps a
 /// detached stream for as long.
 const RESET_TIMEOUT: Duration = Duration::from_mins(15);
@@ -449,11 +447,7 @@ fn check_absence(
         }
         _ if !stream.destination.is_endpoint() && stream.is_pinned => StreamError::ExitStopped,
         _ if !stream.destination.is_endpoint() => return Ok(()),
-        ExtendFailure::NotListening
-            if absence.has_closed_link || absence.closed_port_duration >= CLOSED_PORT_TIMEOUT =>
-        {
-            StreamError::EndpointStopped
-        }
+        ExtendFailure::NotListening if absence.has_closed_link => StreamError::EndpointStopped,
         // The endpoint may still have the stream, perhaps at another address.
         _ if stream.has_opened || stream.abandoned_at.is_some() => return Ok(()),
         ExtendFailure::NotListening => StreamError::EndpointStopped,
