@@ -7,7 +7,7 @@ use std::{
 
 use finchway_scheduler::RateMeter;
 
-use super::downlink::REPORT_INTERVAL;
+use super::{downlink::REPORT_INTERVAL, initial_window::BURST_WINDOW_BYTES};
 use crate::table::StreamKey;
 
 /// A request is held no longer, so that its answer can begin within a second.
@@ -17,7 +17,8 @@ const MAX_DELAY: Duration = Duration::from_millis(700);
 /// bounds the queue to as many round trips if downloads suddenly follow small answers.
 const ANSWER_COUNT: f64 = 8.0;
 
-/// The windows of the requests that skip the queue within this time pass the downlink in this time.
+/// The windows of the requests that skip the queue within this time pass the downlink in this time,
+/// or a slow one in twice this time.
 const UNHELD_DURATION: Duration = Duration::from_millis(35);
 
 /// Requests that have arrived at a steady rate for about this long are no surge.
@@ -55,7 +56,9 @@ impl RequestQueue {
     pub fn admit_unheld_request(&mut self, window_bytes: usize, rate: f64, now: Instant) -> bool {
         // Held ones count too, so that only the start of a surge passes.
         self.unheld_windows.record_amount(window_bytes as f64, now);
-        self.unheld_windows.get_rate(now) <= rate
+        // On a slow downlink, one window of `BURST_WINDOW_BYTES` would otherwise count as a surge.
+        let burst_rate = 2.0 * BURST_WINDOW_BYTES as f64 / UNHELD_DURATION.as_secs_f64();
+        self.unheld_windows.get_rate(now) <= burst_rate.min(2.0 * rate).max(rate)
     }
 
     /// Takes a request whose `window_bytes` admit a first flight. Returns whether such requests have

@@ -376,11 +376,11 @@ impl ServerWindows {
         );
         let has_paused =
             pause >= stream.refills.get_timeout() && input.buffer.get_unread_bytes() == 0;
+        // `predict_answer` resets the size of the latest answer.
+        let had_small_answer = stream.has_small_answer();
         let is_waking = if pause >= IDLE_DURATION {
             let (size, rate) = (input.buffer.get_size(), self.limits.rate);
-            !(has_paused
-                && stream.has_small_answer()
-                && self.requests.admit_unheld_request(size, rate, now))
+            !(has_paused && had_small_answer && self.requests.admit_unheld_request(size, rate, now))
         } else {
             has_paused && stream.has_large_answer()
         };
@@ -399,7 +399,7 @@ impl ServerWindows {
         if is_waking {
             let size = input.buffer.get_size();
             stream.expects_full_answer = size >= BURST_WINDOW_BYTES
-                && !stream.has_small_answer()
+                && !had_small_answer
                 && self.requests.detect_surge(size, self.limits.rate, now);
             if stream.expects_full_answer && now - stream.connected_at >= IDLE_WINDOW_DELAY {
                 self.anticipate_load(now);

@@ -668,6 +668,34 @@ fn an_interactive_request_is_held_only_in_a_surge() {
 }
 
 #[test]
+fn requests_after_small_answers_are_not_charged_their_whole_windows() {
+    let mut exit = Exit::new();
+    exit.initial_window_bytes = 12 * SEGMENT_BYTES;
+    let keys = [(); 20].map(|()| exit.send_request(10, 200));
+    exit.run_for(4000);
+    for key in keys {
+        exit.repeat_request(key, 200);
+    }
+    exit.run_for(50);
+    assert!(!keys.iter().any(|&key| exit.is_request_held(key)));
+}
+
+#[test]
+fn a_single_interactive_request_is_no_surge_on_a_slow_downlink() {
+    let mut exit = Exit::new();
+    exit.initial_window_bytes = 12 * SEGMENT_BYTES;
+    let keys = [(); 3].map(|()| exit.send_request(10, 200));
+    exit.run_for(3000);
+    exit.servers
+        .set_rate(400_000.0, &exit.downlink.get_budget(), exit.now);
+    for key in keys {
+        exit.repeat_request(key, 200);
+    }
+    assert!(!exit.is_request_held(keys[0]));
+    assert!(exit.is_request_held(keys[2]));
+}
+
+#[test]
 fn a_window_that_never_closes_reports_its_delay() {
     let mut exit = Exit::new();
     let key = exit.send_request(10, ENDLESS);
