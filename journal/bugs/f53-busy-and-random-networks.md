@@ -40,8 +40,38 @@ because their stream had been idle for 2 s.
 The 20 runs are ten unused seeds on both kernels. The margin is too thin for `must_pass`. Clearing the stale expiry left unused charges uncounted, so a turn now restarts it.
 `an_interactive_request_is_held_only_in_a_surge` fails without its rule, and `the_expiry_of_an_earlier_charge_leaves_that_of_the_next_turn` passes. Only the scenario covers the unused rate.
 
-**It is open again.** On Linux 6.1, `5b0b9d7` added 55 to 178 ms in four of seven runs. A later commit with that change reverted added 100 and 143 ms in two of three.
-Of 21 runs of builds up to `7e30388`, three of them with a draft of that change, one added 54 ms and the others passed. We did not find the cause, and cannot rule out that `5b0b9d7` contributes. Its P3 is an expected failure.
+### A regression: one request counted as a surge
+
+A sweep before the release added 55 to 178 ms in six of ten runs, against one failure in 21 before. We first suspected the uplink's new test for a queue per flow, but the delay remained without it.
+
+**Cause.** The slow probes met no queue, so we logged each held request. Since `7e30388`, a stream that opens alone gets a window of 16,896 bytes. At 5 Mbit/s, one such window fills the allowance of 35 ms
+for requests that skip the queue. So single chat requests, and the probes just after them, were held again: 140 to 211 requests a run, of which 66 were first requests.
+That commit also meant to exempt streams with a small last answer from a charge of their whole window, but read the answer's size after it had been reset.
+
+**Fix.** The allowance covers two such windows, up to 70 ms of the line, and the size is read first.
+
+| Nine runs each, Linux 6.1 | Runs that fail P3 | Loaded p99 over each flow's idle median, ms | Slowest probe, ms |
+|---|--:|--:|--:|
+| `9feb52e` | 0 | 31-59 | 319 |
+| `7bc9ccb`, before the regression | 0 | 30-57 | 712 |
+| `61f8337` | 3 | 40-311 | 706 |
+| `707a2dd` | See below | 33-86 | 724 |
+| The size read first, and each request counted as a small window | See below | 36-56 | 112 |
+| **The fix** | 0 | 30-47 | 137 |
+| The fix on Linux 6.12, with other seeds | 0 | 35-43 | 124 |
+
+Counting small windows would let four times as many requests of a real surge pass, so we did not keep it. We ran nothing in real time.
+
+**The scenario's own figure is now too low.** By `707a2dd`, a few probes' first answers take an extra round trip, probably because `100cc97` gives more streams the least window.
+That raises the idle p99, which the check subtracts, from about 8 ms to 14-377, so the added delay is often negative. The table's third column does not subtract it.
+
+**Tests.** `a_single_interactive_request_is_no_surge_on_a_slow_downlink` and `requests_after_small_answers_are_not_charged_their_whole_windows` both fail without the fix.
+
+**Cost.** Below 8 Mbit/s, chats that become downloads together can queue up to 35 ms more, by calculation. In three runs each, `wake-all:symmetric-4` and `repeated-wake` passed, and `staggered-wake` added 49 to 66 ms instead of 113 to 117.
+
+**Open: a held request can wait for 0.7 s.** In some runs, from about 20 s into the load, the pacer of turns admits no request until its timeout. Single probes of `9feb52e` had the same delay. We did not find what keeps the pacer in debt.
+A stream's first request is always held. With the chats starting 28 s into the load, on the draft that counted small windows, eight first requests waited over 40 ms, and up to 693, in one of six runs.
+The scenario's P3 stays an expected failure, but it covers only the probes, which are now rarely held. No test checks those first requests.
 
 ## The busy relays
 

@@ -23,3 +23,8 @@ There, two of five runs had over 300 teardowns. In both, the guard's [estimate h
 
 With that fixed, and no timer changed, six runs on two cores had no teardown. With a draft of the fix and ten networks on one core, four of five runs still had 3 to 21.
 Those guards held 81 to 114 circuits, and we did not trace them.
+
+On `61f8337`, four more runs shared three cores with other work. Their 28 pauses caused no teardown, and no gap over 1.93 s. We did not repeat the overload of one core.
+
+That case stays **open**, and the README lists it. Before the fix, streams stalled for up to 7.6 s. The tester's guess is untested: a notice's probe waits behind its own circuit's bulk for longer than the 2.8 s that it is allowed.
+CI has no test for it, because it has shown only with several real-time networks on too few cores.
