@@ -182,8 +182,8 @@ impl Endpoint {
 
     /// Rejects new streams, and waits up to `shutdown_timeout` for the open ones to finish.
     pub async fn shut_down(&self) {
-        let shutdown_timeout = self.0.settings.read().shutdown_timeout;
-        self.0.server.drain_circuits(shutdown_timeout).await;
+        let get_timeout = || self.0.settings.read().shutdown_timeout;
+        self.0.server.drain_circuits(get_timeout).await;
     }
 }
 

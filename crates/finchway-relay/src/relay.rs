@@ -177,8 +177,8 @@ impl Relay {
     /// and until the streams that exit here have finished.
     pub async fn shut_down(&self) {
         let state = &self.0;
-        let shutdown_timeout = state.settings.read().shutdown_timeout;
-        state.server.drain_circuits(shutdown_timeout).await;
+        let get_timeout = || state.settings.read().shutdown_timeout;
+        state.server.drain_circuits(get_timeout).await;
     }
 }
 

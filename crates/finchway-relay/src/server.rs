@@ -31,7 +31,7 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::{
     sync::Notify,
-    time::{interval, timeout},
+    time::{Instant, interval},
 };
 
 use self::{circuit::PendingHandshake, tasks::Tasks, tls_pacer::TlsPacer};
@@ -212,24 +212,26 @@ impl Server {
         status
     }
 
-    /// Asks clients to move, and waits until they have or until `shutdown_timeout`.
-    pub async fn drain_circuits(&self, shutdown_timeout: Duration) {
+    /// Asks clients to move, and waits until they have or until `shutdown_timeout`, which a reload
+    /// can change in the meantime.
+    pub async fn drain_circuits(&self, get_timeout: impl Fn() -> Duration) {
         self.is_shutting_down.store(true, Ordering::Relaxed);
-        let wait_until_empty = async {
-            let mut poll_timer = interval(DRAIN_POLL_INTERVAL);
-            while self.admission.get_circuit_count() > 0 || self.has_streams() {
-                // Repeated for circuits that complete their handshake in the meantime.
-                self.data_path.announce_shutdown();
-                poll_timer.tick().await;
+        let start_time = Instant::now();
+        let mut poll_timer = interval(DRAIN_POLL_INTERVAL);
+        while self.admission.get_circuit_count() > 0 || self.has_streams() {
+            // Repeated for circuits that complete their handshake in the meantime.
+            self.data_path.announce_shutdown();
+            let shutdown_timeout = get_timeout();
+            if start_time.elapsed() >= shutdown_timeout {
+                let status = self.data_path.get_status();
+                tracing::warn!(
+                    "shutdown_timeout of {shutdown_timeout:?} has expired; resetting {} circuits and {} streams",
+                    status.circuit_count,
+                    status.stream_count
+                );
+                return;
             }
-        };
-        if timeout(shutdown_timeout, wait_until_empty).await.is_err() {
-            let status = self.data_path.get_status();
-            tracing::warn!(
-                "shutdown_timeout of {shutdown_timeout:?} has expired; resetting {} circuits and {} streams",
-                status.circuit_count,
-                status.stream_count
-            );
+            poll_timer.tick().await;
         }
     }
 }

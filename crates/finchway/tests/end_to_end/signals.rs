@@ -117,6 +117,23 @@ fn exit_drains_until_its_last_stream_ends() {
 }
 
 #[test]
+fn reload_during_a_drain_applies_shutdown_timeout() {
+    let testnet = Testnet::start_minimal();
+    let exit = testnet.get_node("exit0");
+    let reload_exit = |changes| reload_with_signal(exit, changes, "reloaded the configuration");
+    reload_exit("shutdown_timeout = '10 min'");
+    let stream = testnet.open_stream(start_echo_server());
+    assert_echoes(&stream, b"open");
+
+    send_signal(exit.pid, Signal::TERM);
+    wait_until("the exit drains", || {
+        !finchway_metrics::is_ready(exit.metrics_address)
+    });
+    reload_exit("shutdown_timeout = '1 s'");
+    wait_until("the exit exits", || !is_running(exit.pid));
+}
+
+#[test]
 fn exit_resets_its_streams_at_the_shutdown_timeout() {
     let testnet = Testnet::start_minimal();
     let exit = testnet.get_node("exit0");
