@@ -122,6 +122,8 @@ fn run_life_cycle<D: Daemon>(config_path: &Path, start_daemon: impl Start<D>) ->
     if !data_directory.flush_writes(flush_timeout) {
         warn!("exiting with unsaved state, because the disk is full or does not respond");
     }
+    // The final writes may have needed the same inode.
+    StatusServer::reserve_inode(&data_directory);
     // Dropping it would wait for a stalled disk without a limit.
     std::mem::forget(data_directory);
     Ok(())

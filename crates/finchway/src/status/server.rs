@@ -72,6 +72,12 @@ impl StatusServer {
         Ok(server)
     }
 
+    /// Keeps the socket's inode for the next start. It is free only once the runtime has dropped
+    /// the listener.
+    pub fn reserve_inode(data_directory: &DataDirectory) {
+        let _ = data_directory.create_empty_file(INODE_RESERVE_FILE_NAME);
+    }
+
     fn get_socket_path(&self) -> PathBuf {
         self.data_directory.get_path().join(SOCKET_FILE_NAME)
     }
@@ -80,9 +86,6 @@ impl StatusServer {
 impl Drop for StatusServer {
     fn drop(&mut self) {
         let _ = fs::remove_file(self.get_socket_path());
-        let _ = self
-            .data_directory
-            .create_empty_file(INODE_RESERVE_FILE_NAME);
     }
 }
 

@@ -55,6 +55,10 @@ fn guards_and_quota_survive_a_full_disk_and_a_crash() {
 
 #[test]
 fn daemon_restarts_on_a_disk_without_free_inodes() {
+    assert_restarts_without_free_inodes(false);
+}
+
+fn assert_restarts_without_free_inodes(is_full_before_stop: bool) {
     run_in_namespaces(|| {
         let (server, testnet) = (start_echo_server(), Testnet::start(&[]));
         let client = testnet.get_node("client0");
@@ -64,10 +68,20 @@ fn daemon_restarts_on_a_disk_without_free_inodes() {
             data_directory.display()
         ));
         edit_config(client, "data_directory = 'disk'");
-        restart_under(&[], "client", client).stop(Signal::TERM);
+        let mut process = restart_under(&[], "client", client);
         let create_file = |index: usize| fs::write(data_directory.join(index.to_string()), "");
+        if is_full_before_stop {
+            assert_echoes(&testnet.open_stream(server), &PAYLOAD[..1000]);
+            assert!((0..32).try_for_each(create_file).is_err());
+        }
+        process.stop(Signal::TERM);
         assert!((0..32).try_for_each(create_file).is_err());
         let _process = start_under(&[], "client", client);
         assert_echoes(&testnet.open_stream(server), &PAYLOAD[..1000]);
     });
+}
+
+#[test]
+fn daemon_restarts_after_the_inodes_ran_out_while_it_was_running() {
+    assert_restarts_without_free_inodes(true);
 }
