@@ -159,3 +159,14 @@ fn open_removes_temporary_files_only() {
         assert_eq!(root.path().join(name).exists(), is_kept, "{name}");
     }
 }
+
+/// A known issue. See `journal/bugs/n-temporary-files-remain.md`.
+#[test]
+#[should_panic(expected = "the temporary file remains")]
+fn open_removes_a_temporary_file_whose_suffix_has_no_capital() {
+    let root = tempdir().unwrap();
+    let path = root.path().join(".network-origin.json.4oz12u");
+    fs::write(&path, "content").unwrap();
+    DataDirectory::open(root.path()).unwrap();
+    assert!(!path.exists(), "the temporary file remains");
+}

@@ -25,3 +25,34 @@ impl ResetMonitor {
             && socket.read_tcp_info().is_ok_and(|info| info.is_recovering)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::IoSlice;
+
+    use super::*;
+    use crate::testing::memory_socket::{Wire, WireSettings};
+
+    /// A known issue. See `journal/bugs/n-distant-router-reset.md`.
+    #[test]
+    #[should_panic(expected = "the reset has not been detected")]
+    fn first_reset_of_a_router_is_detected_at_the_next_timer() {
+        let (wire, [socket, _peer]) = Wire::create_pair(0, WireSettings::default());
+        let set_counts = |received_count, dropped_count| {
+            let counts = SegmentCounts {
+                received_count,
+                dropped_count,
+            };
+            wire.set_filtered_segment_counts(0, counts);
+        };
+        set_counts(10, 0);
+        let mut monitor = ResetMonitor::new(&*socket).unwrap();
+        socket.write(&[IoSlice::new(b"cell")]).unwrap();
+        // The peer's last segment arrives, and then the reset that answers the write.
+        set_counts(11, 1);
+        assert!(
+            monitor.detect_reset(&*socket),
+            "the reset has not been detected"
+        );
+    }
+}
