@@ -40,3 +40,4 @@ A model that wrote none of these checked them.
 | `first_run_with_a_clock_that_is_behind_inflates_no_age` | A slow clock from the start | Stricter: it now asserts |
 | `tcp_socket_on_standard_output_ends_as_the_stream_does_after_all_data` | A broken download ends in a reset | It had expected [a false end of file](n-connect-reset-under-supervisor.md) |
 | Two tests of invalid header lines | Lines that can affect the length | The rule itself became narrower. They cover more lines, and a new test covers the others |
+| `exit_with_short_connections_stays_below_its_ceiling` | Asserts 103.3%; it only reported 100% | Stricter, since it can now fail. It is too short to show the old excess, which a unit test does |

@@ -1,6 +1,6 @@
 //! Results of interactive and fetch workloads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -58,6 +58,13 @@ impl LatencyReport {
             let [_, idle_excess, loaded_excess]: [Distribution; 3] =
                 split_phases(records, timeline)
                     .map(|exchanges| exchanges.map(get_excess).collect());
+            // A first answer may meet a small window. That must not excuse a queue under load.
+            let ([_, idle_exchanges, _], mut flow_indexes) =
+                (split_phases(records, timeline), BTreeSet::new());
+            let later_excess: Distribution = idle_exchanges
+                .filter(|exchange| !flow_indexes.insert(exchange.flow_index))
+                .map(get_excess)
+                .collect();
             // Failures in the idle phase must not make the difference negative.
             let subtract_idle = |loaded_ms: f64, idle_ms: f64| {
                 if idle_ms.is_infinite() {
@@ -72,7 +79,8 @@ impl LatencyReport {
                 loaded_ms,
                 idle_over_bare_p50_ms: idle_ms.p50 - bare_ms.p50,
                 added_p50_ms: subtract_idle(loaded_excess.p50, idle_excess.p50),
-                added_p99_ms: subtract_idle(loaded_excess.p99, idle_excess.p99),
+                added_p99_ms: subtract_idle(loaded_excess.p99, idle_excess.p99)
+                    .max(loaded_excess.p99 - later_excess.p99),
             }
         };
         let completed = records
@@ -149,6 +157,34 @@ mod tests {
     use crate::records::ExchangeTiming;
     use crate::scenario::Phases;
 
+    fn create_exchange(flow_index: usize, start_time: Duration, latency_ms: u64) -> Exchange {
+        let end_time = start_time + Duration::from_millis(latency_ms);
+        let timing = Some(ExchangeTiming {
+            start_time,
+            first_byte_time: end_time,
+            end_time,
+        });
+        Exchange {
+            flow_index,
+            scheduled_time: start_time,
+            timing,
+        }
+    }
+
+    #[test]
+    fn slow_first_answer_does_not_hide_a_queue() {
+        let timeline = Timeline::new(&Phases::default());
+        let (idle_time, loaded_time) = (timeline.idle.start, timeline.loaded.start);
+        let mut records = WorkloadRecords::default();
+        for (start_time, latency_ms) in [(idle_time, 250), (idle_time, 125), (loaded_time, 250)] {
+            records
+                .exchanges
+                .push(create_exchange(0, start_time, latency_ms));
+        }
+        let report = LatencyReport::new(&records, &timeline, false);
+        assert_eq!(report.completion.added_p99_ms, 125.0);
+    }
+
     #[test]
     fn long_path_does_not_hide_a_queue_on_a_short_one() {
         let timeline = Timeline::new(&Phases::default());
@@ -160,17 +196,9 @@ mod tests {
             (1, idle_time, 125),
             (1, loaded_time, 250),
         ] {
-            let end_time = start_time + Duration::from_millis(latency_ms);
-            let timing = Some(ExchangeTiming {
-                start_time,
-                first_byte_time: end_time,
-                end_time,
-            });
-            records.exchanges.push(Exchange {
-                flow_index,
-                scheduled_time: start_time,
-                timing,
-            });
+            records
+                .exchanges
+                .push(create_exchange(flow_index, start_time, latency_ms));
         }
         let compute_added_p99 = |records: &WorkloadRecords, has_unequal_paths| {
             LatencyReport::new(records, &timeline, has_unequal_paths)
