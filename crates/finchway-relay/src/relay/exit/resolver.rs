@@ -184,19 +184,26 @@ impl Resolver {
         loop {
             let question = self.unanswered_question.lock().take();
             if question.is_none() && self.get_outage().is_none() {
-                let probe_once = async {
+                let mut is_probing = false;
+                let probe = async {
                     if self.resolved_question.lock().is_some()
                         && !self.has_probed_servers.swap(true, Relaxed)
                     {
-                        let _ = self.query_random_names().await;
+                        is_probing = true;
+                        self.probe_servers().await;
+                        is_probing = false;
                     }
                     std::future::pending().await
                 };
                 tokio::select! {
                     biased;
-                    () = self.health_check_due.notified() => continue,
-                    () = probe_once => {}
+                    () = self.health_check_due.notified() => {}
+                    () = probe => {}
                 }
+                if is_probing {
+                    self.has_probed_servers.store(false, Relaxed);
+                }
+                continue;
             }
             // The operator of an exit without streams may have corrected the files.
             if self.get_config().is_from_files() {
@@ -232,7 +239,18 @@ impl Resolver {
         }
     }
 
-    /// Succeeds if a name server answers for a name that no cache has.
+    /// Returns once a name server has answered for a random name. Retries with exponential backoff.
+    async fn probe_servers(&self) {
+        let mut retry_delay = HEALTH_CHECK_INTERVAL;
+        while !self.has_unrestricted_server.load(Relaxed)
+            && self.query_random_names().await.is_err()
+        {
+            sleep(retry_delay).await;
+            retry_delay *= 2;
+        }
+    }
+
+    /// Succeeds if a name server answers for a name that no cache has. Causes no failover.
     async fn query_random_names(&self) -> Result<(), String> {
         let names = HEALTH_CHECK_DOMAINS.map(|domain| {
             let label = format!("{:016x}", rand::random::<u64>());
@@ -241,7 +259,7 @@ impl Resolver {
         let queries = names
             .iter()
             .flatten()
-            .map(|name| Box::pin(self.query_servers(name, &[RecordType::A])));
+            .map(|name| Box::pin(self.race_servers(name, &[RecordType::A])));
         select_ok(Vec::from_iter(queries)).await?;
         self.has_unrestricted_server.store(true, Relaxed);
         Ok(())
@@ -294,6 +312,19 @@ impl Resolver {
 
     /// Returns the first answer, or else each server's failure as text.
     async fn query_servers(&self, name: &Name, types: &[RecordType]) -> Result<Answer, String> {
+        let (answer, failover_server) = self.race_servers(name, types).await?;
+        if let Some(server) = failover_server {
+            *self.failover.lock() = Some((server, Instant::now() + FAILOVER_DURATION));
+        }
+        Ok(answer)
+    }
+
+    /// Returns the first answer, and its server unless that was asked first.
+    async fn race_servers(
+        &self,
+        name: &Name,
+        types: &[RecordType],
+    ) -> Result<(Answer, Option<SocketAddr>), String> {
         let config = self.get_config();
         let mut servers = config.name_servers.clone();
         if let Some((preferred_server, expires_at)) = *self.failover.lock()
@@ -330,13 +361,10 @@ impl Resolver {
                 Ok::<_, String>((server, Answer::default()))
             })?,
         };
-        if Some(server) != first_server {
-            *self.failover.lock() = Some((server, Instant::now() + FAILOVER_DURATION));
-        }
         if self.outage.lock().take().is_some() {
             tracing::info!("the exit resolves host names again");
         }
-        Ok(answer)
+        Ok((answer, (Some(server) != first_server).then_some(server)))
     }
 
     /// Fails if `server` denies `name` only because it denies every name.

@@ -633,3 +633,44 @@ async fn cache_that_refuses_other_names_from_the_start_is_an_outage() {
     let has_outage = detect_outage(Mode::SingleName, Duration::from_millis(500)).await;
     assert!(has_outage, "hidden outage");
 }
+
+#[tokio::test]
+async fn probe_that_the_first_server_refuses_causes_no_failover() {
+    let first = NameServer::start(Mode::SingleName).await;
+    let second = NameServer::start(Mode::Answering).await;
+    let resolver = create_resolver(&[&first, &second]);
+    resolver.query_random_names().await.unwrap();
+    assert_eq!(*resolver.failover.lock(), None);
+}
+
+#[tokio::test]
+async fn failed_or_cancelled_probe_is_repeated() {
+    let check_repetition = async |mode| {
+        let server = NameServer::start(mode).await;
+        let resolver = create_resolver(&[&server]);
+        resolver.resolve_host("a.test").await.unwrap();
+        // Two names, and two attempts for each if it is refused.
+        let probe_query_count = if mode == Mode::SingleName { 4 } else { 2 };
+        server.query_count.store(0, Relaxed);
+        let repair_server = async {
+            while server.query_count.load(Relaxed) < probe_query_count {
+                sleep(Duration::from_millis(10)).await;
+            }
+            *server.mode.lock() = Mode::Answering;
+            if mode == Mode::SilentForOtherNames {
+                resolver.health_check_due.notify_one();
+            }
+            while !resolver.has_unrestricted_server.load(Relaxed) {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::select! {
+            () = resolver.check_health() => {}
+            result = timeout(Duration::from_secs(60), repair_server) => result.unwrap(),
+        }
+    };
+    tokio::join!(
+        check_repetition(Mode::SingleName),
+        check_repetition(Mode::SilentForOtherNames)
+    );
+}
