@@ -30,6 +30,15 @@ impl ConnectionSlots {
         }
     }
 
+    pub fn is_full(&self) -> bool {
+        self.permits.available_permits() == 0
+    }
+
+    /// Evicts no connection.
+    pub async fn wait_for_free_slot(&self) {
+        drop(self.permits.acquire().await);
+    }
+
     /// Waits until a slot is free, or until the oldest evictable connection is old enough.
     pub async fn reserve_slot(&mut self) -> ConnectionSlot {
         while let Some((started_at, eviction)) = self.evictions.front() {

@@ -41,12 +41,14 @@ pub fn get_slot_count() -> usize {
     *MAX_PERMIT_COUNT + REJECTION_SLOTS
 }
 
+/// Takes the oldest [`RevocablePermit`].
+pub fn revoke_permit() -> Option<DescriptorPermit> {
+    let (_, (permit, revocation)) = REVOCABLE_PERMITS.lock().pop_first()?;
+    revocation.cancel();
+    Some(permit)
+}
+
 pub fn acquire_descriptor() -> Result<DescriptorPermit, DescriptorShortage> {
-    let revoke_permit = || {
-        let (_, (permit, revocation)) = REVOCABLE_PERMITS.lock().pop_first()?;
-        revocation.cancel();
-        Some(permit)
-    };
     let permit = PERMITS.try_acquire().ok().or_else(revoke_permit);
     permit.ok_or_else(|| {
         tracing::warn!("{DescriptorShortage}; raise it with `ulimit -n` or LimitNOFILE");

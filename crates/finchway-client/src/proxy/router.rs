@@ -13,11 +13,12 @@ use futures_util::{
 use tokio::{
     net::TcpStream,
     sync::{Mutex, oneshot},
+    time::timeout,
 };
 
 use super::{
     Credentials, Request,
-    descriptors::{DescriptorPermit, acquire_descriptor, get_slot_count},
+    descriptors::{DescriptorPermit, acquire_descriptor, get_slot_count, revoke_permit},
     outcomes::Outcomes,
     reject_request,
     target::find_rejection_cause,
@@ -26,6 +27,9 @@ use crate::tasks::TaskGroup;
 
 /// A local application sends its request sooner, so at the descriptor limit an older connection goes.
 const MIN_EVICTION_AGE: Duration = Duration::from_millis(100);
+
+/// A revoked query frees no slot here if it belongs to another listener of the process.
+const REVOCATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 type StreamHandler = dyn Fn(TcpStream, Request) -> BoxFuture<'static, io::Result<()>> + Send + Sync;
 
@@ -53,7 +57,12 @@ impl Router {
     }
 
     pub async fn reserve_slot(&self) -> ConnectionSlot {
-        self.slots.lock().await.reserve_slot().await
+        let mut slots = self.slots.lock().await;
+        // An outcome query is repeated, whereas an evicted request fails.
+        if slots.is_full() && revoke_permit().is_some() {
+            let _ = timeout(REVOCATION_TIMEOUT, slots.wait_for_free_slot()).await;
+        }
+        slots.reserve_slot().await
     }
 
     async fn reserve_internal_descriptor(&self) -> io::Result<InternalDescriptor> {

@@ -178,3 +178,35 @@ fn relay_admits_no_more_connections_than_its_worker_threads_leave_descriptors() 
     assert!(!links.is_empty());
     assert!(!process.read_log().contains("Too many open files"));
 }
+
+#[test]
+fn waiting_outcome_queries_cause_no_eviction_of_a_request() {
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let client = testnet.get_node("client0");
+    let _process = restart_under(&["prlimit", "--nofile=104"], "client", client);
+    // The client has 48 permits and 56 slots. Each command takes two of both.
+    let exchanges = [(); 24].map(|()| {
+        let mut command = testnet.create_connect_command("127.0.0.1", server.port());
+        let process = command.stdin(Stdio::null()).spawn().unwrap();
+        let destination = connections.recv_timeout(TIMEOUT).unwrap();
+        assert_eq!(read_until_end(&destination), (Vec::new(), Ok(())));
+        (process, destination)
+    });
+    let applications = [(); 16].map(|()| {
+        let mut socket = std::net::TcpStream::connect(testnet.get_proxy_address()).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        // The reply to the SOCKS5 greeting shows that the connection has a slot.
+        socket.write_all(&[5, 1, 0]).unwrap();
+        std::io::Read::read_exact(&mut socket, &mut [0; 2]).unwrap();
+        socket
+    });
+    for socket in applications {
+        socket.set_nonblocking(true).unwrap();
+        let result = socket.peek(&mut [0]).map_err(|error| error.kind());
+        assert_eq!(result, Err(std::io::ErrorKind::WouldBlock), "evicted");
+    }
+    for (mut process, destination) in exchanges {
+        drop(destination);
+        assert_eq!(process.wait().unwrap().code(), Some(0));
+    }
+}
