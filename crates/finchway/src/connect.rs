@@ -38,7 +38,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use self::tcp_output::TcpOutput;
+use self::tcp_output::{TcpOutput, abort_download, install_signal_handlers};
 use crate::{config::DEFAULT_SOCKS_LISTEN, logging::print_fatal_error};
 
 const COPY_BUFFER_BYTES: usize = 256 << 10;
@@ -96,6 +96,9 @@ fn copy_stream(
     // A parent such as inetd has closed its copy by now.
     *tcp_output = TcpOutput::acquire(result.is_ok())?.or(tcp_output.take());
     let socket = result?;
+    if tcp_output.is_some() {
+        install_signal_handlers()?;
+    }
     for descriptor in [io::stdin().as_fd(), io::stdout().as_fd()] {
         // A pipe's default 64 KiB makes a transfer take 1.4 to 1.7 times as long; see
         // journal/interfaces.md. For anything but a pipe the call fails and changes nothing.
@@ -144,6 +147,7 @@ fn copy_stream(
         Some(Err(error)) if !is_reset_after_end(&error) => return Err(error),
         result => result,
     };
+    let is_input_tcp_output = tcp_output.is_some() && is_bidirectional_socket()?;
     if let Some(output) = tcp_output.take() {
         runtime.block_on(output.prepare_close());
     }
@@ -156,17 +160,35 @@ fn copy_stream(
     }
     rustix::stdio::dup2_stdout(File::open("/dev/null")?)?;
 
+    let fetch_outcome = || runtime.block_on(wait_for_outcome(&arguments.socks, &password));
+    let join_upload = || upload_result.map_or_else(|| upload.recv(), Ok)?;
+    let result = confirm_upload(runtime, &socket, fetch_outcome, join_upload, &early_success);
+    // The client resets `socket` if input was lost, and the input's sender needs that reset too.
+    if result.is_err() && is_input_tcp_output && has_hung_up(&socket) {
+        rustix::stdio::dup2_stdout(io::stdin())?;
+        *tcp_output = TcpOutput::acquire(true)?;
+    }
+    result
+}
+
+/// After the download's end, waits until the destination has acknowledged the whole upload.
+fn confirm_upload(
+    runtime: &Runtime,
+    socket: &TcpStream,
+    fetch_outcome: impl Fn() -> Result<Result<()>>,
+    join_upload: impl FnOnce() -> Result<()>,
+    early_success: &OnceLock<bool>,
+) -> Result<()> {
     // The destination may have closed only its sending half. Unless input is lost, a failure then
     // sends the socket no reset, so only the outcome reports it while standard input is idle.
-    let fetch_outcome = || runtime.block_on(wait_for_outcome(&arguments.socks, &password));
     let is_confirmed = fetch_outcome().ok().transpose()?.is_some();
     // With no events requested, `poll` returns once the upload has ended too, or at a reset.
-    let mut descriptors = [PollFd::new(&socket, PollFlags::empty())];
+    let mut descriptors = [PollFd::new(socket, PollFlags::empty())];
     let poll_timeout = (!is_confirmed).then_some(&CLIENT_CHECK_INTERVAL);
     while retry_on_intr(|| poll(&mut descriptors, poll_timeout))? == 0 {
         match fetch_outcome() {
             Err(error) if has_client_stopped(&error) => {
-                runtime.block_on(wait_until_delivered(&socket));
+                runtime.block_on(wait_until_delivered(socket));
                 return Err(error.context("the stream was reset"));
             }
             result => result.unwrap_or(Ok(()))?,
@@ -175,7 +197,7 @@ fn copy_stream(
     if let Some(cause) = socket.take_error()? {
         return Err(describe_stream_failure(cause));
     }
-    upload_result.map_or_else(|| upload.recv(), Ok)??;
+    join_upload()?;
     if is_confirmed || *early_success.wait() {
         return Ok(());
     }
@@ -299,6 +321,7 @@ fn upload_standard_input(
         Err(CopyError::Read(cause)) => {
             print_fatal_error(&anyhow!("cannot read standard input: {cause}"));
             runtime.block_on(wait_until_delivered(socket));
+            abort_download(runtime, output_error);
             process::exit(1);
         }
     }

@@ -519,3 +519,85 @@ fn request_that_is_pending_at_a_shutdown_names_that_cause() {
     assert_contains(&response, " 503 ");
     assert_contains(&response, "shutting down");
 }
+
+/// Returns how a TCP output ends whose parent shuts it down, after `signal` or else a reset of
+/// standard input has ended the command during a download.
+fn interrupt_shared_download(signal: Option<rustix::process::Signal>) -> Result<(), io::ErrorKind> {
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let [(sender, input), (mut application, output)] = [(); 2].map(|()| {
+        let peer = std::net::TcpStream::connect(server).unwrap();
+        (peer, connections.recv_timeout(TIMEOUT).unwrap())
+    });
+    application.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let mut command = testnet.create_connect_command("127.0.0.1", server.port());
+    command
+        .stdin(OwnedFd::from(input))
+        .stdout(OwnedFd::from(output.try_clone().unwrap()));
+    let mut process = command.stderr(Stdio::null()).spawn().unwrap();
+    let mut destination = connections.recv_timeout(TIMEOUT).unwrap();
+    destination.write_all(b"part").unwrap();
+    application.read_exact(&mut [0; 4]).unwrap();
+    let process_id = rustix::process::Pid::from_child(&process);
+    match signal {
+        Some(signal) => rustix::process::kill_process(process_id, signal).unwrap(),
+        None => reset_after_delivery(sender),
+    }
+    assert!(!process.wait().unwrap().success());
+    let _ = output.shutdown(Shutdown::Write);
+    read_until_end(&application).1
+}
+
+#[test]
+fn signal_or_input_error_resets_a_shared_tcp_output() {
+    for signal in [Some(rustix::process::Signal::TERM), None] {
+        let end = interrupt_shared_download(signal);
+        assert_eq!(end, Err(io::ErrorKind::ConnectionReset), "{signal:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "false end of file")]
+fn sigkill_resets_a_shared_tcp_output() {
+    let end = interrupt_shared_download(Some(rustix::process::Signal::KILL));
+    assert!(end.is_err(), "false end of file");
+}
+
+#[test]
+#[should_panic(expected = "false end of file")]
+fn failed_open_resets_a_shared_tcp_output() {
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let closed_port = ReservedPort::reserve().unwrap();
+    let application = std::net::TcpStream::connect(server).unwrap();
+    application.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let mut command = testnet.create_connect_command("127.0.0.1", closed_port.address.port());
+    command.stdout(OwnedFd::from(connections.recv_timeout(TIMEOUT).unwrap()));
+    command.stdin(Stdio::null()).stderr(Stdio::null());
+    assert_eq!(command.status().unwrap().code(), Some(1));
+    // Closes the parent's copy of the socket.
+    drop(command);
+    assert!(read_until_end(&application).1.is_err(), "false end of file");
+}
+
+#[test]
+fn upload_that_is_lost_after_the_download_has_ended_resets_its_tcp_socket() {
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let mut application = std::net::TcpStream::connect(server).unwrap();
+    application.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let standard_io = OwnedFd::from(connections.recv_timeout(TIMEOUT).unwrap());
+    // `command` keeps the socket open, so no close with unread input can cause the reset.
+    let mut command = testnet.create_connect_command("127.0.0.1", server.port());
+    command
+        .stdin(standard_io.try_clone().unwrap())
+        .stdout(standard_io);
+    let mut process = command.stderr(Stdio::null()).spawn().unwrap();
+    let destination = connections.recv_timeout(TIMEOUT).unwrap();
+    destination.shutdown(Shutdown::Write).unwrap();
+    assert_eq!(read_until_end(&application), (Vec::new(), Ok(())));
+    application
+        .set_write_timeout(Some(Duration::from_secs(1)))
+        .unwrap();
+    while application.write(&PAYLOAD[..1 << 16]).is_ok() {}
+    drop(destination);
+    assert_eq!(process.wait().unwrap().code(), Some(1));
+    wait_until("the reset has arrived", || application.peer_addr().is_err());
+}
