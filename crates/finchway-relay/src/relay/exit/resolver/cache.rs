@@ -107,6 +107,16 @@ mod tests {
         started_at.elapsed().as_secs()
     }
 
+    /// A known issue. See `journal/bugs/n-stale-endpoint-address.md`.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the address outlives its TTL")]
+    async fn address_of_a_dynamic_name_expires_with_its_ttl() {
+        assert!(
+            measure_lifetime(2).await <= 3,
+            "the address outlives its TTL"
+        );
+    }
+
     #[tokio::test(start_paused = true)]
     async fn lifetimes_are_clipped_and_randomized() {
         for (ttl_seconds, expected) in [(0, 60..=540), (1000, 760..=1240), (86_400, 3360..=3840)] {
