@@ -1,6 +1,6 @@
 # Jitter or a longer route limits a fast client to 13 opens a second
 
-**Found by** an independent model's test, as a regression of `ac4e16c` and `da251a4`. Opens of an unshaped client waited or failed with a false "uplink too slow". **Fixed.**
+**Found by** an independent model's test, as a regression of `ac4e16c` and `da251a4`. Opens of an unshaped client waited or failed with a false "uplink too slow". **Partly fixed:** see [what is open](#open-a-regression-and-a-gap).
 
 **Cause.** Any delay of 25 ms above a link's minimum, at an output below 200 kB/s, marked the uplink slow. The build budget then kept the output too low to disprove that.
 
@@ -27,3 +27,15 @@ passed for the usual one, and its queue became the baseline: chat took 14 s behi
 
 **Tests.** `jitter_does_not_mark_the_uplink_slow`, `longer_route_does_not_mark_the_uplink_slow` and `slow_mark_ends_when_its_delay_persists_at_a_steady_output` fail without the fix.
 `delay_that_rises_with_a_burst_marks_the_uplink_slow` fails without the freeze.
+
+## Open: a regression and a gap
+
+An independent model's test of the fix (`7edbff7`) found both. The figures are its own, and the causes come from reading. **No fix was tried yet** for either.
+
+**Jitter hides a slow uplink.** Behind 512 kbit/s with a FIFO of 300 ms and 0 to 120 ms of jitter, 150 opens stalled ten sessions for 1.2 to 1.6 s in three runs, and 2.4 s with another script; before the fix, 0.44 to 0.53 s.
+The median open took 15 to 19 s instead of 9 to 11. Jitter used to mark the uplink slow before the burst; now the mark needs three times the baseline, so the queue fills first. Without jitter, both builds stalled for over 1 s on that loaded host.
+The expected failure is `burst_under_jitter_is_paced_before_the_queue_is_half_full`. It checks the late mark, not the stall itself, and its control without jitter passes.
+
+**The route gets longer as an upload starts.** The round trip rose from 40 to 100 ms, 1 s into an upload of 40 kB/s. When 300 or 500 streams opened 12 to 60 s later, the slowest took 23 s or more in five of six runs (`6cee33f`: 0.6 s, one run).
+Of 500, 98 failed with the false "uplink too slow". `attribute_delay` renews `own_queue_until` in each interval with over 12 kB/s and a delay above the baseline. That freezes the baseline, so the mark sustains itself.
+The expected failure is `longer_route_at_the_start_of_an_upload_does_not_mark_the_uplink_slow`. Its control, with the change 15 s into the upload, passes.

@@ -34,3 +34,9 @@ Simultaneous connections to different destinations are now treated like those of
 
 **Tests.** `unanswered_requests_delay_no_sequential_connections_of_another_circuit`, one more row of `a_burst_waits_only_until_the_timeout_and_delays_no_other_circuit`,
 and `a_destination_is_silent_only_while_an_old_handshake_is_pending_and_none_succeeds`. None was run without its fix. Only the script covers the last row.
+
+## Open: one circuit's requests to many silent hosts
+
+An independent model's test found this regression of `a82e961`. Behind a measured 20 Mbit/s, one circuit sent 50 requests a second to 100 addresses that drop SYNs. Of another user's 24 replies, 21 were cut at 4,224 bytes (0 of 12 before that commit),
+and 21 fetches took over 400 ms instead of 210. None was cut with one silent address, or at 50 Mbit/s. The queue's key now includes the destination, so each of those connections counts as a first one, and one circuit exceeds `MAX_FIRST_FLIGHTS_DURATION` for everybody.
+**No fix was tried yet**; metering first connections per circuit is a candidate. The expected failure, on an unmeasured line, is `connections_of_one_circuit_to_many_silent_hosts_leave_another_a_first_flight`.

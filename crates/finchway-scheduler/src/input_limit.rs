@@ -524,6 +524,45 @@ mod tests {
         }
     }
 
+    /// Known issue: remove `should_panic` and the README's row once this test no longer panics.
+    #[test]
+    #[should_panic(expected = "P4: the burst is unpaced despite a queue of 150 ms")]
+    fn burst_under_jitter_is_paced_before_the_queue_is_half_full() {
+        // A FIFO of 300 ms is half full at index 5 of the burst.
+        let get_queue_ms = |index: u64| (30 * index.saturating_sub(200)).min(300);
+        let control_states = simulate_burst(2000, get_queue_ms);
+        assert!(!control_states[5..].contains(&false));
+        let states = simulate_burst(2000, |index| get_queue_ms(index) + index * 37 % 120);
+        assert!(
+            !states[5..].contains(&false),
+            "P4: the burst is unpaced despite a queue of 150 ms"
+        );
+    }
+
+    /// Returns whether the uplink counts as slow 12 s after its route has become 60 ms longer.
+    /// Samples are 100 ms apart. An upload of 40 kB/s starts at index 100, and the route changes at `change_index`.
+    fn simulate_route_change(change_index: u64) -> bool {
+        let mut now = Instant::now();
+        let mut limit = InputLimit::new(now);
+        for index in 0..=change_index + 120 {
+            now += Duration::from_millis(100);
+            let delay = Duration::from_millis(60 * u64::from(index >= change_index));
+            limit.record_delay(delay, 200 * index + 4000 * index.saturating_sub(100), now);
+        }
+        limit.get_slow_uplink_rate(None, now).is_some()
+    }
+
+    /// Known issue: remove `should_panic` and the README's row once this test no longer panics.
+    #[test]
+    #[should_panic(expected = "an unshaped uplink counts as slow")]
+    fn longer_route_at_the_start_of_an_upload_does_not_mark_the_uplink_slow() {
+        assert!(!simulate_route_change(250));
+        assert!(
+            !simulate_route_change(110),
+            "an unshaped uplink counts as slow"
+        );
+    }
+
     #[test]
     fn queue_does_not_limit_a_nearly_idle_client() {
         let started_at = Instant::now();

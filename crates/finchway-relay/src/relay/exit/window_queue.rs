@@ -154,6 +154,25 @@ mod tests {
         }
     }
 
+    /// Known issue: remove `should_panic` and the README's row once this test no longer panics.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "admits less than a first flight")]
+    async fn connections_of_one_circuit_to_many_silent_hosts_leave_another_a_first_flight() {
+        let queue = WindowQueue::new(Arc::new(Downlink::new(1, Instant::now().into_std())));
+        let (circuit, mut pending_windows) = (Holder::create_unique(), Vec::new());
+        for host_index in 1..=20 {
+            let destination = ([198, 51, 100, host_index], 80).into();
+            pending_windows.push(queue.reserve_window((circuit, destination)).await);
+            sleep(Duration::from_millis(20)).await;
+        }
+        let window = queue.reserve_window(create_key()).await;
+        assert!(
+            window.admits_first_flight(),
+            "a window of {} bytes admits less than a first flight",
+            window.get_bytes()
+        );
+    }
+
     #[tokio::test(start_paused = true)]
     async fn unanswered_requests_delay_no_sequential_connections_of_another_circuit() {
         let queue = WindowQueue::new(Arc::new(Downlink::new(1, Instant::now().into_std())));
