@@ -41,3 +41,5 @@ A model that wrote none of these checked them.
 | `tcp_socket_on_standard_output_ends_as_the_stream_does_after_all_data` | A broken download ends in a reset | It had expected [a false end of file](n-connect-reset-under-supervisor.md) |
 | Two tests of invalid header lines | Lines that can affect the length | The rule itself became narrower. They cover more lines, and a new test covers the others |
 | `exit_with_short_connections_stays_below_its_ceiling` | Asserts 103.3%; it only reported 100% | Stricter, since it can now fail. It is too short to show the old excess, which a unit test does |
+| `stream_of_a_killed_endpoint_is_reset_although_no_exit_saw_its_link_close` | 15 minutes instead of 2 | It came with a bound that lost data and was undone. An expected failure now asserts the prompt reset |
+| The relay tests' client | Skips `Blocked` and `Backlogged` before an answer | They are advice, and no result |

@@ -17,7 +17,7 @@ Each figure after a fix is from one run. The four scripts of the original bugs i
 
 - `a_refused_link_resets_no_streams_of_a_service_that_shares_its_port`
 - `a_relay_whose_requested_address_has_another_identity_is_reached_at_its_other_one`
-- `a_broken_unlisted_family_does_not_hide_a_stopped_relay`
+- None, since that fix is undone
 - `exit_gives_up_detached_streams_if_other_streams_reduce_a_circuits_share`
 - `a_burst_beside_slow_connects_waits_but_a_steady_flow_of_them_is_refused`
 - `a_bounded_number_of_cancelled_opens_outlast_a_slow_lookup`
@@ -25,6 +25,11 @@ Each figure after a fix is from one run. The four scripts of the original bugs i
 
 **Costs and limits**, by reading. A shared port with 96 streams of one exit still loses them at a refusal. A node too small to admit 96 connections from one address can be locked out again.
 An address that accepts and stays silent still hides the other; racing whole handshakes would give the peer two links, of which it might keep the loser.
+
+A later test showed that on real processes, with 12 of 12 streams reset. It is an expected failure: `a_relay_whose_requested_address_accepts_and_stays_silent_is_reached_at_its_other_one`.
+
+**Undone.** The same test reset 12 of 12 streams of a running exit whose firewall refused IPv4 and dropped IPv6 for 2 s, because the third fix took the silence for a refusal. Data goes first, so we removed that fix.
+If all middles have a broken IPv6 route, a killed dual-stack exit's streams are again reset only after 55 s.
 
 **No bug.** A plain HTTP request is delivered although its application has reset the connection. It has no reply from the proxy to wait for, and plain TCP delivers sent bytes too.
 

@@ -118,7 +118,9 @@ impl Engine {
         };
         let mut holders = self.collect_holders();
         holders.retain(|holder| {
-            holder.compute_excess_wait() >= STALL_DELAY && compute_progress_age(holder).is_some()
+            holder.used_bytes >= SMALL_HOLDING_BYTES
+                && holder.compute_excess_wait() >= STALL_DELAY
+                && compute_progress_age(holder).is_some()
         });
         if !holders.is_empty() {
             holders.sort_by_key(|holder| Reverse(compute_progress_age(holder)));

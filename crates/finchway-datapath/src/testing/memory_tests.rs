@@ -2,7 +2,13 @@
 
 use std::time::Duration;
 
-use super::{application::Outcome, case::Case, choices::Choices, network::EXIT, tests::run_for};
+use super::{
+    application::Outcome,
+    case::Case,
+    choices::Choices,
+    network::{CLIENT, EXIT},
+    tests::run_for,
+};
 
 const EXIT_MEMORY: u64 = 32 << 20;
 const DOWNLOAD_BYTES: usize = 8 << 20;
@@ -127,4 +133,26 @@ fn a_slow_reader_beyond_its_memory_share_returns_most_credit_to_its_sender() {
 fn a_slow_reader_is_evicted_if_it_keeps_admission_refusing() {
     // The stream holds about 11 MB.
     assert_eq!(count_slow_upload_bytes(13 << 20), None);
+}
+
+#[test]
+fn a_small_session_is_not_evicted_in_place_of_a_slow_upload() {
+    let mut case = Case::new(&mut Choices(&[]));
+    case.network.server_write_limit = 0;
+    for sizes in [(24 << 20, 1), (1, 1000)] {
+        case.client.open_stream(&mut case.network, EXIT, sizes);
+    }
+    run_slow_rounds(&mut case, |case| {
+        (case.network.servers.first()).is_some_and(|(_, server)| server.read_bytes > 4 << 20)
+    });
+    case.network.servers[0].1.is_reading = false;
+    run_for(&mut case, Duration::from_secs(2));
+    case.network.nodes[CLIENT].is_paused = true;
+    case.network.servers[1].1.write_limit = 300;
+    run_for(&mut case, Duration::from_secs(25));
+    case.network.nodes[EXIT].shared.set_memory_limit(10 << 20);
+    run_for(&mut case, Duration::from_secs(5));
+    let statistics = case.network.nodes[EXIT].shared.sum_statistics();
+    assert_eq!(statistics.eviction_counts, [1, 0]);
+    assert_eq!(case.network.servers[1].1.outcome, None);
 }

@@ -256,7 +256,7 @@ impl RelayState {
     }
 
     /// Returns this relay's addresses as the authorities see them, which NAT hides from the host.
-    pub(super) fn get_listed_addresses(&self) -> Vec<IpAddr> {
+    fn get_listed_addresses(&self) -> Vec<IpAddr> {
         let addresses = self.known_relays.get_addresses(&self.identity);
         addresses.iter().flatten().map(SocketAddr::ip).collect()
     }

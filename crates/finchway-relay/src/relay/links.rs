@@ -24,8 +24,6 @@ use crate::{
 
 /// Covers the TCP and TLS handshakes with two lost SYNs.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// For a TCP handshake in an address family that this relay is not listed with.
-const UNLISTED_FAMILY_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl RelayState {
     pub async fn accept_link(
@@ -190,11 +188,7 @@ impl RelayState {
     async fn connect_alternative(&self, address: SocketAddr) -> io::Result<TcpStream> {
         let _descriptor =
             (self.server.admission.admit_outgoing_link()).ok_or(ErrorKind::ResourceBusy)?;
-        let connect = connect_node(address, None);
-        if (self.get_listed_addresses().iter()).any(|own| own.is_ipv6() == address.is_ipv6()) {
-            return connect.await;
-        }
-        connect_unlisted_family(connect).await
+        connect_node(address, None).await
     }
 
     /// Closes `link` when the quota runs out, and removes it from the table once it is closed.
@@ -222,35 +216,5 @@ fn classify_connect_error(error: io::Error) -> ExtendFailure {
         Err(ErrorKind::InvalidData) => ExtendFailure::WrongIdentity,
         Err(ErrorKind::ConnectionRefused) => ExtendFailure::NotListening,
         Err(_) => ExtendFailure::Unreachable,
-    }
-}
-
-/// A family that this relay is not listed with may not work here, so a failure of `connect` must not
-/// contradict a closed port at the requested address.
-async fn connect_unlisted_family(
-    connect: impl Future<Output = io::Result<TcpStream>>,
-) -> io::Result<TcpStream> {
-    match timeout(UNLISTED_FAMILY_TIMEOUT, connect).await {
-        Ok(Ok(socket)) => Ok(socket),
-        _ => Err(ErrorKind::ConnectionRefused.into()),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::future::{pending, ready};
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_broken_unlisted_family_does_not_hide_a_stopped_relay() {
-        let silent = timeout(CONNECT_TIMEOUT / 2, connect_unlisted_family(pending())).await;
-        let unreachable = connect_unlisted_family(ready(Err(ErrorKind::HostUnreachable.into())));
-        for result in [silent.unwrap(), unreachable.await] {
-            assert_eq!(
-                classify_connect_error(result.unwrap_err()),
-                ExtendFailure::NotListening
-            );
-        }
     }
 }

@@ -212,15 +212,29 @@ async fn streams_cannot_hold_an_exits_connections_to_an_authority() {
 
 #[tokio::test]
 async fn a_relay_whose_requested_address_refuses_is_reached_at_its_other_one() {
-    assert_reached_at_other_address(false).await;
+    assert_reached_at_other_address(AddressFault::ClosedPort).await;
 }
 
 #[tokio::test]
 async fn a_relay_whose_requested_address_has_another_identity_is_reached_at_its_other_one() {
-    assert_reached_at_other_address(true).await;
+    assert_reached_at_other_address(AddressFault::OtherIdentity).await;
 }
 
-async fn assert_reached_at_other_address(has_other_identity: bool) {
+/// Known issue: only the TCP handshakes are raced.
+#[tokio::test]
+#[should_panic(expected = "Unreachable")]
+async fn a_relay_whose_requested_address_accepts_and_stays_silent_is_reached_at_its_other_one() {
+    assert_reached_at_other_address(AddressFault::SilentListener).await;
+}
+
+#[derive(PartialEq)]
+enum AddressFault {
+    ClosedPort,
+    OtherIdentity,
+    SilentListener,
+}
+
+async fn assert_reached_at_other_address(fault: AddressFault) {
     let mut network = Network::start().await;
     let exit = &mut network.relays[2];
     let ipv4_address = exit.interceptor.address;
@@ -255,10 +269,13 @@ async fn assert_reached_at_other_address(has_other_identity: bool) {
     let mut circuit = network.build_circuit(2).await;
     forwarder.abort();
     forwarder.await.unwrap_err();
-    if has_other_identity {
+    if fault != AddressFault::ClosedPort {
         let listener = reservation.listen(16).unwrap();
         let acceptor = Acceptor::new(&network.relays[0].key);
         tokio::spawn(async move {
+            if fault == AddressFault::SilentListener {
+                std::future::pending::<()>().await;
+            }
             loop {
                 let _ = acceptor.accept(listener.accept().await.unwrap().0).await;
             }
