@@ -6,6 +6,7 @@
 |---|---|---|---|
 | `stopped_reader_does_not_block_its_circuit` | A timeout in 5 of 197 runs | The test was wrong. It waited for 256 KiB in the client's buffer, but the window shrinks below that as memory fills: it stopped at 221,550 and 261,425 bytes | It waits until the buffer holds 128 KiB and has stopped growing, which shows a full window. 120 of 120 runs pass |
 | `status_and_reload_work_at_the_descriptor_limit` | `Broken pipe`, once | [A bug](n-status-at-descriptor-limit.md) | Fixed |
+| `successor_that_follows_a_download_ends_an_edit` | The edit stayed, in 1 of 60 runs on overloaded cores | The test was wrong. It waited for fresh lists, which another thread stores just before the download is recorded as complete | It waits for that record. The assertion is the same |
 | `seeded_random_faults_lose_and_repeat_nothing` | Failure replies in 3 of 5 runs on overloaded cores, and in none of 18 on busy ones | See below | See below |
 | `fault-small` in `scripts/check-promises` | No failure yet | Three to five seconds after its kill, up to four exchanges take 55 ms longer, and a fifth would fail P3. The release shows the same p99. Not traced | P3 is printed there, and required in `fault-small-cuts` and `-kills`, whose slowest exchange in eight runs added 34 ms |
 | `shares_of_a_generated_network_merge_into_one_checked_report` | Killed after 90 s, once | Starting 34 relays took 60 s on overloaded cores | The timeout, which only bounds a failing test, is 6 minutes |

@@ -230,9 +230,16 @@ async fn successor_that_follows_a_download_ends_an_edit() {
     moved.authorities[0].address = host.address;
     open_store(&moved, &host);
     let store = open_store(first, &host);
-    let client = crate::Subscriber::start_with_store(store.clone(), None);
-    wait_until("the client has current lists", || {
-        client.is_current() && store.has_fresh_majority()
+    // The lists are fresh slightly before the download is recorded in this file.
+    let read_origin = || {
+        host.data_directory
+            .read_file("network-origin.json")
+            .unwrap()
+    };
+    let edited_origin = read_origin();
+    let _client = crate::Subscriber::start_with_store(store.clone(), None);
+    wait_until("the client has recorded a complete download", || {
+        read_origin() != edited_origin
     })
     .await;
     let signers = [Signer::new(&network.authority_hosts[0].key)];
