@@ -58,29 +58,19 @@ impl LatencyReport {
             let [_, idle_excess, loaded_excess]: [Distribution; 3] =
                 split_phases(records, timeline)
                     .map(|exchanges| exchanges.map(get_excess).collect());
-            // A first answer may meet a small window. That must not excuse a queue under load.
             let ([_, idle_exchanges, _], mut flow_indexes) =
                 (split_phases(records, timeline), BTreeSet::new());
             let later_excess: Distribution = idle_exchanges
                 .filter(|exchange| !flow_indexes.insert(exchange.flow_index))
                 .map(get_excess)
                 .collect();
-            // Failures in the idle phase must not make the difference negative.
-            let subtract_idle = |loaded_ms: f64, idle_ms: f64| {
-                if idle_ms.is_infinite() {
-                    f64::INFINITY
-                } else {
-                    loaded_ms - idle_ms
-                }
-            };
             PhaseLatencies {
                 bare_ms,
                 idle_ms,
                 loaded_ms,
                 idle_over_bare_p50_ms: idle_ms.p50 - bare_ms.p50,
                 added_p50_ms: subtract_idle(loaded_excess.p50, idle_excess.p50),
-                added_p99_ms: subtract_idle(loaded_excess.p99, idle_excess.p99)
-                    .max(loaded_excess.p99 - later_excess.p99),
+                added_p99_ms: compute_added_p99(loaded_excess, idle_excess, later_excess),
             }
         };
         let completed = records
@@ -93,6 +83,25 @@ impl LatencyReport {
             first_byte: summarize_phases(get_first_byte_ms),
         }
     }
+}
+
+/// Failures in the idle phase must not make the difference negative.
+fn subtract_idle(loaded_ms: f64, idle_ms: f64) -> f64 {
+    if idle_ms.is_infinite() {
+        f64::INFINITY
+    } else {
+        loaded_ms - idle_ms
+    }
+}
+
+/// `later_idle` omits each flow's first answer, which may meet a small window. That must not excuse
+/// a queue under load.
+pub fn compute_added_p99(
+    loaded: Distribution,
+    idle: Distribution,
+    later_idle: Distribution,
+) -> f64 {
+    subtract_idle(loaded.p99, idle.p99).max(loaded.p99 - later_idle.p99)
 }
 
 /// Returns a workload's records without the periods in which a fault had hit a flow's own circuit.

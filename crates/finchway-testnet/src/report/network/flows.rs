@@ -11,7 +11,7 @@ use serde::Serialize;
 use crate::history::{FlowName, FlowPaths, HistoryReport};
 use crate::records::Records;
 use crate::report::latency::get_undisrupted_records;
-use crate::report::latency::{get_completion_ms, select_exchanges};
+use crate::report::latency::{compute_added_p99, get_completion_ms, select_exchanges};
 use crate::scenario::{Scenario, WorkloadKind};
 use crate::statistics::Distribution;
 use crate::timeline::Timeline;
@@ -52,11 +52,15 @@ impl ExcessLatency {
             .filter(|sample| sample.time < end_time);
         let idle_ms: Distribution = idle_samples.map(get_excess).collect();
         let loaded_ms: Distribution = loaded_samples.map(get_excess).collect();
+        let later_samples = flows
+            .iter()
+            .flat_map(|flow| flow.idle_samples.iter().skip(1));
+        let later_ms = later_samples.map(get_excess).collect();
         Self {
             flow_count: flows.len(),
             idle_ms,
             loaded_ms,
-            added_p99_ms: loaded_ms.p99 - idle_ms.p99,
+            added_p99_ms: compute_added_p99(loaded_ms, idle_ms, later_ms),
         }
     }
 }
@@ -105,4 +109,27 @@ pub fn measure_flows<'a>(
         })
     });
     flows.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_or_failed_idle_exchange_does_not_hide_a_queue() {
+        let create_sample = |excess_ms| Sample {
+            time: Duration::ZERO,
+            excess_ms,
+        };
+        for (idle_ms, expected_ms) in [([80.0, 0.0], 80.0), ([0.0, f64::INFINITY], f64::INFINITY)] {
+            let flow = FlowLatency {
+                name: ("chat", 0),
+                path: Vec::new(),
+                idle_samples: idle_ms.map(create_sample).into(),
+                loaded_samples: vec![create_sample(80.0)],
+            };
+            let latency = ExcessLatency::new(&[&flow], Duration::MAX);
+            assert_eq!(latency.added_p99_ms, expected_ms, "{idle_ms:?}");
+        }
+    }
 }
