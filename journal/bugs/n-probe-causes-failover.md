@@ -8,4 +8,4 @@
 
 **Tests.** `probe_that_the_first_server_refuses_causes_no_failover` and `failed_or_cancelled_probe_is_repeated`. **Cost.** A server with an allowlist gets those retries.
 
-**A lead.** From reading, a client's own lookup outside the zone still causes that failover.
+A client's own lookup outside the zone [did the same](n-error-response-causes-failover.md).

@@ -43,7 +43,7 @@ use self::{
 use super::racing::{MAX_ADDRESSES, race_limited_attempts};
 use crate::destination_pacer::DestinationPacer;
 
-/// How long a name server that has answered in place of an earlier one is asked first.
+/// How long a name server that has answered in place of a silent one is asked first.
 const FAILOVER_DURATION: Duration = Duration::from_secs(30);
 
 /// While no name server works, a client learns this soon that it needs another exit.
@@ -319,7 +319,8 @@ impl Resolver {
         Ok(answer)
     }
 
-    /// Returns the first answer, and its server unless that was asked first.
+    /// Returns the first answer, and its server if the one that was asked first has not responded.
+    /// An error response counts, because that server may still know other names.
     async fn race_servers(
         &self,
         name: &Name,
@@ -334,11 +335,15 @@ impl Resolver {
         }
         let (first_server, config) = (servers.first().copied(), &*config);
         let negative_answers = &NegativeAnswers::new(&config.name_servers);
+        let has_first_responded = &AtomicBool::new(false);
         let query = |server| async move {
             match self.query_checked_server(server, config, name, types).await {
                 Ok(answer) if !answer.records.is_empty() => return Ok((server, answer)),
                 Ok(_) => negative_answers.record_answer(server),
                 Err(cause) => {
+                    if Some(server) == first_server && is_error_response(&cause) {
+                        has_first_responded.store(true, Relaxed);
+                    }
                     negative_answers.record_failure(server);
                     return Err(format!("{}: {cause}", server.ip()));
                 }
@@ -364,7 +369,8 @@ impl Resolver {
         if self.outage.lock().take().is_some() {
             tracing::info!("the exit resolves host names again");
         }
-        Ok((answer, (Some(server) != first_server).then_some(server)))
+        let is_failover = Some(server) != first_server && !has_first_responded.load(Relaxed);
+        Ok((answer, is_failover.then_some(server)))
     }
 
     /// Fails if `server` denies `name` only because it denies every name.
@@ -380,11 +386,7 @@ impl Resolver {
         let deadline = Instant::now() + config.server_timeout;
         let mut result = query_server(server, config, name, types).await;
         for _ in 1..config.attempt_count {
-            // Only an error response has this kind.
-            if result
-                .as_ref()
-                .is_err_and(|error| error.kind() == io::ErrorKind::Other)
-            {
+            if result.as_ref().is_err_and(is_error_response) {
                 let retry = reserve_queries().then(|()| query_server(server, config, name, types));
                 result = timeout_at(deadline, retry).await.unwrap_or(result);
             }
@@ -415,6 +417,10 @@ impl TryFrom<Answer> for Resolution {
             is_complete: answer.ttl_seconds.is_some(),
         })
     }
+}
+
+fn is_error_response(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::Other
 }
 
 fn normalize_host(host: &str) -> String {

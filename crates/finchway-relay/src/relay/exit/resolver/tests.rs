@@ -299,7 +299,10 @@ async fn one_faulty_server_fails_no_lookup_and_delays_only_the_first() {
                 );
             }
         }
-        assert!(faulty_server.query_count.load(Relaxed) < 20, "{mode:?}");
+        // An error response may concern only its name, so each lookup makes two attempts for two types.
+        let repeated_count = if mode == Mode::Silent { 0 } else { 4 * 99 };
+        let query_count = faulty_server.query_count.load(Relaxed);
+        assert!(query_count < 20 + repeated_count, "{mode:?}: {query_count}");
     }
 }
 
@@ -641,6 +644,25 @@ async fn probe_that_the_first_server_refuses_causes_no_failover() {
     let resolver = create_resolver(&[&first, &second]);
     resolver.query_random_names().await.unwrap();
     assert_eq!(*resolver.failover.lock(), None);
+}
+
+#[tokio::test]
+async fn error_response_for_one_name_sends_no_other_lookup_to_a_later_server() {
+    'modes: for mode in [Mode::SingleName, Mode::CacheOnly] {
+        // A stall of the host lets the second server win a race, so one of several runs must show it.
+        for _ in 0..20 {
+            let first = NameServer::start(mode).await;
+            let second = NameServer::start(Mode::Answering).await;
+            let resolver = create_resolver(&[&first, &second]);
+            resolver.resolve_host("other.test").await.unwrap();
+            let previous_count = second.query_count.load(Relaxed);
+            resolver.resolve_host("a.test").await.unwrap();
+            if second.query_count.load(Relaxed) == previous_count {
+                continue 'modes;
+            }
+        }
+        panic!("the second server has answered for the zone of the first: {mode:?}");
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,15 @@
+# One refused lookup sent all others to the second name server
+
+**Found by** reading, as a lead of [the same fault in the exit's probe](n-probe-causes-failover.md).
+
+**How it showed.** With mock servers: the first has one zone, and refuses other names or answers SERVFAIL. After any client's lookup outside the zone, the second server answered for the zone too, for 30 s.
+The C library always asks the first, so the two can give different addresses.
+
+**Cause.** Any failure of the first server started the failover, although an error response may concern only its name.
+
+**Fix.** Only a server that has not responded is passed over. We rejected a check with a name that the server has resolved before: after a start there is none, and during a failover it learns none.
+
+**Test.** `error_response_for_one_name_sends_no_other_lookup_to_a_later_server` failed before.
+`one_faulty_server_fails_no_lookup_and_delays_only_the_first` had required that such a server is skipped, which is this bug. It keeps its bound for a silent server, and permits four queries per lookup at the others.
+
+**Cost.** While the first server answers everything with an error, each lookup takes two more round trips to it, at most 250 ms. A first server that takes longer than that still loses the race, as the manual says.
