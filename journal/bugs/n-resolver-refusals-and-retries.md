@@ -17,7 +17,7 @@ The check knows a server only by its answers, so it misjudges three cases:
 
 - A cache that has refused new names since before the exit's first lookup looks like an allowlist: `cache_that_refuses_other_names_from_the_start_is_an_outage`.
 - An allowlist that drops other queries looks like a cache with a silent upstream server: `allowlist_that_drops_other_queries_is_no_outage`.
-- An allowlist that is introduced while the exit runs looks like the dnsmasq above, until a restart.
+- An allowlist that is introduced while the exit runs looks like the dnsmasq above, until a restart: `allowlist_that_is_introduced_later_is_no_outage`.
 
 In each pair the responses are the same, so a rule that repairs one breaks the other, as the earlier attempts showed. Counting refused names would let any client cause the warning.
 Extended DNS errors (RFC 8914) might separate the first pair on servers that send them; we did not try that.

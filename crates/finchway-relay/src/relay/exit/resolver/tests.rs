@@ -590,8 +590,8 @@ async fn one_error_response_or_an_invalid_additional_record_fails_no_lookup() {
     }
 }
 
-#[tokio::test]
-async fn server_that_starts_to_refuse_uncached_names_is_an_outage() {
+/// Returns a resolver whose server has answered for every name, and has now refused one.
+async fn start_refusing_other_names() -> Resolver {
     let server = NameServer::start(Mode::Answering).await;
     let resolver = create_resolver(&[&server]);
     let break_server = async {
@@ -606,7 +606,20 @@ async fn server_that_starts_to_refuse_uncached_names_is_an_outage() {
         result = timeout(Duration::from_secs(60), break_server) => result.unwrap(),
     }
     resolver.resolve_host("b.test").await.unwrap_err();
-    wait_for_outage(&resolver).await;
+    resolver
+}
+
+#[tokio::test]
+async fn server_that_starts_to_refuse_uncached_names_is_an_outage() {
+    wait_for_outage(&start_refusing_other_names().await).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "false outage")]
+async fn allowlist_that_is_introduced_later_is_no_outage() {
+    let resolver = start_refusing_other_names().await;
+    let outage = timeout(Duration::from_secs(30), wait_for_outage(&resolver)).await;
+    assert!(outage.is_err(), "false outage");
 }
 
 /// Returns whether a server in `mode` has an outage after one successful and one failed lookup.
