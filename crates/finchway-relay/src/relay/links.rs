@@ -14,7 +14,7 @@ use finchway_transport::{
     tcp_socket::{connect_node, ignore_stateless_resets},
     tls::{Connector, Service, TlsStream},
 };
-use tokio::{net::TcpStream, time::timeout};
+use tokio::{sync::Mutex, time::timeout};
 
 use super::{exit::race_attempts, link_table::NextHop, state::RelayState};
 use crate::{
@@ -24,6 +24,9 @@ use crate::{
 
 /// Covers the TCP and TLS handshakes with two lost SYNs.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The head start of a TLS handshake over one at another address. It covers a busy relay's backlog,
+/// which a second handshake would only lengthen.
+const SECOND_HANDSHAKE_DELAY: Duration = Duration::from_secs(1);
 
 impl RelayState {
     pub async fn accept_link(
@@ -144,38 +147,24 @@ impl RelayState {
             .unwrap_or_default();
         addresses.retain(|&address| address != first_address && !lacks_route(address));
         addresses.insert(0, first_address);
+        let tls_lock = &Mutex::new(());
         let connect_address = |address| async move {
-            let result = match address == first_address {
-                true => connect_node(address, None).await,
-                false => self.connect_alternative(address).await,
-            };
-            result.map(|socket| (address, socket))
-        };
-        let mut errors = Vec::new();
-        while !addresses.is_empty() {
-            let (address, socket) = match race_attempts(addresses.clone(), connect_address).await {
-                Ok(connection) => connection,
-                Err(connect_errors) => {
-                    errors.extend(connect_errors);
-                    break;
-                }
-            };
-            match self
-                .connector
-                .connect_over(socket, identity, Service::Link)
-                .await
-            {
-                Err(error)
-                    if !error
-                        .get_ref()
-                        .is_some_and(|cause| cause.is::<ConnectionRefusal>()) =>
-                {
-                    errors.push(error)
-                }
-                result => return result,
+            let admit_link = || self.server.admission.admit_outgoing_link();
+            let _descriptor = (address != first_address)
+                .then(|| admit_link().ok_or(ErrorKind::ResourceBusy))
+                .transpose()?;
+            let socket = connect_node(address, None).await?;
+            let _tls_guard = timeout(SECOND_HANDSHAKE_DELAY, tls_lock.lock()).await;
+            match (self.connector.connect_over(socket, identity, Service::Link)).await {
+                Err(error) if !is_refusal(&error) => Err(error),
+                // A refusal is the relay's own answer, and ends the race too.
+                result => Ok(result),
             }
-            addresses.retain(|&other| other != address);
-        }
+        };
+        let errors = match race_attempts(addresses, connect_address).await {
+            Ok(result) => return result,
+            Err(errors) => errors,
+        };
         let shows_absence = |error: &io::Error| {
             matches!(
                 error.kind(),
@@ -183,12 +172,6 @@ impl RelayState {
             )
         };
         Err((errors.into_iter().min_by_key(shows_absence)).expect("the last attempt has failed"))
-    }
-
-    async fn connect_alternative(&self, address: SocketAddr) -> io::Result<TcpStream> {
-        let _descriptor =
-            (self.server.admission.admit_outgoing_link()).ok_or(ErrorKind::ResourceBusy)?;
-        connect_node(address, None).await
     }
 
     /// Closes `link` when the quota runs out, and removes it from the table once it is closed.
@@ -207,6 +190,10 @@ impl RelayState {
             }
         });
     }
+}
+
+fn is_refusal(error: &io::Error) -> bool {
+    (error.get_ref()).is_some_and(|cause| cause.is::<ConnectionRefusal>())
 }
 
 fn classify_connect_error(error: io::Error) -> ExtendFailure {

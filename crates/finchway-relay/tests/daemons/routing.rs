@@ -220,9 +220,7 @@ async fn a_relay_whose_requested_address_has_another_identity_is_reached_at_its_
     assert_reached_at_other_address(AddressFault::OtherIdentity).await;
 }
 
-/// Known issue: only the TCP handshakes are raced.
 #[tokio::test]
-#[should_panic(expected = "Unreachable")]
 async fn a_relay_whose_requested_address_accepts_and_stays_silent_is_reached_at_its_other_one() {
     assert_reached_at_other_address(AddressFault::SilentListener).await;
 }
