@@ -31,6 +31,8 @@ mod tests;
 pub(crate) mod tls;
 #[cfg(test)]
 mod traffic_tests;
+#[cfg(test)]
+mod unconfirmed_open_tests;
 
 pub use self::case::{run_case, run_seeded_case};
 pub use crate::{egress::Egress, ingress::receive_buffer::ReceiveBuffer};

@@ -69,13 +69,24 @@ impl Engine {
                 });
             }
             let mut registry = self.shared.streams.lock();
-            let is_new = registry.claim_token(request.token, self.index, sent_at, self.now);
+            let is_new = registry.claim_token(request.token, self.index, sent_at, self.now)
+                || registry.reclaim_token(&request, self.index).is_some();
             if request.epoch > 0 {
                 registry.record_repeated_open(request.token, self.channels[channel].name, self.now);
             }
             drop(registry);
             if is_new {
                 self.create_far_stream(channel, id, &request, target.clone());
+                return Ok(());
+            }
+        } else {
+            let target = self
+                .shared
+                .streams
+                .lock()
+                .reclaim_token(&request, self.index);
+            if let Some(target) = target {
+                self.create_far_stream(channel, id, &request, target);
                 return Ok(());
             }
         }
@@ -103,7 +114,7 @@ impl Engine {
         request: &OpenRequest,
         target: Target,
     ) {
-        let far_end = FarEnd::new(request.epoch);
+        let far_end = FarEnd::new(request.epoch, target.clone());
         let mut stream = StreamState::new(request.token, Side::Far(far_end), self.now);
         stream.epoch = request.epoch;
         let key = self

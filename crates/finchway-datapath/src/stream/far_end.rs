@@ -6,7 +6,7 @@ use std::{
 };
 
 use finchway_protocol::{
-    message::{OpenRequest, StreamId, StreamMessage},
+    message::{OpenRequest, StreamId, StreamMessage, Target},
     stream::StreamReceiver,
 };
 
@@ -22,6 +22,8 @@ pub(crate) struct FarEnd {
     pub lost_circuit_permit: Option<Arc<Permit>>,
     /// The client is known to have seen a confirmation. Until then it may have left for another exit.
     pub is_open_at_client: bool,
+    /// Present until the client has sent data or an acknowledgement.
+    pub target: Option<Box<Target>>,
     /// The client has shown that it will not repeat its open.
     is_open_final: bool,
     /// An earlier open, perhaps with data, may still be delayed on another circuit.
@@ -31,8 +33,9 @@ pub(crate) struct FarEnd {
 }
 
 impl FarEnd {
-    pub fn new(epoch: u32) -> Self {
+    pub fn new(epoch: u32, target: Target) -> Self {
         Self {
+            target: Some(Box::new(target)),
             has_delayed_open: epoch > 0,
             ..Self::default()
         }
@@ -50,6 +53,9 @@ impl FarEnd {
             message,
             StreamMessage::Acknowledge { .. } | StreamMessage::Reset(_)
         );
+        if self.is_open_final || matches!(message, StreamMessage::Data(_)) {
+            self.target = None;
+        }
     }
 
     pub fn record_departure(&mut self, channel: ChannelName, id: StreamId, sent_offset: u64) {

@@ -2,15 +2,24 @@
 
 mod forgotten_tokens;
 mod repeated_opens;
+mod unconfirmed_opens;
 
 use std::{
     collections::{HashMap, VecDeque},
     time::{Duration, Instant},
 };
 
-use finchway_protocol::{message::StreamToken, reason::ResetReason, stream::RESUME_WINDOW};
+use finchway_protocol::{
+    message::{OpenRequest, StreamToken, Target},
+    reason::ResetReason,
+    stream::RESUME_WINDOW,
+};
 
-use self::{forgotten_tokens::ForgottenTokens, repeated_opens::RepeatedOpens};
+pub(crate) use self::unconfirmed_opens::UnconfirmedOpen;
+use self::{
+    forgotten_tokens::ForgottenTokens, repeated_opens::RepeatedOpens,
+    unconfirmed_opens::UnconfirmedOpens,
+};
 use crate::{history::ChannelName, table::StreamKey};
 
 /// The limit for each kind of [`Retention`]. Beyond it, the oldest token is forgotten early.
@@ -45,6 +54,8 @@ pub(crate) struct StreamRegistry {
     closed_tokens: [VecDeque<(Instant, StreamToken)>; 3],
     repeated_opens: RepeatedOpens,
     forgotten_tokens: ForgottenTokens,
+    /// Their tokens are not in `entries`.
+    unconfirmed_opens: UnconfirmedOpens,
     /// An earlier process may have had any token.
     started_at: Instant,
 }
@@ -56,6 +67,7 @@ impl StreamRegistry {
             closed_tokens: Default::default(),
             repeated_opens: RepeatedOpens::default(),
             forgotten_tokens: ForgottenTokens::default(),
+            unconfirmed_opens: UnconfirmedOpens::default(),
             started_at: now,
         }
     }
@@ -81,6 +93,7 @@ impl StreamRegistry {
             && now - unused_before < MAX_OPEN_AGE
             && !self.entries.contains_key(&token)
             && !self.repeated_opens.contains(token)
+            && !self.unconfirmed_opens.contains(token)
             && !self.forgotten_tokens.may_contain(token, unused_before);
         if is_unused {
             self.record_transfer(token, worker);
@@ -145,8 +158,21 @@ impl StreamRegistry {
         }
     }
 
+    /// Like [`Self::record_close`], for a stream that [`Self::reclaim_token`] can create again.
+    pub fn record_unconfirmed_open(&mut self, token: StreamToken, open: UnconfirmedOpen) {
+        self.entries.remove(&token);
+        self.unconfirmed_opens.insert(token, open);
+    }
+
+    /// Assigns the token of `request` to `worker` and returns its target, if it is an unconfirmed open.
+    pub fn reclaim_token(&mut self, request: &OpenRequest, worker: usize) -> Option<Target> {
+        let target = self.unconfirmed_opens.take_target(request)?;
+        self.record_transfer(request.token, worker);
+        Some(target)
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.entries.is_empty() && self.unconfirmed_opens.is_empty()
     }
 
     pub fn remove_token(&mut self, token: StreamToken) {
@@ -154,6 +180,9 @@ impl StreamRegistry {
     }
 
     pub fn remove_expired_tokens(&mut self, now: Instant) {
+        while let Some(token) = self.unconfirmed_opens.pop_expired(now) {
+            self.record_close(token, ResetReason::ResumeTimeout, Retention::Optional, now);
+        }
         self.repeated_opens.remove_expired_tokens(now);
         self.forgotten_tokens.remove_expired_tokens(now);
         for closed_tokens in &mut self.closed_tokens {

@@ -1,0 +1,76 @@
+//! A client reports success, and loses its network before its far end learns of that.
+
+use std::time::Duration;
+
+use finchway_protocol::stream::DEFAULT_RESUME_TIMEOUT;
+
+use super::{
+    application::Outcome,
+    case::Case,
+    choices::Choices,
+    network::{ENDPOINT, EXIT},
+    stream_tests::{GUARD, SECOND, get_application},
+    tests::run_for,
+};
+use crate::StreamEvent;
+
+/// The server writes `banner_length` bytes when it accepts, and the application its request in the outage.
+fn run_outage_after_open(far_end: usize, banner_length: usize, duration: Duration) -> Case {
+    let mut case = Case::new(&mut Choices(&[]));
+    (case.network.nodes[far_end].shared).set_resume_timeout(DEFAULT_RESUME_TIMEOUT);
+    (case.client).open_stream(&mut case.network, far_end, (100, 100));
+    case.network.server_write_limit = banner_length;
+    get_application(&mut case).write_limit = 0;
+    while case.client.streams[0].last_event != Some(StreamEvent::Opened) {
+        case.run_round(usize::MAX, Duration::from_micros(10));
+    }
+    (case.client.is_offline, case.network.nodes[GUARD].is_paused) = (true, true);
+    get_application(&mut case).write_limit = usize::MAX;
+    (0..duration.as_secs()).for_each(|_| run_for(&mut case, SECOND));
+    (case.client.is_offline, case.network.nodes[GUARD].is_paused) = (false, false);
+    case.network.server_write_limit = usize::MAX;
+    case.network.servers[0].1.write_limit = usize::MAX;
+    case.finish_streams();
+    case
+}
+
+fn list_server_results(case: &Case) -> Vec<(usize, Option<Outcome>)> {
+    let servers = case.network.servers.iter();
+    servers
+        .map(|(_, server)| (server.read_bytes, server.outcome))
+        .collect()
+}
+
+#[test]
+fn request_after_an_unconfirmed_open_arrives_once_on_a_new_connection() {
+    for far_end in [EXIT, ENDPOINT] {
+        for seconds in [70, 840] {
+            let mut case = run_outage_after_open(far_end, 0, seconds * SECOND);
+            case.check_outcomes();
+            assert_eq!(
+                list_server_results(&case),
+                [(0, Some(Outcome::Reset)), (100, Some(Outcome::Completed))]
+            );
+            case.check_release();
+        }
+    }
+}
+
+#[test]
+fn unconfirmed_open_keeps_a_connection_whose_server_has_sent_data() {
+    for far_end in [EXIT, ENDPOINT] {
+        let case = run_outage_after_open(far_end, 20, 70 * SECOND);
+        case.check_outcomes();
+        assert_eq!(
+            list_server_results(&case),
+            [(100, Some(Outcome::Completed))]
+        );
+    }
+}
+
+#[test]
+fn unconfirmed_open_expires_with_the_resume_timeout() {
+    let mut case = run_outage_after_open(EXIT, 0, DEFAULT_RESUME_TIMEOUT + 20 * SECOND);
+    assert_eq!(get_application(&mut case).outcome, Some(Outcome::Reset));
+    assert_eq!(list_server_results(&case), [(0, Some(Outcome::Reset))]);
+}

@@ -1,0 +1,30 @@
+# A stream that opened just before an outage was reset after 60 s
+
+**Found by** tracing [F43's streams that never resumed](f43-large-network.md#the-trace).
+
+**How it showed.** The application had got success and written its request. Then the client lost its network, before its receipt for the far end's confirmation had arrived there.
+The far end released the stream after 60 s instead of 15 minutes, so the request was lost, and the application got a reset. The window is half a round trip and 25 ms, or a whole round trip in a one-way cut.
+
+**Cause.** A client may leave an unanswered open for another exit, and then tells nobody. So that such an open holds no server connection for 15 minutes, a far end released any stream without a receipt or data. It cannot tell the two cases apart.
+
+**Fix.** If no byte has crossed the connection in either direction, the far end still closes it after 60 s, but remembers the token and target for the rest of its `resume_timeout`. A resume connects again.
+Nothing was delivered before, and the entry serves once, so no request runs twice. If the server has sent data or its FIN, the client may have that, and the stream is kept like any other.
+
+| Rejected option | Why |
+|---|---|
+| Keep every such stream | Abandoned opens would hold their empty connections for 15 minutes again (F42) |
+| The client repeats the open | After 120 s the far end has forgotten the token, so the client cannot know that its data never arrived |
+
+**Tests.** `request_after_an_unconfirmed_open_arrives_once_on_a_new_connection` and `unconfirmed_open_keeps_a_connection_whose_server_has_sent_data` fail without the fix.
+
+We also ran `absent-client` with eight fetch flows, clients 50 ms away, and a `cut-outbound` of 90 s, in virtual time.
+
+| Streams reset, two seeds | To a server | To an endpoint |
+|---|--:|--:|
+| Before | 11, 10 | 11, 9 |
+| After | 0, 0 | 0, 0 |
+
+A two-way cut at 10 ms hit the window in neither of two runs.
+
+**Cost.** The server sees an extra connection without data. An abandoned open whose server has sent a banner or closed stays for `resume_timeout`, or for 60 s at a full far end.
+A far end remembers 10,000 targets, in about 4 MB, and then forgets the oldest.
