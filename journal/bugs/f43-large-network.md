@@ -1,7 +1,7 @@
 # F43: unknown and unfinished streams in a large network that is short of CPU time
 
 **Found by** the [run of 6,500 relays](../whole-network.md): 123 streams that their far end no longer knew, and one with an intact standby that never finished.
-[Its false guard warnings](f43-false-guard-warnings.md) are fixed. **The other two did not recur here, and nothing was changed for them.**
+[Its false guard warnings](f43-false-guard-warnings.md) are fixed. [The trace](#the-trace) at the end explains the streams that did not resume, and led to one fix.
 
 **Attempt.** Generated networks ran as real processes on cores that compilers and other tests also used. For 75 s relays were killed, terminated, paused and cut for 3 to 12 s.
 Runs B to E then had up to 90 s to finish. Besides the checker, we matched each stream's last record at the client with its far end's records and restarts.
@@ -43,3 +43,19 @@ On starved relays a build can take 20 s to fail. The records of run E no longer 
 | 1 | 6,672 | 72 | 0 | 10 | 34 |
 
 A third run on one core was stopped after 7 minutes, also without an unknown stream. The emulation itself dropped thousands of packets, as in B and C, and we did not trace the expired and unresumed streams.
+
+## The trace
+
+A third attempt ran two such networks on one core each, and three copies of `fault-random` for 150 s on one core. Packets were 1.0 to 5.6 s late at p99, and four reports counted 3 to 112 unresumed streams.
+We joined both ends' records of each suspect stream, and read 20 of them.
+
+| Kind | Verdict |
+|---|---|
+| The stream had never opened, and its application got a failure reply after 30 s | Most of them: 1,082 of 1,325 suspects. Nothing is lost |
+| It had opened, but neither the client's receipt nor its data reached the far end, which released it after 60 s | **A bug** that needs no overload. [Fixed](n-unconfirmed-open-expires.md) |
+| A hop took 1 to 14 s, so circuits timed out as soon as they were built. Streams to an endpoint were still resuming at the end, with all bytes kept | No bug. To a client, such an exit equals one that is cut off, whose streams it resets after 55 s |
+
+To see whether anything stays stuck, three networks shared a core for 50 s, and then each got its own, with faults continuing. All 266 waits of over 12 s then ended, 10 to 26 s later, and no opened stream expired.
+
+**The checker missed some.** It counted a stream only if its client had recorded an end, which a client that still has to deliver a reset has not. One run had 21 resets and a count of 3.
+It now also counts a stream that has been detached for 30 s when the run ends: `stream_that_is_still_detached_at_the_end_violates_p2`.

@@ -28,3 +28,13 @@ This cause is inferred; the failure did not repeat.
 
 **Seeds.** The client's pool prints its seed, and so do the engine's cases. Property tests have a fixed seed; those of the directory's diffs got one after 30,000 random cases each had passed. Other tests draw only
 payloads and tokens, whose values decide nothing. Daemons in end-to-end tests draw their own paths, which no seed replays.
+
+**The random faults on starved cores, traced.** We ran the test's scenario with 2, 4 and 7 copies on one core each. No run had a wrong, lost or repeated byte, a reset or an unresumed stream.
+
+| Copies per core | Packets' lateness p99, s | Runs that fail the test | Cause |
+|--:|--:|--:|---|
+| 2 | 0.6 | 1 of 2 | A failure reply to a request for the endpoint, which is "host unreachable". The test excused only "general failure", although it was meant to excuse every failure reply. It now does |
+| 4 | 1.1 to 1.7 | 2 of 4 | Hardly a stream opened, so fewer than the required eight resumed |
+| 7 | 2.6 to 4.3 | 7 of 7 | The same |
+
+The last two rows still fail, and should: such a run has checked nothing.

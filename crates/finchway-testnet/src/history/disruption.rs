@@ -136,10 +136,13 @@ impl<'a> Disruptions<'a> {
 impl Disruption<'_> {
     /// Half the resume window counts, because the end of a run resets a stream before it times out.
     fn has_ended_detached(&self) -> bool {
-        matches!(
-            self.stream.changes[..],
-            [.., previous, last] if previous.kind == StreamChange::Detached && last.is_final() && last.time - previous.time >= RESUME_WINDOW / 2
-        )
+        let (change, end_time) = match (&self.stream.changes[..], self.recovery_time) {
+            ([.., previous, last], _) if last.is_final() => (previous, last.time),
+            // A client keeps a failed stream, without a final change, until it has delivered the reset.
+            ([.., last], Some(time)) => (last, time),
+            _ => return false,
+        };
+        change.kind == StreamChange::Detached && end_time >= change.time + RESUME_WINDOW / 2
     }
 
     pub fn is_fatal(&self) -> bool {

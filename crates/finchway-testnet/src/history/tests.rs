@@ -216,6 +216,21 @@ fn stream_that_is_never_resumed_violates_p2() {
 }
 
 #[test]
+fn stream_that_is_still_detached_at_the_end_violates_p2() {
+    let mut records = load_records();
+    for history in records.histories.values_mut() {
+        history.end_time = RESUME_WINDOW;
+        for stream in &mut history.streams {
+            let is_detached = |change: &Change| change.kind == StreamChange::Detached;
+            if let Some(index) = stream.changes.iter().position(is_detached) {
+                stream.changes.truncate(index + 1);
+            }
+        }
+    }
+    assert_failures(&records, &["P2: history.unresumed", "P2: history.recovery"]);
+}
+
+#[test]
 fn wait_of_a_client_that_is_killed_while_detached_counts_until_the_kill() {
     for (kill_time_ms, expected) in [(8500, &[][..]), (20_000, &["P2: history.recovery"])] {
         let mut records = load_records();
