@@ -38,7 +38,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use self::tcp_output::{TcpOutput, abort_download, install_signal_handlers};
+use self::tcp_output::{TcpOutput, abort_download, install_signal_handlers, is_shared_with_parent};
 use crate::{config::DEFAULT_SOCKS_LISTEN, logging::print_fatal_error};
 
 const COPY_BUFFER_BYTES: usize = 256 << 10;
@@ -151,11 +151,18 @@ fn copy_stream(
     if let Some(output) = tcp_output.take() {
         runtime.block_on(output.prepare_close());
     }
-    if upload_result.is_none() {
-        if io::stdin().is_terminal() {
-            // A user at a terminal expects the prompt back when the destination closes.
-            return Ok(set_socket_linger(&socket, None)?);
-        }
+    if upload_result.is_none() && io::stdin().is_terminal() {
+        // A user at a terminal expects the prompt back when the destination closes.
+        return Ok(set_socket_linger(&socket, None)?);
+    }
+    let needs_shutdown = match &upload_result {
+        None => true,
+        // The end of file has to precede the reset below.
+        Some(Err(_)) if is_input_tcp_output => true,
+        // A script may have more output.
+        Some(_) => !is_shared_with_parent(&fstat(io::stdout())?),
+    };
+    if needs_shutdown {
         shut_down_bidirectional_socket()?;
     }
     rustix::stdio::dup2_stdout(File::open("/dev/null")?)?;
@@ -317,10 +324,14 @@ fn upload_standard_input(
             // A program that is blocked in a write would never read the data before the reset.
             discard_input(io::stdin());
         }
-        // The main thread may be blocked in a read. Exiting also resets the stream.
+        // The main thread may be blocked in a read.
         Err(CopyError::Read(cause)) => {
+            // Keeps the main thread from reporting the reset as a second error.
+            let _lock = io::stderr().lock();
             print_fatal_error(&anyhow!("cannot read standard input: {cause}"));
             runtime.block_on(wait_until_delivered(socket));
+            // The reset must not wait for the download's reader. If this fails, exiting sends it.
+            let _ = rustix::net::connect_unspec(socket);
             abort_download(runtime, output_error);
             process::exit(1);
         }

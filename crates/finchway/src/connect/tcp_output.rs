@@ -10,7 +10,7 @@ use std::{
 
 use finchway_transport::tcp_socket::wait_until_delivered;
 use rustix::{
-    fs::{fstat, stat},
+    fs::{Stat, fstat, stat},
     net::{
         connect_unspec,
         sockopt::{set_socket_linger, tcp_nodelay},
@@ -38,16 +38,8 @@ impl TcpOutput {
     /// may also have open qualifies only if `is_stream_open`.
     pub fn acquire(is_stream_open: bool) -> io::Result<Option<Self>> {
         let output = fstat(io::stdout())?;
-        let is_shared = || {
-            // Another user's process, such as `sudo`, hides its descriptors.
-            fs::read_dir(format!("/proc/{}/fd", parent_id()))
-                .ok()
-                .is_none_or(|entries| {
-                    let mut files = entries.flatten().flat_map(|entry| stat(entry.path()));
-                    files.any(|other| is_same_file(&output, &other))
-                })
-        };
-        if tcp_nodelay(io::stdout()).is_err() || (!is_stream_open && is_shared()) {
+        if tcp_nodelay(io::stdout()).is_err() || (!is_stream_open && is_shared_with_parent(&output))
+        {
             return Ok(None);
         }
         set_socket_linger(io::stdout(), Some(Duration::ZERO))?;
@@ -68,6 +60,17 @@ impl TcpOutput {
         wait_until_delivered(&io::stdout()).await;
         reset_if_acquired();
     }
+}
+
+/// Returns whether the parent process may have `file` open too.
+pub fn is_shared_with_parent(file: &Stat) -> bool {
+    // Another user's process, such as `sudo`, hides its descriptors.
+    fs::read_dir(format!("/proc/{}/fd", parent_id()))
+        .ok()
+        .is_none_or(|entries| {
+            let mut files = entries.flatten().flat_map(|entry| stat(entry.path()));
+            files.any(|other| is_same_file(file, &other))
+        })
 }
 
 /// Like [`TcpOutput::reset_connection`], for a thread that is about to exit during the download.

@@ -4,7 +4,7 @@ use std::{
     io::{self, Read, Write},
     net::Shutdown,
     os::fd::OwnedFd,
-    process::{Child, Stdio},
+    process::{Child, Command, Stdio},
     thread,
     time::Duration,
 };
@@ -553,6 +553,76 @@ fn signal_or_input_error_resets_a_shared_tcp_output() {
         let end = interrupt_shared_download(signal);
         assert_eq!(end, Err(io::ErrorKind::ConnectionReset), "{signal:?}");
     }
+}
+
+#[test]
+fn reset_of_standard_input_reaches_the_destination_while_a_tcp_output_is_paused() {
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let [(sender, input), (application, output)] = [(); 2].map(|()| {
+        let peer = std::net::TcpStream::connect(server).unwrap();
+        (peer, connections.recv_timeout(TIMEOUT).unwrap())
+    });
+    let mut command = testnet.create_connect_command("127.0.0.1", server.port());
+    command
+        .stdin(OwnedFd::from(input))
+        .stdout(OwnedFd::from(output));
+    let process = command.stderr(Stdio::piped()).spawn().unwrap();
+    let mut destination = connections.recv_timeout(TIMEOUT).unwrap();
+    destination
+        .set_write_timeout(Some(Duration::from_secs(1)))
+        .unwrap();
+    while destination.write(&PAYLOAD[..1 << 16]).is_ok() {}
+    reset_after_delivery(sender);
+    let mut descriptors = [PollFd::new(&destination, PollFlags::empty())];
+    let ready_count = poll(&mut descriptors, Some(&(TIMEOUT / 2).try_into().unwrap()));
+    application.set_read_timeout(Some(TIMEOUT)).unwrap();
+    assert!(read_until_end(&application).1.is_err(), "false end of file");
+    assert_eq!(ready_count, Ok(1), "the reset waited for the download");
+    let message = process.wait_with_output().unwrap().stderr;
+    assert_contains(
+        str::from_utf8(&message).unwrap(),
+        "cannot read standard input",
+    );
+}
+
+#[test]
+fn end_of_the_download_does_not_wait_for_the_delivery_of_a_finished_upload() {
+    let (listener, testnet) = (
+        Socket::new(Domain::IPV4, Type::STREAM, None).unwrap(),
+        Testnet::start_minimal(),
+    );
+    listener.set_recv_buffer_size(4096).unwrap();
+    listener
+        .bind(&std::net::SocketAddr::from(([127, 0, 0, 1], 0)).into())
+        .unwrap();
+    listener.listen(1).unwrap();
+    listener.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let port = listener.local_addr().unwrap().as_socket().unwrap().port();
+    let (mut application, standard_io) = Socket::pair(Domain::UNIX, Type::STREAM, None).unwrap();
+    application.set_read_timeout(Some(TIMEOUT / 2)).unwrap();
+    let upload = &PAYLOAD[..20_000];
+    application.write_all(upload).unwrap();
+    application.shutdown(Shutdown::Write).unwrap();
+    // No wrapper may keep the socket open.
+    let mut process = Command::new(FINCHWAY)
+        .args([
+            "connect",
+            "--socks",
+            &testnet.get_proxy_address().to_string(),
+            "127.0.0.1",
+            &port.to_string(),
+        ])
+        .stdin(OwnedFd::from(standard_io.try_clone().unwrap()))
+        .stdout(OwnedFd::from(standard_io))
+        .spawn()
+        .unwrap();
+    let (destination, _) = listener.accept().unwrap();
+    // Lets the command read all its input first.
+    thread::sleep(Duration::from_secs(1));
+    destination.shutdown(Shutdown::Write).unwrap();
+    assert_eq!(read_all(&application).unwrap(), b"");
+    assert!(read_all(&destination).unwrap() == upload);
+    assert!(process.wait().unwrap().success());
 }
 
 #[test]
