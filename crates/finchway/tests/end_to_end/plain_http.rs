@@ -328,6 +328,25 @@ fn response_says_whether_the_connection_stays_open() {
 }
 
 #[test]
+fn response_with_the_identity_coding_keeps_its_length() {
+    let testnet = Testnet::start_minimal();
+    let mut exchange = start_exchange(&testnet, GET);
+    let (status, rest) = ("HTTP/1.1 200 OK\r\n", "Content-Length: 9\r\n\r\npart");
+    write!(
+        exchange.server,
+        "{status}Transfer-Encoding: Identity\r\n{rest}"
+    )
+    .unwrap();
+    drop(exchange.server);
+    let (response, end) = read_until_end(&exchange.application);
+    assert_eq!(
+        String::from_utf8(response).unwrap(),
+        [status, rest].concat()
+    );
+    assert_eq!(end, Err(io::ErrorKind::ConnectionReset));
+}
+
+#[test]
 fn responses_without_a_body_end_at_their_head() {
     let testnet = Testnet::start_minimal();
     for (method, status) in [("HEAD", 200), ("GET", 204), ("GET", 304)] {

@@ -137,6 +137,7 @@ impl RequestHead {
         let (mut headers, mut invalid_lines) = (Vec::new(), Vec::new());
         for line in lines {
             match parse_header(line) {
+                Some(header) if is_identity_coding(&header) => {}
                 Some(header) => headers.push(header),
                 None => invalid_lines.push(line),
             }
@@ -239,6 +240,12 @@ fn parse_header(line: &[u8]) -> Option<Header<'_>> {
         name: str::from_utf8(name).ok()?,
         value: line[colon_index + 1..].trim_ascii(),
     })
+}
+
+/// RFC 2616 defined this as no coding, so it does not override `Content-Length`.
+fn is_identity_coding(header: &Header) -> bool {
+    header.name.eq_ignore_ascii_case("transfer-encoding")
+        && header.value.eq_ignore_ascii_case(b"identity")
 }
 
 /// Returns whether a lenient parser could take the invalid header `line` for the end of the head, a
