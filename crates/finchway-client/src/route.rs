@@ -2,7 +2,7 @@
 
 use std::{
     hash::{DefaultHasher, Hash, Hasher},
-    net::IpAddr,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
     sync::Arc,
 };
 
@@ -103,7 +103,7 @@ impl ExitTarget {
     }
 
     /// An exit for a few networks is a poor guess for a host name, and an exit that lists no address
-    /// of the destination's family may have no route to it.
+    /// of the destination's family may have no route to it. A name counts as IPv4 unless `is_ipv6_name`.
     pub fn is_likely_served_by(self, exit: &RelayRecord) -> bool {
         match self.address {
             _ if self.port == 0 => true,
@@ -112,7 +112,13 @@ impl ExitTarget {
                 own_addresses.any(|own| own.is_ipv4() == address.is_ipv4())
             }
             None if self.is_ipv6_name && exit.addresses.iter().all(|own| own.is_ipv4()) => false,
-            None => exit.exit_policy.allows_most_addresses(self.port),
+            None => {
+                let family = match self.is_ipv6_name {
+                    true => Ipv6Addr::UNSPECIFIED.into(),
+                    false => Ipv4Addr::UNSPECIFIED.into(),
+                };
+                exit.exit_policy.allows_address_family(family, self.port)
+            }
         }
     }
 }

@@ -108,13 +108,6 @@ impl ExitPolicy {
             || ports.any(|port| self.allows_destination((address, port).into(), &[]))
     }
 
-    /// Returns whether `port` is open toward public IPv4 or IPv6 addresses in general.
-    pub fn allows_most_addresses(&self, port: u16) -> bool {
-        [IpAddr::from([0_u8; 4]), IpAddr::from([0_u8; 16])]
-            .into_iter()
-            .any(|address| self.allows_address_family(address, port))
-    }
-
     /// Returns whether `port` is open toward public addresses of the family of `address` in general.
     pub fn allows_address_family(&self, address: IpAddr, port: u16) -> bool {
         self.find_rules(port)

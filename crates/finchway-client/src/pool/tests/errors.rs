@@ -513,3 +513,16 @@ fn request_with_early_data_waits_for_the_answer_of_its_last_exit() {
         assert_fails(&mut simulation, index, 0.0, StreamError::ResolverFailed);
     }
 }
+
+#[test]
+fn name_goes_to_an_exit_that_allows_ipv4() {
+    let mut records = create_records([2, 3, 20]);
+    let mut failures = Vec::new();
+    for exit in &mut records[6..] {
+        exit.exit_policy = parse_policy("accept [::]/0:*");
+        failures.push((exit.identity, ResetReason::NotPermitted));
+    }
+    let mut simulation = Simulation::start_with(&records, PathSettings::default());
+    simulation.open_failures.extend(failures);
+    (0..10).for_each(|user_index| _ = simulation.open_stream(user_index));
+}
