@@ -20,12 +20,12 @@ use anyhow::{Context, Result, ensure};
 use finchway_config::{ConfigFile, TimeSpan, load_file};
 
 use crate::random::draw_scenario;
-use crate::run::prepare_output_directory;
+use crate::run::{prepare_output_directory, remove_earlier_results};
 use crate::scenario::{Scenario, ScenarioSource};
 use executor::{Executor, Run};
 use expectations::Expectations;
 use kernel::Kernel;
-use results::{RunKey, read_results};
+use results::{RunKey, UNFINISHED_FILE_NAME, read_results};
 pub use summary::{SummarizeArguments, summarize_sweeps};
 use variant::Variant;
 
@@ -90,6 +90,8 @@ pub fn run_sweep(mut arguments: SweepArguments) -> Result<ExitCode> {
     let runs_directory = directory.join("runs");
     let runs = arguments.list_runs()?;
     let _lock = prepare_output_directory(&directory, &runs_directory)?;
+    fs::write(directory.join(UNFINISHED_FILE_NAME), "")?;
+    remove_earlier_results(&directory, &["summary.json"])?;
     // Copies keep a rebuild during the sweep from changing what it measures.
     let binary_directory = tempfile::TempDir::with_prefix_in("binaries-", &runs_directory)?;
     let copy_binary = |source: &Path, name: &str| {
@@ -110,6 +112,7 @@ pub fn run_sweep(mut arguments: SweepArguments) -> Result<ExitCode> {
         runs_directory,
     };
     results.extend(executor.execute_runs(&runs, &directory)?);
+    fs::remove_file(directory.join(UNFINISHED_FILE_NAME))?;
     summary::publish_summary(&results, &[], Some(&directory.join("summary.json")))?;
     let Some(expectations) = expectations else {
         return summary::print_failures(&results);

@@ -9,10 +9,14 @@ use std::{
 
 use finchway_datapath::history::{Event, Record};
 
+/// Follows a failed write. It is no record, so a reader rejects the file.
+const GAP_MARKER: &str = "\nrecording stopped here because a write failed\n";
+
 /// Without a file it does nothing.
 pub(crate) struct HistoryFile {
     file: Option<File>,
     buffer: Vec<u8>,
+    has_gap: bool,
 }
 
 impl HistoryFile {
@@ -21,6 +25,7 @@ impl HistoryFile {
         Ok(Self {
             file: file.transpose()?,
             buffer: Vec::new(),
+            has_gap: false,
         })
     }
 
@@ -37,12 +42,44 @@ impl HistoryFile {
     }
 
     pub fn flush_records(&mut self) {
-        if let Some(file) = &mut self.file
+        if self.has_gap {
+            self.file
+                .take_if(|file| file.write_all(GAP_MARKER.as_bytes()).is_ok());
+        } else if let Some(file) = &mut self.file
             && let Err(error) = file.write_all(&self.buffer)
         {
             tracing::error!("history_file is incomplete, and recording stops: {error}");
-            self.file = None;
+            self.has_gap = true;
         }
         self.buffer.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::Read,
+        os::{fd::OwnedFd, unix::net::UnixStream},
+    };
+
+    use super::*;
+
+    #[test]
+    fn failed_write_is_marked_in_the_file() {
+        let (mut reader, mut writer) = UnixStream::pair().unwrap();
+        writer.set_nonblocking(true).unwrap();
+        let mut filler_size = 0;
+        while let Ok(length) = writer.write(&[0; 4096]) {
+            filler_size += length;
+        }
+        let mut history = HistoryFile::open(None).unwrap();
+        history.file = Some(OwnedFd::from(writer).into());
+        history.buffer.extend(b"lost\n");
+        history.flush_records();
+        reader.read_exact(&mut vec![0; filler_size]).unwrap();
+        history.buffer.extend(b"later\n");
+        history.flush_records();
+        drop(history);
+        assert_eq!(io::read_to_string(reader).unwrap(), GAP_MARKER);
     }
 }

@@ -12,6 +12,8 @@ use serde_json::Value;
 use crate::table::format_number;
 
 pub const RESULTS_FILE_NAME: &str = "results.jsonl";
+/// Exists beside the results until a sweep's last run has ended.
+pub const UNFINISHED_FILE_NAME: &str = "results.unfinished";
 pub const FORMAT_VERSION: u32 = 1;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize)]

@@ -6,10 +6,10 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 
-use super::results::{FORMAT_VERSION, RunResult, read_results};
+use super::results::{FORMAT_VERSION, RunResult, UNFINISHED_FILE_NAME, read_results};
 use crate::statistics::{compute_median, estimate_median_change};
 use crate::table::{Table, format_number};
 
@@ -54,7 +54,19 @@ struct MetricSummary {
 pub fn summarize_sweeps(arguments: &SummarizeArguments) -> Result<ExitCode> {
     let results = read_results(&arguments.paths)?;
     publish_summary(&results, &arguments.metrics, arguments.json.as_deref())?;
-    print_failures(&results)
+    let exit_code = print_failures(&results)?;
+    for path in &arguments.paths {
+        let marker_path = match path.is_dir() {
+            true => path.join(UNFINISHED_FILE_NAME),
+            false => path.with_extension("unfinished"),
+        };
+        ensure!(
+            !marker_path.exists(),
+            "the sweep {} has not finished",
+            path.display()
+        );
+    }
+    Ok(exit_code)
 }
 
 pub(super) fn publish_summary(

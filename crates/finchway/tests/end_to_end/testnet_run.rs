@@ -1,7 +1,7 @@
 //! `testnet run`, `testnet sweep`, `testnet plot` and `demo`. Every bound holds however slow the machine is.
 
 use std::fs;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use serde_json::Value;
 use tempfile::TempDir;
@@ -120,6 +120,43 @@ fn shards_of_a_sweep_are_summarized_together() {
     assert!(
         summary.contains("host broken: authority0 exited"),
         "{summary}"
+    );
+}
+
+#[test]
+fn unfinished_run_or_sweep_does_not_read_as_passed() {
+    let directory = TempDir::new().unwrap();
+    fs::write(directory.path().join("line.toml"), SCENARIO).unwrap();
+    let create_testnet_command = |arguments: &str| {
+        let mut command = create_command(FINCHWAY);
+        command.current_dir(&directory).arg("testnet");
+        command.args(arguments.split(' '));
+        command
+    };
+    let mut sweep = create_testnet_command(
+        "sweep line.toml --kernels host --seeds 1-1000 --variant broken=/bin/false \
+         --output-directory sweep",
+    );
+    let mut process = sweep.stderr(Stdio::null()).spawn().unwrap();
+    wait_until("the sweep has started", || {
+        directory.path().join("sweep/results.jsonl").exists()
+    });
+    process.kill().unwrap();
+    process.wait().unwrap();
+    let output = create_testnet_command("summarize sweep").output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    assert_contains(&String::from_utf8_lossy(&output.stderr), "has not finished");
+
+    let report_path = directory.path().join("report.json");
+    fs::write(&report_path, r#"{"passed": true}"#).unwrap();
+    let mut run = create_testnet_command("run line.toml --binary /bin/false --output-directory .");
+    let errors = String::from_utf8(run.output().unwrap().stderr).unwrap();
+    if errors.contains("cannot create a user namespace") {
+        return eprintln!("skipped: {errors}");
+    }
+    assert!(
+        !report_path.exists(),
+        "the earlier report remains: {errors}"
     );
 }
 
