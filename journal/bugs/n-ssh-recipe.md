@@ -11,3 +11,6 @@
 **Test.** `ssh_recipe_covers_each_spelling_of_a_host_and_needs_no_local_lookup` reads the recipe from the manual, and fails with the old one.
 
 **Cost.** No Kerberos login to those hosts.
+
+**Key exchange.** A later test found 20 local queries in five logins if the user's own file enables `GSSAPIKeyExchange`. The recipe cannot simply disable it: an ssh without that patch rejects the whole file,
+and `IgnoreUnknown` would override the user's own list. So the manual tells those users to add the line. No test covers that.
