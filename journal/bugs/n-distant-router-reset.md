@@ -15,4 +15,15 @@ The longest round trip of a chat, at five flushes of the router's table each:
 - Detaching the filter at the first drop, and reporting the next reset, which the kernel validates, as a timeout. That is safe, but adds a timer interval and a round trip to 0.7 s, so by calculation 150 ms still misses 1 s.
 - Removing the filter. That [loses the sessions](n-endpoint-address-taken.md) of an endpoint whose address is taken.
 
+**Partial fix.** Most of the wait was for TCP's first retransmission timeout, which follows a loss probe. A lone drop now also counts once written bytes have had no ACK for a round trip and 60 ms.
+A blind reset still closes no link that answers. In one run of five flushes each, before and after side by side:
+
+| Round trip to the router | Before | After |
+|---|---|---|
+| 80 ms | 0.81 to 1.07 s | 0.62 to 0.72 s |
+| 150 ms | 1.46 to 1.95 s | 0.83 to 1.10 s |
+
+A drop that shares its interval with a received segment stays discounted: a duplicate before a short cut has the same counters.
+Links with exits [now have the filter too](n-exit-address-taken.md), so by reading the stall also applies to an exit's router.
+
 **Test.** `first_reset_of_a_router_is_detected_at_the_next_timer`, expected to fail. It asserts the detection, not the length of the stall.

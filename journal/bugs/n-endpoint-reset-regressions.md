@@ -30,3 +30,8 @@ The filter checks no sequence number, so without the retransmission a blind rese
 **Test.** `session_resumes_before_the_heartbeat_timeout_when_a_router_resets_the_link_to_its_endpoint`.
 
 **Cost.** One system call for each new link, and six at each maintenance visit of a link to an endpoint.
+
+## A kill during the client's pause
+
+Exits [now remember a stop](n-exit-address-taken.md), so a client that was paused or offline gets the reset when it returns. That needs a link at the time of the kill, and idle ones last 3 to 5 minutes.
+`client_learns_that_its_endpoint_was_killed_during_its_pause` tests it. A kill whose last packets are lost stays open: the exits then receive exactly what they receive after a move.

@@ -11,3 +11,4 @@
 **After.** 0 of 6 streams are reset in either case; with dropped packets they continue after 3.1 s (one run each).
 
 **Cost.** If a stopped relay's other address is silent, its neighbour reports it as unreachable after 5 s, and not as stopped at once. Streams of such an exit are reset after about a minute.
+That was [fixed later](n-silent-family-hides-killed-exit.md).

@@ -96,7 +96,7 @@ impl LinkState {
             peak_channel_count: 0,
             next_circuit_id: if session.records.is_initiator() { 1 } else { 2 },
             last_peer_circuit_id: 0,
-            reset_monitor: ResetMonitor::new(&*session.socket),
+            reset_monitor: ResetMonitor::new(&*session.socket, now),
             session,
             control_bytes: VecDeque::new(),
             partial_frame: Vec::new(),
@@ -300,8 +300,9 @@ impl LinkState {
         self.last_used_at = now;
         let is_blocked =
             self.has_control_bytes() && self.has_passed(self.last_written_at + WRITE_TIMEOUT, now);
-        let is_reset = (self.reset_monitor.as_mut())
-            .is_some_and(|monitor| monitor.detect_reset(&*self.session.socket));
+        let is_reset = (self.reset_monitor.as_mut()).is_some_and(|monitor| {
+            monitor.detect_reset(&*self.session.socket, self.last_written_at, now)
+        });
         if self.is_peer_silent(now) || is_blocked || is_reset {
             return Err(TeardownReason::LinkTimeout);
         }

@@ -81,6 +81,9 @@ pub enum ExtendFailure {
     /// Unlike `Refused`, this concerns the exit that reports it, and not the endpoint.
     #[error("the exit has no room for a link: {0}")]
     ExitFull(RefusalReason),
+    /// Like `NotListening`, and the next hop closed its link and its port `elapsed_millis` ago.
+    #[error("the next hop has stopped")]
+    Stopped { elapsed_millis: u32 },
 }
 
 /// Why a circuit was torn down.

@@ -10,6 +10,7 @@ mod metrics;
 mod quota;
 mod settings;
 mod state;
+mod stop_history;
 mod stream_destinations;
 mod uplink;
 mod uplink_test;
@@ -104,6 +105,7 @@ impl Relay {
             connector: Connector::new(Some(&identity_key)),
             known_relays: KnownRelays::load(publisher.get_subscriber().get_view(), data_directory),
             endpoint_history: Default::default(),
+            stop_history: Default::default(),
             stream_destinations: Default::default(),
             links: LinkTable::default(),
             exit: RwLock::new(Exit::from_settings(&settings, &exit_host)?),

@@ -74,6 +74,8 @@ pub struct Health {
     missing_services: HashMap<(Identity, ExitService), Instant>,
     /// The relay and the far end of each last link over which a handshake has succeeded.
     verified_links: HashSet<(Identity, Identity)>,
+    /// The latest successful handshake with each far end.
+    handshake_times: HashMap<Identity, Instant>,
     /// The unanswered handshakes since each far end's last answer. Its failure can expire between two.
     unreachable_far_ends: HashMap<Identity, Reports>,
 }
@@ -155,6 +157,19 @@ impl ExitService {
 
 impl Health {
     pub fn record_failure(&mut self, step: Step, cause: Cause, now: Instant) {
+        if let Cause::Build(ExtendFailure::Stopped { elapsed_millis }) = cause {
+            self.record_failure(step, Cause::Build(ExtendFailure::NotListening), now);
+            // A stop before the latest handshake concerns an earlier process.
+            let elapsed = Duration::from_millis(elapsed_millis.into());
+            if self
+                .handshake_times
+                .get(&step.to)
+                .is_some_and(|time| now - *time > elapsed)
+            {
+                self.record_closed_link(step);
+            }
+            return;
+        }
         let [link, node] = list_components(step);
         let link = link.filter(|_| cause.get_refusal().is_none());
         let node = node.filter(|_| cause != Cause::InvalidReport);
@@ -188,6 +203,12 @@ impl Health {
         let node = Component::Node(step.position, step.to);
         if let Some(failure) = self.failures.get_mut(&node) {
             failure.has_closed_link = true;
+        }
+    }
+
+    pub fn record_handshake_time(&mut self, step: Step, now: Instant) {
+        if step.position >= EXIT_POSITION {
+            self.handshake_times.insert(step.to, now);
         }
     }
 
@@ -321,6 +342,8 @@ impl Health {
 
     pub fn retain_far_ends(&mut self, far_ends: &HashSet<Identity>) {
         self.verified_links.retain(|(_, to)| far_ends.contains(to));
+        self.handshake_times
+            .retain(|far_end, _| far_ends.contains(far_end));
         self.unreachable_far_ends
             .retain(|far_end, _| far_ends.contains(far_end));
     }

@@ -349,7 +349,8 @@ impl Policy {
     }
 
     /// Returns whether a relay or link of `step` had been failing.
-    pub fn record_handshake(&mut self, step: Step) -> bool {
+    pub fn record_handshake(&mut self, step: Step, now: Instant) -> bool {
+        self.health.record_handshake_time(step, now);
         self.health.record_success(step)
     }
 

@@ -58,7 +58,10 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
             if let Some(build) = tables.get_group_mut(group_id).find_build(id) {
                 build.hop_count = position + 1;
             }
-            if tables.policy.record_handshake(route.get_step(position)) {
+            if tables
+                .policy
+                .record_handshake(route.get_step(position), tables.now)
+            {
                 tables.wake_blocked_groups();
             }
         }
@@ -277,7 +280,10 @@ fn handle_diagnostic_event(tables: &mut Tables, id: CircuitId, event: CircuitEve
             } else {
                 tables.policy.record_circuit(&route);
             }
-            if tables.policy.record_handshake(route.get_step(position)) {
+            if tables
+                .policy
+                .record_handshake(route.get_step(position), tables.now)
+            {
                 tables.wake_blocked_groups();
             }
         }

@@ -445,7 +445,10 @@ fn check_absence(
         {
             return Ok(());
         }
-        _ if !stream.destination.is_endpoint() && stream.is_pinned => StreamError::ExitStopped,
+        // Without a closed link, the answers may come from a firewall or another host.
+        _ if !stream.destination.is_endpoint() && stream.is_pinned && absence.has_closed_link => {
+            StreamError::ExitStopped
+        }
         _ if !stream.destination.is_endpoint() => return Ok(()),
         ExtendFailure::NotListening if absence.has_closed_link => StreamError::EndpointStopped,
         // The endpoint may still have the stream, perhaps at another address.

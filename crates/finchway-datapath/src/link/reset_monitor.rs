@@ -1,28 +1,57 @@
 //! Detects resets that a link's socket filter has dropped, such as those of a router that has lost
 //! its connection table.
 
+use std::time::{Duration, Instant};
+
 use crate::socket::{SegmentCounts, SocketIo};
 
-/// The counts when the latest received segment was first noticed.
-pub(super) struct ResetMonitor(SegmentCounts);
+/// How long after a round trip an ACK is overdue. Linux delays one by 40 ms.
+const ACK_MARGIN: Duration = Duration::from_millis(60);
+
+pub(super) struct ResetMonitor {
+    /// The counts when the latest received segment was first noticed, and that time.
+    counts: SegmentCounts,
+    received_at: Instant,
+    /// The time of the first write that was noticed after that segment.
+    written_at: Option<Instant>,
+}
 
 impl ResetMonitor {
     /// Returns `None` if `socket` has no filter.
-    pub fn new(socket: &dyn SocketIo) -> Option<Self> {
-        socket.read_filtered_segment_counts().map(Self)
+    pub fn new(socket: &dyn SocketIo, now: Instant) -> Option<Self> {
+        Some(Self {
+            counts: socket.read_filtered_segment_counts()?,
+            received_at: now,
+            written_at: None,
+        })
     }
 
-    /// The filter checks no sequence number, so a reset counts only while TCP is retransmitting.
-    pub fn detect_reset(&mut self, socket: &dyn SocketIo) -> bool {
-        let read_counts = || socket.read_filtered_segment_counts().unwrap_or(self.0);
-        // TCP also drops segments that it has counted as received. The second read shows those.
-        let (earlier, later) = (read_counts(), read_counts());
-        if later.received_count != self.0.received_count {
-            self.0 = later;
+    /// The filter checks no sequence number, so a reset counts only while an ACK is overdue.
+    pub fn detect_reset(
+        &mut self,
+        socket: &dyn SocketIo,
+        last_written_at: Instant,
+        now: Instant,
+    ) -> bool {
+        let read_counts = || socket.read_filtered_segment_counts().unwrap_or(self.counts);
+        let mut counts = read_counts();
+        let has_drop = counts.dropped_count != self.counts.dropped_count;
+        if has_drop {
+            // TCP also drops segments that it has counted as received. The second read shows those.
+            counts = read_counts();
+        }
+        if counts.received_count != self.counts.received_count {
+            (self.counts, self.received_at, self.written_at) = (counts, now, None);
             return false;
         }
-        earlier.dropped_count != self.0.dropped_count
-            && socket.read_tcp_info().is_ok_and(|info| info.is_recovering)
+        if last_written_at > self.received_at {
+            self.written_at.get_or_insert(last_written_at);
+        }
+        let wait = now - self.written_at.unwrap_or(self.received_at);
+        has_drop
+            && matches!(socket.count_unacknowledged_bytes(), Ok(1..))
+            && (socket.read_tcp_info())
+                .is_ok_and(|info| info.is_recovering || wait >= info.smoothed_rtt + ACK_MARGIN)
     }
 }
 
@@ -33,10 +62,9 @@ mod tests {
     use super::*;
     use crate::testing::memory_socket::{Wire, WireSettings};
 
-    /// A known issue. See `journal/bugs/n-distant-router-reset.md`.
-    #[test]
-    #[should_panic(expected = "the reset has not been detected")]
-    fn first_reset_of_a_router_is_detected_at_the_next_timer() {
+    /// Writes to a socket, and returns the result of each timer. A timer is given as the milliseconds
+    /// since that write, and the numbers of received and dropped segments since then.
+    fn run_timers<const N: usize>(timers: [(u64, u32, u32); N]) -> [bool; N] {
         let (wire, [socket, _peer]) = Wire::create_pair(0, WireSettings::default());
         let set_counts = |received_count, dropped_count| {
             let counts = SegmentCounts {
@@ -45,13 +73,33 @@ mod tests {
             };
             wire.set_filtered_segment_counts(0, counts);
         };
-        set_counts(10, 0);
-        let mut monitor = ResetMonitor::new(&*socket).unwrap();
+        set_counts(0, 0);
+        let start_time = Instant::now();
+        let mut monitor = ResetMonitor::new(&*socket, start_time).unwrap();
         socket.write(&[IoSlice::new(b"cell")]).unwrap();
+        let written_at = start_time + Duration::from_secs(1);
+        timers.map(|(millis, received_count, dropped_count)| {
+            set_counts(received_count, dropped_count);
+            monitor.detect_reset(
+                &*socket,
+                written_at,
+                written_at + Duration::from_millis(millis),
+            )
+        })
+    }
+
+    #[test]
+    fn reset_is_detected_once_the_ack_is_overdue_and_before_tcp_retransmits() {
+        assert_eq!(run_timers([(10, 0, 1), (110, 0, 1)]), [false, true]);
+    }
+
+    /// A known issue. See `journal/bugs/n-distant-router-reset.md`.
+    #[test]
+    #[should_panic(expected = "the reset has not been detected")]
+    fn first_reset_of_a_router_is_detected_at_the_next_timer() {
         // The peer's last segment arrives, and then the reset that answers the write.
-        set_counts(11, 1);
         assert!(
-            monitor.detect_reset(&*socket),
+            run_timers([(100, 1, 1)])[0],
             "the reset has not been detected"
         );
     }

@@ -263,7 +263,7 @@ impl RelayState {
 }
 
 /// Reports that the next hop is absent only if every address says so. One that stays silent may be
-/// the only one on which it listens.
+/// the only one on which it listens, unless it has stopped at another.
 fn select_failure(addresses: &[SocketAddr], mut failures: Vec<ExtendFailure>) -> ExtendFailure {
     failures.retain(|failure| *failure != ExtendFailure::Unreachable);
     let routable = addresses
@@ -271,8 +271,9 @@ fn select_failure(addresses: &[SocketAddr], mut failures: Vec<ExtendFailure>) ->
         .filter(|address| !lacks_ipv6_route(**address));
     let is_unanimous = failures.len() >= routable.count();
     let failure = failures.into_iter().max_by_key(|failure| match failure {
-        ExtendFailure::Refused(_) => 3,
-        ExtendFailure::ExitFull(_) => 2,
+        ExtendFailure::Refused(_) => 4,
+        ExtendFailure::ExitFull(_) => 3,
+        ExtendFailure::Stopped { .. } => 2,
         ExtendFailure::WrongIdentity => 1,
         _ => 0,
     });
@@ -281,7 +282,9 @@ fn select_failure(addresses: &[SocketAddr], mut failures: Vec<ExtendFailure>) ->
             is_unanimous
                 || matches!(
                     failure,
-                    ExtendFailure::Refused(_) | ExtendFailure::ExitFull(_)
+                    ExtendFailure::Refused(_)
+                        | ExtendFailure::ExitFull(_)
+                        | ExtendFailure::Stopped { .. }
                 )
         })
         .unwrap_or(ExtendFailure::Unreachable)

@@ -4,17 +4,24 @@ use std::{
     io::{self, ErrorKind},
     net::SocketAddr,
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use finchway_protocol::{identity::Identity, reason::ExtendFailure};
+use finchway_protocol::{
+    identity::Identity,
+    reason::{ExtendFailure, TeardownReason},
+};
 use finchway_transport::{
     Link,
     connection_refusal::ConnectionRefusal,
     tcp_socket::{connect_node, ignore_stateless_resets},
     tls::{Connector, Service, TlsStream},
 };
-use tokio::{sync::Mutex, time::timeout};
+use tokio::{
+    net::TcpStream,
+    sync::{Mutex, SetOnce},
+    time::{sleep, timeout},
+};
 
 use super::{exit::race_attempts, link_table::NextHop, state::RelayState};
 use crate::{
@@ -27,6 +34,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The head start of a TLS handshake over one at another address. It covers a busy relay's backlog,
 /// which a second handshake would only lengthen.
 const SECOND_HANDSHAKE_DELAY: Duration = Duration::from_secs(1);
+/// For the TCP handshakes at a relay's other addresses once one has a closed port. Covers one lost SYN.
+const ALTERNATIVE_CONNECT_TIMEOUT: Duration = Duration::from_millis(1300);
+/// A killed process's listener may close after its links.
+const PORT_CHECK_DELAY: Duration = Duration::from_millis(200);
 
 impl RelayState {
     pub async fn accept_link(
@@ -43,6 +54,20 @@ impl RelayState {
         } else {
             address
         };
+        let listed_address =
+            identity
+                .zip(stream.get_socket().peer_addr().ok())
+                .and_then(|(identity, source)| {
+                    let addresses = self.known_relays.get_addresses(&identity)?.into_iter();
+                    addresses.max_by_key(|address| {
+                        address.is_ipv4() == source.ip().to_canonical().is_ipv4()
+                    })
+                });
+        if identity.is_some_and(|identity| self.may_hold_streams(NextHop::Relay(identity)))
+            && ignore_stateless_resets(stream.get_socket()).is_err()
+        {
+            return;
+        }
         let Ok(link) = add_link(self, stream, Peer { identity, holder }, descriptor).await else {
             return;
         };
@@ -50,7 +75,7 @@ impl RelayState {
             self.links
                 .insert_incoming(self.identity, identity, link.clone());
         }
-        self.watch_link(link, identity.map(NextHop::Relay));
+        self.watch_link(link, identity.map(NextHop::Relay), listed_address);
     }
 
     /// Returns the link to `next_hop`, and opens one at `address` on behalf of `circuit` if needed.
@@ -68,7 +93,7 @@ impl RelayState {
                 let result = state.open_link(next_hop, address, circuit).await;
                 entry.link.set(result.clone()).ok();
                 match result {
-                    Ok(link) => state.watch_link(link, Some(next_hop)),
+                    Ok(link) => state.watch_link(link, Some(next_hop), Some(address)),
                     Err(_) => state.links.remove_closed(next_hop),
                 }
             });
@@ -104,27 +129,26 @@ impl RelayState {
         };
         let descriptor = descriptor?.into();
         charge_outgoing_handshake(self.server.data_path.get_uplink());
-        let exit = self
-            .exit
-            .read()
-            .clone()
-            .filter(|_| matches!(next_hop, NextHop::Endpoint(..)));
-        let source = exit.and_then(|exit| exit.select_source(address.ip()));
         let connect = async {
-            if let NextHop::Relay(_) = next_hop {
-                return self.connect_relay(identity, address).await;
+            let stream = match next_hop {
+                NextHop::Relay(_) => self.connect_relay(identity, address).await?,
+                NextHop::Endpoint(..) => {
+                    let socket = self.connect_socket(next_hop, address).await?;
+                    connector
+                        .connect_over(socket, identity, Service::Link)
+                        .await?
+                }
+            };
+            if self.may_hold_streams(next_hop) {
+                ignore_stateless_resets(stream.get_socket())?;
             }
-            let socket = connect_node(address, source).await?;
-            // Clients take a closed link and then a closed port as proof that the endpoint has stopped.
-            ignore_stateless_resets(&socket)?;
-            connector
-                .connect_over(socket, identity, Service::Link)
-                .await
+            Ok(stream)
         };
         let stream = timeout(CONNECT_TIMEOUT, connect)
             .await
             .map_err(|_| ExtendFailure::Unreachable)?
-            .map_err(classify_connect_error)?;
+            .map_err(classify_connect_error)
+            .map_err(|failure| self.stop_history.refine_failure(next_hop, failure))?;
         let peer = Peer {
             identity: Some(identity),
             holder: Holder::from_address(address.ip()),
@@ -134,8 +158,36 @@ impl RelayState {
         link.map_err(|_| ExtendFailure::Unreachable)
     }
 
-    /// Also tries the relay's other listed addresses. Clients take a closed port or another identity as
-    /// evidence that the relay has stopped, so that is the result only if every address gives it.
+    /// Clients take a closed link and then a closed port as proof that such a node has stopped, so
+    /// no other host may close its link.
+    fn may_hold_streams(&self, next_hop: NextHop) -> bool {
+        let NextHop::Relay(identity) = next_hop else {
+            return true;
+        };
+        let view = self.publisher.get_subscriber().get_view();
+        view.get_relay(&identity)
+            .is_none_or(|relay| relay.roles.exit)
+    }
+
+    async fn connect_socket(
+        &self,
+        next_hop: NextHop,
+        address: SocketAddr,
+    ) -> io::Result<TcpStream> {
+        let exit = self
+            .exit
+            .read()
+            .clone()
+            .filter(|_| matches!(next_hop, NextHop::Endpoint(..)));
+        connect_node(
+            address,
+            exit.and_then(|exit| exit.select_source(address.ip())),
+        )
+        .await
+    }
+
+    /// Also tries the relay's other listed addresses. Their family may be broken at this relay, so
+    /// their silence does not hide a closed port.
     async fn connect_relay(
         &self,
         identity: Identity,
@@ -147,13 +199,26 @@ impl RelayState {
             .unwrap_or_default();
         addresses.retain(|&address| address != first_address && !lacks_route(address));
         addresses.insert(0, first_address);
-        let tls_lock = &Mutex::new(());
+        let (tls_lock, closed_port) = (&Mutex::new(()), &SetOnce::new());
         let connect_address = |address| async move {
             let admit_link = || self.server.admission.admit_outgoing_link();
             let _descriptor = (address != first_address)
                 .then(|| admit_link().ok_or(ErrorKind::ResourceBusy))
                 .transpose()?;
-            let socket = connect_node(address, None).await?;
+            let wait_for_timeout = async {
+                closed_port.wait().await;
+                sleep(ALTERNATIVE_CONNECT_TIMEOUT).await;
+            };
+            let result = tokio::select! {
+                biased;
+                result = connect_node(address, None) => result,
+                () = wait_for_timeout => Err(ErrorKind::TimedOut.into()),
+            };
+            let socket = result.inspect_err(|error| {
+                if error.kind() == ErrorKind::ConnectionRefused {
+                    closed_port.set(()).ok();
+                }
+            })?;
             let _tls_guard = timeout(SECOND_HANDSHAKE_DELAY, tls_lock.lock()).await;
             match (self.connector.connect_over(socket, identity, Service::Link)).await {
                 Err(error) if !is_refusal(&error) => Err(error),
@@ -171,11 +236,20 @@ impl RelayState {
                 ErrorKind::ConnectionRefused | ErrorKind::InvalidData
             )
         };
-        Err((errors.into_iter().min_by_key(shows_absence)).expect("the last attempt has failed"))
+        Err((errors.into_iter().max_by_key(shows_absence)).expect("the last attempt has failed"))
     }
 
     /// Closes `link` when the quota runs out, and removes it from the table once it is closed.
-    fn watch_link(self: &Arc<Self>, link: Link, next_hop: Option<NextHop>) {
+    /// `next_hop` listens at `address`.
+    fn watch_link(
+        self: &Arc<Self>,
+        link: Link,
+        next_hop: Option<NextHop>,
+        address: Option<SocketAddr>,
+    ) {
+        if let Some(next_hop) = next_hop {
+            self.stop_history.remove_stop(next_hop);
+        }
         let state = self.clone();
         self.server.tasks.spawn_control(async move {
             tokio::select! {
@@ -187,8 +261,28 @@ impl RelayState {
             }
             if let Some(next_hop) = next_hop {
                 state.links.remove_closed(next_hop);
+                if let Some(address) = address
+                    && link.wait_closed().await == TeardownReason::LinkClosed
+                    && state.may_hold_streams(next_hop)
+                    && state.quota.get_exhaustion_age().is_none()
+                {
+                    Box::pin(state.detect_stop(next_hop, address)).await;
+                }
             }
         });
+    }
+
+    /// A running node closes links too, but its port stays open.
+    async fn detect_stop(&self, next_hop: NextHop, address: SocketAddr) {
+        let closed_at = Instant::now();
+        sleep(PORT_CHECK_DELAY).await;
+        if let Some(_descriptor) = self.server.admission.admit_outgoing_link()
+            && let Ok(Err(error)) =
+                timeout(CONNECT_TIMEOUT, self.connect_socket(next_hop, address)).await
+            && error.kind() == ErrorKind::ConnectionRefused
+        {
+            self.stop_history.record_stop(next_hop, closed_at);
+        }
     }
 }
 

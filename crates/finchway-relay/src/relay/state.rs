@@ -28,6 +28,7 @@ use super::{
     known_relays::KnownRelays,
     link_table::LinkTable,
     quota::{Quota, QuotaLevel},
+    stop_history::StopHistory,
     stream_destinations::StreamDestinations,
     uplink::SharedUplink,
 };
@@ -52,6 +53,7 @@ pub struct RelayState {
     pub known_relays: KnownRelays,
     pub links: LinkTable,
     pub endpoint_history: EndpointHistory,
+    pub stop_history: StopHistory,
     pub stream_destinations: StreamDestinations,
     pub quota: Quota,
     pub uplink: Arc<SharedUplink>,

@@ -225,6 +225,14 @@ async fn a_relay_whose_requested_address_accepts_and_stays_silent_is_reached_at_
     assert_reached_at_other_address(AddressFault::SilentListener).await;
 }
 
+async fn forward_connections(listener: TcpListener, address: std::net::SocketAddr) {
+    loop {
+        let (mut peer, _) = listener.accept().await.unwrap();
+        let mut relay = TcpStream::connect(address).await.unwrap();
+        tokio::spawn(async move { copy_bidirectional(&mut peer, &mut relay).await });
+    }
+}
+
 #[derive(PartialEq)]
 enum AddressFault {
     ClosedPort,
@@ -246,13 +254,7 @@ async fn assert_reached_at_other_address(fault: AddressFault) {
     let ipv6_address = reservation.local_addr().unwrap();
     socket.bind(ipv6_address).unwrap();
     let listener = socket.listen(16).unwrap();
-    let forwarder = tokio::spawn(async move {
-        loop {
-            let (mut peer, _) = listener.accept().await.unwrap();
-            let mut relay = tokio::net::TcpStream::connect(ipv4_address).await.unwrap();
-            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut peer, &mut relay).await });
-        }
-    });
+    let forwarder = tokio::spawn(forward_connections(listener, ipv4_address));
     exit.reload_with(|settings| settings.advertised_addresses.push(ipv6_address));
     let record = exit.get_record();
     let subscriber = network.relays[1]
@@ -287,6 +289,41 @@ async fn assert_reached_at_other_address(fault: AddressFault) {
         CircuitPurpose::Normal,
     );
     run_with_timeout(extend).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_silent_address_does_not_hide_the_closed_port_of_a_relay() {
+    let mut network = Network::start().await;
+    let exit = &mut network.relays[2];
+    let (_ipv4_reservation, ipv4_address) = reserve_address();
+    let ipv6_reservation = tokio::net::TcpSocket::new_v6().unwrap();
+    ipv6_reservation.set_reuseaddr(true).unwrap();
+    ipv6_reservation.bind("[::1]:0".parse().unwrap()).unwrap();
+    let ipv6_address = ipv6_reservation.local_addr().unwrap();
+    let mut forwarders = JoinSet::new();
+    for address in [ipv4_address, ipv6_address] {
+        let listener = TcpListener::bind(address).await.unwrap();
+        forwarders.spawn(forward_connections(listener, exit.interceptor.address));
+    }
+    exit.reload_with(|settings| settings.advertised_addresses = vec![ipv4_address, ipv6_address]);
+    let record = exit.get_record();
+    let subscriber = network.relays[1]
+        .get_daemon()
+        .get_publisher()
+        .get_subscriber();
+    wait_until(|| {
+        (subscriber.get_view().get_relay(&record.identity))
+            .is_some_and(|exit| exit.addresses.len() == 2)
+    })
+    .await;
+    let mut circuit = network.build_circuit(2).await;
+    forwarders.shutdown().await;
+    // A full accept queue drops SYNs. The authority's connection may fill it first.
+    let _listener = ipv6_reservation.listen(0).unwrap();
+    let _connection =
+        tokio::time::timeout(Duration::from_millis(500), TcpStream::connect(ipv6_address)).await;
+    let failure = get_failure(extend_circuit(&mut circuit, &record).await);
+    assert_eq!(failure, ExtendFailure::NotListening);
 }
 
 #[tokio::test]

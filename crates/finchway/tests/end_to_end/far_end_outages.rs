@@ -132,6 +132,63 @@ fn session_survives_while_another_host_refuses_connections_at_the_address_of_its
 }
 
 #[test]
+fn stream_survives_while_another_host_refuses_connections_at_the_address_of_its_exit() {
+    run_in_namespaces(|| {
+        let testnet = Testnet::start(&["--relays=3"]);
+        let stream = testnet.open_stream(start_echo_server());
+        let exit = testnet.get_node("exit0");
+        // Either relay may have opened their link.
+        let [port, middle_port] =
+            [exit, testnet.get_node("middle0")].map(|node| node.address.unwrap().port());
+        let pid = exit.pid;
+        run_script(&format!(
+            "ports={port}$(ss -Htnp dport {middle_port} | awk '/pid={pid},/ {{ sub(/.*:/, \",\", $4); printf $4 }}'); \
+             nft \"table ip fault {{ chain input {{ type filter hook input priority 0; \
+             tcp dport {{ $ports }} reject with tcp reset; tcp sport {{ $ports }} tcp flags & rst == 0 drop; }}; }}\""
+        ));
+        wait_for_teardown(&testnet);
+        // Twice the time after which the only middle's refusals count.
+        thread::sleep(Duration::from_secs(4));
+        run_script("nft delete table ip fault");
+        assert_echoes(&stream, b"still open");
+        kill_node(exit);
+        assert_is_reset(&stream);
+        let error = testnet.fetch_client_status().latest_error.unwrap();
+        assert_contains(&error.message, "exit has stopped");
+    });
+}
+
+/// Kills `far_end` while the client is paused and has no circuit to it.
+fn kill_during_client_pause(testnet: &Testnet, far_end: &ManifestEntry) {
+    pause_node(&testnet.manifest.clients[0], || {
+        wait_until("the far end has no circuit", || {
+            fetch_status(far_end)
+                .to_string()
+                .contains("\"circuit_count\":0")
+        });
+        kill_node(far_end);
+    });
+}
+
+#[test]
+fn client_learns_that_its_exit_was_killed_during_its_pause() {
+    let testnet = Testnet::start_minimal();
+    let stream = testnet.open_stream(start_echo_server());
+    kill_during_client_pause(&testnet, testnet.get_node("exit0"));
+    assert_is_reset(&stream);
+    let error = testnet.fetch_client_status().latest_error.unwrap();
+    assert_contains(&error.message, "exit has stopped");
+}
+
+#[test]
+fn client_learns_that_its_endpoint_was_killed_during_its_pause() {
+    let testnet = Testnet::start_with_endpoint(start_echo_server());
+    let stream = testnet.open_stream("service.finch:1");
+    kill_during_client_pause(&testnet, &testnet.manifest.endpoints[0]);
+    assert_is_reset(&stream);
+}
+
+#[test]
 fn client_that_shuts_down_during_an_outage_still_resets_its_streams() {
     let testnet = Testnet::start_minimal();
     let (_application, server) = open_connection(&testnet);

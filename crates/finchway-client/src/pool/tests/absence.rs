@@ -410,9 +410,7 @@ fn only_stream_of_an_exit_resumes_although_its_three_middles_cannot_reach_it() {
     }
 }
 
-/// A known issue. See `journal/bugs/n-exit-address-taken.md`.
 #[test]
-#[should_panic(expected = "the stream has not resumed")]
 fn stream_waits_while_another_host_refuses_connections_at_the_address_of_its_exit() {
     let mut simulation = Simulation::start([2, 3, 1]);
     let index = simulation.open_stream(0);
@@ -487,4 +485,45 @@ fn stream_of_a_killed_endpoint_is_reset_promptly_although_its_link_timed_out() {
         simulation.streams[index].result.is_some(),
         "the stream has not been reset"
     );
+}
+
+/// A known issue. See `journal/bugs/n-exit-address-taken.md`.
+#[test]
+#[should_panic(expected = "the stream has not been reset")]
+fn stream_of_a_killed_exit_is_reset_promptly_although_its_link_timed_out() {
+    let mut simulation = Simulation::start([2, 3, 1]);
+    let index = simulation.open_stream(0);
+    simulation.teardown_reason = TeardownReason::LinkTimeout;
+    simulation.fail_node(get_identity(Role::Exit, 0), STOPPED);
+    simulation.advance_time(5.0);
+    assert!(
+        simulation.streams[index].result.is_some(),
+        "the stream has not been reset"
+    );
+}
+
+#[test]
+fn stop_during_an_outage_resets_streams_and_one_before_the_latest_handshake_does_not() {
+    for (elapsed_millis, is_reset) in [(10_000, true), (60_000, false)] {
+        for error in [StreamError::ExitStopped, StreamError::EndpointStopped] {
+            let mut simulation = Simulation::start([2, 3, 1]);
+            let (index, far_end) = match error {
+                StreamError::ExitStopped => (
+                    simulation.request_stream(0, 443),
+                    get_identity(Role::Exit, 0),
+                ),
+                _ => (simulation.request_endpoint_stream(), ENDPOINT),
+            };
+            simulation.advance_time(5.0);
+            simulation.set_offline(true);
+            simulation.fail_node(far_end, ExtendFailure::Stopped { elapsed_millis });
+            simulation.advance_time(10.0);
+            simulation.set_offline(false);
+            simulation.advance_time(5.0);
+            assert_eq!(
+                simulation.streams[index].result,
+                is_reset.then_some(Err(error))
+            );
+        }
+    }
 }
