@@ -1,10 +1,18 @@
-# Sessions pause for minutes after an endpoint's DNS name changes its address (open)
+# Sessions paused for minutes after an endpoint's DNS name changed its address
 
 **Found by** an independent model's test, with [the resets that it caused](n-closed-port-timeout.md). Without those, and with a TTL of 2 s and three exits, five runs resumed after 3, 127, 166, 192 and 259 s.
 
 **Cause.** An exit keeps even a short-lived answer for 1 to 9 minutes, so that a client cannot tell when another one asked. Endpoints' names share that cache.
 
-**Considered, but not built.** Evicting a name after a failed connection would let any client evict any name, and then watch for its next use.
-A second lookup that neither reads nor writes the cache would avoid that. We had no time left to test it.
+**Rejected on paper.** Evicting a name after a failed connection would let any client evict any name, and then watch for its next use.
+A cache of its own for endpoints, with the true TTL, would make every resume depend on the name server.
 
-**Test.** `address_of_a_dynamic_name_expires_with_its_ttl`, expected to fail. It measures the cache only, so a fix beside the cache needs another test.
+**Fix.** If the cached addresses have given no circuit after 150 ms, the exit asks the name servers, past the cache and for up to 1 s, and races the new addresses.
+It does so only if the requested endpoint has accepted a link at a cached address. Otherwise a client could time the name server's own cache for any name.
+
+**Test.** `session_resumes_before_the_cached_address_of_its_endpoint_expires` moves an endpoint twice, with a refusing and a silent old address, and fails without the fix.
+It replaces `address_of_a_dynamic_name_expires_with_its_ttl`, which measured only the cache and contradicted `lifetimes_are_clipped_and_randomized`.
+
+**After.** The script's sessions resume after 2.8 to 3.0 s, in two runs with a refusing old address and two with a silent one.
+
+**Cost.** A lookup for each circuit to a named endpoint that takes over 150 ms to answer.

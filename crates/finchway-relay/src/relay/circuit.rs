@@ -2,6 +2,7 @@
 
 use std::{
     net::{IpAddr, SocketAddr},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -15,7 +16,7 @@ use finchway_protocol::{
 };
 use finchway_transport::{BuildError, Circuit, CircuitEvent, Pacing, PendingStream};
 use futures_util::TryFutureExt;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{exit::race_attempts, link_table::NextHop, state::RelayState};
 use crate::{
@@ -32,6 +33,9 @@ const MAX_EXTEND_ATTEMPTS: usize = 16;
 
 /// Longer than the heartbeat timeout, so it ends only the wait for a live peer that does not answer.
 const CREATE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The head start of the cached addresses of an endpoint's name, which can outlive their TTL by minutes.
+const ADDRESS_QUERY_DELAY: Duration = Duration::from_millis(150);
 
 impl RelayState {
     /// Returns when the circuit closes or is extended; the data path forwards its cells from then on.
@@ -195,6 +199,7 @@ impl RelayState {
                 )
             }
         };
+        let (exit, host, listed_addresses) = (&exit, &host, &self.get_listed_addresses());
         let create_hop = |addresses: Result<Vec<_>, _>| async move {
             let addresses = addresses.map_err(|reason| match reason {
                 ResetReason::NotPermitted => (ExtendFailure::NotPermitted, false),
@@ -202,14 +207,20 @@ impl RelayState {
                 _ => (ExtendFailure::Unreachable, false),
             })?;
             let was_reached = self.endpoint_history.has_reached(identity, &addresses);
-            let result = self
-                .create_hop_at(addresses, identity, request, circuit)
-                .await;
+            let current_addresses = async {
+                // For any other name, the query's duration would show when a client last used it.
+                if !was_reached {
+                    return None;
+                }
+                sleep(ADDRESS_QUERY_DELAY).await;
+                Box::pin(exit.query_current_addresses(host, port, listed_addresses)).await
+            };
+            let create_hop = |addresses| self.create_hop_at(addresses, identity, request, circuit);
+            let result = race_address_lists(addresses, current_addresses, create_hop).await;
             result.map_err(|failure| (failure, was_reached))
         };
-        let listed_addresses = self.get_listed_addresses();
         match exit
-            .connect_host(&host, port, &listed_addresses, create_hop)
+            .connect_host(host, port, listed_addresses, create_hop)
             .await
         {
             // The endpoint has never answered at these addresses, and its name may have others.
@@ -262,6 +273,44 @@ impl RelayState {
     }
 }
 
+/// Calls `create_hop` with `addresses`, and concurrently with the further ones of `current_addresses`.
+async fn race_address_lists<T, F: Future<Output = Result<T, ExtendFailure>>>(
+    addresses: Vec<SocketAddr>,
+    current_addresses: impl Future<Output = Option<Vec<SocketAddr>>>,
+    create_hop: impl Fn(Vec<SocketAddr>) -> F,
+) -> Result<T, ExtendFailure> {
+    let race_new_addresses = async {
+        let mut new_addresses = current_addresses.await?;
+        new_addresses.retain(|address| !addresses.contains(address));
+        if new_addresses.is_empty() {
+            return None;
+        }
+        Some(create_hop(new_addresses).await)
+    };
+    let mut first_race = pin!(create_hop(addresses.clone()));
+    let mut second_race = pin!(race_new_addresses);
+    tokio::select! {
+        biased;
+        result = &mut first_race => match result {
+            Err(failure) if !is_conclusive(failure) => second_race.await.unwrap_or(result),
+            _ => result,
+        },
+        result = &mut second_race => match result {
+            Some(Err(failure)) if !is_conclusive(failure) => first_race.await.or(Err(failure)),
+            Some(result) => result,
+            None => first_race.await,
+        },
+    }
+}
+
+/// Returns whether `failure` at one address holds for all addresses of the next hop.
+fn is_conclusive(failure: ExtendFailure) -> bool {
+    matches!(
+        failure,
+        ExtendFailure::Refused(_) | ExtendFailure::ExitFull(_)
+    )
+}
+
 /// Reports that the next hop is absent only if every address says so. One that stays silent may be
 /// the only one on which it listens, unless it has stopped at another.
 fn select_failure(addresses: &[SocketAddr], mut failures: Vec<ExtendFailure>) -> ExtendFailure {
@@ -280,12 +329,8 @@ fn select_failure(addresses: &[SocketAddr], mut failures: Vec<ExtendFailure>) ->
     failure
         .filter(|failure| {
             is_unanimous
-                || matches!(
-                    failure,
-                    ExtendFailure::Refused(_)
-                        | ExtendFailure::ExitFull(_)
-                        | ExtendFailure::Stopped { .. }
-                )
+                || is_conclusive(*failure)
+                || matches!(failure, ExtendFailure::Stopped { .. })
         })
         .unwrap_or(ExtendFailure::Unreachable)
 }

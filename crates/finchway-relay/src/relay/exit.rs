@@ -124,6 +124,18 @@ impl Exit {
         .await
     }
 
+    /// Returns the allowed addresses that the name servers now give for a cached `host`.
+    pub async fn query_current_addresses(
+        &self,
+        host: &str,
+        port: u16,
+        listed_addresses: &[IpAddr],
+    ) -> Option<Vec<SocketAddr>> {
+        let addresses = self.host.get_resolver().query_cached_host(host).await?;
+        self.select_allowed_addresses(host, addresses, port, listed_addresses)
+            .ok()
+    }
+
     /// Returns the `addresses` of `host` that the policy allows, alternating between the families.
     fn select_allowed_addresses(
         &self,

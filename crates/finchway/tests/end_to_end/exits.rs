@@ -6,6 +6,7 @@ use std::{
     iter,
     net::{TcpListener, TcpStream, UdpSocket},
     path::Path,
+    sync::atomic::{AtomicU8, Ordering::Relaxed},
     thread,
     time::{Duration, Instant},
 };
@@ -414,16 +415,17 @@ fn reader_that_slows_down_blocks_its_server_for_less_than_a_minute() {
     io::stderr().write_all(&outcome).unwrap();
 }
 
-/// Answers each A query with 127.0.0.1, and any other with SERVFAIL.
-fn serve_only_ipv4_queries(socket: UdpSocket) {
+/// Answers each A query with 127.0.0.`last_octet`, and any other with `response_code`.
+fn serve_only_ipv4_queries(socket: UdpSocket, last_octet: &AtomicU8, response_code: u8) {
     let mut buffer = [0; 512];
     while let Ok((length, peer)) = socket.recv_from(&mut buffer) {
         let mut response = buffer[..length].to_vec();
         let is_ipv4 = response.ends_with(&[0, 1, 0, 1]);
-        response[2..4].copy_from_slice(&[0x81, if is_ipv4 { 0x80 } else { 0x82 }]);
+        response[2..4].copy_from_slice(&[0x81, if is_ipv4 { 0x80 } else { 0x80 | response_code }]);
         if is_ipv4 {
             response[7] = 1;
-            response.extend([0xc0, 12, 0, 1, 0, 1, 0, 0, 0, 60, 0, 4, 127, 0, 0, 1]);
+            response.extend([0xc0, 12, 0, 1, 0, 1, 0, 0, 0, 60, 0, 4, 127, 0, 0]);
+            response.push(last_octet.load(Relaxed));
         }
         let _ = socket.send_to(&response, peer);
     }
@@ -433,7 +435,8 @@ fn serve_only_ipv4_queries(socket: UdpSocket) {
 fn killed_endpoint_resets_its_sessions_although_aaaa_queries_fail() {
     run_in_namespaces(|| {
         let socket = UdpSocket::bind("127.0.0.1:53").unwrap();
-        thread::spawn(|| serve_only_ipv4_queries(socket));
+        const SERVFAIL: u8 = 2;
+        thread::spawn(|| serve_only_ipv4_queries(socket, &AtomicU8::new(1), SERVFAIL));
         let testnet = Testnet::start_with_endpoint(start_echo_server());
         let endpoint = &testnet.manifest.endpoints[0];
         let (port, identity) = (endpoint.address.unwrap().port(), endpoint.identity);
@@ -448,6 +451,38 @@ fn killed_endpoint_resets_its_sessions_although_aaaa_queries_fail() {
             stream.read(&mut [0]).unwrap_err().kind(),
             ErrorKind::ConnectionReset
         );
+    });
+}
+
+#[test]
+fn session_resumes_before_the_cached_address_of_its_endpoint_expires() {
+    static LAST_OCTET: AtomicU8 = AtomicU8::new(2);
+
+    run_in_namespaces(|| {
+        let socket = UdpSocket::bind("127.0.0.1:53").unwrap();
+        thread::spawn(|| serve_only_ipv4_queries(socket, &LAST_OCTET, 0));
+        let testnet = Testnet::start_with_endpoint(start_echo_server());
+        let endpoint = &testnet.manifest.endpoints[0];
+        let (port, identity) = (endpoint.address.unwrap().port(), endpoint.identity);
+        edit_config(endpoint, &format!("listen = '0.0.0.0:{port}'"));
+        let _endpoint = restart_under(&[], "endpoint", endpoint);
+        let changes = format!(
+            "endpoints = [{{ hostname = 'a.finch', address = 'a.test:{port}', identity = '{identity}' }}]"
+        );
+        reload_config(&testnet.manifest.clients[0], &changes, 0);
+        let stream = testnet.open_stream("a.finch:1");
+        // The cache keeps an answer for at least 60 s.
+        stream
+            .set_read_timeout(Some(Duration::from_secs(40)))
+            .unwrap();
+        for verdict in ["reject with tcp reset", "drop"] {
+            let octet = LAST_OCTET.fetch_add(1, Relaxed);
+            run_script(&format!(
+                "nft 'table ip fault {{ chain input {{ type filter hook input priority 0; \
+                 ip daddr 127.0.0.{octet} tcp dport {port} {verdict}; }}; }}'"
+            ));
+            assert_echoes(&stream, b"still open");
+        }
     });
 }
 

@@ -156,6 +156,17 @@ impl Resolver {
         result.unwrap_or(Err(LookupError::NoAnswer))?.try_into()
     }
 
+    /// Asks the name servers for a `host` that the cache has, and leaves the cache unchanged.
+    pub async fn query_cached_host(&self, host: &str) -> Option<Vec<IpAddr>> {
+        let name = parse_name(&normalize_host(host))?;
+        if !self.cache.contains_key(&(name.clone(), RecordType::A)) {
+            return None;
+        }
+        let query = self.query_servers(&name, &[RecordType::A, RecordType::AAAA]);
+        let answer = timeout(OUTAGE_TIMEOUT, query).await.ok()?.ok()?;
+        Some(Resolution::try_from(answer).ok()?.addresses)
+    }
+
     pub async fn resolve_address(&self, address: IpAddr) -> Result<String, LookupError> {
         if let Some(name) = self.get_config().names_by_address.get(&address) {
             return Ok(name.clone());

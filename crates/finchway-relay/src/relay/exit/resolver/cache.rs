@@ -59,6 +59,10 @@ impl Cache {
             .clone()
     }
 
+    pub fn contains_key(&self, key: &Key) -> bool {
+        self.0.lock().contains(key)
+    }
+
     fn get_slot(&self, key: Key) -> Slot {
         let mut entries = self.0.lock();
         let slot = entries.get_or_insert_mut(key, Slot::default);
@@ -105,16 +109,6 @@ mod tests {
             advance(Duration::from_secs(1)).await;
         }
         started_at.elapsed().as_secs()
-    }
-
-    /// A known issue. See `journal/bugs/n-stale-endpoint-address.md`.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the address outlives its TTL")]
-    async fn address_of_a_dynamic_name_expires_with_its_ttl() {
-        assert!(
-            measure_lifetime(2).await <= 3,
-            "the address outlives its TTL"
-        );
     }
 
     #[tokio::test(start_paused = true)]
