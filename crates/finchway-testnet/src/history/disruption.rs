@@ -100,7 +100,7 @@ impl<'a> Disruptions<'a> {
             .count()
     }
 
-    fn collect_streams(&self, predicate: impl Fn(&Disruption<'a>) -> bool) -> HashSet<u64> {
+    pub fn collect_streams(&self, predicate: impl Fn(&Disruption<'a>) -> bool) -> HashSet<u64> {
         let disruptions = self
             .0
             .iter()

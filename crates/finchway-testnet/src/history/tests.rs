@@ -215,11 +215,11 @@ fn stream_that_is_never_resumed_violates_p2() {
     assert_failures(&records, &["P2: history.unresumed", "P2: history.recovery"]);
 }
 
-#[test]
-fn stream_that_is_still_detached_at_the_end_violates_p2() {
+/// Returns a run of length `end_time` in which no stream has a change after its detachment.
+fn load_detached_records(end_time: Duration) -> Records {
     let mut records = load_records();
     for history in records.histories.values_mut() {
-        history.end_time = RESUME_WINDOW;
+        history.end_time = end_time;
         for stream in &mut history.streams {
             let is_detached = |change: &Change| change.kind == StreamChange::Detached;
             if let Some(index) = stream.changes.iter().position(is_detached) {
@@ -227,7 +227,27 @@ fn stream_that_is_still_detached_at_the_end_violates_p2() {
             }
         }
     }
+    records
+}
+
+#[test]
+fn stream_that_is_still_detached_at_the_end_violates_p2() {
+    let records = load_detached_records(RESUME_WINDOW);
     assert_failures(&records, &["P2: history.unresumed", "P2: history.recovery"]);
+}
+
+#[test]
+fn stream_that_stays_detached_after_overlapping_faults_violates_p2() {
+    // The effect of the pause of `middle0` ends at 14.2 s.
+    for (end_seconds, expected) in [(19, &[][..]), (20, &["P2: history.recovery_without_fault"])] {
+        let mut records = load_detached_records(Duration::from_secs(end_seconds));
+        records.faults.push(FaultRecord {
+            node: "middle1".to_owned(),
+            period: Duration::from_secs(4)..Duration::from_secs(5),
+            ..records.faults[0].clone()
+        });
+        assert_failures(&records, expected);
+    }
 }
 
 #[test]

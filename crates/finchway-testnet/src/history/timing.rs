@@ -15,7 +15,7 @@ use super::{
 };
 use crate::records::node_history::Answer;
 use crate::{
-    records::FaultRecord,
+    records::{FaultRecord, NEVER},
     scenario::FaultKind,
     statistics::{Distribution, to_milliseconds},
 };
@@ -38,6 +38,9 @@ pub struct FaultTiming {
     pub recovery_after_kill: WorstCase,
     pub recovery_after_timeout: WorstCase,
     pub recovery_among_other_faults: WorstCase,
+    /// Of those recoveries, and those from a fault at a stream's end: the longest part in which no
+    /// fault started and no temporary one was in effect.
+    pub recovery_without_fault: WorstCase,
     /// By fault kind and position, as in `pause_middle`.
     pub impacts: BTreeMap<String, ImpactReport>,
 }
@@ -95,8 +98,13 @@ impl FaultTiming {
     pub fn new(disruptions: &Disruptions, faults: &[FaultRecord]) -> Self {
         let mut timing = Self::default();
         let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let lost_streams = disruptions.collect_streams(Disruption::is_fatal);
+        let quiet_periods = list_quiet_periods(faults);
         for disruption in &disruptions.0 {
-            timing.record_disruption(disruption, faults);
+            let is_bounded = timing.record_disruption(disruption, faults);
+            if !is_bounded && !lost_streams.contains(&disruption.stream.name) {
+                timing.record_quiet_waits(disruption, &quiet_periods);
+            }
             let position = match disruption.position {
                 1.. if disruption.is_at_stream_end => "far-end",
                 position => POSITION_NAMES[position],
@@ -114,7 +122,24 @@ impl FaultTiming {
         timing
     }
 
-    fn record_disruption(&mut self, disruption: &Disruption, faults: &[FaultRecord]) {
+    fn record_quiet_waits(&mut self, disruption: &Disruption, quiet_periods: &[Range<Duration>]) {
+        let Some(recovery_time) = disruption.recovery_time else {
+            return;
+        };
+        for period in quiet_periods {
+            let start_time = period.start.max(disruption.fault.period.start);
+            let wait = period.end.min(recovery_time).saturating_sub(start_time);
+            self.recovery_without_fault.record_sample(wait, || {
+                format!(
+                    "stream {} at {}, from {start_time:.3?}",
+                    disruption.stream.name, disruption.node
+                )
+            });
+        }
+    }
+
+    /// Returns whether the recovery counts toward a figure that bounds all of it.
+    fn record_disruption(&mut self, disruption: &Disruption, faults: &[FaultRecord]) -> bool {
         let Disruption {
             fault,
             node,
@@ -135,15 +160,15 @@ impl FaultTiming {
             .recovery_time
             .filter(|_| !disruption.is_at_stream_end)
         else {
-            return;
+            return false;
         };
         // The window has a fixed end, so that a slow recovery cannot be excused by the next fault.
         let window = start_time.saturating_sub(Duration::from_secs(1))
             ..recovery_time.min(start_time + MAX_TEARDOWN_DELAY);
-        let worst_case = if faults
+        let has_other_faults = faults
             .iter()
-            .any(|other| other != fault && other.overlaps_period(&window))
-        {
+            .any(|other| other != fault && other.overlaps_period(&window));
+        let worst_case = if has_other_faults {
             &mut self.recovery_among_other_faults
         } else if fault.kind.ends_process() {
             &mut self.recovery_after_kill
@@ -151,7 +176,25 @@ impl FaultTiming {
             &mut self.recovery_after_timeout
         };
         worst_case.record_sample(recovery_time.saturating_sub(start_time), describe_context);
+        !has_other_faults
     }
+}
+
+/// Returns the periods between the effects of `faults`. One that lasts counts only at its start.
+fn list_quiet_periods(faults: &[FaultRecord]) -> Vec<Range<Duration>> {
+    let mut faults = Vec::from_iter(faults);
+    faults.sort_by_key(|fault| fault.period.start);
+    let (mut periods, mut start_time) = (Vec::new(), Duration::ZERO);
+    for fault in faults {
+        periods.push(start_time..fault.period.start);
+        start_time = start_time.max(match fault.period.end {
+            NEVER => fault.period.start,
+            _ => get_effect_end(fault),
+        });
+    }
+    periods.push(start_time..NEVER);
+    periods.retain(|period| !period.is_empty());
+    periods
 }
 
 impl ImpactReport {

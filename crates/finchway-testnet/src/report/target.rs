@@ -14,10 +14,11 @@ use crate::table::format_number;
 /// The bound of promise P4.
 const MAX_PROGRESS_GAP_MS: f64 = 1000.0;
 
-const HISTORY_LIMITS: [(&str, f64); 8] = [
+const HISTORY_LIMITS: [(&str, f64); 9] = [
     ("history.teardown.max_ms", 5000.0),
     ("history.recovery_after_kill.max_ms", 1000.0),
     ("history.recovery_after_timeout.max_ms", 5000.0),
+    ("history.recovery_without_fault.max_ms", 5000.0),
     ("history.unresumed_stream_count", 0.0),
     ("history.false_teardown_count", 0.0),
     ("history.write_wait.max_ms", MAX_PROGRESS_GAP_MS),
@@ -45,7 +46,7 @@ const EMULATION_LIMITS: [(&str, f64); 3] = [
 ];
 
 /// A target whose path starts with the first string has nothing to check if the second's value is 0.
-const TARGET_PRECONDITIONS: [(&str, &str); 6] = [
+const TARGET_PRECONDITIONS: [(&str, &str); 7] = [
     ("history.teardown.", "history.teardown.max_ms"),
     (
         "history.recovery_after_kill.",
@@ -55,6 +56,7 @@ const TARGET_PRECONDITIONS: [(&str, &str); 6] = [
         "history.recovery_after_timeout.",
         "history.recovery_after_timeout.max_ms",
     ),
+    ("history.recovery_without_fault.", "history.fault_count"),
     ("history.unresumed_", "history.fault_count"),
     ("history.refusal_delay_", "history.refusal_count"),
     (
