@@ -9,7 +9,11 @@ The C library always asks the first, so the two can give different addresses.
 
 **Fix.** Only a server that has not responded is passed over. We rejected a check with a name that the server has resolved before: after a start there is none, and during a failover it learns none.
 
-**Test.** `error_response_for_one_name_sends_no_other_lookup_to_a_later_server` failed before.
+An independent model's test found the same on real processes, and a second trigger that this fix had missed: one name whose answer takes 0.4 s. A server that has been silent for 150 ms is now asked for the root,
+and any response keeps it first. Streams that reached the second server's address: 40 of 40 before, and 0 of 20 after, for each trigger.
+
+**Test.** `failure_for_one_name_sends_no_other_lookup_to_a_later_server` failed before.
 `one_faulty_server_fails_no_lookup_and_delays_only_the_first` had required that such a server is skipped, which is this bug. It keeps its bound for a silent server, and permits four queries per lookup at the others.
 
 **Cost.** While the first server answers everything with an error, each lookup takes two more round trips to it, at most 250 ms. A first server that takes longer than that still loses the race, as the manual says.
+A slow lookup costs one more query.

@@ -46,6 +46,9 @@ use crate::destination_pacer::DestinationPacer;
 /// How long a name server that has answered in place of a silent one is asked first.
 const FAILOVER_DURATION: Duration = Duration::from_secs(30);
 
+/// A name server that has been silent for this long is asked for the root, which it has cached.
+const LIVENESS_CHECK_DELAY: Duration = Duration::from_millis(150);
+
 /// While no name server works, a client learns this soon that it needs another exit.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -331,7 +334,7 @@ impl Resolver {
     }
 
     /// Returns the first answer, and its server if the one that was asked first has not responded.
-    /// An error response counts, because that server may still know other names.
+    /// An error or a response for the root counts, because the failure may concern only `name`.
     async fn race_servers(
         &self,
         name: &Name,
@@ -367,8 +370,20 @@ impl Resolver {
             sleep(config.denial_delay).await;
             negative_answers.wait_for_server(true).await
         };
+        let check_first_server = async {
+            if let Some(server) = first_server.filter(|_| config.name_servers.len() > 1) {
+                sleep(LIVENESS_CHECK_DELAY).await;
+                self.pacer.reserve_queries(server, 1, 1).await;
+                let result = query_server(server, config, &Name::root(), &[RecordType::NS]).await;
+                if result.err().is_none_or(|error| is_error_response(&error)) {
+                    has_first_responded.store(true, Relaxed);
+                }
+            }
+            std::future::pending().await
+        };
         let (server, answer) = tokio::select! {
             biased;
+            result = check_first_server => result,
             server = negative_answers.wait_for_server(false) => (server, Answer::default()),
             server = wait_for_late_denial => (server, Answer::default()),
             // An attempt that made room for a later one would lose its claim to `denial_delay`.

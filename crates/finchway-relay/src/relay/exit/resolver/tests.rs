@@ -37,6 +37,8 @@ enum Mode {
     SingleName,
     /// Drops the queries for every name but `a.test`.
     SilentForOtherNames,
+    /// Drops the queries for `other.test`.
+    SilentForOneName,
     /// Answers its first two queries with SERVFAIL.
     FailingAtFirst,
     /// Appends an additional A record of one byte.
@@ -121,6 +123,7 @@ impl NameServer {
                 return None;
             }
             (Mode::SilentForOtherNames, name, _) if name != "a.test." => return None,
+            (Mode::SilentForOneName, "other.test.", _) => return None,
             (Mode::FailingAtFirst, ..) if query_index < 2 => {
                 metadata.response_code = ResponseCode::ServFail
             }
@@ -660,8 +663,8 @@ async fn probe_that_the_first_server_refuses_causes_no_failover() {
 }
 
 #[tokio::test]
-async fn error_response_for_one_name_sends_no_other_lookup_to_a_later_server() {
-    'modes: for mode in [Mode::SingleName, Mode::CacheOnly] {
+async fn failure_for_one_name_sends_no_other_lookup_to_a_later_server() {
+    'modes: for mode in [Mode::SingleName, Mode::CacheOnly, Mode::SilentForOneName] {
         // A stall of the host lets the second server win a race, so one of several runs must show it.
         for _ in 0..20 {
             let first = NameServer::start(mode).await;
