@@ -6,6 +6,7 @@
 mod error;
 mod file;
 mod identity_key;
+mod spare_file;
 mod state_writer;
 
 use std::{
@@ -23,6 +24,9 @@ pub use crate::{
     file::{load_state, store_state},
     identity_key::{load_identity_key, load_or_create_identity_key, load_or_store_identity_key},
 };
+
+/// One block, and too large for a file system to store in the inode.
+const SPARE_FILE_BYTES: usize = 4096;
 
 /// A data directory that this process has locked. Reads block; writes happen in the background, so
 /// that a slow disk stops nothing else. Dropping it waits for them.
@@ -106,6 +110,15 @@ impl DataDirectory {
     pub fn write_file(&self, file_name: &str, content: Vec<u8>) {
         self.state_writer
             .write_file(self.path.join(file_name), content.into());
+    }
+
+    /// Reserves one block, with which an existing `file_name` can be replaced on a full disk.
+    pub fn reserve_space(&self, file_name: &str) {
+        let path = spare_file::get_spare_path(&self.path.join(file_name));
+        if !path.exists() {
+            self.state_writer
+                .write_file(path, vec![b' '; SPARE_FILE_BYTES].into());
+        }
     }
 
     /// Creates an empty file at once, unless it exists.

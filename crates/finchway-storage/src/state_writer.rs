@@ -13,7 +13,7 @@ use std::{
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use zeroize::Zeroizing;
 
-use crate::file;
+use crate::{StorageError, file, spare_file};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -103,7 +103,7 @@ impl Queue {
             let file = &files[path];
             let (content, request_count) = (file.content.clone(), file.request_count);
             let is_last_attempt = file.is_last_request;
-            let result = MutexGuard::unlocked(&mut files, || file::write_file(path, &content));
+            let result = MutexGuard::unlocked(&mut files, || replace_file(path, &content));
             match (&result, has_failed) {
                 (Err(error), false) => tracing::warn!("{error}; retrying"),
                 (Ok(()), true) => tracing::info!(?path, "saved a file after a failed write"),
@@ -122,5 +122,14 @@ impl Queue {
             self.change
                 .wait_while_for(&mut files, is_idle, RETRY_INTERVAL);
         }
+    }
+}
+
+fn replace_file(path: &Path, content: &[u8]) -> Result<(), StorageError> {
+    match file::write_file(path, content) {
+        Err(error @ StorageError::DiskFull { .. }) => {
+            spare_file::replace_file(path, content).or(Err(error))
+        }
+        result => result,
     }
 }

@@ -38,6 +38,7 @@ impl Quota {
         data_directory: Arc<DataDirectory>,
     ) -> Result<Self, StorageError> {
         let saved_usage = data_directory.load_state(FILE_NAME, FILE_VERSION)?;
+        data_directory.reserve_space(FILE_NAME);
         let mut ledger = Ledger::new(limit, start_day, saved_usage.unwrap_or_default());
         // `set_limit` then logs a quota that is already used up.
         ledger.limit = None;

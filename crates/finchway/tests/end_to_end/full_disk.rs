@@ -85,3 +85,39 @@ fn assert_restarts_without_free_inodes(is_full_before_stop: bool) {
 fn daemon_restarts_after_the_inodes_ran_out_while_it_was_running() {
     assert_restarts_without_free_inodes(true);
 }
+
+#[test]
+fn quota_survives_restarts_on_a_disk_that_stays_full() {
+    run_in_namespaces(|| {
+        let (server, testnet) = (start_echo_server(), Testnet::start_minimal());
+        let exit = testnet.get_node("exit0");
+        let directory = exit.config.parent().unwrap().display();
+        run_script(&format!(
+            "cd {directory}; mkdir disk; mount -t tmpfs -o size=1m,mode=700 disk disk
+             cp -p data/identity.key disk"
+        ));
+        edit_config(exit, "data_directory = 'disk'\nmonthly_quota = '1 GB'");
+        restart_under(&[], "relay", exit).stop(Signal::TERM);
+        run_script(&format!("cat /dev/zero >{directory}/disk/filler || true"));
+        let read_used_bytes = || {
+            finchway_metrics::fetch_metrics(exit.metrics_address)
+                .unwrap()
+                .sum_samples("finchway_quota_used_bytes")
+        };
+        let mut process = start_under(&[], "relay", exit);
+        let client = testnet.get_node("client0");
+        edit_config(
+            client,
+            &format!("socks_listen = '{}'", testnet.get_proxy_address()),
+        );
+        let _client_process = restart_under(&[], "client", client);
+        assert_echoes(&testnet.open_stream(server), &PAYLOAD[..1_000_000]);
+        wait_until("the quota has counted the echo", || read_used_bytes() > 4e6);
+        for _ in 0..2 {
+            let expected_bytes = read_used_bytes();
+            process.stop(Signal::TERM);
+            process = start_under(&[], "relay", exit);
+            assert!(read_used_bytes() >= expected_bytes);
+        }
+    });
+}
