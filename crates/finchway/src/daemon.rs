@@ -6,7 +6,7 @@ mod kinds;
 use std::{
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -110,7 +110,7 @@ fn run_life_cycle<D: Daemon>(config_path: &Path, start_daemon: impl Start<D>) ->
     if D::Config::KIND != NodeKind::Client {
         runtime.spawn(huge_pages::follow_load());
     }
-    let (data_directory, flush_timeout) = runtime.block_on(handle_signals(
+    let (data_directory, status_server, flush_timeout) = runtime.block_on(handle_signals(
         config_path,
         config,
         settings,
@@ -119,14 +119,34 @@ fn run_life_cycle<D: Daemon>(config_path: &Path, start_daemon: impl Start<D>) ->
     ))?;
     // This drops the daemon, which saves its final state.
     drop(runtime);
-    if !data_directory.flush_writes(flush_timeout) {
+    if !finish_writes(&data_directory, status_server, flush_timeout) {
         warn!("exiting with unsaved state, because the disk is full or does not respond");
     }
-    // The final writes may have needed the same inode.
-    StatusServer::reserve_inode(&data_directory);
     // Dropping it would wait for a stalled disk without a limit.
     std::mem::forget(data_directory);
     Ok(())
+}
+
+/// Waits at most `timeout` for the last changes to `data_directory`, each of which a stalled disk
+/// can block. Returns whether all state is saved.
+fn finish_writes(
+    data_directory: &Arc<DataDirectory>,
+    status_server: StatusServer,
+    timeout: Duration,
+) -> bool {
+    let (directory, start_time) = (data_directory.clone(), Instant::now());
+    let (sender, receiver) = mpsc::channel();
+    let _ = thread::Builder::new().spawn(move || {
+        drop(status_server);
+        let is_saved = directory.flush_writes(timeout);
+        // The final writes may have needed the same inode.
+        StatusServer::reserve_inode(&directory);
+        sender.send(is_saved)
+    });
+    // An error means that the thread is blocked or could not start.
+    receiver.recv_timeout(timeout).unwrap_or_else(|_| {
+        data_directory.flush_writes(timeout.saturating_sub(start_time.elapsed()))
+    })
 }
 
 /// Comes first, because the default action of SIGHUP would end the process. The listener outlives
@@ -151,19 +171,19 @@ fn create_runtime(worker_threads: usize) -> io::Result<Runtime> {
         .build()
 }
 
-/// Returns the data directory, and how long the exit may wait for its writes.
+/// Returns the data directory, the status server, and how long the exit may wait for the disk.
 async fn handle_signals<D: Daemon>(
     config_path: &Path,
     config: Config<D::Config>,
     settings: Settings<D>,
     start_daemon: impl Start<D>,
     mut hangups: Signal,
-) -> Result<(Arc<DataDirectory>, Duration)> {
+) -> Result<(Arc<DataDirectory>, StatusServer, Duration)> {
     let mut terminations = signal(SignalKind::terminate())?;
     let mut interrupts = signal(SignalKind::interrupt())?;
     // The lock comes first, so that a second daemon reports it rather than a port in use.
     let data_directory = Arc::new(DataDirectory::open(&config.common.data_directory)?);
-    let (service, _status_server) = start_services(
+    let (service, status_server) = start_services(
         config_path,
         config,
         settings,
@@ -182,7 +202,7 @@ async fn handle_signals<D: Daemon>(
     });
     tokio::select! {
         _ = terminations.recv() => {}
-        _ = interrupts.recv() => return Ok((data_directory, INTERRUPT_FLUSH_TIMEOUT)),
+        _ = interrupts.recv() => return Ok((data_directory, status_server, INTERRUPT_FLUSH_TIMEOUT)),
     }
 
     notify_service_manager(&[NotifyState::Stopping]);
@@ -192,7 +212,7 @@ async fn handle_signals<D: Daemon>(
         _ = terminations.recv() => INTERRUPT_FLUSH_TIMEOUT,
         _ = interrupts.recv() => INTERRUPT_FLUSH_TIMEOUT,
     };
-    Ok((data_directory, flush_timeout))
+    Ok((data_directory, status_server, flush_timeout))
 }
 
 async fn start_services<D: Daemon>(

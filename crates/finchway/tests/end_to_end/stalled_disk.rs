@@ -91,3 +91,17 @@ fn client_with_new_guards_serves_streams_on_a_stalled_disk() {
     let _process = restart_on_stalled_disk("client", client);
     assert_echoes(&testnet.open_stream(start_echo_server()), b"open");
 }
+
+#[test]
+fn interrupt_ends_a_daemon_whose_final_directory_change_stalls() {
+    let testnet = Testnet::start_minimal();
+    let client = testnet.get_node("client0");
+    wait_until("the start has removed the reserve", || {
+        client.config.with_file_name("data/status.sock").exists()
+    });
+    // Opening a FIFO without a reader blocks, like creating a file on a frozen file system.
+    let reserve_path = client.config.with_file_name("data/status.reserve");
+    create_command("mkfifo").arg(reserve_path).read_output();
+    send_signal(client.pid, Signal::INT);
+    wait_until("the client exits", || !is_running(client.pid));
+}
