@@ -22,7 +22,8 @@ pub enum StreamError {
     #[error("no exit policy allows the destination")]
     ExitPolicy,
     #[error(
-        "no allowed guard, middle and exit differ in family and subnet and share an IP version"
+        "an allowed guard, middle or exit is missing, or no three differ in family and subnet and \
+         share an IP version"
     )]
     NoPath,
     #[error("no guard is reachable; the local network may be down")]

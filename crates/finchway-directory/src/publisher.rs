@@ -73,6 +73,9 @@ impl DescriptorSettings {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PublisherStatus {
     pub is_listed: bool,
+    /// The addresses at which the relay's identity is listed, if they are not its own.
+    #[serde(default)]
+    pub conflicting_addresses: Vec<SocketAddr>,
     pub is_bad_exit: bool,
     /// The path selection weight after ramp and caps, in bytes per second.
     pub weight: Option<u64>,
@@ -278,8 +281,13 @@ impl Publisher {
     pub fn get_status(&self) -> PublisherStatus {
         let view = self.state.store.get_view();
         let identity = self.state.identity_key.get_identity();
+        let is_listed = self.is_listed();
         PublisherStatus {
-            is_listed: self.is_listed(),
+            is_listed,
+            conflicting_addresses: view
+                .get_relay(&identity)
+                .filter(|record| !is_listed && self.state.has_other_addresses(record))
+                .map_or_else(Vec::new, |record| record.addresses.clone()),
             is_bad_exit: view
                 .get_entry(&identity)
                 .is_some_and(|entry| entry.has_flag(BAD_EXIT_FLAG)),
@@ -308,6 +316,16 @@ impl PublisherState {
     fn get_wildcard_address(&self) -> Option<SocketAddr> {
         let address = self.settings.borrow().addresses[0];
         address.ip().is_unspecified().then_some(address)
+    }
+
+    /// Returns whether the relay advertises, or is seen at, other addresses than those of `record`.
+    fn has_other_addresses(&self, record: &RelayRecord) -> bool {
+        if !record.has_addresses(&self.settings.borrow().addresses) {
+            return true;
+        }
+        self.get_wildcard_address().is_some()
+            && (self.publications.lock().values().flatten())
+                .any(|acceptance| acceptance.address != record.addresses[0].ip())
     }
 
     /// Returns the addresses at which to reach `authority`. A wildcard relay is listed with the

@@ -61,7 +61,15 @@ impl Collector for DaemonMetrics {
         }
 
         let weight = match details {
-            StatusDetails::Relay(relay) => Some(relay.publisher.weight.unwrap_or(0)),
+            StatusDetails::Relay(relay) => {
+                let publisher = relay.publisher;
+                Some(
+                    publisher
+                        .weight
+                        .filter(|_| publisher.is_listed)
+                        .unwrap_or(0),
+                )
+            }
             _ => None,
         };
         let descriptor_count = count_open_descriptors();

@@ -164,6 +164,18 @@ fn append_relay_rows(rows: &mut Vec<Row>, relay: &RelayStatus) {
         Row::new("Roles", format!("{}; {listing}", join_items(roles)))
             .warn_if(!publisher.is_listed),
     );
+    if !publisher.conflicting_addresses.is_empty() {
+        let addresses = join_items(
+            publisher
+                .conflicting_addresses
+                .iter()
+                .map(ToString::to_string),
+        );
+        rows.push(Row::new_warning(
+            "Address conflict",
+            format!("this identity is listed at {addresses}; the address has changed, or another host has the key"),
+        ));
+    }
     for (authority, error) in &publisher.publication_errors {
         rows.push(Row::new_warning(
             "Publication error",

@@ -4,6 +4,11 @@ use std::{
     collections::VecDeque,
     io::{self, IsTerminal},
     path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
     time::Instant,
 };
 
@@ -15,6 +20,12 @@ use ratatui::{
     style::Stylize,
     text::{Line, Span},
     widgets::{Block, Padding, Paragraph},
+};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use signal_hook::{
+    consts::{SIGHUP, SIGINT, SIGTERM},
+    flag,
+    low_level::emulate_default_handler,
 };
 
 use super::{
@@ -34,9 +45,25 @@ pub fn run_top(data_directory: &Path) -> Result<()> {
         io::stdout().is_terminal(),
         "standard output is not a terminal; use `finchway status` instead"
     );
-    let result = screen.run_event_loop(&mut ratatui::try_init()?, data_directory);
+    let is_terminated = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        // A second signal also ends a process that is blocked in a write.
+        flag::register_conditional_default(signal, is_terminated.clone())?;
+        flag::register(signal, is_terminated.clone())?;
+    }
+    thread::Builder::new().spawn(exit_on_hangup)?;
+    let result = screen.run_event_loop(&mut ratatui::try_init()?, data_directory, &is_terminated);
     ratatui::restore();
     result
+}
+
+/// A process of another session gets no SIGHUP, and `event::poll` loops forever at end of file.
+fn exit_on_hangup() -> io::Result<()> {
+    let stdout = io::stdout();
+    let descriptors = &mut [PollFd::new(&stdout, PollFlags::HUP)];
+    let timeout = Timespec::try_from(SAMPLE_INTERVAL).ok();
+    while poll(descriptors, timeout.as_ref()) != Ok(1) {}
+    emulate_default_handler(SIGHUP)
 }
 
 struct Screen {
@@ -60,9 +87,10 @@ impl Screen {
         &mut self,
         terminal: &mut DefaultTerminal,
         data_directory: &Path,
+        is_terminated: &AtomicBool,
     ) -> Result<()> {
         let mut sample_time = Instant::now();
-        loop {
+        while !is_terminated.load(Ordering::Relaxed) {
             terminal.draw(|frame| self.draw_frame(frame))?;
             if !event::poll(SAMPLE_INTERVAL.saturating_sub(sample_time.elapsed()))? {
                 sample_time = Instant::now();
@@ -70,9 +98,10 @@ impl Screen {
                     .map(|report| self.add_report(report))
                     .err();
             } else if event::read()?.as_key_press_event().is_some_and(is_quit_key) {
-                return Ok(());
+                break;
             }
         }
+        Ok(())
     }
 
     fn get_latest_report(&self) -> &StatusReport {

@@ -115,3 +115,69 @@ fn promtool_accepts_the_metrics_and_the_alerts() {
         .arg(get_packaging_path("prometheus/alerts.test.yml"))
         .read_output();
 }
+
+#[test]
+fn withdrawn_relay_reports_no_weight() {
+    let testnet = Testnet::start_minimal();
+    let middle = testnet.get_node("middle0");
+    // The relay then keeps the list that has its weight.
+    kill_node(testnet.get_node("authority0"));
+    reload_config(middle, "monthly_quota = '1 kB'", 0);
+    wait_until("the relay has withdrawn", || {
+        fetch_status(middle)["relay"]["publisher"]["is_listed"] == false
+    });
+    let metrics = finchway_metrics::fetch_metrics(middle.metrics_address).unwrap();
+    assert_eq!(metrics.sum_samples("finchway_weight_bytes_per_second"), 0.0);
+}
+
+#[test]
+fn relay_that_is_listed_at_another_address_names_it() {
+    let testnet = Testnet::start_minimal();
+    let middle = testnet.get_node("middle0");
+    kill_node(testnet.get_node("authority0"));
+    let port = ReservedPort::reserve().unwrap();
+    reload_config(
+        middle,
+        &format!("advertised_addresses = '{}'", port.address),
+        0,
+    );
+    assert_contains(
+        &create_status_command(&middle.config).read_text(),
+        "this identity is listed at 127.",
+    );
+}
+
+#[test]
+fn top_exits_without_its_terminal_and_restores_it_after_sigterm() {
+    use rustix::{
+        pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt},
+        termios::{LocalModes, tcgetattr},
+    };
+
+    let testnet = Testnet::start_minimal();
+    for closes_terminal in [false, true] {
+        let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+        let controller = openpt(flags).unwrap();
+        unlockpt(&controller).unwrap();
+        let terminal = ioctl_tiocgptpeer(&controller, flags).unwrap();
+        let has_echo = || {
+            tcgetattr(&terminal)
+                .unwrap()
+                .local_modes
+                .contains(LocalModes::ECHO)
+        };
+        // `spawn` replaces standard output, so the shell redirects it to the terminal.
+        let mut command = std::process::Command::new("sh");
+        command.args(["-c", r#"exec "$@" >&0"#, "sh", FINCHWAY, "top", "--config"]);
+        command.arg(&testnet.get_node("client0").config);
+        let mut process = BackgroundProcess::spawn(command.stdin(terminal.try_clone().unwrap()));
+        wait_until("the terminal is in raw mode", || !has_echo());
+        if closes_terminal {
+            drop(controller);
+            wait_until("top exits", || !is_running(process.get_pid()));
+        } else {
+            process.stop(rustix::process::Signal::TERM);
+            assert!(has_echo());
+        }
+    }
+}
