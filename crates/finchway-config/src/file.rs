@@ -1,13 +1,14 @@
 //! Loads a TOML file and locates errors in it.
 
 use std::{
+    collections::BTreeMap,
     fmt,
     fs::File,
     io::Read,
     path::{Path, PathBuf},
 };
 
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use toml::de::{DeTable, DeValue, Deserializer};
 
 /// Large enough for a generated scenario; refuses a device or a disk image given by mistake.
@@ -98,7 +99,7 @@ impl ConfigFile {
     ///
     /// This replaces `deny_unknown_fields` for a file that is parsed into several structs.
     pub fn check_keys(&self, known_keys: &[&str]) -> Result<(), ConfigError> {
-        let table: toml::Table = self.parse()?;
+        let table: BTreeMap<String, IgnoredAny> = self.parse()?;
         let Some(key) = table.keys().find(|key| !known_keys.contains(&key.as_str())) else {
             return Ok(());
         };
@@ -132,19 +133,30 @@ impl ConfigFile {
         self.path.with_file_name("").join(path)
     }
 
+    /// Returns the file's real path if it was read through a symbolic link.
+    pub fn find_link_target(&self) -> Option<PathBuf> {
+        self.path
+            .is_symlink()
+            .then(|| self.path.canonicalize().ok())?
+    }
+
     /// A syntax error has no key, so this takes it from the line. The value may be a secret.
     fn convert_syntax_error(&self, error: &toml::de::Error) -> ConfigError {
         let offset = error.span().map(|span| span.start);
         let mut converted =
             self.create_error(offset, None, format!("invalid TOML: {}", error.message()));
+        let text = self.text.strip_prefix('\u{feff}').unwrap_or(&self.text);
         let line = converted
             .line
-            .and_then(|number| self.text.lines().nth(number - 1));
-        let assignment = line
-            .filter(|line| !line.starts_with('#'))
-            .and_then(|line| line.split_once('='));
-        converted.key =
-            assignment.map(|(key, _)| format!("{:.60}", key.trim().replace(char::is_control, " ")));
+            .and_then(|number| text.lines().nth(number - 1));
+        converted.key = line.and_then(find_key).map(|key| format!("{key:.60}"));
+        if line.is_some_and(|line| line.contains('\0')) {
+            converted.cause += "; the line has NUL bytes, so the file is damaged or is not UTF-8";
+        }
+        if let Some(character) = line.and_then(find_invisible_character) {
+            let code_point = u32::from(character);
+            converted.cause += &format!("; remove the invisible character U+{code_point:04X}");
+        }
         if line.is_some_and(|line| line.starts_with("```")) {
             converted.cause += "; remove the Markdown code fence";
         }
@@ -170,6 +182,27 @@ impl ConfigFile {
             cause,
         }
     }
+}
+
+/// Returns the first word of an assignment if it has the form of a key. The `=` may also be the
+/// padding of a secret in base64.
+fn find_key(line: &str) -> Option<&str> {
+    let word = line
+        .split_once('=')?
+        .0
+        .split(':')
+        .next()?
+        .split_whitespace()
+        .next()?;
+    word.bytes()
+        .all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_' | b'-' | b'.'))
+        .then_some(word)
+}
+
+fn find_invisible_character(line: &str) -> Option<char> {
+    line.chars().find(|character| {
+        matches!(character, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}' | '\u{feff}')
+    })
 }
 
 /// Names a character that web pages and word processors substitute for TOML syntax.

@@ -7,7 +7,7 @@ use std::fmt;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use finchway_protocol::identity::{Identity, IdentityKey};
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use zeroize::Zeroizing;
 
 use crate::secret::derive_secret;
@@ -19,8 +19,7 @@ pub type FamilyId = [u8; 12];
 
 /// The text that all relays of a family have in their configuration. It prints and serializes as
 /// `<redacted>`.
-#[derive(Clone, PartialEq, Eq, Deserialize)]
-#[serde(try_from = "String")]
+#[derive(Clone, PartialEq, Eq)]
 pub struct FamilySecret(Zeroizing<[u8; 32]>);
 
 impl TryFrom<String> for FamilySecret {
@@ -41,6 +40,16 @@ impl TryFrom<String> for FamilySecret {
 impl fmt::Debug for FamilySecret {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("<redacted>")
+    }
+}
+
+impl<'de> Deserialize<'de> for FamilySecret {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        // The deserializer's own message quotes a value of another type.
+        String::deserialize(deserializer)
+            .map_err(|_| "expected a quoted string".to_owned())
+            .and_then(Self::try_from)
+            .map_err(de::Error::custom)
     }
 }
 

@@ -50,7 +50,7 @@ pub use crate::{
     roles::{Role, Roles},
     server::Uplink,
     settings::{AuthorityAddress, DirectorySettings},
-    store::{DirectoryStatus, load_current_settings},
+    store::{DirectoryStatus, load_current_settings, load_shared_authorities},
     subscriber::Subscriber,
     successor::{AuthoritySignature, Successor},
     view::NetworkView,

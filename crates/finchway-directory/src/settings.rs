@@ -21,6 +21,13 @@ pub struct AuthorityAddress {
     pub identity: Identity,
 }
 
+impl AuthorityAddress {
+    pub fn are_equal_sets(left: &[Self], right: &[Self]) -> bool {
+        left.iter().all(|server| right.contains(server))
+            && right.iter().all(|server| left.contains(server))
+    }
+}
+
 /// A cache is addressed in the same way as an authority.
 pub type ServerAddress = AuthorityAddress;
 
@@ -115,9 +122,7 @@ impl DirectorySettings {
 
     /// Compares `authorities`, ignoring their order.
     pub(crate) fn has_same_authorities(&self, other: &Self) -> bool {
-        let [left, right] = [&self.authorities, &other.authorities];
-        left.iter().all(|server| right.contains(server))
-            && right.iter().all(|server| left.contains(server))
+        AuthorityAddress::are_equal_sets(&self.authorities, &other.authorities)
     }
 
     pub fn is_authority(&self, identity: &Identity) -> bool {

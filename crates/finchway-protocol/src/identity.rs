@@ -75,6 +75,14 @@ impl FromStr for Identity {
     type Err = ParseIdentityError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
+        // `from_hex` checks the length first, and reports bytes instead of characters.
+        let mut characters = text.trim().char_indices();
+        if let Some((index, c)) = characters.find(|(_, character)| !character.is_ascii_hexdigit()) {
+            return Err(ParseIdentityError(hex::FromHexError::InvalidHexCharacter {
+                c,
+                index,
+            }));
+        }
         hex::FromHex::from_hex(text.trim())
             .map(Self)
             .map_err(ParseIdentityError)

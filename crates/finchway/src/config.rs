@@ -5,12 +5,13 @@
 
 mod kinds;
 mod network_file;
+mod paths;
 mod sections;
 
 use std::path::Path;
 
 use finchway_config::{Address, ConfigError, ConfigFile, NodeKind};
-use finchway_directory::{DirectoryHandle, DirectorySettings};
+use finchway_directory::{AuthorityAddress, DirectoryHandle, DirectorySettings};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_aux::serde_introspection::serde_introspect;
 
@@ -87,6 +88,10 @@ impl<K: KindConfig> Config<K> {
                     std::path::absolute(&self.common.data_directory).ok()
                         != std::path::absolute(&running_config.common.data_directory).ok()
                 }
+                "authorities" => !AuthorityAddress::are_equal_sets(
+                    &self.common.authorities,
+                    &running_config.common.authorities,
+                ),
                 _ => table.get(key) != running_table.get(key),
             }) {
             Some(key) => Err(self

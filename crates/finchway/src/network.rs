@@ -4,7 +4,10 @@ use std::{io::Write, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use atomic_write_file::AtomicWriteFile;
-use finchway_directory::{DirectorySettings, Successor, load_current_settings};
+use finchway_directory::{
+    AuthorityAddress, DirectorySettings, Successor, is_private_address, load_current_settings,
+    load_shared_authorities,
+};
 use finchway_storage::{load_identity_key, load_state, store_state};
 
 use crate::{
@@ -27,6 +30,7 @@ pub fn format_network_file(config_path: &Path) -> Result<String> {
 /// Adds the signature of the authority of `config_path` to `path`, and returns the next step.
 pub fn sign_network_file(config_path: &Path, path: &Path) -> Result<String> {
     let (data_directory, settings) = read_directory_settings(config_path)?;
+    let shared_authorities = load_shared_authorities(settings.clone(), &data_directory)?;
     let current = load_current_settings(settings, &data_directory)?;
     let key = load_identity_key(&data_directory)?
         .with_context(|| format!("{data_directory:?} has no identity.key"))?;
@@ -35,9 +39,12 @@ pub fn sign_network_file(config_path: &Path, path: &Path) -> Result<String> {
         current.is_authority(&identity),
         "only a present authority can sign a successor, and {identity} is not one"
     );
-    let draft = NetworkFile::load_draft(path)?;
+    let allows_private_addresses = current.testing_network
+        || (current.authorities.iter()).all(|server| is_private_address(server.address.ip()))
+        || (shared_authorities.iter()).any(|server| is_private_address(server.address.ip()));
+    let draft = NetworkFile::load_draft(path, allows_private_addresses)?;
     ensure!(
-        draft.authorities != current.authorities,
+        draft.authorities != current.authorities || draft.authorities != shared_authorities,
         "{path:?} has the authorities that are already in effect; edit them in a copy of the network file"
     );
     let unsigned = Successor::new(&current, draft.authorities.clone());
@@ -56,9 +63,11 @@ pub fn sign_network_file(config_path: &Path, path: &Path) -> Result<String> {
     successor.add_signature(&key);
 
     let mut report = format!("Signed serial {} with these changes:\n", successor.serial);
+    let replaced_authorities =
+        (current.successor.as_ref()).map_or(&current.authorities, |previous| &previous.authorities);
     for (verb, servers, others) in [
-        ("remove", &current.authorities, &draft.authorities),
-        ("add", &draft.authorities, &current.authorities),
+        ("remove", replaced_authorities, &draft.authorities),
+        ("add", &draft.authorities, &shared_authorities),
     ] {
         for server in servers.iter().filter(|server| !others.contains(server)) {
             report += &format!("  {verb:7}{} at {}\n", server.identity, server.address);
@@ -94,7 +103,7 @@ fn record_signature(path: &Path, current: &DirectorySettings, successor: &Succes
         ensure!(
             signed.serial <= current.get_serial()
                 || signed.predecessors != successor.predecessors
-                || signed.authorities == successor.authorities,
+                || AuthorityAddress::are_equal_sets(&signed.authorities, &successor.authorities),
             "this authority has already signed other authorities as serial {}, and loading both \
              files would split the network; if no node will ever load the other file, delete \
              {path:?} and sign again",

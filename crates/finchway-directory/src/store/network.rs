@@ -16,7 +16,7 @@ use tokio::{sync::watch, task::JoinSet};
 
 use super::origin::Origin;
 use crate::{
-    DirectoryError, DirectorySettings, Successor,
+    AuthorityAddress, DirectoryError, DirectorySettings, Successor,
     successor::{MAX_CHAIN_LENGTH, NetworkVersion},
 };
 
@@ -46,9 +46,30 @@ pub fn load_current_settings(
     configured_settings: DirectorySettings,
     data_directory: &Path,
 ) -> Result<DirectorySettings, StorageError> {
+    Ok(load_settings_and_origin(configured_settings, data_directory)?.0)
+}
+
+/// Returns the authorities that other nodes are known to have: those of the last successor, or else
+/// the configured ones that this node's operator has not edited.
+pub fn load_shared_authorities(
+    configured_settings: DirectorySettings,
+    data_directory: &Path,
+) -> Result<Vec<AuthorityAddress>, StorageError> {
+    let (settings, origin) = load_settings_and_origin(configured_settings, data_directory)?;
+    let mut unedited = settings.authorities;
+    unedited.retain(|server| !origin.is_edited(&server.identity));
+    Ok(settings
+        .successor
+        .map_or(unedited, |successor| successor.authorities))
+}
+
+fn load_settings_and_origin(
+    configured_settings: DirectorySettings,
+    data_directory: &Path,
+) -> Result<(DirectorySettings, Origin), StorageError> {
     let (chain, saved_origin) = (load_chain(data_directory)?, Origin::load(data_directory));
     let origin = Origin::new(&configured_settings, saved_origin.as_ref(), &chain);
-    Ok(origin.apply_chain(configured_settings, &chain))
+    Ok((origin.apply_chain(configured_settings, &chain), origin))
 }
 
 /// Returns whether a successor that is saved in `data_directory` names `identity` as a predecessor.
@@ -241,7 +262,7 @@ impl Network {
             return Ok(());
         } else if settings.edited_serial > 0 && !settings.has_same_authorities(&configured) {
             "was edited after it was signed; applying the edit requires a restart".to_owned()
-        } else if settings.get_serial() < configured.get_serial() {
+        } else if settings.get_serial().max(settings.edited_serial) < configured.get_serial() {
             format!(
                 "has serial {}, but serial {} is in effect; to return to earlier authorities, sign \
                  them as a new successor",
@@ -291,8 +312,18 @@ impl Network {
 }
 
 fn load_chain(data_directory: &Path) -> Result<Vec<Successor>, StorageError> {
-    finchway_storage::load_state(&data_directory.join(FILE_NAME), FILE_VERSION)
-        .map(Option::unwrap_or_default)
+    let path = data_directory.join(FILE_NAME);
+    let chain: Vec<Successor> =
+        finchway_storage::load_state(&path, FILE_VERSION)?.unwrap_or_default();
+    // Skipping it would silently return the node to replaced authorities.
+    if chain
+        .iter()
+        .any(|successor| successor.count_missing_signatures() > 0)
+    {
+        let cause = "a successor does not match its signatures".to_owned();
+        return Err(StorageError::DamagedState { path, cause });
+    }
+    Ok(chain)
 }
 
 fn save_chain(data_directory: Option<&DataDirectory>, chain: &[Successor]) {

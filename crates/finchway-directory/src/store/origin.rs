@@ -50,7 +50,7 @@ impl Origin {
             edited_authorities: BTreeSet::new(),
             confirmed_serial: None,
         };
-        let saved_serial = chain.last().map_or(0, |successor| successor.serial);
+        let saved_serial = find_saved_serial(settings, chain);
         // The unchanged addresses of such a file are current too.
         if settings.edited_serial >= saved_serial.max(1) {
             origin.edited_authorities.extend(settings.get_identities());
@@ -137,6 +137,10 @@ impl Origin {
         }
     }
 
+    pub fn is_edited(&self, identity: &Identity) -> bool {
+        self.edited_authorities.contains(identity)
+    }
+
     fn has_edits_at(&self, serial: u32) -> bool {
         (self.confirmed_serial).is_none_or(|confirmed| serial <= confirmed.max(self.adopted_serial))
     }
@@ -149,4 +153,17 @@ impl Origin {
         }
         is_change
     }
+}
+
+/// Returns the last serial in `chain` that belongs to the network of `settings`, or else 0.
+fn find_saved_serial(settings: &DirectorySettings, chain: &[Successor]) -> u32 {
+    let configured_identities = settings.get_identities();
+    let (mut serial, mut identities) = (0, configured_identities.clone());
+    for successor in chain {
+        let next_identities = successor.get_identities();
+        if successor.predecessors == identities || next_identities == configured_identities {
+            (serial, identities) = (successor.serial, next_identities);
+        }
+    }
+    serial
 }

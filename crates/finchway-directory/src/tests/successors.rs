@@ -434,3 +434,52 @@ fn signed_file_can_be_edited_back_to_the_first_address() {
         first.authorities
     );
 }
+
+#[test]
+fn successor_of_a_former_network_does_not_override_a_move() {
+    let ((_, former_chain), host) = (create_chain(), Host::new());
+    open_store(&former_chain[1], &host);
+    let (signers, first) = create_signers(1);
+    let mut moved = first.clone();
+    moved.authorities[0].address.set_port(2);
+    let network = &open_store(&first, &host).network;
+    network.confirm_serial(0);
+    assert!(network.adopt_successors(&[sign_successor(&first, &moved, &signers)]));
+    assert_eq!(network.get_settings().authorities, moved.authorities);
+    assert_eq!(
+        open_store(&first, &host).get_settings().authorities,
+        moved.authorities
+    );
+}
+
+#[test]
+fn reload_accepts_a_reordered_signed_file_after_its_successor() {
+    let [(signers, first), (second_signers, second), (_, third)] = [3; 3].map(create_signers);
+    let second = first.apply_successor(&sign_successor(&first, &second, &signers));
+    let (mut second, host) = (second.unwrap(), Host::new());
+    let network = &open_store(&second, &host).network;
+    assert!(network.adopt_successors(&[sign_successor(&second, &third, &second_signers)]));
+    second.authorities.reverse();
+    (second.successor, second.edited_serial) = (None, 1);
+    network.check_reloadable(&second).unwrap();
+    network.reload_settings(&second);
+    assert_eq!(network.get_settings().authorities, third.authorities);
+    assert_eq!(
+        open_store(&second, &host).get_settings().authorities,
+        third.authorities
+    );
+}
+
+#[test]
+fn saved_successor_with_a_changed_value_stops_the_start() {
+    let ((_, chain), host) = (create_chain(), Host::new());
+    let mut successor = chain[1].successor.clone().unwrap();
+    successor.serial ^= 2;
+    let directory = host.data_directory.clone();
+    directory
+        .save_state("network.json", 1, &[successor])
+        .unwrap();
+    let error = ListStore::open(chain[0].clone(), None, Some(directory)).err();
+    let message = error.expect("the start fails").to_string();
+    assert!(message.contains("network.json\" is damaged"), "{message}");
+}

@@ -8,7 +8,10 @@ use finchway_protocol::identity::Identity;
 use serde::{Deserialize, Serialize};
 use serde_aux::serde_introspection::serde_introspect;
 
-use super::sections::{check_authority_addresses, locate_invalid_setting};
+use super::sections::{
+    check_authority_addresses, check_authority_hosts, deserialize_authorities,
+    locate_invalid_setting,
+};
 
 const FORMAT_VERSION: u32 = 1;
 const HEADER: &str =
@@ -21,6 +24,7 @@ pub struct NetworkFile {
     pub serial: u32,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub predecessors: Vec<Identity>,
+    #[serde(deserialize_with = "deserialize_authorities")]
     pub authorities: Vec<AuthorityAddress>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub signatures: Vec<AuthoritySignature>,
@@ -28,10 +32,11 @@ pub struct NetworkFile {
 
 impl NetworkFile {
     /// Reads a file whose signatures may be incomplete.
-    pub fn load_draft(path: &Path) -> Result<Self, ConfigError> {
+    pub fn load_draft(path: &Path, allows_private_addresses: bool) -> Result<Self, ConfigError> {
         let file = ConfigFile::read(path)?;
         let draft = Self::parse(&file)?;
         check_authority_addresses(&file, &draft.authorities)?;
+        check_authority_hosts(&file, &draft.authorities, allows_private_addresses)?;
         Ok(draft)
     }
 
@@ -48,7 +53,9 @@ impl NetworkFile {
             ..
         } = Self::parse(&file)?;
         // The file may be signed, so this node's operator cannot correct it.
-        if let Err(error) = check_authority_addresses(&file, &authorities) {
+        if let Err(error) = check_authority_addresses(&file, &authorities)
+            .and_then(|()| check_authority_hosts(&file, &authorities, testing_network))
+        {
             tracing::warn!("{error}");
         }
         let mut settings = DirectorySettings {

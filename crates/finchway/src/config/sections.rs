@@ -6,12 +6,15 @@ use std::{
 };
 
 use finchway_config::{Address, ConfigError, ConfigFile, Rate, Size};
-use finchway_directory::{AuthorityAddress, DirectoryError, DirectorySettings};
+use finchway_directory::{AuthorityAddress, DirectoryError, DirectorySettings, is_private_address};
 use finchway_scheduler::SchedulerKind;
 use finchway_transport::DataPathSettings;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
-use super::NetworkFile;
+use super::{
+    NetworkFile,
+    paths::{check_data_directory, find_linked_data_directory, resolve_file_path},
+};
 
 const MIN_QUEUE_MEMORY: Size = Size(1 << 20);
 const MAX_WORKER_THREADS: usize = 64;
@@ -23,8 +26,8 @@ pub struct CommonConfig {
     #[serde(default)]
     pub testing_network: bool,
     pub(super) network_file: Option<PathBuf>,
-    #[serde(default)]
-    authorities: Vec<AuthorityAddress>,
+    #[serde(default, deserialize_with = "deserialize_authorities")]
+    pub(super) authorities: Vec<AuthorityAddress>,
 }
 
 impl CommonConfig {
@@ -40,8 +43,9 @@ impl CommonConfig {
                 "expected an absolute path, or one relative to this file; `~` is not expanded";
             return Err(file.reject_key("data_directory", cause));
         }
+        check_data_directory(file, &config.data_directory)?;
         config.data_directory = file.resolve_path(&config.data_directory);
-        config.network_file = config.network_file.map(|path| file.resolve_path(&path));
+        config.network_file = resolve_file_path(file, "network_file", config.network_file)?;
         Ok(config)
     }
 
@@ -68,6 +72,10 @@ impl CommonConfig {
         let settings = DirectorySettings::new(self.authorities.clone(), self.testing_network);
         locate_invalid_setting(file, settings.validate())?;
         check_authority_addresses(file, &self.authorities)?;
+        // Such an address can work for this node, as on the authority's own host.
+        if let Err(error) = check_authority_hosts(file, &self.authorities, self.testing_network) {
+            tracing::warn!("{error}");
+        }
         Ok(settings)
     }
 }
@@ -90,7 +98,8 @@ pub fn read_data_directory(config_path: &Path) -> Result<PathBuf, ConfigError> {
     }
 
     let file = ConfigFile::read(config_path)?;
-    Ok(file.resolve_path(&file.parse_leniently::<Location>()?.data_directory))
+    let path = file.parse_leniently::<Location>()?.data_directory;
+    Ok(find_linked_data_directory(&file, &path).unwrap_or_else(|| file.resolve_path(&path)))
 }
 
 #[derive(Deserialize, Serialize)]
@@ -142,7 +151,7 @@ impl DataPathConfig {
             let cause = "requires testing_network = true, because a history identifies streams";
             return Err(file.reject_key("history_file", cause));
         }
-        config.history_file = config.history_file.map(|path| file.resolve_path(&path));
+        config.history_file = resolve_file_path(file, "history_file", config.history_file)?;
         Ok(config)
     }
 
@@ -181,6 +190,49 @@ pub fn check_ports(
 ) -> Result<(), ConfigError> {
     if ports.into_iter().any(|port| port == 0) {
         return Err(file.reject_key(key, "has port 0, expected a port from 1 to 65535"));
+    }
+    Ok(())
+}
+
+/// Parses each address like all others in a configuration file.
+pub fn deserialize_authorities<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<AuthorityAddress>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(
+        deny_unknown_fields,
+        expecting = "a table with `address` and `identity`"
+    )]
+    struct Entry {
+        address: Address,
+        identity: finchway_protocol::identity::Identity,
+    }
+
+    let convert_entry = |entry: Entry| AuthorityAddress {
+        address: entry.address.0,
+        identity: entry.identity,
+    };
+    Ok(Vec::deserialize(deserializer)?
+        .into_iter()
+        .map(convert_entry)
+        .collect())
+}
+
+/// Fails if an authority has an IP address at which other hosts cannot reach it.
+pub fn check_authority_hosts(
+    file: &ConfigFile,
+    authorities: &[AuthorityAddress],
+    allows_private_addresses: bool,
+) -> Result<(), ConfigError> {
+    for AuthorityAddress { address, .. } in authorities {
+        let kind = match address.ip().to_canonical() {
+            ip if ip.is_unspecified() => "wildcard",
+            ip if ip.is_multicast() => "multicast",
+            ip if is_private_address(ip) && !allows_private_addresses => "private",
+            _ => continue,
+        };
+        let cause = format!("has the {kind} address {address}, expected one that all nodes reach");
+        return Err(file.reject_key("authorities", cause));
     }
     Ok(())
 }

@@ -213,3 +213,64 @@ fn packaged_examples_are_valid_and_every_key_is_documented() {
         }
     }
 }
+
+#[test]
+fn malformed_family_secret_is_never_printed() {
+    let directory = TempDir::new().unwrap();
+    for line in [
+        "family_secret: 'Secret31415926535897932=='",
+        "family_secret Secret31415926535897932==",
+        "Secret31415926535897932==",
+        "family_secret = 3141592653589793",
+        "family_secret = 31415926535897932384626433832795",
+        "family_secret = 3141592653589793e2",
+    ] {
+        let message =
+            create_check_command(&directory, "relay", &format_relay_config(line)).read_error(2);
+        assert_contains(&message, "node.toml:4: ");
+        assert!(!message.contains("1415926"), "{message}");
+    }
+}
+
+#[test]
+fn errors_name_invisible_characters_and_unexpanded_paths() {
+    let (directory, text) = (TempDir::new().unwrap(), format_relay_config(""));
+    for (text, expected_message) in [
+        (
+            text.chars()
+                .flat_map(|character| [character, '\0'])
+                .collect(),
+            "NUL bytes",
+        ),
+        (format_relay_config("\0\0\0"), "NUL bytes"),
+        (format_relay_config("\u{feff}nickname = 'a'"), "U+FEFF"),
+        (
+            text.replace(IDENTITY, &format!("{IDENTITY}\u{200b}")),
+            r"'\u{200b}'",
+        ),
+        (
+            text.replace("192.0.2.1", "a.test"),
+            "has no valid IP address",
+        ),
+        (
+            text.replace(&format_authorities(), "network_file = '~/network.toml'"),
+            "not expanded",
+        ),
+    ] {
+        let message = create_check_command(&directory, "relay", &text).read_error(2);
+        assert_contains(&message, expected_message);
+    }
+    create_check_command(&directory, "relay", &text.replace(":9030", ":9030 ")).read_text();
+}
+
+#[test]
+fn mistyped_data_directory_is_rejected_unless_it_has_an_identity() {
+    let directory = TempDir::new().unwrap();
+    for path in ["data ", " data", "$HOME/data", "~user/data"] {
+        let text = format_relay_config("").replace("'data'", &format!("'{path}'"));
+        let mut command = create_check_command(&directory, "relay", &text);
+        assert_contains(&command.read_error(2), "node.toml:1: data_directory: ");
+        finchway_storage::load_or_create_identity_key(&directory.path().join(path)).unwrap();
+        command.read_text();
+    }
+}

@@ -127,3 +127,121 @@ fn running_nodes_adopt_new_authorities_that_a_majority_has_signed() {
     });
     assert_echoes(&testnet.open_stream(server), b"after the restart");
 }
+
+/// The files of a stopped authority, which is one of two in a public network.
+struct SignerFiles {
+    directory: tempfile::TempDir,
+    identities: [finchway_protocol::identity::Identity; 2],
+}
+
+impl SignerFiles {
+    fn create() -> Self {
+        let directory = tempfile::TempDir::new().unwrap();
+        let identities = ["data", "peer"].map(|name| {
+            let key = finchway_storage::load_or_create_identity_key(&directory.path().join(name));
+            key.unwrap().get_identity()
+        });
+        let config = "data_directory = 'data'\nnetwork_file = 'network.toml'";
+        fs::write(directory.path().join("node.toml"), config).unwrap();
+        let files = Self {
+            directory,
+            identities,
+        };
+        files.write_network("network.toml", [(0, "192.0.2.1"), (1, "192.0.2.2")]);
+        files
+    }
+
+    fn write_network(&self, file_name: &str, hosts: [(usize, &str); 2]) {
+        let entries = hosts.map(|(index, host)| {
+            format!(
+                "{{ address = '{host}:9030', identity = '{}' }}",
+                self.identities[index]
+            )
+        });
+        let text = format!("authorities = [{}]", entries.join(", "));
+        fs::write(self.directory.path().join(file_name), text).unwrap();
+    }
+
+    fn create_sign_command(&self, hosts: [(usize, &str); 2]) -> Command {
+        self.write_network("next.toml", hosts);
+        let mut command = create_command(FINCHWAY);
+        command.current_dir(&self.directory);
+        command.args(["network", "sign", "--config", "node.toml", "next.toml"]);
+        command
+    }
+}
+
+#[test]
+fn draft_with_an_unreachable_address_is_not_signed() {
+    let files = SignerFiles::create();
+    for host in [
+        "0.0.0.0",
+        "[::]",
+        "[::ffff:0.0.0.0]",
+        "224.0.0.1",
+        "127.0.0.1",
+        "10.0.0.1",
+    ] {
+        let mut command = files.create_sign_command([(0, "192.0.2.1"), (1, host)]);
+        assert_contains(&command.read_error(2), &format!("{host}:9030"));
+    }
+}
+
+#[test]
+fn reordered_draft_can_be_signed_again_but_no_other() {
+    let files = SignerFiles::create();
+    let hosts = [(0, "192.0.2.1"), (1, "192.0.2.3")];
+    files.create_sign_command(hosts).read_output();
+    files
+        .create_sign_command([hosts[1], hosts[0]])
+        .read_output();
+    let mut command = files.create_sign_command([hosts[0], (1, "192.0.2.4")]);
+    assert_contains(&command.read_error(1), "already signed other authorities");
+}
+
+#[test]
+fn address_that_the_signer_has_edited_can_be_signed_for_all_nodes() {
+    let testnet = Testnet::start_minimal();
+    let [authority, client] = ["authority0", "client0"].map(|name| testnet.get_node(name));
+    let path = testnet.directory.path().join("next.toml");
+    let show_network = |node| create_node_command(node, &["network", "show"]).read_text();
+    let mut sign_command = create_node_command(authority, &["network", "sign"]);
+    sign_command.arg(&path);
+    fs::write(&path, show_network(authority)).unwrap();
+    assert_contains(&sign_command.read_error(1), "already in effect");
+
+    wait_until("the authority has recorded its first addresses", || {
+        authority
+            .config
+            .with_file_name("data/network-origin.json")
+            .exists()
+    });
+    let port = ReservedPort::reserve().unwrap();
+    let (address, identity) = (port.address.to_string(), authority.identity);
+    let entry = format!("[[authorities]]\naddress = '{address}'\nidentity = '{identity}'");
+    let edited_path = path.with_file_name("edited.toml");
+    fs::write(&edited_path, show_network(authority) + &entry).unwrap();
+    edit_config(
+        authority,
+        &format!("authorities = []\nnetwork_file = {edited_path:?}"),
+    );
+    let _process = restart_under(&[], "directory", authority);
+    fs::copy(edited_path, &path).unwrap();
+    assert_contains(
+        &sign_command.read_text(),
+        &format!("add    {identity} at {address}"),
+    );
+    reload_config(authority, &format!("network_file = {path:?}"), 0);
+    wait_until("the client has the address", || {
+        show_network(client).contains(&address)
+    });
+}
+
+#[test]
+fn reload_accepts_reordered_inline_authorities() {
+    let testnet = Testnet::start(&["--relays=3", "--authorities=3"]);
+    let client = testnet.get_node("client0");
+    let mut config: toml::Table = finchway_config::load_file(&client.config).unwrap();
+    config["authorities"].as_array_mut().unwrap().reverse();
+    reload_config(client, &config.to_string(), 0);
+}

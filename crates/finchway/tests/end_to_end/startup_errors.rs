@@ -143,3 +143,35 @@ fn failed_write_leaves_no_partial_key() {
     assert!(!files.data_directory.join("identity.key").exists());
     files.start_service();
 }
+
+#[test]
+fn linked_config_creates_no_second_identity_and_selects_the_daemon() {
+    let (files, directory) = (RelayFiles::create(), TempDir::new().unwrap());
+    let link_path = directory.path().join("link.toml");
+    std::os::unix::fs::symlink(&files.config_path, &link_path).unwrap();
+    let wait_for_status = || {
+        wait_until("the daemon answers through the link", || {
+            let output = create_status_command(&link_path).output().unwrap();
+            output.status.success()
+        });
+    };
+    let mut process = BackgroundProcess::start_daemon("relay", &files.config_path);
+    wait_until("the daemon has an identity", || {
+        files.data_directory.join("identity.key").exists()
+    });
+    let mut command = create_command(FINCHWAY);
+    command.args(["relay", "--config"]).arg(&link_path);
+    assert_contains(&command.read_error(2), "symbolic link");
+    wait_for_status();
+    create_reload_command(&link_path).read_output();
+    process.stop(Signal::INT);
+
+    let link_directory = link_path.with_file_name(files.data_directory.file_name().unwrap());
+    let key = finchway_storage::load_or_create_identity_key(&link_directory).unwrap();
+    let _process = BackgroundProcess::start_daemon("relay", &link_path);
+    wait_for_status();
+    assert_contains(
+        &create_status_command(&link_path).read_text(),
+        &key.get_identity().to_string(),
+    );
+}
