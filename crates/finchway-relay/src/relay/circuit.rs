@@ -169,6 +169,7 @@ impl RelayState {
     ) -> Option<SocketAddr> {
         let addresses = self
             .find_relay(&identity)
+            .or_else(|| self.known_relays.get_former_addresses(&identity))
             .filter(|_| identity != self.identity)?;
         addresses
             .into_iter()

@@ -20,6 +20,13 @@ const FILE_VERSION: u32 = 1;
 /// a reachability test.
 const DELISTING_GRACE_PERIOD: Duration = Duration::from_secs(3600);
 
+/// How long after its grace period circuits still extend to a relay, which may be draining its
+/// streams. The handshake key that its clients have lasts for at least as long.
+const ADDRESS_RETENTION: Duration = Duration::from_hours(7 * 24);
+
+/// Beyond this many relays past their grace period, the oldest are forgotten.
+const MAX_FORMER_RELAY_COUNT: usize = 10_000;
+
 pub struct KnownRelays {
     /// The data-path thread reads this, so the write lock is held only to swap snapshots.
     snapshot: RwLock<Arc<Snapshot>>,
@@ -28,8 +35,15 @@ pub struct KnownRelays {
 
 struct Snapshot {
     view: Arc<NetworkView>,
-    /// Each relay's addresses with the end of its grace period.
-    delisted: HashMap<Identity, (Vec<SocketAddr>, Instant)>,
+    delisted: HashMap<Identity, DelistedRelay>,
+}
+
+#[derive(Clone, PartialEq)]
+struct DelistedRelay {
+    addresses: Vec<SocketAddr>,
+    /// The end of its grace period, or of [`ADDRESS_RETENTION`] if `is_former`.
+    expires_at: Instant,
+    is_former: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -37,6 +51,8 @@ struct SavedRelay {
     identity: Identity,
     addresses: Vec<SocketAddr>,
     expires_at: SystemTime,
+    #[serde(default)]
+    is_former: bool,
 }
 
 impl KnownRelays {
@@ -48,8 +64,16 @@ impl KnownRelays {
             .unwrap_or_default();
         let delisted = saved_relays.into_iter().flatten().filter_map(|relay| {
             let duration = relay.expires_at.duration_since(SystemTime::now()).ok()?;
-            let expires_at = Instant::now() + duration.min(DELISTING_GRACE_PERIOD);
-            Some((relay.identity, (relay.addresses, expires_at)))
+            let max_duration = match relay.is_former {
+                true => ADDRESS_RETENTION,
+                false => DELISTING_GRACE_PERIOD,
+            };
+            let delisted_relay = DelistedRelay {
+                addresses: relay.addresses,
+                expires_at: Instant::now() + duration.min(max_duration),
+                is_former: relay.is_former,
+            };
+            Some((relay.identity, delisted_relay))
         });
         let delisted = delisted.collect();
         Self {
@@ -61,8 +85,8 @@ impl KnownRelays {
     pub fn get_addresses(&self, identity: &Identity) -> Option<Vec<SocketAddr>> {
         let snapshot = self.snapshot.read();
         let find_delisted = || {
-            let (addresses, expires_at) = snapshot.delisted.get(identity)?;
-            (Instant::now() < *expires_at).then_some(addresses)
+            let relay = snapshot.delisted.get(identity)?;
+            (!relay.is_former && Instant::now() < relay.expires_at).then_some(&relay.addresses)
         };
         let record = snapshot.view.get_relay(identity);
         record
@@ -71,31 +95,51 @@ impl KnownRelays {
             .cloned()
     }
 
+    /// Returns the last addresses of a relay whose grace period has ended. It has no other rights.
+    pub fn get_former_addresses(&self, identity: &Identity) -> Option<Vec<SocketAddr>> {
+        Some(
+            self.snapshot
+                .read()
+                .delisted
+                .get(identity)?
+                .addresses
+                .clone(),
+        )
+    }
+
     pub fn update_view(&self, view: Arc<NetworkView>, now: Instant) {
         let previous = self.snapshot.read().clone();
-        let previously_listed = (previous.view.iter_relays()).map(|record| {
-            (
-                record.identity,
-                &record.addresses,
-                now + DELISTING_GRACE_PERIOD,
-            )
+        let is_unlisted = |identity: &Identity| view.get_relay(identity).is_none();
+        let mut delisted = previous.delisted.clone();
+        for record in (previous.view.iter_relays()).filter(|record| is_unlisted(&record.identity)) {
+            let relay = DelistedRelay {
+                addresses: record.addresses.clone(),
+                expires_at: now + DELISTING_GRACE_PERIOD,
+                is_former: false,
+            };
+            delisted.insert(record.identity, relay);
+        }
+        delisted.retain(|identity, relay| {
+            if !relay.is_former && now >= relay.expires_at {
+                relay.is_former = true;
+                relay.expires_at += ADDRESS_RETENTION;
+            }
+            now < relay.expires_at && is_unlisted(identity)
         });
-        let delisted: HashMap<_, _> = (previous.delisted.iter())
-            .map(|(identity, (addresses, expires_at))| (*identity, addresses, *expires_at))
-            .chain(previously_listed)
-            .filter(|(identity, _, expires_at)| {
-                now < *expires_at && view.get_relay(identity).is_none()
-            })
-            .map(|(identity, addresses, expires_at)| (identity, (addresses.clone(), expires_at)))
-            .collect();
+        let former_relays = delisted.iter().filter(|(_, relay)| relay.is_former);
+        let mut expiries =
+            Vec::from_iter(former_relays.map(|(identity, relay)| (relay.expires_at, *identity)));
+        expiries.sort_unstable();
+        for (_, identity) in expiries.iter().rev().skip(MAX_FORMER_RELAY_COUNT) {
+            delisted.remove(identity);
+        }
         if delisted != previous.delisted {
             let saved_relays =
-                Vec::from_iter(delisted.iter().map(|(identity, (addresses, expires_at))| {
-                    SavedRelay {
-                        identity: *identity,
-                        addresses: addresses.clone(),
-                        expires_at: SystemTime::now() + (*expires_at - now),
-                    }
+                Vec::from_iter(delisted.iter().map(|(identity, relay)| SavedRelay {
+                    identity: *identity,
+                    addresses: relay.addresses.clone(),
+                    expires_at: SystemTime::now() + (relay.expires_at - now),
+                    is_former: relay.is_former,
                 }));
             if let Err(error) =
                 (self.data_directory).save_state(FILE_NAME, FILE_VERSION, &saved_relays)
@@ -114,9 +158,7 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_delisted_relay_is_known_for_the_grace_period() {
-        let identity = Identity([1; 32]);
+    fn load_with_listed_relay(identity: Identity, directory: &tempfile::TempDir) -> KnownRelays {
         let record = RelayRecord {
             identity,
             addresses: vec!["192.0.2.1:9001".parse().unwrap()],
@@ -126,10 +168,32 @@ mod tests {
             family: None,
             details: Default::default(),
         };
-        let directory = tempfile::TempDir::new().unwrap();
         let data_directory = Arc::new(DataDirectory::open(directory.path()).unwrap());
         let view = Arc::new(NetworkView::from_records([(record, 1)], true));
-        let relays = KnownRelays::load(view, data_directory.clone());
+        KnownRelays::load(view, data_directory)
+    }
+
+    /// A known issue. See `journal/bugs/n-draining-exit-forgotten.md`.
+    #[test]
+    #[should_panic(expected = "no stream can resume")]
+    fn an_exit_that_drains_for_the_rest_of_a_month_stays_reachable() {
+        let (identity, directory) = (Identity([1; 32]), tempfile::TempDir::new().unwrap());
+        let relays = load_with_listed_relay(identity, &directory);
+        for day_count in 0..30 {
+            let time = Instant::now() + Duration::from_hours(24 * day_count);
+            relays.update_view(Arc::new(NetworkView::from_records([], true)), time);
+        }
+        assert!(
+            relays.get_former_addresses(&identity).is_some(),
+            "no stream can resume"
+        );
+    }
+
+    #[test]
+    fn a_delisted_relay_is_known_for_the_grace_period() {
+        let (identity, directory) = (Identity([1; 32]), tempfile::TempDir::new().unwrap());
+        let relays = load_with_listed_relay(identity, &directory);
+        let data_directory = &relays.data_directory;
         let is_known_after_restart = || {
             let view = Arc::new(NetworkView::from_records([], true));
             let relays = KnownRelays::load(view, data_directory.clone());
@@ -143,7 +207,18 @@ mod tests {
             relays.update_view(empty_view.clone(), now + elapsed);
             assert!(relays.get_addresses(&identity).is_some() && is_known_after_restart());
         }
-        relays.update_view(empty_view, now + DELISTING_GRACE_PERIOD);
+        relays.update_view(empty_view.clone(), now + DELISTING_GRACE_PERIOD);
         assert!(relays.get_addresses(&identity).is_none() && !is_known_after_restart());
+
+        for (elapsed, is_expected) in [(ADDRESS_RETENTION, true), (2 * ADDRESS_RETENTION, false)] {
+            relays.update_view(empty_view.clone(), now + elapsed);
+            let restarted = KnownRelays::load(empty_view.clone(), data_directory.clone());
+            for relays in [&relays, &restarted] {
+                assert_eq!(
+                    relays.get_former_addresses(&identity).is_some(),
+                    is_expected
+                );
+            }
+        }
     }
 }
