@@ -141,8 +141,11 @@ impl Engine {
         let Some(stream) = self.streams.get(key) else {
             return;
         };
-        let reason =
-            (self.shared.streams.lock()).select_answer(stream.locator, stream.epoch, reason);
+        let reason = if reason.is_open_failure() && stream.connection.is_some() {
+            ResetReason::ConnectionReset
+        } else {
+            (self.shared.streams.lock()).select_answer(stream.locator, stream.epoch, reason)
+        };
         self.close_stream(key, Err(reason));
     }
 

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use finchway_protocol::identity::Identity;
+use finchway_protocol::{identity::Identity, reason::ResetReason};
 use finchway_transport::{PendingStream, Permit, Reservation, StreamAborter};
 use parking_lot::Mutex;
 use slab::Slab;
@@ -39,7 +39,7 @@ impl StreamOwners {
     pub fn abort_unauthorized_streams(&self, authorized_clients: &AuthorizedClients) {
         for (_, stream) in &*self.0.lock() {
             if !authorized_clients.allows_client(stream.client.as_ref()) {
-                stream.aborter.abort_stream();
+                stream.aborter.abort_stream(ResetReason::NotPermitted);
             }
         }
     }

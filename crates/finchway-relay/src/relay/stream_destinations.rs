@@ -70,7 +70,9 @@ impl StreamDestinations {
             && let Some(streams) = table.streams.get(&address)
             && streams.len() >= MIN_EVICTED_STREAM_COUNT
         {
-            streams.iter().for_each(|(_, stream)| stream.abort_stream());
+            streams
+                .iter()
+                .for_each(|(_, stream)| stream.abort_stream(ResetReason::ConnectionReset));
             let stream_count = streams.len();
             let previous_time = table.eviction_times.put(address, Instant::now());
             if previous_time.is_none_or(|time| time.elapsed() >= BLOCK_DURATION) {

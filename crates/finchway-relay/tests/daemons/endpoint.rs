@@ -21,7 +21,7 @@ use finchway_transport::{
 use futures_util::future::select_all;
 use prometheus_client::registry::Registry;
 use tokio::{
-    net::TcpStream,
+    net::{TcpSocket, TcpStream},
     time::{sleep, timeout},
 };
 
@@ -144,6 +144,33 @@ async fn only_authorized_clients_open_streams() {
         .unwrap()
         .check_echo(5000)
         .await;
+}
+
+#[tokio::test]
+async fn a_request_that_is_pending_at_its_revocation_is_not_permitted() {
+    let fixture = Fixture::start().await;
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let listener = socket.listen(0).unwrap();
+    let mut settings = EndpointSettings {
+        forward: listener.local_addr().unwrap(),
+        ..fixture.settings.clone()
+    };
+    // Fills the backlog, so that the service ignores further handshakes.
+    let _queued = TcpStream::connect(settings.forward).await.unwrap();
+    fixture.endpoint.reload(settings.clone()).unwrap();
+    let circuit = fixture
+        .build_authenticated_circuit(&fixture.client_key)
+        .await;
+    let revoke_client = async {
+        wait_until(|| fixture.endpoint.get_status().data_path.stream_count == 1).await;
+        sleep(Duration::from_millis(200)).await;
+        let other_client = IdentityKey::generate().get_identity();
+        settings.authorized_clients = AuthorizedClients::Listed([other_client].into());
+        fixture.endpoint.reload(settings).unwrap();
+    };
+    let (result, ()) = tokio::join!(fixture.open_stream(&circuit), revoke_client);
+    assert_eq!(result.err(), Some(ResetReason::NotPermitted));
 }
 
 #[tokio::test]

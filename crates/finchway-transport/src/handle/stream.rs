@@ -250,10 +250,9 @@ pub struct StreamAborter {
 }
 
 impl StreamAborter {
-    pub fn abort_stream(&self) {
-        self.inboxes.post_to_stream(
-            self.token,
-            StreamCommand::Close(ResetReason::ConnectionReset),
-        );
+    /// `reason` may be an open failure, which a stream that has connected reports as a reset.
+    pub fn abort_stream(&self, reason: ResetReason) {
+        self.inboxes
+            .post_to_stream(self.token, StreamCommand::Close(reason));
     }
 }
