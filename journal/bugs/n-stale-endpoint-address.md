@@ -16,3 +16,5 @@ It replaces `address_of_a_dynamic_name_expires_with_its_ttl`, which measured onl
 **After.** The script's sessions resume after 2.8 to 3.0 s, in two runs with a refusing old address and two with a silent one.
 
 **Cost.** A lookup for each circuit to a named endpoint that takes over 150 ms to answer.
+
+The remaining 2.8 s are the links' timeout, as after a change of the client's address: while both its circuits stall, a client builds no third. Racing the circuit requests, and not only the links, did not shorten that.

@@ -26,6 +26,8 @@ use crate::{
 
 /// How long a request waits for a directory and a circuit, and then for the far end's answer.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long after a suspend a request waits for its circuit's teardown, which shows whether it has sent data.
+const DETACHMENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a request waits while every relay for a position is full. It covers one probe of each,
 /// and leaves time for the error to reach the application within a second.
 const REFUSAL_TIMEOUT: Duration = Duration::from_millis(600);
@@ -61,6 +63,7 @@ pub fn open_stream(tables: &mut Tables, id: StreamId, key: IsolationKey, destina
         abandoned_at: None,
         former_group: None,
         is_pinned: false,
+        is_resuming: false,
         has_early_data: false,
         rejections: Vec::new(),
     };
@@ -375,7 +378,8 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
                 .max(tables.stall_timer.get_mean())
                 .unwrap_or_default(),
         );
-    let deadline = if stream.has_opened || stream.abandoned_at.is_some() {
+    let may_resume = stream.has_opened || stream.is_resuming;
+    let deadline = if may_resume || stream.abandoned_at.is_some() {
         // Without a route the client connects to no guard, which is no sign of an outage.
         let routeless_since = (error == StreamError::NoPath).then_some(waiting_since);
         let Some(online_since) = tables.policy.get_online_since().or(routeless_since) else {
@@ -387,7 +391,7 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
         } else if stream.destination.is_endpoint() {
             ENDPOINT_RESUME_TIMEOUT
         } else {
-            // Full relays are no sign of a failed exit, which keeps the stream for `RESET_TIMEOUT`.
+            // Full or unreachable relays are no sign of a failed exit, which keeps the stream for `RESET_TIMEOUT`.
             let refused_at =
                 group.and_then(|group| tables.policy.get_resume_refusal_time(&group.far_end));
             let refusal_duration = refused_at.map_or(Duration::ZERO, |time| {
@@ -399,13 +403,14 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
             .suspend_end_time
             .map_or(start_time, |time| time.max(start_time))
             + timeout
-    } else if has_circuit {
+    } else if has_circuit || stream.circuit_id.is_some() {
         // A name that earlier exits could not resolve probably holds up this one too.
         error = match stream.obstacle {
             StreamError::ResolverFailed => StreamError::ResolverFailed,
             _ => StreamError::Timeout,
         };
-        waiting_since + open_timeout
+        let deadline = waiting_since + open_timeout;
+        (tables.suspend_end_time).map_or(deadline, |time| deadline.max(time + DETACHMENT_TIMEOUT))
     } else if let Some(time) = full_since.filter(|_| !stream.is_pinned) {
         (stream.start_time + REFUSAL_TIMEOUT).max(time + MIN_REFUSAL_TIMEOUT)
     } else {
@@ -413,7 +418,7 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
     };
     match deadline > tables.now {
         true => Ok(Some(deadline)),
-        false if !stream.has_opened && tables.suspend_end_time > Some(stream.start_time) => {
+        false if !may_resume && tables.suspend_end_time > Some(stream.start_time) => {
             Err(StreamError::Suspended)
         }
         // A failure to reach the next exit does not replace what an earlier one found.
@@ -452,7 +457,9 @@ fn check_absence(
         _ if !stream.destination.is_endpoint() => return Ok(()),
         ExtendFailure::NotListening if absence.has_closed_link => StreamError::EndpointStopped,
         // The endpoint may still have the stream, perhaps at another address.
-        _ if stream.has_opened || stream.abandoned_at.is_some() => return Ok(()),
+        _ if stream.has_opened || stream.is_resuming || stream.abandoned_at.is_some() => {
+            return Ok(());
+        }
         ExtendFailure::NotListening => StreamError::EndpointStopped,
         ExtendFailure::WrongIdentity => StreamError::EndpointIdentity,
         ExtendFailure::HostNotFound => StreamError::EndpointNotFound,
@@ -555,7 +562,7 @@ fn handle_open_failure(tables: &mut Tables, id: StreamId, reason: ResetReason) {
     let (_, far_end) = tables.groups[&group_id].far_end.get_node();
     tables.set_stream_circuit(id, None);
     let stream = tables.get_stream_mut(id);
-    stream.is_pinned = false;
+    (stream.is_pinned, stream.is_resuming) = (false, false);
     stream.rejections.retain(|(_, reason)| *reason != Busy);
     stream.rejections.push((far_end, reason));
     stream.obstacle = convert_reason(stream, select_rejection(stream).unwrap_or(reason));
@@ -607,6 +614,10 @@ fn handle_detachment(tables: &mut Tables, id: StreamId, is_pinned: bool, is_idle
     let stream = tables.get_stream_mut(id);
     stream.is_pinned = is_pinned;
     let is_repeated = is_pinned && stream.waiting_since.is_some();
+    if is_pinned && !stream.is_resuming && !stream.has_opened {
+        stream.waiting_since = None;
+    }
+    stream.is_resuming = is_pinned;
     stream.waiting_since.get_or_insert(now);
     let retry_time = now + compute_backoff(stream.attach_count);
     let Some(group_id) = stream.group_id else {

@@ -97,6 +97,8 @@ pub struct Stream {
     pub former_group: Option<(PathId, FarEnd)>,
     /// The far end may have received data, so no other one may serve the stream.
     pub is_pinned: bool,
+    /// The stream has lost a circuit after it had opened or sent data.
+    pub is_resuming: bool,
     /// Each open carries data of the application.
     pub has_early_data: bool,
     /// The far ends that have not opened the stream, and their reasons.

@@ -527,3 +527,51 @@ fn stop_during_an_outage_resets_streams_and_one_before_the_latest_handshake_does
         }
     }
 }
+
+/// Returns a stream to a server and one to an endpoint, whose opens have carried data and have no answer.
+fn send_unanswered_requests(simulation: &mut Simulation) -> [usize; 2] {
+    simulation.answers_opens = false;
+    let indexes = [
+        simulation.request_stream(0, 443),
+        simulation.request_endpoint_stream(),
+    ];
+    simulation.advance_time(1.0);
+    for index in indexes {
+        simulation.streams[index].is_pinned = true;
+    }
+    indexes
+}
+
+#[test]
+fn request_that_has_sent_data_survives_an_outage_or_pause_of_its_client() {
+    for (pause_seconds, offline_seconds) in [(0, 600.0), (600, 0.1)] {
+        let mut simulation = Simulation::start([2, 3, 3]);
+        let indexes = send_unanswered_requests(&mut simulation);
+        simulation.now += Duration::from_secs(pause_seconds);
+        // After a pause, timers run before the links' teardowns are read.
+        simulation.advance_time(0.1);
+        simulation.set_offline(true);
+        simulation.advance_time(offline_seconds);
+        simulation.set_offline(false);
+        simulation.answers_opens = true;
+        simulation.advance_time(3.0);
+        for index in indexes {
+            let stream = &simulation.streams[index];
+            assert!(stream.is_open, "{pause_seconds}: {:?}", stream.result);
+        }
+    }
+}
+
+#[test]
+fn request_that_has_sent_data_gets_the_resume_timeout_of_its_far_end() {
+    let mut simulation = Simulation::start([2, 3, 1]);
+    let indexes = send_unanswered_requests(&mut simulation);
+    simulation.fail_node(get_identity(Role::Exit, 0), SILENT);
+    for (seconds, expected) in [(54.0, [false; 2]), (2.0, [true, false]), (850.0, [true; 2])] {
+        simulation.advance_time(seconds);
+        assert_eq!(
+            indexes.map(|index| simulation.streams[index].result.is_some()),
+            expected
+        );
+    }
+}

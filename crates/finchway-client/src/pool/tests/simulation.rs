@@ -85,7 +85,8 @@ pub struct ModelStream {
     /// The far end has received the reset of the abandoned stream.
     pub is_reset_confirmed: bool,
     attach_count: u32,
-    is_pinned: bool,
+    /// The stream has opened or sent data.
+    pub is_pinned: bool,
     /// The far end that may have the stream.
     far_end: Option<Identity>,
 }
