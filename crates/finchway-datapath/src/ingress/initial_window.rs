@@ -61,18 +61,24 @@ pub struct InitialWindow {
 impl Downlink {
     /// Selects the window of a new connection.
     pub fn reserve_window(self: &Arc<Self>) -> InitialWindow {
-        self.reserve_bytes(self.select_window_size(0.0))
+        self.reserve_bounded_window(1.0)
+    }
+
+    /// As [`Self::reserve_window`], but selects the least window once all unused ones take
+    /// `max_fraction` of their bound.
+    pub fn reserve_bounded_window(self: &Arc<Self>, max_fraction: f64) -> InitialWindow {
+        self.reserve_bytes(self.select_window_size(0.0, max_fraction))
     }
 
     /// As [`Self::reserve_window`], at least [`Self::compute_flight_duration`] after the previous
     /// connection of the same circuit.
     pub fn reserve_spaced_window(self: &Arc<Self>) -> InitialWindow {
-        self.reserve_bytes(self.select_window_size(self.get_spaced_fraction()))
+        self.reserve_bytes(self.select_window_size(self.get_spaced_fraction(), 1.0))
     }
 
     /// As [`Self::reserve_window`], for a connection that is part of no burst.
     pub fn reserve_isolated_window(self: &Arc<Self>) -> InitialWindow {
-        self.reserve_bytes(self.select_window_size(MAX_ISOLATED_FRACTION))
+        self.reserve_bytes(self.select_window_size(MAX_ISOLATED_FRACTION, 1.0))
     }
 
     /// As [`Self::reserve_window`], for a destination that leaves handshakes unanswered.
@@ -82,7 +88,7 @@ impl Downlink {
 
     /// Returns whether the next window, which `is_spaced` or not, would admit a first flight.
     pub fn admits_first_flight(&self, is_spaced: bool) -> bool {
-        self.select_window_size(f64::from(is_spaced) * self.get_spaced_fraction())
+        self.select_window_size(f64::from(is_spaced) * self.get_spaced_fraction(), 1.0)
             >= FIRST_FLIGHT_BYTES
     }
 
@@ -96,8 +102,9 @@ impl Downlink {
         MAX_SPACED_FRACTION / (1.0 + f64::from(self.get_budget().is_measured))
     }
 
-    /// Admits a first flight at least while all unused windows take `fraction` of their bound.
-    fn select_window_size(&self, fraction: f64) -> usize {
+    /// Admits a first flight at least while all unused windows take `fraction` of their bound, and
+    /// a small answer while they take `max_fraction`.
+    fn select_window_size(&self, fraction: f64, max_fraction: f64) -> usize {
         let (budget, rate) = (self.get_budget(), self.guess_rate());
         let to_seconds = |byte_count: usize| byte_count as f64 / rate;
         let circuit_seconds = to_seconds(self.circuit_count.load(Relaxed) * CIRCUIT_BYTES);
@@ -124,7 +131,7 @@ impl Downlink {
                     .max((burst_seconds + idle_seconds).min(0.75 * free_seconds))
                     .max(fraction * free_seconds),
             ),
-            (SMALL_WINDOW_BYTES, free_seconds.max(0.05)),
+            (SMALL_WINDOW_BYTES, (max_fraction * free_seconds).max(0.05)),
         ];
         let tier = (tiers.into_iter())
             .find(|&(byte_count, seconds)| to_seconds(reserved_bytes + byte_count) <= seconds);

@@ -28,7 +28,22 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_REMEMBERED_CIRCUITS: NonZero<usize> = NonZero::new(1024).unwrap();
 
 /// Recent first connections are no surge while their first flights pass the downlink in this time.
-const MAX_FIRST_FLIGHTS_DURATION: Duration = Duration::from_millis(25);
+const MAX_FIRST_FLIGHTS_DURATION: Duration = Duration::from_millis(80);
+
+/// One circuit's share of [`MAX_FIRST_FLIGHTS_DURATION`]. Its excess affects only its own windows.
+const MAX_CIRCUIT_FLIGHTS_DURATION: Duration = Duration::from_millis(48);
+
+/// First connections within about this time belong to one surge.
+const SURGE_TIME_CONSTANT: Duration = Duration::from_millis(200);
+
+/// A circuit floods if the first flights of its first connections would take this fraction of the
+/// downlink for about [`FLOOD_TIME_CONSTANT`].
+const FLOOD_FRACTION: f64 = 0.5;
+const FLOOD_TIME_CONSTANT: Duration = Duration::from_secs(2);
+
+/// The parts of the bound on unused windows beyond which a surge and a flood get the least window.
+const SURGE_BOUND_FRACTION: f64 = 0.75;
+const FLOOD_BOUND_FRACTION: f64 = 0.2;
 
 /// A circuit and a destination.
 type QueueKey = (Holder, SocketAddr);
@@ -40,11 +55,18 @@ struct Grant {
     is_spaced_flight: bool,
 }
 
+/// Counts one circuit's calls of [`WindowQueue::reserve_first_window`].
+struct CircuitMeters {
+    surge: RateMeter,
+    flood: RateMeter,
+}
+
 pub struct WindowQueue {
     downlink: Arc<Downlink>,
     /// A circuit's connections wait for the inner lock in FIFO order.
     latest_grants: parking_lot::Mutex<LruCache<QueueKey, Arc<Mutex<Option<Grant>>>>>,
-    /// Counts the calls of [`Self::reserve_first_window`] in about [`MIN_ISOLATED_GAP`].
+    circuit_meters: parking_lot::Mutex<LruCache<Holder, CircuitMeters>>,
+    /// Counts the calls of [`Self::reserve_first_window`] that are within their circuit's share.
     first_connections: parking_lot::Mutex<RateMeter>,
 }
 
@@ -53,7 +75,9 @@ impl WindowQueue {
         Self {
             downlink,
             latest_grants: LruCache::new(MAX_REMEMBERED_CIRCUITS).into(),
-            first_connections: RateMeter::new(MIN_ISOLATED_GAP, Instant::now().into_std()).into(),
+            circuit_meters: LruCache::new(MAX_REMEMBERED_CIRCUITS).into(),
+            first_connections: RateMeter::new(SURGE_TIME_CONSTANT, Instant::now().into_std())
+                .into(),
         }
     }
 
@@ -71,7 +95,7 @@ impl WindowQueue {
         let mut latest_grant = latest_grant.lock().await;
         let recent_grant = latest_grant.filter(|grant| grant.time.elapsed() < MIN_ISOLATED_GAP);
         let window = match recent_grant {
-            None => self.reserve_first_window(),
+            None => self.reserve_first_window(key.0),
             Some(grant) => {
                 // The timer rounds up to a millisecond.
                 let due_at = grant.time + self.downlink.compute_flight_duration() - POLL_INTERVAL;
@@ -98,14 +122,28 @@ impl WindowQueue {
         }
     }
 
-    /// Returns the window of a circuit without a recent connection.
-    fn reserve_first_window(&self) -> InitialWindow {
-        let (mut meter, now) = (self.first_connections.lock(), Instant::now().into_std());
-        meter.record_amount(1.0, now);
+    /// Returns the window of a `circuit` without a recent connection to the same destination.
+    fn reserve_first_window(&self, circuit: Holder) -> InitialWindow {
         let duration = self.downlink.compute_flight_duration();
-        if duration.mul_f64(meter.get_sum(now)) > MAX_FIRST_FLIGHTS_DURATION {
-            // Waiting for other circuits would break P3, and a first flight for each of them P4.
-            self.downlink.reserve_window()
+        let (mut circuit_meters, now) = (self.circuit_meters.lock(), Instant::now().into_std());
+        let meters = circuit_meters.get_or_insert_mut(circuit, || CircuitMeters {
+            surge: RateMeter::new(SURGE_TIME_CONSTANT, now),
+            flood: RateMeter::new(FLOOD_TIME_CONSTANT, now),
+        });
+        meters.surge.record_amount(1.0, now);
+        meters.flood.record_amount(1.0, now);
+        if meters.flood.get_rate(now) * duration.as_secs_f64() > FLOOD_FRACTION {
+            return self.downlink.reserve_bounded_window(FLOOD_BOUND_FRACTION);
+        }
+        let is_surge = duration.mul_f64(meters.surge.get_sum(now)) > MAX_CIRCUIT_FLIGHTS_DURATION
+            || {
+                let mut meter = self.first_connections.lock();
+                meter.record_amount(1.0, now);
+                duration.mul_f64(meter.get_sum(now)) > MAX_FIRST_FLIGHTS_DURATION
+            };
+        if is_surge {
+            // Waiting for other servers would break P3, and a first flight for each of them P4.
+            self.downlink.reserve_bounded_window(SURGE_BOUND_FRACTION)
         } else {
             self.downlink.reserve_isolated_window()
         }
@@ -114,6 +152,8 @@ impl WindowQueue {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use futures_util::future::join_all;
 
     use super::*;
@@ -154,9 +194,7 @@ mod tests {
         }
     }
 
-    /// Known issue: remove `should_panic` and the README's row once this test no longer panics.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "admits less than a first flight")]
     async fn connections_of_one_circuit_to_many_silent_hosts_leave_another_a_first_flight() {
         let queue = WindowQueue::new(Arc::new(Downlink::new(1, Instant::now().into_std())));
         let (circuit, mut pending_windows) = (Holder::create_unique(), Vec::new());
@@ -171,6 +209,41 @@ mod tests {
             "a window of {} bytes admits less than a first flight",
             window.get_bytes()
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_rate_of_one_circuits_pending_connections_shrinks_the_window_of_another() {
+        for interval_ms in [4, 10, 20, 40, 80] {
+            let queue = WindowQueue::new(Arc::new(Downlink::new(1, Instant::now().into_std())));
+            let (circuit, mut pending_windows) = (Holder::create_unique(), VecDeque::new());
+            let connection_count = 500 / interval_ms;
+            for port in 1..=8 * connection_count {
+                let destination = ([198, 51, 100, 1], port).into();
+                pending_windows.push_front(queue.reserve_window((circuit, destination)).await);
+                // A pending connection releases its window after 500 ms.
+                pending_windows.truncate(connection_count.into());
+                sleep(Duration::from_millis(interval_ms.into())).await;
+                if port > connection_count && port.is_multiple_of(connection_count) {
+                    let window = queue.reserve_window(create_key()).await;
+                    assert!(
+                        window.admits_first_flight(),
+                        "interval_ms {interval_ms}, port {port}"
+                    );
+                }
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_few_simultaneous_circuits_or_destinations_each_admit_a_first_flight_at_once() {
+        let circuit = Holder::create_unique();
+        let destinations = [1, 2, 3].map(|index| (circuit, ([192, 0, 2, index], 80).into()));
+        for keys in [&destinations[..], &[(); 5].map(|()| create_key())] {
+            assert_eq!(
+                open_streams(keys).await,
+                vec![(true, Duration::ZERO); keys.len()]
+            );
+        }
     }
 
     #[tokio::test(start_paused = true)]
