@@ -41,6 +41,7 @@ mod stream_input;
 mod tests;
 mod turn_limits;
 mod turn_pacer;
+mod unshared_delay;
 mod window_size;
 
 use std::{

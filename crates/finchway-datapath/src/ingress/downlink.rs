@@ -13,6 +13,7 @@ use super::{
     division::{Claim, divide_rate},
     estimator::{Estimator, INITIAL_RATE},
     shared_delay::{DelayAgreement, MIN_LINK_DELAY, compute_link_delay},
+    unshared_delay::{DelayHistory, remove_unshared_delay},
 };
 use crate::Uplink;
 
@@ -39,6 +40,8 @@ pub(super) struct DelaySample {
     pub is_link: bool,
     pub delay: f64,
     pub rate: f64,
+    /// `None` for servers, and for a link with few samples.
+    pub history: Option<DelayHistory>,
 }
 
 /// The estimate, as a worker applies it. Rates are in wire bytes per second.
@@ -190,6 +193,8 @@ impl State {
     fn update_estimates(&mut self, now: Instant) {
         let elapsed = (now - mem::replace(&mut self.updated_at, now)).min(3 * REPORT_INTERVAL);
         let mut samples = self.samples.concat();
+        let reported_samples = samples.clone();
+        remove_unshared_delay(&mut samples);
         let mut delay = self.agreement.find_delay(&mut samples, now);
         let limit = self.estimator.get_limit();
         let min_rate = LARGE_LINK_FRACTION * self.estimator.get_arrival_rate();
@@ -218,7 +223,7 @@ impl State {
             self.proven_rate = self.proven_rate.min(limit);
         }
         self.dispute.record_samples(
-            &samples,
+            &reported_samples,
             self.estimator.has_queue(),
             self.estimator.get_arrival_rate(),
             elapsed.as_secs_f64(),
@@ -264,6 +269,7 @@ mod tests {
                     is_link: true,
                     delay: 0.05 * f64::from(index > 100 && link_index < delayed_count),
                     rate: 1e6,
+                    history: None,
                 });
                 downlink.report_input(
                     0,

@@ -13,6 +13,7 @@ use super::{
     link_delay::LinkDelay,
     meter::{SourceMeter, Transfer},
     source_limit::SourceLimit,
+    unshared_delay::HistoryMeter,
 };
 
 const UNLIMITED_RATE: f64 = u32::MAX as f64;
@@ -59,6 +60,7 @@ pub(super) struct LinkRates {
 struct LinkInput {
     meter: SourceMeter,
     delay: LinkDelay,
+    history: HistoryMeter,
     limit: SourceLimit,
     padding: Transfer,
     announced_rate: f64,
@@ -94,6 +96,7 @@ impl LinkRates {
         self.links[socket] = Some(Box::new(LinkInput {
             meter: SourceMeter::new(now),
             delay: LinkDelay::new(now),
+            history: HistoryMeter::new(now),
             limit: SourceLimit::default(),
             announced_rate: UNLIMITED_RATE,
             written_rate: UNLIMITED_RATE,
@@ -160,10 +163,15 @@ impl LinkRates {
         self.limited_rate = 0.0;
         self.sampled_sockets.retain(|&socket| {
             let link = get_link(&mut self.links, socket);
-            let sample = link.delay.get_sample(now).map(|delay| DelaySample {
-                is_link: true,
-                delay: (delay - stall).max(0.0),
-                rate: link.meter.get_rate(now),
+            let sample = link.delay.get_sample(now).map(|delay| {
+                let (delay, rate) = ((delay - stall).max(0.0), link.meter.get_rate(now));
+                let allowed_rate = rate.min(link.announced_rate);
+                DelaySample {
+                    is_link: true,
+                    delay,
+                    rate,
+                    history: link.history.record_sample(delay, allowed_rate, now),
+                }
             });
             if let Some(sample) = &sample {
                 // A lossy link waits longer for its recoveries, and its sender's BBR holds bytes back.

@@ -145,6 +145,7 @@ impl ServerDelayMeter {
             is_link: false,
             delay,
             rate,
+            history: None,
         })
     }
 }

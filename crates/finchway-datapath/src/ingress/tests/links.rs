@@ -274,10 +274,20 @@ fn a_queue_that_another_program_fills_leaves_most_of_the_input() {
 /// Returns the input of a peer that offers half of the downlink, and starts after two others have
 /// begun to report a false delay.
 fn measure_late_peer(compute_delay: fn(u32) -> u32, ignores_rate: bool) -> f64 {
+    measure_late_peer_with_demand(compute_delay, ignores_rate, Demand::MAX)
+}
+
+/// As [`measure_late_peer`], while the two other peers declare `demand`.
+fn measure_late_peer_with_demand(
+    compute_delay: fn(u32) -> u32,
+    ignores_rate: bool,
+    demand: Demand,
+) -> f64 {
     let mut model = DownlinkModel::new(RATE, &[0.2, 0.2, 0.0]);
     model.run_seconds(2);
     for peer in &mut model.peers[..2] {
         (peer.compute_delay, peer.ignores_rate) = (compute_delay, ignores_rate);
+        peer.demand = demand;
     }
     model.run_seconds(5);
     model.peers[2].offered_rate = 0.5 * RATE;
@@ -300,9 +310,27 @@ fn two_peers_with_a_long_false_delay_slow_no_peer_that_starts_later() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: false delay holds the limit")]
 fn two_peers_with_a_short_false_delay_slow_no_peer_that_starts_later() {
-    let fraction = measure_late_peer(|time_ms| (time_ms % 1000).abs_diff(500) / 27, false);
+    let waves: [fn(u32) -> u32; 3] = [
+        |time_ms| (time_ms % 1000).abs_diff(500) / 27,
+        |time_ms| (time_ms % 1000).abs_diff(500) / 80,
+        |time_ms| if time_ms % 2000 < 150 { 18 } else { 0 },
+    ];
+    for ignores_rate in [false, true] {
+        let fractions = waves.map(|wave| measure_late_peer(wave, ignores_rate));
+        assert!(
+            fractions.iter().all(|&fraction| fraction > 0.49),
+            "ignores_rate {ignores_rate}: {fractions:?}"
+        );
+    }
+}
+
+/// Known issue: remove `should_panic` and the README's row once this test no longer panics.
+#[test]
+#[should_panic(expected = "known issue: false delay holds the limit")]
+fn two_peers_with_a_false_delay_and_larger_shares_slow_no_peer_that_starts_later() {
+    let wave = |time_ms: u32| (time_ms % 1000).abs_diff(500) / 27;
+    let fraction = measure_late_peer_with_demand(wave, false, Demand::NEW_BACKLOG);
     assert!(
         fraction > 0.49,
         "known issue: false delay holds the limit, at a fraction of {fraction}"
