@@ -28,13 +28,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_REMEMBERED_CIRCUITS: NonZero<usize> = NonZero::new(1024).unwrap();
 
 /// Recent first connections are no surge while their first flights pass the downlink in this time.
-const MAX_FIRST_FLIGHTS_DURATION: Duration = Duration::from_millis(80);
+const MAX_FIRST_FLIGHTS_DURATION: Duration = Duration::from_millis(50);
 
 /// One circuit's share of [`MAX_FIRST_FLIGHTS_DURATION`]. Its excess affects only its own windows.
-const MAX_CIRCUIT_FLIGHTS_DURATION: Duration = Duration::from_millis(48);
-
-/// First connections within about this time belong to one surge.
-const SURGE_TIME_CONSTANT: Duration = Duration::from_millis(200);
+const MAX_CIRCUIT_FLIGHTS_DURATION: Duration = Duration::from_millis(32);
 
 /// A circuit floods if the first flights of its first connections would take this fraction of the
 /// downlink for about [`FLOOD_TIME_CONSTANT`].
@@ -57,7 +54,9 @@ struct Grant {
 
 /// Counts one circuit's calls of [`WindowQueue::reserve_first_window`].
 struct CircuitMeters {
+    /// Over about [`MIN_ISOLATED_GAP`].
     surge: RateMeter,
+    /// Over about [`FLOOD_TIME_CONSTANT`].
     flood: RateMeter,
 }
 
@@ -66,7 +65,7 @@ pub struct WindowQueue {
     /// A circuit's connections wait for the inner lock in FIFO order.
     latest_grants: parking_lot::Mutex<LruCache<QueueKey, Arc<Mutex<Option<Grant>>>>>,
     circuit_meters: parking_lot::Mutex<LruCache<Holder, CircuitMeters>>,
-    /// Counts the calls of [`Self::reserve_first_window`] that are within their circuit's share.
+    /// Counts the recent calls of [`Self::reserve_first_window`] that are within their circuit's share.
     first_connections: parking_lot::Mutex<RateMeter>,
 }
 
@@ -76,8 +75,7 @@ impl WindowQueue {
             downlink,
             latest_grants: LruCache::new(MAX_REMEMBERED_CIRCUITS).into(),
             circuit_meters: LruCache::new(MAX_REMEMBERED_CIRCUITS).into(),
-            first_connections: RateMeter::new(SURGE_TIME_CONSTANT, Instant::now().into_std())
-                .into(),
+            first_connections: RateMeter::new(MIN_ISOLATED_GAP, Instant::now().into_std()).into(),
         }
     }
 
@@ -127,7 +125,7 @@ impl WindowQueue {
         let duration = self.downlink.compute_flight_duration();
         let (mut circuit_meters, now) = (self.circuit_meters.lock(), Instant::now().into_std());
         let meters = circuit_meters.get_or_insert_mut(circuit, || CircuitMeters {
-            surge: RateMeter::new(SURGE_TIME_CONSTANT, now),
+            surge: RateMeter::new(MIN_ISOLATED_GAP, now),
             flood: RateMeter::new(FLOOD_TIME_CONSTANT, now),
         });
         meters.surge.record_amount(1.0, now);
@@ -237,8 +235,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_few_simultaneous_circuits_or_destinations_each_admit_a_first_flight_at_once() {
         let circuit = Holder::create_unique();
-        let destinations = [1, 2, 3].map(|index| (circuit, ([192, 0, 2, index], 80).into()));
-        for keys in [&destinations[..], &[(); 5].map(|()| create_key())] {
+        let destinations = [1, 2].map(|index| (circuit, ([192, 0, 2, index], 80).into()));
+        for keys in [&destinations[..], &[(); 3].map(|()| create_key())] {
             assert_eq!(
                 open_streams(keys).await,
                 vec![(true, Duration::ZERO); keys.len()]
