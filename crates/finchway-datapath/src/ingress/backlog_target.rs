@@ -25,6 +25,9 @@ const MAX_READ_AHEAD_BYTES: usize = 4 << 20;
 /// Only a long transfer has enlarged its reader's buffer, so the read-ahead is at most this part of it.
 const READ_AHEAD_DIVISOR: usize = 12;
 
+/// A reader whose stream has moved this much since it stalled is slow, and has not stopped.
+const MIN_DRAINED_BYTES: usize = 256 << 10;
+
 #[derive(Debug, Default)]
 pub(super) struct BacklogTarget {
     byte_count: usize,
@@ -42,6 +45,10 @@ pub(super) struct BacklogTarget {
     is_refilling: bool,
     /// The stream has stalled since it last ran out of data.
     has_stalled: bool,
+    /// What the circuit has taken while `has_stalled`.
+    drained_bytes: usize,
+    /// The backlog after the latest call.
+    previous_backlog_bytes: usize,
     pub memory_pressure: MemoryPressure,
 }
 
@@ -49,9 +56,8 @@ impl BacklogTarget {
     /// Returns by how much `backlog_bytes` is below the target. Call whenever the circuit has taken bytes.
     pub fn update_deficit(&mut self, backlog_bytes: usize, now: Instant) -> usize {
         self.detect_stall(backlog_bytes, now);
-        let reads_ahead = self.has_stalled
-            && self.memory_pressure == MemoryPressure::Low
-            && has_elapsed(self.served_until, now);
+        let reads_ahead =
+            self.has_stalled && self.allows_read_ahead() && has_elapsed(self.served_until, now);
         (self.byte_count + usize::from(reads_ahead) * self.read_ahead_bytes)
             .saturating_sub(backlog_bytes)
     }
@@ -65,7 +71,8 @@ impl BacklogTarget {
             _ => byte_count / 64,
         };
         let total_bytes = backlog_bytes + byte_count;
-        if self.is_refilling && self.memory_pressure != MemoryPressure::Low {
+        self.previous_backlog_bytes = total_bytes;
+        if self.is_refilling && !self.allows_read_ahead() {
             // What has been read ahead must not drain at once either.
             self.byte_count += std::mem::take(&mut self.excess_bytes);
         } else {
@@ -87,7 +94,19 @@ impl BacklogTarget {
         (self.is_refilling, self.active_at) = (is_refilling, Some(now));
     }
 
+    /// A stopped reader would keep the memory, and so bring the eviction of stalled streams closer.
+    fn allows_read_ahead(&self) -> bool {
+        match self.memory_pressure {
+            MemoryPressure::Low => true,
+            MemoryPressure::Moderate => self.drained_bytes >= MIN_DRAINED_BYTES,
+            MemoryPressure::High => false,
+        }
+    }
+
     fn detect_stall(&mut self, backlog_bytes: usize, now: Instant) {
+        let previous_bytes = std::mem::replace(&mut self.previous_backlog_bytes, backlog_bytes);
+        self.drained_bytes = usize::from(self.has_stalled)
+            * (self.drained_bytes).saturating_add(previous_bytes.saturating_sub(backlog_bytes));
         if !has_elapsed(self.active_at, now) {
             return;
         }
@@ -111,13 +130,23 @@ mod tests {
 
     /// Returns the input in each second after the reader of a transfer of `transfer_bytes` has stopped.
     fn measure_read_ahead(transfer_bytes: usize, memory_pressure: MemoryPressure) -> Vec<usize> {
+        measure_input_after_step(transfer_bytes, memory_pressure, 0)
+    }
+
+    /// As [`measure_read_ahead`], but the reader takes `step_bytes` once more after 4 s.
+    fn measure_input_after_step(
+        transfer_bytes: usize,
+        memory_pressure: MemoryPressure,
+        step_bytes: usize,
+    ) -> Vec<usize> {
         let mut target = BacklogTarget {
             memory_pressure,
             ..BacklogTarget::default()
         };
-        let (started_at, mut backlog_bytes) = (Instant::now(), 50_000);
+        let (started_at, mut backlog_bytes) = (Instant::now(), 50_000 + step_bytes);
         (0..transfer_bytes / 50_000).for_each(|_| target.record_input(50_000, 0, started_at));
         Vec::from_iter((0..200).map(|seconds| {
+            backlog_bytes -= usize::from(seconds == 4) * step_bytes;
             let (now, previous_bytes) = (started_at + Duration::from_secs(seconds), backlog_bytes);
             while target.update_deficit(backlog_bytes, now) >= 4000 {
                 target.record_turn(true, now);
@@ -129,8 +158,8 @@ mod tests {
     }
 
     /// Asserts that a third of the writer's send buffer becomes free every 40 s.
-    fn check_writer_is_woken(memory_pressure: MemoryPressure) {
-        let input = measure_read_ahead(100_000_000, memory_pressure);
+    fn check_writer_is_woken(memory_pressure: MemoryPressure, step_bytes: usize) {
+        let input = measure_input_after_step(100_000_000, memory_pressure, step_bytes);
         for seconds in input[..100].windows(40) {
             assert!(
                 seconds.iter().sum::<usize>() > 1_400_000,
@@ -142,15 +171,20 @@ mod tests {
 
     #[test]
     fn a_writer_is_woken_between_two_steps_of_its_readers_window() {
-        check_writer_is_woken(MemoryPressure::Low);
+        check_writer_is_woken(MemoryPressure::Low, 0);
     }
 
-    /// Known issue: nothing is read ahead once 60% of the memory for windows is used.
+    #[test]
+    fn a_writer_is_woken_under_memory_pressure_once_its_reader_has_progressed() {
+        check_writer_is_woken(MemoryPressure::Moderate, 300_000);
+    }
+
+    /// Known issue: nothing is read ahead before a reader's first step once 60% of the memory for windows is used.
     /// If this no longer panics, remove the issue from the README.
     #[test]
     #[should_panic(expected = "the writer stayed blocked")]
     fn a_writer_is_woken_under_memory_pressure_too() {
-        check_writer_is_woken(MemoryPressure::Moderate);
+        check_writer_is_woken(MemoryPressure::Moderate, 0);
     }
 
     #[test]
