@@ -161,3 +161,25 @@ Endpoints with `bandwidth_rate` have no queue.
 **Tests.** `simultaneous_streams_of_a_circuit_each_admit_a_first_flight` and `a_burst_waits_only_until_the_timeout_and_delays_no_other_circuit` fail without the queue. Only the measurement covers the ACKs.
 
 **Cost.** A burst waits up to 0.5 s. On an unmeasured line, a circuit opens about 65 connections a second to distant servers until that timeout applies.
+
+## The fifth repair: three first flights for a surge
+
+Simultaneous circuits now get first flights for 50 ms of the line instead of 25, and one circuit's destinations for 32 ms. On an unmeasured line, that is three and two instead of one.
+Their other windows leave a quarter of the bound to later single connections. `a_few_simultaneous_circuits_or_destinations_each_admit_a_first_flight_at_once` covers it.
+
+Median longest gap of `wake-all` in ms, and the runs that break P4, in virtual time:
+
+| First flights | `symmetric-4`, both kernels | `symmetric-10`, Linux 6.1 |
+|--:|---|---|
+| 1, as before | 902, 880; 1 of 20 | 888; 2 of 12 |
+| 3, as kept | 901, 901; 1 of 20 | 946; 2 of 12 |
+| 5 | 939, 934; 0 of 20 | 979; 4 of 12 |
+
+**What failed.**
+
+- **Paying for more first flights with the later streams' windows.** A trace showed nothing left to take: the eight streams on spare circuits connect first, and all others already get the least window.
+  Each first flight therefore adds its whole 13 kB to the wake-up.
+- **Widening the window at the request**, when the exit knows how many streams there are. Linux has one unprivileged way to raise `rcv_ssthresh` beyond the handshake's window: lowering `TCP_WINDOW_CLAMP` while `SO_RESERVE_MEM` is set (`__tcp_adjust_rcv_ssthresh`).
+  That option needs a memory cgroup, and gave `EOPNOTSUPP` on our host, so the idea is unconfirmed. A larger buffer and clamp alone left the server's window at 4,352 bytes.
+
+We did not retry a wait across circuits. A window is free again only once its server answers, so a silent server would delay other users' opens.

@@ -23,11 +23,48 @@ A floor capped at 1.25 times the input left the third row at 0.002, because the 
 **Cost.** None seen in three seeds on Linux 6.12. Median added p99 in ms, before and after: `many-links` 13.0, 14.4; with `fq_codel` 23.9, 22.3; `distant-links` 47, 54;
 `relay-downlink` 4.1, 5.0; `jitter` 2.1, 3.8. Goodput and the number of failed runs were no worse. Three seeds cannot exclude a few milliseconds.
 
-**Open.** A false delay below 20 ms is what the start of a real queue looks like to sources that are sampled at different times. Liars that send more than any honest source are
-what a queue per flow looks like. Heartbeat times are the peer's own claim, so a receiver cannot tell.
-
 **A lower threshold** of 10 ms passes the fourth row, but a real queue then counts as disputed: `the_queue_of_a_line_that_slows_tenfold_drains` fails. Liars would also just stay below any new threshold that is above
-the delay to which the estimator reacts. We kept 20 ms, and did not try another on real lines. Unlike the other two items of F28, this one is not shown to be impossible: an estimator that tests a claimed queue
-by raising the limit might tell, but that is a new rate controller.
+the delay to which the estimator reacts.
 
-**Tests.** `two_peers_with_a_long_false_delay_slow_no_peer_that_starts_later` has the first three rows. `two_peers_with_a_short_false_delay_slow_no_peer_that_starts_later` is expected to fail.
+## The second repair: compare means
+
+A short delay on two links is what the start of a real queue looks like, but only until the next sample of the third. So each link now has a mean delay and rate over a second (`ingress/unshared_delay.rs`).
+If another link has 80% of its rate and an eighth of its mean delay, the estimator takes that link's delay in its place. The delayed link's own limit still applies. Input above the announced rate does not count.
+
+The fraction of its offer that the honest peer gets, in the same model:
+
+| Liars' delay | Before | After |
+|---|--:|--:|
+| 0-18 ms each second | 0.30 | 1.00 |
+| The same, ignoring their rate | 0.37 | 1.00 |
+| The same, for 40 s before the honest peer starts | 0.02 | 1.00 |
+| 0-6 ms each second | 0.40 | 1.00 |
+| 18 ms for 0.15 s, every 2 s | 0.80 | 1.00 |
+| 0-18 ms, declaring new transfers to get larger shares | 0.07 | 0.07 |
+
+With equal shares, it got 1.00 in all 144 combinations of twelve waveforms of 3 to 400 ms, six loads and two starting times.
+
+**Failed attempts.** Giving the first repair the corrected samples let a delay of 400 ms hold the limit at 0.001 again.
+Trusting a witness only while the limit is under 1.02, 1.05 or 1.1 times the highest input, which nobody can forge, left the first row at 0.45 to 0.51.
+
+**Cost.** Median added p99 in ms before and after, in four seeds on Linux 6.12: `many-links` 12.1, 12.8; with `fq_codel` 17.9, 20.8; `many-clients` 3.4, 1.8; `relay-downlink` 6.7, 4.1.
+A peer that falsifies its heartbeats to show no delay is a false witness. In the model, one that offers 45 to 60% of a full line now causes queues of up to 0.9 s within its announced rate.
+Before, it needed to ignore that rate for up to 0.8 s. With 35% of the line, the worst cases are 63 ms against 42.
+
+## Open: liars with larger shares
+
+Two networks give a node the same bytes and heartbeats at the same times:
+
+| | Downlink | Peers A and B | Peer C |
+|---|---|---|---|
+| 1 | A FIFO of 50 Mbit/s | Hold their writes as a line of 5 Mbit/s would | Honest, and undelayed |
+| 2 | 5 Mbit/s with a queue per flow | Honest, and delayed | Honest, and undelayed while it is slower than they are |
+
+The limit must rise in the first, and must not in the second. No observation separates them while C's share is the smallest. Only giving C more than A and B would, and that overrides the
+weights on every real line with fq_codel. Even then, a slow FIFO and a C that hides its delay look like the first network until C alone overfills the line. So no rule protects against both lies;
+ours believes the faster side. We did not build the experiment with shares.
+
+A short false delay also still works against an exit whose only honest sources are servers, which have no continuous samples, and beside a link whose own jitter exceeds an eighth of the false delay.
+
+**Tests.** `two_peers_with_a_long_false_delay_slow_no_peer_that_starts_later` and `two_peers_with_a_short_false_delay_slow_no_peer_that_starts_later` fail without their repairs.
+`two_peers_with_a_false_delay_and_larger_shares_slow_no_peer_that_starts_later` is expected to fail.

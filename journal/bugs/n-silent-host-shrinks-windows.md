@@ -35,8 +35,19 @@ Simultaneous connections to different destinations are now treated like those of
 **Tests.** `unanswered_requests_delay_no_sequential_connections_of_another_circuit`, one more row of `a_burst_waits_only_until_the_timeout_and_delays_no_other_circuit`,
 and `a_destination_is_silent_only_while_an_old_handshake_is_pending_and_none_succeeds`. None was run without its fix. Only the script covers the last row.
 
-## Open: one circuit's requests to many silent hosts
+## One circuit's requests to many silent hosts
 
 An independent model's test found this regression of `a82e961`. Behind a measured 20 Mbit/s, one circuit sent 50 requests a second to 100 addresses that drop SYNs. Of another user's 24 replies, 21 were cut at 4,224 bytes (0 of 12 before that commit),
 and 21 fetches took over 400 ms instead of 210. None was cut with one silent address, or at 50 Mbit/s. The queue's key now includes the destination, so each of those connections counts as a first one, and one circuit exceeds `MAX_FIRST_FLIGHTS_DURATION` for everybody.
-**No fix was tried yet**; metering first connections per circuit is a candidate. The expected failure, on an unmeasured line, is `connections_of_one_circuit_to_many_silent_hosts_leave_another_a_first_flight`.
+At 200 requests a second, its small windows alone would also fill the bound.
+
+**Fix.** Each circuit has its own meters. Only 32 ms of its first flights count toward a surge, which now begins at 50 ms, so its excess shrinks only its own windows.
+A circuit whose first flights would take half of the line for seconds gets small windows only up to a fifth of the bound, and then the least.
+
+**Result.** With the script at 20 Mbit/s, 12 of 12 replies were cut before, and 0 of 12 after; fetches took 206 to 221 ms. None was cut at 10 Mbit/s with 200 requests a second either (one run each).
+
+**Rejected by calculation.** A cap on one circuit's pending bytes would give the least window to half of a browser's 30 simultaneous hosts. The slow meter tells such a burst from a flood.
+
+**Tests.** `connections_of_one_circuit_to_many_silent_hosts_leave_another_a_first_flight` was the expected failure. `no_rate_of_one_circuits_pending_connections_shrinks_the_window_of_another` covers 12 to 250 a second.
+
+**Cost.** A flooding circuit's own answers start with 1 KiB. Below about 7 Mbit/s, one circuit's share and another's first flight can together exceed a surge. See also [F10](f10-early-close-reply.md#the-fifth-repair-three-first-flights-for-a-surge).

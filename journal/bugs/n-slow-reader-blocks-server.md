@@ -79,3 +79,24 @@ No stream was evicted or refused in the last two columns.
 **A regression.** An independent model's test stopped 300 uploads after 12 MB each, at an exit with 16 MiB. All were within their progress timeout, so the memory stayed above the 80% at which admission refuses, and another user got 92 refusals in a row.
 Above 75% in all, streams with old data are now closed regardless, longest without progress first. One run then had 0 refusals of 130, and eight slow readers at 16 MiB were still not evicted.
 `a_slow_reader_is_evicted_if_it_keeps_admission_refusing` fails without that rule. So a healthy slow stream can still be evicted, but only where the exit would otherwise refuse everybody.
+
+## The third repair: read ahead for a reader that moves
+
+A trace of 40 readers showed the exit with 33% of its memory for windows free, and so without read-ahead. Five streams held 70 MB from their fast phase.
+
+**Fix.** A stream that has moved 256 KiB since it stalled also reads ahead while 25% is free, or it is within its share. We did not extend that to stopped readers:
+they would keep the memory, and far fewer paused downloads would reach the 80% at which they are evicted.
+
+| Readers, exit's memory | Longest blocked write in each run, s: before | After |
+|---|---|---|
+| 40 at 64 kB/s, default | 118, 69, 118 | 38, 37, 39 |
+| 8 at 40 kB/s, 32 MiB | 59 | 37 |
+| 8 at 40 kB/s, 16 MiB | Not run | 44 |
+
+No stream was reset.
+
+**Test.** `a_writer_is_woken_under_memory_pressure_once_its_reader_has_progressed`.
+
+**Open.** Nothing is read ahead before the reader's first step once 60% is used, nor at all above 75%. Bounded memory leaves some such threshold. `a_writer_is_woken_under_memory_pressure_too` is still expected to fail; no run after the repair showed a block of over 44 s.
+
+**Cost.** Slow readers can take 75% of the memory for windows instead of 60%, and other streams then have smaller windows.
