@@ -46,6 +46,16 @@ enum Owner {
     FarStream(StreamKey),
 }
 
+/// What a slow stream holds. The first kind is closed first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum HoldingKind {
+    Transfer,
+    /// As a feed has while its client is absent.
+    SmallBacklog,
+    /// Only sent bytes, too few for a prompt acknowledgement.
+    Unacknowledged,
+}
+
 impl Holder {
     /// The lowest is closed first.
     fn compute_eviction_rank(&self) -> impl Ord + use<> {
@@ -63,11 +73,15 @@ impl Holder {
         Duration::from_secs(buffer_bytes / READER_STEP_COUNT / MIN_READER_RATE)
     }
 
-    fn compute_excess_wait(&self) -> Duration {
+    fn is_acknowledged_lazily(&self) -> bool {
         // `used_bytes` is a buffer's capacity, which is up to twice its content.
-        let is_acknowledged_lazily = (self.used_bytes as u64) < 2 * ACKNOWLEDGEMENT_THRESHOLD;
-        self.wait
-            .saturating_sub(NORMAL_WAIT + ACKNOWLEDGEMENT_DELAY * u32::from(is_acknowledged_lazily))
+        (self.used_bytes as u64) < 2 * ACKNOWLEDGEMENT_THRESHOLD
+    }
+
+    fn compute_excess_wait(&self) -> Duration {
+        self.wait.saturating_sub(
+            NORMAL_WAIT + ACKNOWLEDGEMENT_DELAY * u32::from(self.is_acknowledged_lazily()),
+        )
     }
 }
 
@@ -107,7 +121,8 @@ impl Engine {
         self.evict_slow_streams();
     }
 
-    /// Closes streams with old data before admission would refuse others, longest without progress first.
+    /// Closes streams with old data before admission would refuse others: by [`HoldingKind`], and then
+    /// longest without progress first.
     fn evict_slow_streams(&mut self) {
         let Some(excess_bytes) = self.memory.get_slow_excess_bytes() else {
             return;
@@ -123,8 +138,26 @@ impl Engine {
                 && compute_progress_age(holder).is_some()
         });
         if !holders.is_empty() {
-            holders.sort_by_key(|holder| Reverse(compute_progress_age(holder)));
+            holders.sort_by_key(|holder| {
+                // A low-rate stream makes little progress even while none of its data waits.
+                let age = compute_progress_age(holder).min(Some(holder.wait));
+                (self.classify_holding(holder), Reverse(age))
+            });
             self.close_holders(holders, excess_bytes);
+        }
+    }
+
+    fn classify_holding(&self, holder: &Holder) -> HoldingKind {
+        let Owner::FarStream(key) = holder.owner else {
+            return HoldingKind::Transfer;
+        };
+        let stream = &self.streams[key];
+        if !holder.is_acknowledged_lazily() || stream.receiver.get_undelivered_bytes() > 0 {
+            HoldingKind::Transfer
+        } else if stream.sender.get_unsent_bytes() > 0 {
+            HoldingKind::SmallBacklog
+        } else {
+            HoldingKind::Unacknowledged
         }
     }
 

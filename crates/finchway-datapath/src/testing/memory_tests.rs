@@ -137,9 +137,19 @@ fn a_slow_reader_is_evicted_if_it_keeps_admission_refusing() {
 
 #[test]
 fn a_small_session_is_not_evicted_in_place_of_a_slow_upload() {
+    check_session_outlasts_upload(300);
+}
+
+#[test]
+fn a_feed_with_a_backlog_is_not_evicted_in_place_of_a_slow_upload() {
+    check_session_outlasts_upload(30_000);
+}
+
+/// The session's server writes `backlog_bytes` while the client is paused.
+fn check_session_outlasts_upload(backlog_bytes: usize) {
     let mut case = Case::new(&mut Choices(&[]));
     case.network.server_write_limit = 0;
-    for sizes in [(24 << 20, 1), (1, 1000)] {
+    for sizes in [(24 << 20, 1), (1, backlog_bytes + 700)] {
         case.client.open_stream(&mut case.network, EXIT, sizes);
     }
     run_slow_rounds(&mut case, |case| {
@@ -148,7 +158,7 @@ fn a_small_session_is_not_evicted_in_place_of_a_slow_upload() {
     case.network.servers[0].1.is_reading = false;
     run_for(&mut case, Duration::from_secs(2));
     case.network.nodes[CLIENT].is_paused = true;
-    case.network.servers[1].1.write_limit = 300;
+    case.network.servers[1].1.write_limit = backlog_bytes;
     run_for(&mut case, Duration::from_secs(25));
     case.network.nodes[EXIT].shared.set_memory_limit(10 << 20);
     run_for(&mut case, Duration::from_secs(5));
