@@ -47,7 +47,7 @@ With equal shares, it got 1.00 in all 144 combinations of twelve waveforms of 3 
 **Failed attempts.** Giving the first repair the corrected samples let a delay of 400 ms hold the limit at 0.001 again.
 Trusting a witness only while the limit is under 1.02, 1.05 or 1.1 times the highest input, which nobody can forge, left the first row at 0.45 to 0.51.
 
-**Cost.** Median added p99 in ms before and after, in four seeds on Linux 6.12: `many-links` 12.1, 12.8; with `fq_codel` 17.9, 20.8; `many-clients` 3.4, 1.8; `relay-downlink` 6.7, 4.1.
+**Cost.** Median added p99 in ms before and after, in four seeds on Linux 6.12: `many-links` 12.1, 12.8; with `fq_codel` 17.9, 20.8; `many-clients` 3.4, 1.8; `relay-downlink` 6.7, 4.1. `distant-links` added 25 to 40 before and 20 to 34 after (ten seeds).
 A peer that falsifies its heartbeats to show no delay is a false witness. In the model, one that offers 45 to 60% of a full line now causes queues of up to 0.9 s within its announced rate.
 Before, it needed to ignore that rate for up to 0.8 s. With 35% of the line, the worst cases are 63 ms against 42.
 
