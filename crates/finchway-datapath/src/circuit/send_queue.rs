@@ -6,7 +6,10 @@ use std::{
 };
 
 use finchway_protocol::cell::CellSize;
-use finchway_scheduler::{RateMeter, TokenBucket, priority::LOW_RATE_CELL_BYTES_PER_SECOND};
+use finchway_scheduler::{
+    RateMeter, TokenBucket,
+    priority::{LOW_RATE_CELL_BYTES_PER_SECOND, MIN_PROMOTION_WAIT},
+};
 
 use crate::table::StreamKey;
 
@@ -31,14 +34,20 @@ const PARTIAL_CELL_BURST_COUNT: f64 = 32.0;
 
 /// Streams with something to send: least recent traffic first, and round robin among equals.
 pub(crate) struct SendQueue {
-    /// Each stream after its recently sent bytes.
-    streams: VecDeque<(usize, StreamKey)>,
+    /// Sorted by `recent_bytes`.
+    streams: VecDeque<Entry>,
     /// Cell bytes that the first stream has filled in its current turn.
     turn_bytes: usize,
     /// The turns of the current round.
     turn_count: usize,
     partial_cells: TokenBucket,
     sent_bytes: RateMeter,
+}
+
+struct Entry {
+    key: StreamKey,
+    recent_bytes: usize,
+    queued_at: Instant,
 }
 
 impl SendQueue {
@@ -56,15 +65,22 @@ impl SendQueue {
         }
     }
 
-    pub fn insert_stream(&mut self, key: StreamKey, recent_bytes: usize) {
+    pub fn insert_stream(&mut self, key: StreamKey, recent_bytes: usize, now: Instant) {
         let index = self
             .streams
-            .partition_point(|&(other_bytes, _)| other_bytes <= recent_bytes);
-        self.streams.insert(index, (recent_bytes, key));
+            .partition_point(|entry| entry.recent_bytes <= recent_bytes);
+        self.streams.insert(
+            index,
+            Entry {
+                key,
+                recent_bytes,
+                queued_at: now,
+            },
+        );
     }
 
     pub fn remove_stream(&mut self, key: StreamKey) {
-        self.streams.retain(|&(_, other_key)| other_key != key);
+        self.streams.retain(|entry| entry.key != key);
     }
 
     pub fn pop_stream(&mut self) -> Option<StreamKey> {
@@ -72,17 +88,30 @@ impl SendQueue {
         if self.turn_count >= self.count_round_turns() {
             self.start_round();
         }
-        self.streams.pop_front().map(|(_, key)| key)
+        self.streams.pop_front().map(|entry| entry.key)
+    }
+
+    /// Removes the stream that has waited longest, if that wait can promote the circuit to the floor.
+    pub fn pop_overdue_stream(&mut self, now: Instant) -> Option<StreamKey> {
+        let time =
+            (self.find_oldest_queue_time()).filter(|&time| now - time >= MIN_PROMOTION_WAIT)?;
+        let index = (self.streams.iter()).position(|entry| entry.queued_at == time)?;
+        self.streams.remove(index).map(|entry| entry.key)
+    }
+
+    pub fn find_oldest_queue_time(&self) -> Option<Instant> {
+        self.streams.iter().map(|entry| entry.queued_at).min()
     }
 
     /// Gives all waiting streams the same rank, so that new ones cannot stall the others. A stream
     /// without recent traffic still precedes them.
     fn start_round(&mut self) {
         self.turn_count = 0;
-        let ranks = [self.streams.front(), self.streams.back()].map(|entry| Some(entry?.0));
+        let ranks =
+            [self.streams.front(), self.streams.back()].map(|entry| Some(entry?.recent_bytes));
         if ranks[0] != ranks[1] {
-            for (recent_bytes, _) in &mut self.streams {
-                *recent_bytes = (*recent_bytes).min(1);
+            for entry in &mut self.streams {
+                entry.recent_bytes = entry.recent_bytes.min(1);
             }
         }
     }
@@ -93,7 +122,7 @@ impl SendQueue {
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = StreamKey> {
-        self.streams.iter().map(|&(_, key)| key)
+        self.streams.iter().map(|entry| entry.key)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -126,8 +155,9 @@ impl SendQueue {
     /// no stream has less recent traffic.
     pub fn extend_turn(&mut self, stream: Option<StreamKey>, size: CellSize, quantum: usize) {
         self.turn_bytes += size.to_bytes();
-        if let (Some(key), Some(&(least_bytes, _))) = (stream, self.streams.front())
-            && self.streams.back() == Some(&(least_bytes, key))
+        if let (Some(key), Some(first)) = (stream, self.streams.front())
+            && (self.streams.back())
+                .is_some_and(|last| last.key == key && last.recent_bytes == first.recent_bytes)
             && self.turn_bytes < MAX_TURN_BYTES.min(self.compute_share(quantum) / TURNS_PER_QUANTUM)
         {
             self.streams.rotate_right(1);

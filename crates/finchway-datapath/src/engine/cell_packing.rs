@@ -40,7 +40,7 @@ impl Engine {
         let recent_bytes = self.streams[key].traffic.compute_recent_bytes(now);
         let is_bulk = self.scheduler.is_bulk(self.channels[channel].flow, now);
         if let Some(multiplexer) = self.get_multiplexer(channel) {
-            multiplexer.send_queue.insert_stream(key, recent_bytes);
+            multiplexer.send_queue.insert_stream(key, recent_bytes, now);
             multiplexer.monitor.prober.expect_write(now);
             if is_bulk {
                 multiplexer.monitor.prober.expect_bulk(now);
@@ -91,6 +91,7 @@ impl Engine {
         let channel = &mut self.channels[key];
         let mut writer = PayloadWriter::new(&mut cell[..channel.onion.get_payload_size(size)]);
         let demand = self.scheduler.get_demand(channel.flow, self.now);
+        let is_client = !channel.is_inbound;
         let multiplexer = channel.get_multiplexer()?;
         multiplexer.last_used_at = self.now;
         multiplexer.start_cell(&mut writer, self.now);
@@ -99,10 +100,13 @@ impl Engine {
         // A stream that gains a message by its write, such as its reset, is queued again. Its second
         // turn must not displace a stream whose data the cell's size was selected for.
         let mut remaining_attempts = multiplexer.send_queue.iter().len();
+        let mut prefers_overdue = false;
         while remaining_attempts > 0
             && !writer.is_full()
-            && let Some(stream) = self.get_multiplexer(key)?.send_queue.pop_stream()
+            && let Some(stream) = self.pop_next_stream(key, prefers_overdue)
         {
+            // Only a client's floor counts streams. Every second turn bounds the circuit's time there.
+            prefers_overdue = is_client && !prefers_overdue;
             let previous_length = writer.get_length();
             writer.set_data_limit(data_limit);
             self.write_stream_messages(stream, &mut writer, demand);
@@ -116,6 +120,12 @@ impl Engine {
         }
         self.finish_cell(key, &mut writer, demand != Demand::Low);
         (writer.get_length() > 0).then_some(())
+    }
+
+    fn pop_next_stream(&mut self, key: ChannelKey, prefers_overdue: bool) -> Option<StreamKey> {
+        let (now, queue) = (self.now, &mut self.get_multiplexer(key)?.send_queue);
+        let overdue_stream = prefers_overdue.then(|| queue.pop_overdue_stream(now));
+        overdue_stream.flatten().or_else(|| queue.pop_stream())
     }
 
     /// A large cell is chosen only if the same data would take as many bytes in small ones.

@@ -158,6 +158,12 @@ impl Engine {
         channel.update_charge(&mut self.memory, now);
         self.scheduler
             .record_service(flow, length, channel.get_backlog(), now);
+        if !channel.is_inbound
+            && let Some(multiplexer) = channel.get_multiplexer()
+            && let Some(queued_at) = multiplexer.send_queue.find_oldest_queue_time()
+        {
+            self.scheduler.advance_promotion(flow, queued_at, now);
+        }
         let last_wait = channel.record_wait(wait, is_bulk);
         if wait >= RECORDED_WAIT {
             self.history.record_event(|| Event::Waited {

@@ -9,6 +9,7 @@ use finchway_protocol::{
     reason::{ResetReason, TeardownReason},
     stream::UPLOAD_WINDOW,
 };
+use finchway_scheduler::priority::Backlog;
 use rand::RngExt;
 
 use super::Engine;
@@ -144,10 +145,19 @@ impl Engine {
     /// Tells the client if one of its streams should leave the queue of other streams' cells.
     pub(super) fn report_blocking(&mut self, key: StreamKey) {
         let stream = &mut *self.streams[key];
-        if let (Side::Client(client), Some(attachment)) = (&stream.side, &stream.attachment)
-            && let Some(multiplexer) = self.channels[attachment.channel].get_multiplexer()
+        let (Side::Client(client), Some(attachment)) = (&stream.side, &stream.attachment) else {
+            return;
+        };
+        let channel = &mut self.channels[attachment.channel];
+        // No move avoids a wait for the client's own uplink, and each one restarts that wait.
+        let is_move_unsent = stream.epoch > 0
+            && attachment.first_message.is_some()
+            && channel.get_backlog() == Backlog::Ready;
+        let link_delay = (self.egress.get_sample(channel.socket_index)).compute_queue_delay();
+        if let Some(multiplexer) = channel.get_multiplexer()
             && let Some(event) = stream.traffic.poll_blocking(
-                multiplexer.monitor.prober.has_bulk_queue(self.now),
+                !is_move_unsent
+                    && (multiplexer.monitor.prober).has_bulk_queue(self.now - 2 * link_delay),
                 multiplexer.monitor.prober.get_last_bulk_input_time(),
                 stream.sender.get_unsent_bytes(),
                 client.is_awaiting_confirmation(),

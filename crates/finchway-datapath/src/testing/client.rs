@@ -52,7 +52,8 @@ pub(super) struct ClientStream {
     /// One of the applications has reset the stream.
     pub is_reset: bool,
     pub needs_circuit: bool,
-    attach_count: u32,
+    /// Modulo the number of circuits, this is the index of the next one.
+    pub attach_count: u32,
     pub circuit: Option<Address>,
     pub last_event: Option<StreamEvent>,
 }

@@ -63,6 +63,7 @@ struct End {
     rejects_buffer_locks: bool,
     is_autotuned: bool,
     filtered_segment_counts: Option<SegmentCounts>,
+    queue_delay: Duration,
 }
 
 #[derive(Debug)]
@@ -88,6 +89,14 @@ impl Wire {
         };
         let sockets = [0, 1].map(create_socket);
         (wire, sockets)
+    }
+
+    /// Adds `delay` to the smoothed RTT that both ends report.
+    #[cfg(test)]
+    pub fn set_queue_delay(&self, delay: Duration) {
+        for end in &mut *self.0.lock() {
+            end.queue_delay = delay;
+        }
     }
 
     /// Moves up to `max_bytes` that `side` has written, and then its end of file or its reset.
@@ -314,7 +323,7 @@ impl SocketIo for MemorySocket {
                 peer_window_bytes: 100 * SEGMENT_SIZE,
                 sent_bytes: end.acknowledged_bytes + end.unacknowledged.len() as u64,
                 acked_bytes: end.acknowledged_bytes,
-                smoothed_rtt: self.settings.round_trip,
+                smoothed_rtt: self.settings.round_trip + end.queue_delay,
                 min_rtt: self.settings.round_trip,
                 ..TcpSample::default()
             })

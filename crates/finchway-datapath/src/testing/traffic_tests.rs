@@ -90,6 +90,40 @@ fn uploads_that_share_a_slow_circuit_progress_each_second() {
 }
 
 #[test]
+fn uploads_that_share_a_circuit_progress_each_second_beside_many_other_circuits() {
+    const SHARED_UPLOAD_COUNT: u32 = 100;
+    const OTHER_CIRCUIT_COUNT: u32 = 40;
+
+    let mut case = Case::new(&mut Choices(&[]));
+    case.client.ignores_health = true;
+    for _ in 0..=OTHER_CIRCUIT_COUNT {
+        case.client.build_circuit(&mut case.network, EXIT);
+        run_rounds(&mut case, 20);
+    }
+    let uplink = case.network.nodes[CLIENT].shared.get_uplink();
+    uplink.set_bandwidth_rate(Some(100_000), case.network.now);
+    for index in 1..=SHARED_UPLOAD_COUNT + OTHER_CIRCUIT_COUNT {
+        case.client
+            .open_stream(&mut case.network, EXIT, (1 << 16, 1));
+        let stream = case.client.streams.last_mut().unwrap();
+        stream.attach_count = index.saturating_sub(SHARED_UPLOAD_COUNT);
+    }
+    run_rounds(&mut case, 2000);
+    let mut previous_bytes = vec![0; case.client.streams.len()];
+    for second in 0..3 {
+        run_rounds(&mut case, 1000);
+        assert_eq!(case.network.servers.len(), previous_bytes.len());
+        for (index, server) in &case.network.servers {
+            assert!(
+                server.read_bytes > previous_bytes[*index],
+                "upload {index} made no progress in second {second}"
+            );
+            previous_bytes[*index] = server.read_bytes;
+        }
+    }
+}
+
+#[test]
 fn downloads_that_share_a_circuit_progress_each_second_behind_a_slow_hop() {
     const GUARD: usize = 1;
     const DOWNLOAD_COUNT: usize = 20;
@@ -298,6 +332,37 @@ fn open_is_reported_behind_the_old_queue_of_an_upload() {
             .open_stream(&mut case.network, EXIT, (1 << 20, 1));
         assert_blocked_within_a_second(&mut case, 1);
     }
+}
+
+#[test]
+fn open_is_not_reported_while_the_queue_of_its_link_explains_the_delay() {
+    let mut case = open_uploads_behind_slow_guard(1, 1 << 20);
+    for wire in &case.network.link_wires {
+        wire.set_queue_delay(Duration::from_millis(600));
+    }
+    get_application(&mut case).write_limit = usize::MAX;
+    run_rounds(&mut case, 2500);
+    case.client
+        .open_stream(&mut case.network, EXIT, (1 << 20, 1));
+    run_rounds(&mut case, 1000);
+    assert_eq!(case.client.streams[1].last_event, None);
+    assert_blocked_within_a_second(&mut case, 1);
+}
+
+#[test]
+fn move_is_not_reported_while_its_request_waits_for_the_clients_uplink() {
+    let mut case = Case::new(&mut Choices(&[]));
+    case.client.ignores_health = true;
+    case.client
+        .open_stream(&mut case.network, EXIT, (1 << 20, 1));
+    for rate in [50_000, 100] {
+        let uplink = case.network.nodes[CLIENT].shared.get_uplink();
+        uplink.set_bandwidth_rate(Some(rate), case.network.now);
+        run_rounds(&mut case, 1000);
+    }
+    case.client.streams[0].needs_circuit = true;
+    run_rounds(&mut case, 700);
+    assert_eq!(case.client.streams[0].last_event, Some(StreamEvent::Opened));
 }
 
 /// Known issue: an upload stays on its circuit, whose cells no relay can reorder.

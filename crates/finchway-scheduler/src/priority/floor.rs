@@ -31,9 +31,12 @@ pub(super) fn compute_promotion_time(
         // The request has used up part of the second already, so the first cell leads the floor.
         return waiting_since.saturating_sub(FIRST_CELL_LEAD);
     };
+    (waiting_since + ROUND_DURATION / 2).max(served_at + compute_service_interval(equal_rate))
+}
+
+pub(super) fn compute_service_interval(equal_rate: f64) -> Micros {
     let interval = 1e6 * CellSize::Large.to_bytes() as f64 / (TARGET_SHARE * equal_rate);
-    let interval = (interval as Micros).clamp(ROUND_DURATION, MAX_SERVICE_INTERVAL);
-    (waiting_since + ROUND_DURATION / 2).max(served_at + interval)
+    (interval as Micros).clamp(ROUND_DURATION, MAX_SERVICE_INTERVAL)
 }
 
 /// Returns the rank in the floor of one of a circuit's first cells. On a circuit that was built in
