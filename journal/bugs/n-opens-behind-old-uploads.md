@@ -41,4 +41,27 @@ That tester also ran 60 workers behind a client's 3 Mbit/s, until 400 streams we
 With at most 69 streams they reached 3.8 s twice before, and 5.2 and 5.5 s after.
 
 We guessed that opens and acknowledgements, which have rank 0 in a circuit's send queue, took every turn. Giving that rank to any stream that had waited a whole round left 35 to 45 s in three runs, so we did not keep it.
-The cause is not traced. A circuit with 128 streams gets the share of one with a single transfer, and a stream on it never sends the 32 KiB that would earn it its own.
+
+### The trace
+
+We printed each circuit's and each stream's state once a second. No stalled stream waited for credit, a build or its socket.
+
+**The line was mostly taken.** The script's application is on another host, and reaches the proxy over the shaped interface. Its downloads are not paced, and left the links 50 of the 375 kB/s, with round trips of about 1 s.
+With a separate interface for the application, the longest gap was under 3 s. Three faults of ours turned that shortage into a minute:
+
+| Cause | Seen as | Fix | Test |
+|---|---|---|---|
+| The floor gives a circuit one cell, however many streams wait | 113 waiting streams shared 545 B/s, while single streams got 900 | A client promotes a circuit until each stream that has waited for the floor's interval has had a turn. Those get every second turn, oldest first | `uploads_that_share_a_circuit_progress_each_second_beside_many_other_circuits` |
+| A receipt that the client's own line delayed counted as a relay's queue | 1,900 moves in a minute. Each resends data and rejoins a send queue | Twice the link's queueing delay is tolerated | `open_is_not_reported_while_the_queue_of_its_link_explains_the_delay` |
+| Our third fix above moved a stream again whose move had not even been sent | Eight moves in 13 s, which sent the same 43 bytes | Such a stream stays while its circuit has credit | `move_is_not_reported_while_its_request_waits_for_the_clients_uplink` |
+
+Each test fails without its fix. Only a client's floor counts streams: later hops cannot see them, and at an exit they would multiply a circuit's share.
+
+| Longest gap, s (real processes, one figure per run) | Before | Floor alone | All three |
+|---|---|---|---|
+| Application behind the slow line, about 450 streams | 36, 49, 54, 44 | 24 | 8.7 |
+| The same, at most 69 streams | 5.7, 7.4 | 4.4 | 2.0 |
+| Separate interface, about 400 streams | 2.1, 2.7, 2.9 | 2.5 | 1.3 |
+| The same, at most 69 streams | 1.2, 1.3, 1.5 | 0.7 | 0.7 |
+
+**Cost.** A crowded circuit takes up to 12 kB in each interval from the client's other transfers. Behind a queue on its own line, a stream leaves a relay's queue later.

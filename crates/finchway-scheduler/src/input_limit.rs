@@ -30,6 +30,10 @@ const SUSPECTED_SLOW_DURATION: Duration = Duration::from_secs(1);
 /// The output does not show the rate of such an uplink, since its queue may be another program's.
 const ASSUMED_SLOW_RATE: f64 = 64_000.0;
 
+/// Builds may still wait when the mark ends. So that rate then doubles at this interval, for this long.
+const RAMP_INTERVAL: Duration = Duration::from_secs(1);
+const RAMP_DURATION: Duration = Duration::from_secs(5);
+
 const PEAK_TIME_CONSTANT: Duration = Duration::from_secs(30);
 
 /// A lower output fills no uplink, so its queue is another program's.
@@ -90,6 +94,7 @@ pub struct InputLimit {
     slow_delay: Duration,
     /// Until then a steady output continues a burst, since a full uplink keeps the output steady too.
     own_queue_until: Instant,
+    ramp_until: Instant,
     limited_at: Instant,
     hold_duration: Duration,
 }
@@ -134,6 +139,7 @@ impl InputLimit {
             slow_until: now,
             slow_delay: Duration::ZERO,
             own_queue_until: now,
+            ramp_until: now,
             limited_at: now,
             hold_duration: Duration::ZERO,
         }
@@ -150,6 +156,10 @@ impl InputLimit {
         let ceiling = ceiling.map_or(f64::INFINITY, |rate| rate as f64);
         if now < self.slow_until && self.exceeds_baseline(self.slow_delay) {
             return Some(ceiling.min(ASSUMED_SLOW_RATE));
+        }
+        if now < self.ramp_until {
+            let interval_count = (now - self.slow_until).div_duration_f64(RAMP_INTERVAL);
+            return Some(ceiling.min(ASSUMED_SLOW_RATE * interval_count.exp2()));
         }
         (ceiling < 2.0 * SLOW_UPLINK_RATE).then_some(ceiling)
     }
@@ -206,8 +216,18 @@ impl InputLimit {
             output_rate.midpoint(previous_rate.max(output_rate / 2.0)),
             now,
         );
-        let burst_delay = self.attribute_delay(&interval, output_rate.max(previous_rate), now);
+        let mut burst_delay = self.attribute_delay(&interval, output_rate.max(previous_rate), now);
         self.baseline.record_output(output_rate, elapsed);
+        // A delay near the threshold renews the mark, although it exceeds it in only some intervals.
+        if let Some(delay) = interval.compute_mean_delay()
+            && let has_queue = now < self.slow_until
+            && self.exceeds_baseline(delay + MIN_QUEUE_DELAY / 2)
+            && self
+                .baseline
+                .update_persistent_delay(delay, has_queue, elapsed)
+        {
+            (self.slow_until, self.ramp_until, burst_delay) = (now, now + RAMP_DURATION, None);
+        }
         let is_delayed = 4 * interval.delayed_count >= 3 * interval.sample_count;
         if !is_delayed {
             self.end_queue(now);
@@ -233,17 +253,19 @@ impl InputLimit {
         output_rate: f64,
         now: Instant,
     ) -> Option<Duration> {
-        let mean_delay = interval.delay_sum.checked_div(interval.sample_count)?;
+        let mean_delay = interval.compute_mean_delay()?;
         let safe_rate = SAFE_OUTPUT_TOLERANCE * self.safe_output_rate.get_maximum(now);
         let is_burst = output_rate > safe_rate && self.baseline.is_burst(output_rate);
-        if output_rate > MIN_UPLINK_RATE && (is_burst || now < self.own_queue_until) {
+        if output_rate > MIN_UPLINK_RATE
+            && (is_burst || now < self.own_queue_until.max(self.ramp_until))
+        {
             let has_queue = self.exceeds_baseline(mean_delay);
             if has_queue && self.baseline.is_conclusive(mean_delay) {
                 self.own_queue_until = now + SLOW_UPLINK_DURATION;
             }
             return has_queue.then_some(mean_delay);
         }
-        self.baseline.record_delay(mean_delay);
+        self.baseline.record_delay(mean_delay, interval.max_delay);
         None
     }
 
@@ -323,6 +345,9 @@ impl InputLimit {
                 self.slow_delay = delay;
             }
             self.slow_until = self.slow_until.max(now + duration);
+            if now < self.own_queue_until {
+                self.ramp_until = self.slow_until + RAMP_DURATION;
+            }
         }
     }
 
@@ -382,6 +407,10 @@ impl Interval {
             delay_sum: Duration::ZERO,
             application_bytes: 0,
         }
+    }
+
+    fn compute_mean_delay(&self) -> Option<Duration> {
+        self.delay_sum.checked_div(self.sample_count)
     }
 }
 
@@ -524,9 +553,7 @@ mod tests {
         }
     }
 
-    /// Known issue: remove `should_panic` and the README's row once this test no longer panics.
     #[test]
-    #[should_panic(expected = "P4: the burst is unpaced despite a queue of 150 ms")]
     fn burst_under_jitter_is_paced_before_the_queue_is_half_full() {
         // A FIFO of 300 ms is half full at index 5 of the burst.
         let get_queue_ms = |index: u64| (30 * index.saturating_sub(200)).min(300);
@@ -552,15 +579,43 @@ mod tests {
         limit.get_slow_uplink_rate(None, now).is_some()
     }
 
-    /// Known issue: remove `should_panic` and the README's row once this test no longer panics.
     #[test]
-    #[should_panic(expected = "an unshaped uplink counts as slow")]
     fn longer_route_at_the_start_of_an_upload_does_not_mark_the_uplink_slow() {
         assert!(!simulate_route_change(250));
         assert!(
             !simulate_route_change(110),
             "an unshaped uplink counts as slow"
         );
+    }
+
+    /// Returns the uplink's assumed rate in each 100 ms of a burst of 30 s. `get_delay_ms` takes the previous one.
+    fn simulate_long_burst(get_delay_ms: impl Fn(f64) -> f64) -> Vec<f64> {
+        let started_at = Instant::now();
+        let (mut limit, mut rate) = (InputLimit::new(started_at), f64::INFINITY);
+        let mut rates = Vec::from_iter((0..400_u64).map(|index| {
+            let now = started_at + Duration::from_millis(100 * index);
+            let delay_ms = u64::from(index > 100) * get_delay_ms(rate) as u64;
+            let output_bytes = 200 * index + 3000 * index.saturating_sub(100);
+            limit.record_delay(Duration::from_millis(delay_ms), output_bytes, now);
+            rate = limit
+                .get_slow_uplink_rate(None, now)
+                .unwrap_or(f64::INFINITY);
+            rate
+        }));
+        rates.split_off(100)
+    }
+
+    #[test]
+    fn longer_route_limits_a_burst_for_at_most_twelve_seconds() {
+        let rates = simulate_long_burst(|_| 60.0);
+        assert!(rates[120..].iter().all(|rate| rate.is_infinite()));
+    }
+
+    #[test]
+    fn lasting_queue_that_grows_with_the_builds_keeps_the_uplink_slow() {
+        let rates = simulate_long_burst(|rate| (100.0 * rate / ASSUMED_SLOW_RATE).min(300.0));
+        let max_rate = rates[5..].iter().copied().fold(0.0, f64::max);
+        assert!(max_rate < 3.0 * ASSUMED_SLOW_RATE, "max_rate = {max_rate}");
     }
 
     #[test]

@@ -58,6 +58,7 @@ impl CircuitTask {
         base: Option<Circuit>,
     ) -> Result<(Circuit, bool), CircuitEvent> {
         let mut is_resume_only = false;
+        let is_exempt = self.is_exempt_from_window();
         let (circuit, first_position) = match base {
             Some(circuit) => (circuit, ENDPOINT_POSITION),
             None => (
@@ -68,9 +69,15 @@ impl CircuitTask {
         // An unfinished circuit is closed at once, also if the build is cancelled, because it
         // occupies capacity that the next attempt may need.
         let mut circuit = scopeguard::guard(circuit, |circuit| circuit.close());
+        let mut permit = None;
         for position in first_position..self.order.route.get_hop_count() {
             let handshake = self.extend_circuit(&mut circuit, position, &mut is_resume_only);
-            let transcript_hash = self.run_handshake(position, handshake).await?;
+            let extension = self.run_handshake(position, handshake);
+            let transcript_hash = (self.request_window)
+                .run_extension(extension, &mut permit, || {
+                    !is_exempt && self.is_uplink_slow()
+                })
+                .await?;
             if self.order.query_position == Some(position) {
                 return Err(CircuitEvent::Closed(Report {
                     position: None,
@@ -113,13 +120,17 @@ impl CircuitTask {
             result
         };
         let request = self.run_handshake(GUARD_POSITION, handshake);
-        // The pool limits the builds that it plans for a slow uplink.
-        if self.order.purpose == CircuitPurpose::Resume || self.is_uplink_slow() {
+        if self.is_exempt_from_window() {
             return request.await;
         }
         (self.request_window)
             .run_request(request, || self.is_uplink_slow())
             .await
+    }
+
+    /// The pool limits the builds that it plans for a slow uplink.
+    fn is_exempt_from_window(&self) -> bool {
+        self.order.purpose == CircuitPurpose::Resume || self.is_uplink_slow()
     }
 
     fn is_uplink_slow(&self) -> bool {

@@ -1,11 +1,14 @@
-//! Limits the circuit requests that await a guard's answer.
+//! Limits the circuit requests that await a guard's answer, and the extensions behind a slow uplink.
 //!
 //! A burst would otherwise wait for a link's congestion window, and outrun the measurement of the
 //! client's uplink and of the relays'.
 
 use std::time::Duration;
 
-use tokio::{sync::Semaphore, time::sleep};
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::sleep,
+};
 
 use super::message::detect_stall;
 
@@ -16,11 +19,22 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(25);
 /// The delay of a request that was planned before the uplink proved slow: at most 15 a second.
 const SLOW_UPLINK_DELAY: Duration = Duration::from_millis(400);
 
-pub struct RequestWindow(Semaphore);
+/// This many builds that were planned before then may extend their circuits at a time.
+const MAX_EXTENSION_COUNT: usize = 6;
+/// A silent relay holds up the other builds for at most this long.
+const EXTENSION_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct RequestWindow {
+    requests: Semaphore,
+    extensions: Semaphore,
+}
 
 impl RequestWindow {
     pub fn new() -> Self {
-        Self(Semaphore::new(MAX_REQUEST_COUNT))
+        Self {
+            requests: Semaphore::new(MAX_REQUEST_COUNT),
+            extensions: Semaphore::new(MAX_EXTENSION_COUNT),
+        }
     }
 
     /// Runs `request` once the window has room.
@@ -29,11 +43,25 @@ impl RequestWindow {
         request: impl Future<Output = T>,
         has_uplink_become_slow: impl FnOnce() -> bool,
     ) -> T {
-        let permit = self.0.acquire().await;
+        let permit = self.requests.acquire().await;
         if has_uplink_become_slow() {
             sleep(SLOW_UPLINK_DELAY).await;
         }
         detect_stall(ANSWER_TIMEOUT, request, || drop(permit)).await
+    }
+
+    /// Runs `extension` once the window has room. The build keeps `permit` for its next hop.
+    pub async fn run_extension<'a, T>(
+        &'a self,
+        extension: impl Future<Output = T>,
+        permit: &mut Option<SemaphorePermit<'a>>,
+        has_uplink_become_slow: impl Fn() -> bool,
+    ) -> T {
+        if permit.is_none() && has_uplink_become_slow() {
+            *permit = self.extensions.acquire().await.ok();
+        }
+        permit.take_if(|_| !has_uplink_become_slow());
+        detect_stall(EXTENSION_TIMEOUT, extension, || *permit = None).await
     }
 }
 
@@ -71,6 +99,32 @@ mod tests {
         ] {
             let expected = expected.map(|time| [time; 6]).concat();
             assert_eq!(measure_start_times(round_trip_ms, is_slow).await, expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn six_builds_extend_at_a_time_while_the_uplink_is_slow() {
+        for (round_trip_ms, slow_duration_ms, expected_end_times) in [
+            (100, 0, [200, 200, 200]),
+            (100, 150, [200, 400, 400]),
+            (100, u128::MAX, [200, 400, 600]),
+            (60_000, u128::MAX, [120_000, 121_000, 122_000]),
+        ] {
+            let (window, start_time) = (Arc::new(RequestWindow::new()), Instant::now());
+            let is_slow = move || start_time.elapsed().as_millis() < slow_duration_ms;
+            let tasks = JoinSet::from_iter((0..18).map(|_| {
+                let window = window.clone();
+                async move {
+                    let mut permit = None;
+                    for _ in 0..2 {
+                        let extension = async { sleep(Duration::from_millis(round_trip_ms)).await };
+                        window.run_extension(extension, &mut permit, is_slow).await;
+                    }
+                    start_time.elapsed().as_millis()
+                }
+            }));
+            let expected = expected_end_times.map(|time| [time; 6]).concat();
+            assert_eq!(tasks.join_all().await, expected);
         }
     }
 }
