@@ -299,9 +299,15 @@ impl Policy {
         });
         let (_, far_end) = request.far_end.get_node();
         if request.is_resume
-            && selection
-                .obstacle
-                .is_some_and(StreamError::extends_resume_timeout)
+            && selection.obstacle.is_some_and(|obstacle| {
+                obstacle.extends_resume_timeout()
+                    || matches!(
+                        obstacle,
+                        StreamError::Unreachable {
+                            position: ..EXIT_POSITION
+                        }
+                    )
+            })
             && !health.is_unreachable(far_end, now)
         {
             self.resume_refusal_times.insert(far_end, now);
@@ -499,7 +505,7 @@ impl Policy {
         self.refusal_period.as_ref()
     }
 
-    /// Returns when a refusal last left a resume at `far_end` without a route.
+    /// Returns when a refusal or an unreachable earlier hop last left a resume at `far_end` without a route.
     pub fn get_resume_refusal_time(&self, far_end: &FarEnd) -> Option<Instant> {
         let (_, identity) = far_end.get_node();
         self.resume_refusal_times.get(&identity).copied()

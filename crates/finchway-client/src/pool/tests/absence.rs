@@ -575,3 +575,22 @@ fn request_that_has_sent_data_gets_the_resume_timeout_of_its_far_end() {
         );
     }
 }
+
+#[test]
+fn stream_waits_15_minutes_while_its_guards_reach_no_middle() {
+    for (middle_count, outage_seconds) in [(1, 600.0), (5, 600.0), (200, 600.0), (5, 910.0)] {
+        let mut simulation = Simulation::start([1, middle_count, 1]);
+        let index = simulation.open_stream(0);
+        for middle_index in 0..middle_count {
+            simulation.fail_node(get_identity(Role::Middle, middle_index), SILENT);
+        }
+        simulation.advance_time(outage_seconds);
+        simulation.faults.clear();
+        simulation.advance_time(5.0);
+        assert_eq!(
+            simulation.streams[index].is_open,
+            outage_seconds < 900.0,
+            "middle_count {middle_count}"
+        );
+    }
+}
