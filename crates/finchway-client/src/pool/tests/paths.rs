@@ -407,6 +407,16 @@ fn spares_keep_up_with_twenty_new_paths_a_second() {
 }
 
 #[test]
+fn burst_of_new_paths_adds_few_spares() {
+    let mut simulation = Simulation::start([1, 1, 1]);
+    for user_index in 0..80 {
+        simulation.request_stream(user_index, 443);
+    }
+    simulation.advance_time(1.0);
+    assert_eq!(simulation.routes.len(), 80 + 5);
+}
+
+#[test]
 fn only_a_spare_that_was_never_probed_is_extended_to_an_endpoint() {
     for was_probed in [false, true] {
         let mut simulation = Simulation::start([1, 1, 1]);
