@@ -37,6 +37,10 @@ const PROBES_PER_NOTICE: u8 = 1
 /// All circuits of a relay get their notices at once. Their second probes come up to this much earlier.
 const NOTICE_PROBE_SPREAD: Duration = Duration::from_secs(1);
 
+/// Between a notice's probes, a slow transfer's sender may get no cell but the receiver's probes. With
+/// the teardown's timeout, this tolerates a pause of 2 s just before one, and stays below 5 s.
+const PEER_PROBE_GAP: Duration = NOTICE_PROBE_INTERVAL.saturating_sub(Duration::from_millis(150));
+
 /// By this age of a handshake the client has the key, and can read a cell that it has not requested.
 const MIN_SPARE_AGE: Duration = Duration::from_secs(5);
 
@@ -82,7 +86,8 @@ pub(crate) struct Monitor {
     reported_round_trip: Duration,
     /// A relay has reported an overdue heartbeat, and no receipt has arrived since.
     is_suspect: bool,
-    /// When the latest notice arrived that found the circuit not suspect.
+    /// When the latest notice arrived that found the circuit not suspect. After a cell that has shown
+    /// the circuit to work, when the peer's next probe is due.
     notice_at: Instant,
     remaining_notice_probes: u8,
     next_notice_probe_at: Instant,
@@ -256,6 +261,9 @@ impl Monitor {
     pub fn record_cell(&mut self, content: CellContent, is_backlogged: bool, now: Instant) {
         self.prober.record_cell(content, is_backlogged, now);
         self.is_suspect &= is_backlogged || !self.prober.is_behind_bulk();
+        if !self.is_suspect && !self.prober.is_receiving_bulk() {
+            self.notice_at = now + PEER_PROBE_GAP;
+        }
     }
 
     /// Only an end that receives bulk by then sends the second half of a notice's probes. They outlast
@@ -643,6 +651,25 @@ mod tests {
         monitor.handle_stall_notice(notice_at);
         let timeout_ms = (monitor.get_teardown_time().unwrap() - notice_at).as_millis();
         assert!((2000..3000).contains(&timeout_ms), "{timeout_ms}");
+    }
+
+    #[test]
+    fn pause_between_the_receivers_probes_tears_no_slow_transfer_down() {
+        let notice_at = Instant::now();
+        let mut monitor = Monitor::new(true, notice_at);
+        monitor.is_complete = true;
+        let mut payload = [0; 64];
+        let mut writer = PayloadWriter::new(&mut payload);
+        assert!(writer.append_message(&Message::Stream(StreamId(0), StreamMessage::Data(&[0]))));
+        monitor.prober.finish_cell(&mut writer, true, notice_at);
+        monitor.handle_receipt(1, 0, notice_at).unwrap();
+        monitor.handle_stall_notice(notice_at);
+        send_probe(&mut monitor, notice_at);
+        let input_at = notice_at + Duration::from_millis(1900);
+        monitor.record_cell(CellContent::default(), false, input_at);
+        monitor.handle_timeout(notice_at + NOTICE_PROBE_INTERVAL);
+        let timeout_ms = (monitor.get_teardown_time().unwrap() - input_at).as_millis();
+        assert!((4500..4800).contains(&timeout_ms), "{timeout_ms}");
     }
 
     #[test]
