@@ -32,7 +32,7 @@ are then torn down, 10 to 17 a run, and the relay's neighbours sometimes wait ov
 With the change, links timed out instead of probes: the FIFO overflows, and single links deliver nothing for over 2.75 s. To its neighbour, such a link equals
 one that was cut, for which P2 requires a teardown within 5 s. The link's round trip, which would earn an allowance, is known only after that silence. We see no timer that satisfies both, and removed the change.
 
-## Open: a paused guard on an overloaded host
+## Fixed: a slow guard that is paused twice
 
 See [uploads through a guard of 2 Mbit/s](n-pause-after-aborted-transfer.md).
 

@@ -26,5 +26,24 @@ Those guards held 81 to 114 circuits, and we did not trace them.
 
 On `61f8337`, four more runs shared three cores with other work. Their 28 pauses caused no teardown, and no gap over 1.93 s. We did not repeat the overload of one core.
 
-That case stays **open**, and the README lists it. Before the fix, streams stalled for up to 7.6 s. The tester's guess is untested: a notice's probe waits behind its own circuit's bulk for longer than the 2.8 s that it is allowed.
-CI has no test for it, because it has shown only with several real-time networks on too few cores.
+Before the fix, streams stalled for up to 7.6 s. The tester's guess was that a notice's probe waits behind its own circuit's bulk for longer than the 2.8 s that it is allowed.
+
+## That case needs no overload
+
+We wrote `fault-slow-guard` to give it a test. It failed in 12 of 12 runs in virtual time, with 11 to 36 teardowns in those that we read, and never at the first pause.
+
+**Cause.** After a notice both ends probe every 2 s. The uploader's own probe waits for seconds behind its cells, and at 4 kB/s its only input is the far end's probes. So a silence of up to 2 s is normal,
+but it counted toward the timeout of 2.8 s. A second pause within 6 s of the first then tore circuits down after as little as 0.8 s. The overloaded host had probably supplied the other pause.
+
+**Fix.** Once a cell has arrived after the notice, such a sender waits 4.65 s from its last input.
+
+| Runs with a false teardown | Before | After |
+|---|--:|--:|
+| Three variants of `fault-slow-guard` | 9 of 9 | 0 of 12 |
+| With the middle paused instead | 2 of 3 | 0 of 4 |
+| 20 unused seeds on both kernels | | 0 of 40 |
+
+**Tests.** That scenario, and `pause_between_the_receivers_probes_tears_no_slow_transfer_down`.
+
+**Cost.** If further faults hold up the `Destroy`, such a sender times out 4.65 to 4.8 s after its last input instead of 2.8 to 4.8. That may make [late teardowns](f46-late-teardowns.md#open-short-faults-that-delay-the-last-cell) more frequent:
+`fault-random-moves` had one of 5.2 s in six runs afterwards, and at most 4.8 s in ten before, at the same fault. `fault-behind-queue` and both chains passed three runs each.
