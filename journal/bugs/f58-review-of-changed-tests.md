@@ -43,3 +43,7 @@ A model that wrote none of these checked them.
 | `exit_with_short_connections_stays_below_its_ceiling` | Asserts 103.3%; it only reported 100% | Stricter, since it can now fail. It is too short to show the old excess, which a unit test does |
 | `stream_of_a_killed_endpoint_is_reset_although_no_exit_saw_its_link_close` | 15 minutes instead of 2 | It came with a bound that lost data and was undone. An expected failure now asserts the prompt reset |
 | The relay tests' client | Skips `Blocked` and `Backlogged` before an answer | They are advice, and no result |
+| `successor_that_follows_a_download_ends_an_edit` | Waits for a later event | The old wait raced. Same assertions |
+| `one_faulty_server_fails_no_lookup_and_delays_only_the_first` | 416 queries instead of 20 at a server that responds with errors | It had required [a bug](n-error-response-causes-failover.md), but the replacement was **less strict**: nothing checked the delay. It now counts delayed lookups |
+| `address_of_a_dynamic_name_expires_with_its_ttl` | Replaced by a test on real processes | It contradicted the documented clipping of TTLs. The replacement is **narrower**: only open sessions |
+| The baseline of added latency, in both reports | Omits first answers | Stricter: the maximum of the old value and a second one |

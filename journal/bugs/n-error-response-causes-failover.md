@@ -17,3 +17,6 @@ and any response keeps it first. Streams that reached the second server's addres
 
 **Cost.** While the first server answers everything with an error, each lookup takes two more round trips to it, at most 250 ms. A first server that takes longer than that still loses the race, as the manual says.
 A slow lookup costs one more query.
+
+**A test of this fix** found two things. The check was cancelled with the race, so a first server 130 ms away was still passed over; the lookup now waits up to 150 ms more for it.
+And a first server that has lost its upstream, but has the root cached, now adds 250 ms to every uncached lookup (260 ms against 4 to 9). We keep that cost: it looks like a run of slow names, which any client can request.

@@ -20,7 +20,10 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{FutureExt, TryFutureExt, future::select_ok};
+use futures_util::{
+    FutureExt, TryFutureExt,
+    future::{FusedFuture, select_ok},
+};
 use hickory_proto::{
     op::ResponseCode,
     rr::{Name, RData, RecordType},
@@ -48,6 +51,9 @@ const FAILOVER_DURATION: Duration = Duration::from_secs(30);
 
 /// A name server that has been silent for this long is asked for the root, which it has cached.
 const LIVENESS_CHECK_DELAY: Duration = Duration::from_millis(150);
+
+/// How long a lookup that has another server's answer waits for that check.
+const LIVENESS_CHECK_TIMEOUT: Duration = Duration::from_millis(150);
 
 /// While no name server works, a client learns this soon that it needs another exit.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -370,20 +376,23 @@ impl Resolver {
             sleep(config.denial_delay).await;
             negative_answers.wait_for_server(true).await
         };
-        let check_first_server = async {
-            if let Some(server) = first_server.filter(|_| config.name_servers.len() > 1) {
-                sleep(LIVENESS_CHECK_DELAY).await;
-                self.pacer.reserve_queries(server, 1, 1).await;
-                let result = query_server(server, config, &Name::root(), &[RecordType::NS]).await;
-                if result.err().is_none_or(|error| is_error_response(&error)) {
-                    has_first_responded.store(true, Relaxed);
+        let mut first_server_check = pin!(
+            async {
+                if let Some(server) = first_server.filter(|_| config.name_servers.len() > 1) {
+                    sleep(LIVENESS_CHECK_DELAY).await;
+                    self.pacer.reserve_queries(server, 1, 1).await;
+                    let result =
+                        query_server(server, config, &Name::root(), &[RecordType::NS]).await;
+                    if result.err().is_none_or(|error| is_error_response(&error)) {
+                        has_first_responded.store(true, Relaxed);
+                    }
                 }
             }
-            std::future::pending().await
-        };
+            .fuse()
+        );
         let (server, answer) = tokio::select! {
             biased;
-            result = check_first_server => result,
+            result = first_server_check.as_mut().then(|()| std::future::pending()) => result,
             server = negative_answers.wait_for_server(false) => (server, Answer::default()),
             server = wait_for_late_denial => (server, Answer::default()),
             // An attempt that made room for a later one would lose its claim to `denial_delay`.
@@ -395,8 +404,11 @@ impl Resolver {
         if self.outage.lock().take().is_some() {
             tracing::info!("the exit resolves host names again");
         }
-        let is_failover = Some(server) != first_server && !has_first_responded.load(Relaxed);
-        Ok((answer, is_failover.then_some(server)))
+        let is_failover = || Some(server) != first_server && !has_first_responded.load(Relaxed);
+        if is_failover() && !first_server_check.is_terminated() {
+            let _ = timeout(LIVENESS_CHECK_TIMEOUT, first_server_check).await;
+        }
+        Ok((answer, is_failover().then_some(server)))
     }
 
     /// Fails if `server` denies `name` only because it denies every name.

@@ -291,8 +291,9 @@ async fn one_faulty_server_fails_no_lookup_and_delays_only_the_first() {
             [&*faulty_server, &working_server],
             [&working_server, &faulty_server],
         ] {
-            let resolver = create_resolver(&servers);
+            let (resolver, mut delayed_count) = (create_resolver(&servers), 0);
             for index in 0..100 {
+                let started_at = Instant::now();
                 assert!(
                     resolver
                         .resolve_host(&format!("host{index}.test"))
@@ -300,7 +301,12 @@ async fn one_faulty_server_fails_no_lookup_and_delays_only_the_first() {
                         .is_ok(),
                     "{mode:?}"
                 );
+                delayed_count += u32::from(started_at.elapsed() >= Duration::from_millis(250));
             }
+            assert!(
+                delayed_count < 50,
+                "{mode:?}: {delayed_count} lookups waited for a timer"
+            );
         }
         // An error response may concern only its name, so each lookup makes two attempts for two types.
         let repeated_count = if mode == Mode::Silent { 0 } else { 4 * 99 };
@@ -668,6 +674,9 @@ async fn failure_for_one_name_sends_no_other_lookup_to_a_later_server() {
         // A stall of the host lets the second server win a race, so one of several runs must show it.
         for _ in 0..20 {
             let first = NameServer::start(mode).await;
+            if mode == Mode::SilentForOneName {
+                *first.udp_delay.lock() = Duration::from_millis(130);
+            }
             let second = NameServer::start(Mode::Answering).await;
             let resolver = create_resolver(&[&first, &second]);
             resolver.resolve_host("other.test").await.unwrap();
