@@ -57,6 +57,10 @@ pub struct Path {
     exits: Vec<Identity>,
     /// What the path's own requests have found. Other paths' findings only affect its draws.
     missing_services: HashSet<(Identity, ExitService)>,
+    /// The exits that were full when a request failed. Others are preferred.
+    full_exits: HashSet<Identity>,
+    /// The ports for which a request has failed at all the exits that it could try.
+    failed_ports: HashSet<u16>,
     middles: Vec<Identity>,
     /// Only resumes build circuits through these.
     backup_middles: Vec<Identity>,
@@ -101,6 +105,8 @@ impl Path {
         Self {
             exits: Vec::new(),
             missing_services: HashSet::new(),
+            full_exits: HashSet::new(),
+            failed_ports: HashSet::new(),
             middles: Vec::new(),
             backup_middles: Vec::new(),
             draw_limit: TokenBucket::new(DRAWS_PER_SECOND, DRAW_BURST_SIZE, now),
@@ -112,6 +118,21 @@ impl Path {
 
     pub(super) fn record_missing_service(&mut self, exit: Identity, service: ExitService) {
         self.missing_services.insert((exit, service));
+    }
+
+    /// Makes later requests avoid `full_exits`, or else try them last. The first exit stays first, so
+    /// that destinations keep its source address.
+    pub fn record_failed_request(&mut self, port: u16, mut full_exits: Vec<Identity>) {
+        full_exits.retain(|exit| Some(exit) != self.exits.first());
+        self.failed_ports.insert(port);
+        self.full_exits.extend(&full_exits);
+        self.exits.sort_by_key(|exit| full_exits.contains(exit));
+    }
+
+    /// Returns how many exits a request may try, since one may reject what another allows. After a
+    /// failure for `port`, that is as many as a destination may reach.
+    pub fn get_max_tried_exit_count(&self, port: u16) -> usize {
+        MAX_FAILED_EXIT_COUNT - usize::from(!self.failed_ports.contains(&port))
     }
 
     /// Returns whether the limit admits another move for slowness.
@@ -151,7 +172,7 @@ impl Path {
             ..
         } = context;
         let is_failing = |exit| health.is_failing(EXIT_POSITION, exit, now) && !has_circuit(exit);
-        let own_exits = self.exits.clone();
+        let (own_exits, full_exits) = (self.exits.clone(), self.full_exits.clone());
         let lacking_exits =
             Vec::from_iter(self.missing_services.iter().filter_map(|(exit, service)| {
                 ExitService::iter_required(target)
@@ -181,7 +202,9 @@ impl Path {
             exit if lacking_count <= MAX_LACKING_EXIT_COUNT && lacks_service(exit) => {
                 Suitability::Healthy
             }
-            _ if !target.is_likely_served_by(exit) => Suitability::HasServices,
+            identity if full_exits.contains(&identity) || !target.is_likely_served_by(exit) => {
+                Suitability::HasServices
+            }
             _ => Suitability::Likely,
         };
         // A destination keeps the source address that it sees now when a failed exit recovers.

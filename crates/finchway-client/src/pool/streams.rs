@@ -41,7 +41,7 @@ const ENDPOINT_RESUME_TIMEOUT: Duration = Duration::from_mins(15);
 /// detached stream for as long.
 const RESET_TIMEOUT: Duration = Duration::from_mins(15);
 
-/// The client cannot tell what a name resolves to, so one exit may reject what another allows.
+/// A request for an endpoint fails once this many exits have reported its absence.
 const MAX_TRIED_EXIT_COUNT: usize = 3;
 /// A stream that is blocked twice within this time gets a new circuit. Any other may have a queue too.
 const REPEATED_BLOCKING_INTERVAL: Duration = Duration::from_secs(2);
@@ -195,7 +195,9 @@ fn select_group(tables: &mut Tables, id: StreamId) -> Result<(), StreamError> {
 
 fn select_exit(tables: &mut Tables, id: StreamId, path_id: PathId) -> Result<FarEnd, StreamError> {
     let stream = &tables.streams[&id];
-    if let Some(exit) = find_exit_for_retry(stream) {
+    let port = stream.destination.get_exit_target().port;
+    let max_exit_count = tables.paths[&path_id].path.get_max_tried_exit_count(port);
+    if let Some(exit) = find_exit_for_retry(stream, max_exit_count) {
         let record = tables.policy.get_exit(&exit).ok_or(StreamError::Timeout)?;
         return Ok(FarEnd::Exit(record.clone()));
     }
@@ -560,6 +562,9 @@ fn handle_open_failure(tables: &mut Tables, id: StreamId, reason: ResetReason) {
         return;
     };
     let (_, far_end) = tables.groups[&group_id].far_end.get_node();
+    let path_id = tables.groups[&group_id].path_id;
+    let port = tables.streams[&id].destination.get_exit_target().port;
+    let max_exit_count = tables.paths[&path_id].path.get_max_tried_exit_count(port);
     tables.set_stream_circuit(id, None);
     let stream = tables.get_stream_mut(id);
     (stream.is_pinned, stream.is_resuming) = (false, false);
@@ -568,10 +573,22 @@ fn handle_open_failure(tables: &mut Tables, id: StreamId, reason: ResetReason) {
     stream.obstacle = convert_reason(stream, select_rejection(stream).unwrap_or(reason));
     let may_change_exit = (reason.is_exit_failure() || matches!(reason, NotPermitted | Overloaded))
         && !stream.destination.is_endpoint()
-        && (stream.rejections.len() < MAX_TRIED_EXIT_COUNT
-            || find_exit_for_retry(stream).is_some());
+        && (stream.rejections.len() < max_exit_count
+            || find_exit_for_retry(stream, max_exit_count).is_some());
     if now - stream.start_time >= OPEN_TIMEOUT || !(reason == Busy || may_change_exit) {
         let error = stream.obstacle;
+        if stream.rejections.len() >= max_exit_count {
+            let rejections = stream
+                .rejections
+                .iter()
+                .filter(|(_, reason)| *reason == Overloaded);
+            let full_exits = Vec::from_iter(rejections.map(|(exit, _)| *exit));
+            let entry = tables
+                .paths
+                .get_mut(&path_id)
+                .expect("a path outlives its groups");
+            entry.path.record_failed_request(port, full_exits);
+        }
         return finish_stream(tables, id, Err(error));
     }
     let delay = (reason == Busy).then(|| compute_backoff(stream.attach_count - 1));
@@ -597,8 +614,8 @@ fn select_rejection(stream: &Stream) -> Option<ResetReason> {
 }
 
 /// A destination that was silent for several exits may be slow. An exit waits longer when asked again.
-fn find_exit_for_retry(stream: &Stream) -> Option<Identity> {
-    let is_silent = stream.rejections.len() == MAX_TRIED_EXIT_COUNT
+fn find_exit_for_retry(stream: &Stream, max_exit_count: usize) -> Option<Identity> {
+    let is_silent = stream.rejections.len() == max_exit_count
         && select_rejection(stream) == Some(ResetReason::EgressTimeout);
     let mut rejections = stream.rejections.iter().filter(|_| is_silent);
     let (exit, _) = rejections.rfind(|(_, reason)| *reason == ResetReason::EgressTimeout)?;

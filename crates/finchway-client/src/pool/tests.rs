@@ -8,4 +8,5 @@ mod guards;
 mod network;
 mod paths;
 mod relay_changes;
+mod repeated_requests;
 mod simulation;
