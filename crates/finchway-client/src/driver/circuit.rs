@@ -174,10 +174,21 @@ impl CircuitTask {
         let Err(BuildError::Failed(ExtendFailure::Refused(reason))) = result else {
             return false;
         };
-        self.order.purpose == CircuitPurpose::Resume
-            && (!reason.is_momentary()
-                || *reason == RefusalReason::UplinkTest
-                || position + 1 == self.order.route.get_hop_count())
+        let is_far_end = position + 1 == self.order.route.get_hop_count();
+        match self.order.purpose {
+            CircuitPurpose::Resume => {
+                !reason.is_momentary() || *reason == RefusalReason::UplinkTest || is_far_end
+            }
+            // A draining far end keeps its streams, and can report their stalls only over a standby.
+            CircuitPurpose::Standby => {
+                is_far_end
+                    && matches!(
+                        reason,
+                        RefusalReason::ShuttingDown | RefusalReason::Quota | RefusalReason::Role
+                    )
+            }
+            CircuitPurpose::Normal => false,
+        }
     }
 
     fn get_initial_purpose(&self, position: usize) -> CircuitPurpose {

@@ -6,6 +6,7 @@ use std::{
     thread,
 };
 
+use finchway_client::CircuitState;
 use finchway_testnet::up::ManifestEntry;
 use rustix::process::Signal;
 
@@ -111,6 +112,41 @@ fn exit_drains_until_its_last_stream_ends() {
         "no_such_key = 1",
         "keeping the previous configuration",
     );
+    assert_echoes(&stream, &PAYLOAD);
+    drop(stream);
+    wait_until("the exit exits", || !is_running(exit.pid));
+}
+
+#[test]
+fn stream_of_a_draining_exit_gets_a_new_standby() {
+    let testnet = Testnet::start(&["--relays=9"]);
+    let stream = testnet.open_stream(start_echo_server());
+    let find_standby = || {
+        let mut circuits = testnet.fetch_client_status().circuits.into_iter();
+        circuits.find(|circuit| circuit.state == CircuitState::Standby)
+    };
+    let mut standby = None;
+    wait_until("the stream has a standby", || {
+        standby = find_standby();
+        standby.is_some()
+    });
+    let path = standby.unwrap().path;
+    let [middle, exit] = [1, 2].map(|position| {
+        let mut nodes = testnet.list_nodes();
+        nodes
+            .find(|node| node.identity == path[position].identity)
+            .unwrap()
+    });
+    reload_config(exit, "shutdown_timeout = '10 min'", 0);
+    send_signal(exit.pid, Signal::TERM);
+    wait_until("the exit drains", || {
+        !finchway_metrics::is_ready(exit.metrics_address)
+    });
+
+    kill_node(middle);
+    wait_until("the stream has another standby", || {
+        find_standby().is_some_and(|standby| standby.path[1].identity != middle.identity)
+    });
     assert_echoes(&stream, &PAYLOAD);
     drop(stream);
     wait_until("the exit exits", || !is_running(exit.pid));
