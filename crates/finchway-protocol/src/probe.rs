@@ -18,7 +18,10 @@ use std::{
 };
 
 pub use self::slowdown::{SlowdownAction, SlowdownDetector};
-use self::{bulk_gaps::BulkGaps, round_trip::RoundTrip};
+use self::{
+    bulk_gaps::{BulkGaps, DEGRADED_TOLERATED_GAP},
+    round_trip::RoundTrip,
+};
 use crate::{
     ProtocolError,
     liveness::compute_delay_allowance,
@@ -82,6 +85,8 @@ pub struct Prober {
     last_input_at: Instant,
     last_bulk_input_at: Option<Instant>,
     bulk_gaps: BulkGaps,
+    /// When a transfer last moved to this circuit.
+    transfer_moved_at: Option<Instant>,
 
     is_stalled: bool,
     /// The receipts of earlier probes do not end the stall.
@@ -112,6 +117,7 @@ impl Prober {
             last_input_at: now,
             last_bulk_input_at: None,
             bulk_gaps: BulkGaps::default(),
+            transfer_moved_at: None,
             is_stalled: false,
             recovery_probe_number: 0,
             stall_count: 0,
@@ -175,6 +181,7 @@ impl Prober {
     /// Like [`Self::expect_bulk`], for a transfer that has moved here. Its rate is not known yet.
     pub fn expect_transfer(&mut self, now: Instant) {
         self.bulk_gaps = BulkGaps::default();
+        self.transfer_moved_at = Some(now);
         self.expect_bulk(now);
     }
 
@@ -452,9 +459,7 @@ impl Prober {
         if self.is_behind_bulk() && !self.is_receiving_bulk() {
             return None;
         }
-        let silent_since = self
-            .bulk_gaps
-            .postpone_wait(silent_since, self.last_input_at);
+        let silent_since = self.postpone_wait(silent_since);
         let is_young = self
             .first_probe_at
             .is_none_or(|time| silent_since - time < YOUNG_DURATION);
@@ -462,6 +467,19 @@ impl Prober {
         // Seconds of queue are on the client's own line, where a move only adds a round trip.
         let allowance = compute_delay_allowance(self.get_round_trip());
         Some(silent_since + self.round_trip.compute_timeout() + RECEIPT_DELAY + allowance / 8)
+    }
+
+    /// Returns from when a wait that began at `started_at` counts toward a stall.
+    fn postpone_wait(&self, started_at: Instant) -> Instant {
+        let postponed_at = self.bulk_gaps.postpone_wait(started_at, self.last_input_at);
+        let is_established = (self.first_probe_at.max(self.transfer_moved_at))
+            .is_some_and(|time| started_at - time >= YOUNG_DURATION);
+        // Short bursts never lower the tolerated gap. But neither this probe nor its receipt is
+        // behind bulk cells, so each waits for only one turn at a relay.
+        if is_established && !self.is_receiving_bulk() {
+            return postponed_at.min(started_at + DEGRADED_TOLERATED_GAP);
+        }
+        postponed_at
     }
 
     /// Any cell restarts the wait, because the receipt may be queued behind it.

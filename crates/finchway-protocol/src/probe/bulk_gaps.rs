@@ -10,7 +10,7 @@ const MIN_TOLERATED_GAP: Duration = Duration::from_millis(105);
 const MAX_TOLERATED_GAP: Duration = Duration::from_millis(1200);
 /// The limit for a circuit that has once been below it. Otherwise a relay whose rate collapses would
 /// raise the tolerance with its gaps. With a probe timeout and a move, the gap stays below one second.
-const DEGRADED_TOLERATED_GAP: Duration = Duration::from_millis(550);
+pub(super) const DEGRADED_TOLERATED_GAP: Duration = Duration::from_millis(550);
 const TOLERANCE_FACTOR: u32 = 3;
 
 const INITIAL_MEAN_GAP: Duration = Duration::from_millis(800);

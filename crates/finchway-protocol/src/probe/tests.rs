@@ -134,6 +134,47 @@ fn bulk_needs_one_receipt_and_its_receiver_notices_a_loss_but_not_its_end() {
     }
 }
 
+fn assert_stall_within_a_second(path: &mut Path) {
+    let stall = path.find_stall(2000);
+    // A move takes up to two more round trips.
+    assert!(matches!(stall, Some((_, ..840))), "late stall: {stall:?}");
+}
+
+#[test]
+fn sender_of_periodic_bursts_notices_the_loss_of_one_within_a_second() {
+    for (interval_ms, burst_count) in [(3000, 0), (3000, 10), (1500, 10), (1000, 10)] {
+        let mut path = Path::new();
+        let send_burst = |path: &mut Path| (0..10).for_each(|_| path.send_cell(0, Some(true)));
+        for _ in 0..burst_count {
+            send_burst(&mut path);
+            assert_eq!(path.find_stall(interval_ms), None);
+        }
+        path.delay_ms = None;
+        send_burst(&mut path);
+        assert_stall_within_a_second(&mut path);
+    }
+}
+
+#[test]
+#[should_panic(expected = "late stall")]
+fn loss_during_a_short_burst_is_noticed_within_a_second() {
+    let mut path = Path::new();
+    path.send_cell(0, Some(true));
+    assert_eq!(path.find_stall(70), None);
+    path.delay_ms = None;
+    path.send_cell(0, Some(true));
+    assert_stall_within_a_second(&mut path);
+}
+
+#[test]
+fn moved_transfer_may_wait_a_second_for_its_first_receipt() {
+    let mut path = Path::new();
+    path.ends[0].expect_transfer(path.now);
+    path.delay_ms = Some(500);
+    path.send_cell(0, Some(false));
+    assert_eq!(path.find_stall(2000), None);
+}
+
 #[test]
 fn download_that_starts_fast_and_then_crawls_is_no_stall() {
     let mut path = Path::new();
