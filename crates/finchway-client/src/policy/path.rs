@@ -332,8 +332,15 @@ impl Path {
             let is_new = |middle: &RelayRecord| {
                 !self.middles.contains(&middle.identity) && is_compatible(middle)
             };
+            // A second guard among the middles would only add the reverse of a route.
+            let is_guard =
+                |middle: &Identity| context.guards.iter().any(|guard| guard.identity == *middle);
+            let has_guard =
+                (self.middles.iter()).any(|middle| is_guard(middle) && is_usable(middle));
             let is_healthy = |middle: &RelayRecord| {
-                is_new(middle) && !health.is_suspect(MIDDLE_POSITION, middle.identity, now)
+                is_new(middle)
+                    && !(has_guard && is_guard(&middle.identity))
+                    && !health.is_suspect(MIDDLE_POSITION, middle.identity, now)
             };
             let mut middle = recent_middles.draw_middle(context, is_needed, is_healthy);
             if !is_replacement {

@@ -7,7 +7,7 @@ use finchway_protocol::reason::RefusalReason;
 use super::{health::Health, path::Context};
 use crate::{
     error::StreamError,
-    route::{FarEnd, GUARD_POSITION, Relay, Route, Step},
+    route::{FarEnd, GUARD_POSITION, MIDDLE_POSITION, Relay, Route, Step},
 };
 
 /// What the next circuit of a path has to satisfy.
@@ -56,6 +56,10 @@ impl RouteRequest<'_> {
             self.iter_shared_counts(route)
                 .all(|count| count <= self.max_shared_count)
         });
+        // Every standby would share a relay with a circuit that crosses both guards.
+        let is_guard =
+            |relay: &Relay| (context.guards.iter()).any(|guard| guard.identity == relay.identity);
+        let has_disjoint_routes = middles.iter().filter(|middle| !is_guard(middle)).count() >= 2;
         routes.sort_by_cached_key(|route| {
             let penalty = health.compute_penalty(route.iter_steps(), now);
             (
@@ -65,6 +69,7 @@ impl RouteRequest<'_> {
                 penalty,
                 self.failed_route
                     .map(|failed| route.count_shared_relays(failed)),
+                has_disjoint_routes && is_guard(&route.relays[MIDDLE_POSITION]),
             )
         });
         let mut obstacle = routes

@@ -343,6 +343,42 @@ fn plan_build(tables: &mut Tables, id: GroupId, priority: Priority) {
     if obstacle.is_some() && priority != Priority::Standby {
         streams::update_group_streams(tables, id);
     }
+    if priority == Priority::Standby {
+        leave_route_over_both_guards(tables, id);
+    }
+}
+
+/// No standby is disjoint from a primary whose middle is the other guard. So its streams move to the
+/// standby once a working route is disjoint from that.
+fn leave_route_over_both_guards(tables: &mut Tables, id: GroupId) {
+    let (group, now) = (&tables.groups[&id], tables.now);
+    let (Some(primary), Some(standby), Some(entry), []) = (
+        &group.primary,
+        &group.standby,
+        tables.paths.get_mut(&group.path_id),
+        &group.builds[..],
+    ) else {
+        return;
+    };
+    let crosses_both_guards = |circuit: &Circuit| {
+        let middle = &circuit.route.relays[MIDDLE_POSITION].identity;
+        tables.policy.get_link_state(middle) == Some(LinkState::Connected)
+    };
+    if !crosses_both_guards(primary)
+        || crosses_both_guards(standby)
+        || !standby.is_sound()
+        || standby.was_slow
+    {
+        return;
+    }
+    let mut request = group.create_route_request(Priority::Standby, LOW_PRIORITY_PROBE_DELAY, now);
+    request.avoided_routes = vec![&standby.route];
+    request.max_shared_count = group.get_min_shared_count();
+    let selection = tables.policy.select_route(&mut entry.path, &request, now);
+    if selection.route.is_some() && selection.obstacle.is_none() {
+        let primary_id = primary.id;
+        mark_obsolete(tables, id, |circuit| circuit.id == primary_id);
+    }
 }
 
 /// Widens the path of a group whose middles have long failed to reach its exit.

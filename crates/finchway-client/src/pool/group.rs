@@ -417,7 +417,7 @@ impl Group {
         Some(max_count.min(MAX_SHARED_RELAY_COUNT))
     }
 
-    fn get_min_shared_count(&self) -> usize {
+    pub fn get_min_shared_count(&self) -> usize {
         usize::from(matches!(self.far_end, FarEnd::Exit(_)))
     }
 

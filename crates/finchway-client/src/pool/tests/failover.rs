@@ -338,6 +338,53 @@ fn stream_finds_the_working_middles_when_its_own_have_failed() {
     }
 }
 
+fn start_with_guards_as_middles(relay_count: u8) -> Simulation {
+    let mut records = create_records([relay_count, 0, 2]);
+    for record in &mut records[..relay_count.into()] {
+        record.roles.middle = true;
+    }
+    Simulation::start_with(&records, Default::default())
+}
+
+#[track_caller]
+fn assert_stall_leaves_both_relays(simulation: &mut Simulation, index: usize) {
+    let stalled_relays = simulation.get_relays(index);
+    simulation.send_circuit_event(index, CircuitEvent::Health(CircuitHealth::Stalled));
+    for relay in &simulation.get_relays(index)[..2] {
+        assert!(!stalled_relays.contains(relay), "stream {index}");
+    }
+}
+
+#[test]
+fn stalled_stream_leaves_both_relays_although_guards_are_among_its_middles() {
+    let mut simulation = start_with_guards_as_middles(4);
+    for user_index in 0..30 {
+        let index = simulation.open_stream(user_index);
+        assert_stall_leaves_both_relays(&mut simulation, index);
+    }
+}
+
+#[test]
+fn stream_leaves_a_route_over_both_guards_once_two_disjoint_routes_work() {
+    for relay_count in [3, 4] {
+        let mut simulation = start_with_guards_as_middles(relay_count);
+        for relay in (0..relay_count).map(|index| get_identity(Role::Guard, index)) {
+            if !simulation.dialed_guards.contains(&relay) {
+                simulation.fail_node(relay, STOPPED);
+            }
+        }
+        let index = simulation.request_stream(0, 443);
+        simulation.advance_time(5.0);
+        let initial_relays = simulation.get_relays(index);
+        simulation.faults.clear();
+        simulation.advance_time(180.0);
+        match relay_count {
+            3 => assert_eq!(simulation.get_relays(index), initial_relays),
+            _ => assert_stall_leaves_both_relays(&mut simulation, index),
+        }
+    }
+}
+
 #[test]
 fn streams_leave_a_draining_relay_except_their_exit() {
     for position in 0..3 {
