@@ -2,7 +2,7 @@
 
 use finchway_protocol::reason::{RefusalReason, ResetReason};
 
-use crate::route::EXIT_POSITION;
+use crate::route::{ENDPOINT_POSITION, EXIT_POSITION};
 
 const POSITION_NAMES: [&str; 4] = [
     "every guard",
@@ -75,6 +75,8 @@ pub enum StreamError {
     MemoryLimit,
     #[error("the exit or endpoint no longer has the stream after a restart, suspend or outage")]
     Expired,
+    #[error("the stream's exit has used up its monthly_quota")]
+    ExitQuota,
 }
 
 impl StreamError {
@@ -93,6 +95,7 @@ impl StreamError {
             ResetReason::ClientMemoryLimit => Self::ClientMemoryLimit,
             ResetReason::MemoryLimit => Self::MemoryLimit,
             ResetReason::UnknownToken | ResetReason::ResumeTimeout => Self::Expired,
+            ResetReason::Quota => Self::ExitQuota,
         }
     }
 
@@ -100,10 +103,15 @@ impl StreamError {
     pub fn is_lack_of_capacity(self) -> bool {
         use RefusalReason::{Handshake, Role, ShuttingDown};
 
-        let Self::Refused { reason, .. } = self else {
+        let Self::Refused { position, reason } = self else {
             return false;
         };
-        !reason.is_momentary() && !matches!(reason, Handshake | Role | ShuttingDown)
+        match reason {
+            Handshake | Role => false,
+            // The next list may name another relay, but nothing replaces an endpoint.
+            ShuttingDown => position == ENDPOINT_POSITION,
+            _ => !reason.is_momentary(),
+        }
     }
 
     /// Returns whether this is a refusal after which the exit may still resume the stream.

@@ -2,7 +2,10 @@
 
 use std::{
     collections::HashMap,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -25,6 +28,7 @@ pub struct Shared {
     /// At a far end: the standby of each circuit whose move request is unused.
     pub(crate) standbys: Mutex<HashMap<CircuitToken, Address>>,
     resume_timeout: Mutex<Duration>,
+    is_quota_exhausted: AtomicBool,
     /// A copy for each worker, which it refreshes on its timer.
     pub(crate) statistics: Vec<Mutex<Statistics>>,
 }
@@ -76,6 +80,7 @@ impl Shared {
             streams: Mutex::new(StreamRegistry::new(now)),
             standbys: Mutex::default(),
             resume_timeout: Mutex::new(DEFAULT_RESUME_TIMEOUT),
+            is_quota_exhausted: AtomicBool::new(false),
             statistics: (0..settings.worker_count)
                 .map(|_| Mutex::default())
                 .collect(),
@@ -119,6 +124,16 @@ impl Shared {
 
     pub(crate) fn get_resume_timeout(&self) -> Duration {
         *self.resume_timeout.lock()
+    }
+
+    /// While `is_exhausted`, a far end gives up each detached stream and reads nothing from its server.
+    pub fn set_quota_exhausted(&self, is_exhausted: bool) {
+        self.is_quota_exhausted
+            .store(is_exhausted, Ordering::Relaxed);
+    }
+
+    pub(crate) fn is_quota_exhausted(&self) -> bool {
+        self.is_quota_exhausted.load(Ordering::Relaxed)
     }
 
     pub fn get_load(&self) -> Load {

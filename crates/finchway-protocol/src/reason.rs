@@ -159,6 +159,8 @@ pub enum ResetReason {
     Ipv6Unavailable,
     /// The name has only IPv6 addresses, and the exit's policy rejects that whole family.
     Ipv6NotPermitted,
+    /// The exit's `monthly_quota` is used up.
+    Quota,
 }
 
 impl ResetReason {

@@ -141,6 +141,7 @@ impl Engine {
         self.draining_streams.insert(key);
         let limit = self.egress.get_shard_rate() as f64 * DISCARD_SECONDS;
         let limit = (limit as usize).div_ceil(self.draining_streams.len());
+        let limit = (!self.shared.is_quota_exhausted()).then_some(limit);
         let stream = &mut *self.streams[key];
         if let byte_count @ 1.. = stream.update_drain(&mut self.read_buffer, limit, self.now)
             && let Some(connection) = &stream.connection

@@ -1,6 +1,6 @@
 //! The life cycle of a stream, as far as the client and the far end share it.
 
-use std::{mem, sync::Arc};
+use std::{mem, sync::Arc, time::Duration};
 
 use finchway_protocol::{
     ProtocolError,
@@ -416,6 +416,14 @@ impl Engine {
     /// Runs the stream's timers and releases its unused memory.
     pub(super) fn maintain_stream(&mut self, key: StreamKey) {
         let (now, stream) = (self.now, &self.streams[key]);
+        let is_quota_exhausted = self.shared.is_quota_exhausted();
+        if is_quota_exhausted && stream.has_expired(|| Duration::ZERO, now) {
+            let reason = match stream.get_expiry_reason() {
+                ResetReason::ResumeTimeout => ResetReason::Quota,
+                reason => reason,
+            };
+            return self.fail_stream(key, reason);
+        }
         if stream.has_expired(|| self.shared.get_resume_timeout(), now) {
             return self.fail_stream(key, self.streams[key].get_expiry_reason());
         }
@@ -424,7 +432,9 @@ impl Engine {
         }
         self.drain_stream(key);
         let stream = &mut *self.streams[key];
-        if stream.has_drain_timed_out(now) {
+        if stream.has_drain_timed_out(now)
+            || (is_quota_exhausted && stream.is_drain_deadlocked(now))
+        {
             return self.evict_stream(key, EvictionReason::DrainTimeout);
         }
         if self.is_resetting_streams && stream.update_shutdown(now) {

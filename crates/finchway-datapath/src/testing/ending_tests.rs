@@ -270,6 +270,38 @@ fn assert_discard_rate(idle_stream_count: usize) {
     }
 }
 
+/// Returns a stream whose application is gone, and whose exit holds data for a server that does not read.
+fn exhaust_quota_during_drain() -> Case {
+    let mut case = open_stream(EXIT, 10 * LARGE_SIZE);
+    get_server(&mut case).is_reading = false;
+    write_and_reset(&mut case, get_application, 400_000);
+    run_for(&mut case, SECOND);
+    case.network.nodes[EXIT].shared.set_quota_exhausted(true);
+    case
+}
+
+#[test]
+fn exit_without_quota_reads_nothing_from_a_server_and_resets_it_within_a_minute() {
+    let mut case = exhaust_quota_during_drain();
+    let exit = case.network.nodes[EXIT].shared.clone();
+    get_server(&mut case).write_limit = usize::MAX;
+    let initial_bytes = exit.sum_statistics().received_bytes;
+    run_for(&mut case, 10 * SECOND);
+    // The links' heartbeats count too.
+    let byte_count = exit.sum_statistics().received_bytes - initial_bytes;
+    assert!(byte_count < 20_000, "{byte_count}");
+    assert_eq!(exit.get_load().stream_count, 1);
+    run_for(&mut case, 55 * SECOND);
+    assert_eq!(exit.get_load().stream_count, 0);
+}
+
+#[test]
+fn exit_without_quota_keeps_the_data_for_a_server_that_only_pauses() {
+    let mut case = exhaust_quota_during_drain();
+    run_for(&mut case, 120 * SECOND);
+    assert_eq!(case.network.nodes[EXIT].shared.get_load().stream_count, 1);
+}
+
 #[test]
 fn stream_that_only_waits_for_its_application_needs_no_circuit() {
     let mut case = open_stream(EXIT, LARGE_SIZE);

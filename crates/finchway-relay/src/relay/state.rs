@@ -13,7 +13,7 @@ use finchway_protocol::{
     identity::Identity,
     message::ControlMessage,
     reason::RefusalReason,
-    stream::{DEFAULT_RESUME_TIMEOUT, RESUME_WINDOW},
+    stream::RESUME_WINDOW,
 };
 use finchway_transport::{
     Circuit, Link,
@@ -110,10 +110,9 @@ impl RelayState {
                 .get_subscriber()
                 .set_paused(level == QuotaLevel::Exhausted);
             // Exhaustion closes every link, and no stream can resume before the next month.
-            self.server.data_path.set_resume_timeout(match level {
-                QuotaLevel::Exhausted => Duration::ZERO,
-                _ => DEFAULT_RESUME_TIMEOUT,
-            });
+            self.server
+                .data_path
+                .set_quota_exhausted(level == QuotaLevel::Exhausted);
             if level == QuotaLevel::Draining {
                 // Repeated, because an announcement skips circuits that are still being built.
                 self.server.data_path.announce_shutdown();

@@ -169,6 +169,11 @@ impl DataPath {
         self.0.inboxes.shared.set_resume_timeout(resume_timeout);
     }
 
+    /// While `is_exhausted`, a far end gives up each detached stream and reads nothing from its server.
+    pub fn set_quota_exhausted(&self, is_exhausted: bool) {
+        self.0.inboxes.shared.set_quota_exhausted(is_exhausted);
+    }
+
     /// Frees the descriptors of the streams that have been detached for over a minute.
     pub fn close_expendable_streams(&self) {
         self.0

@@ -22,6 +22,28 @@ fn assert_fails(simulation: &mut Simulation, index: usize, seconds: f64, expecte
 }
 
 #[test]
+fn request_to_a_draining_endpoint_fails_within_a_second_and_open_streams_remain() {
+    let (position, reason) = (3, RefusalReason::ShuttingDown);
+    let mut simulation = Simulation::start([3; 3]);
+    let open_index = simulation.request_endpoint_stream();
+    simulation.advance_time(1.0);
+    simulation.fail_node(ENDPOINT, ExtendFailure::Refused(reason));
+    for _ in 0..3 {
+        let index = simulation.request_endpoint_stream();
+        assert_fails(
+            &mut simulation,
+            index,
+            0.95,
+            StreamError::Refused { position, reason },
+        );
+        simulation.advance_time(10.0);
+    }
+    simulation.faults.clear();
+    simulation.advance_time(3.0);
+    assert!(simulation.streams[open_index].is_open);
+}
+
+#[test]
 fn request_fails_within_a_second_when_a_position_is_full() {
     for (role, relay_count) in Role::ALL
         .into_iter()

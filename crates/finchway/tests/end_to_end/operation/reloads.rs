@@ -203,6 +203,9 @@ fn exit_that_uses_up_its_quota_resets_both_applications() {
         let error = socket.read(&mut [0]).unwrap_err();
         assert_eq!(error.kind(), ErrorKind::ConnectionReset);
     }
+    let fetch_error = || testnet.fetch_client_status().latest_error;
+    wait_until("the client has an error", || fetch_error().is_some());
+    assert_contains(&fetch_error().unwrap().message, "monthly_quota");
 }
 
 #[test]
