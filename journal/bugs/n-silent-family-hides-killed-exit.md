@@ -19,3 +19,5 @@ A relay reports it if one address refuses and no other accepts within 1.3 s, whi
 | Running exit, 2 s of rejected IPv4 and dropped IPv6 | Resumes | Resumes |
 
 **Cost.** A relay with a closed port at one address is not reached at the other over a round trip of more than 1.3 s.
+
+That rule lost streams in a one-way cut, and was [narrowed](n-stop-report-regressions.md) to the address of a recorded stop.

@@ -18,3 +18,12 @@ It replaces `address_of_a_dynamic_name_expires_with_its_ttl`, which measured onl
 **Cost.** A lookup for each circuit to a named endpoint that takes over 150 ms to answer.
 
 The remaining 2.8 s are the links' timeout, as after a change of the client's address: while both its circuits stall, a client builds no third. Racing the circuit requests, and not only the links, did not shorten that.
+
+## Two gaps
+
+An independent model's test found both.
+
+- One request between the move and the record's update kept the endpoint unreachable for 70 and 155 s, since the exits had never reached it at the cached address.
+  An exit now also asks again if a request for an endpoint created the cache entry. Streams that use the name later do not reach the name server, so its timing shows nothing of them.
+  Test: `request_before_the_update_of_a_dns_record_does_not_keep_the_old_address`. If a stream has cached the name first, the old address still stays.
+- A name server that took 1.1 s was never heard. The query now has 3 s, but delays a `Stopped` by only 1 s.

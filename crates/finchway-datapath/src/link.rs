@@ -270,6 +270,17 @@ impl LinkState {
         self.peer.record_heartbeat(elapsed_micros, now);
     }
 
+    pub fn ignore_stateless_resets(&mut self, now: Instant) {
+        let socket = &*self.session.socket;
+        if self.reset_monitor.is_none()
+            && socket
+                .set_option(SocketOption::IgnoreStatelessResets)
+                .is_ok()
+        {
+            self.reset_monitor = ResetMonitor::new(socket, now);
+        }
+    }
+
     pub fn send_pending_ack(&self) {
         // A failure leaves the ACK to its timer.
         let _ = self.session.socket.set_option(SocketOption::QuickAck);

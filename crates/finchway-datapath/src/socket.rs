@@ -67,6 +67,8 @@ pub enum SocketOption {
     /// Starts keepalive probes after this idle time, and repeats a lost one after a third of it.
     Keepalive(Duration),
     NoKeepalive,
+    /// Attaches a filter that drops the resets of a host that does not have the connection.
+    IgnoreStatelessResets,
     MaxSegmentSize(usize),
     /// `TCP_NOTSENT_LOWAT`.
     UnsentLowWater(usize),

@@ -60,6 +60,9 @@ impl<T: AsFd + Debug + Send + Sync> SocketIo for LinuxSocket<T> {
         match option {
             SocketOption::NoDelay => socket.set_tcp_nodelay(true),
             SocketOption::UrgentDataInline => socket.set_out_of_band_inline(true),
+            SocketOption::IgnoreStatelessResets => {
+                crate::tcp_socket::ignore_stateless_resets(&self.0)
+            }
             SocketOption::QuickAck => socket.set_tcp_quickack(true),
             SocketOption::ResetOnClose(is_enabled) => {
                 socket.set_linger(is_enabled.then_some(Duration::ZERO))

@@ -34,6 +34,8 @@ const RECOVERY_SUCCESS_COUNT: u32 = 16;
 const CONFIRMATION_TIME: Duration = Duration::from_secs(2);
 /// A silent node is reported at least this often while builds reach its hop.
 const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(12);
+/// A handshake's reply can be queued for this long behind the stop of its sender.
+const MAX_HANDSHAKE_LATENESS: Duration = Duration::from_millis(100);
 
 /// A node's failures count for one position, so that no report about a later hop affects a guard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -158,14 +160,14 @@ impl ExitService {
 impl Health {
     pub fn record_failure(&mut self, step: Step, cause: Cause, now: Instant) {
         if let Cause::Build(ExtendFailure::Stopped { elapsed_millis }) = cause {
-            self.record_failure(step, Cause::Build(ExtendFailure::NotListening), now);
-            // A stop before the latest handshake concerns an earlier process.
             let elapsed = Duration::from_millis(elapsed_millis.into());
-            if self
-                .handshake_times
-                .get(&step.to)
-                .is_some_and(|time| now - *time > elapsed)
-            {
+            let handshake_age = self.handshake_times.get(&step.to).map(|time| now - *time);
+            // A stop before the latest handshake concerns an earlier process, and perhaps another address.
+            if handshake_age.is_some_and(|age| elapsed > age + MAX_HANDSHAKE_LATENESS) {
+                return self.record_failure(step, Cause::Build(ExtendFailure::Unreachable), now);
+            }
+            self.record_failure(step, Cause::Build(ExtendFailure::NotListening), now);
+            if handshake_age.is_some() {
                 self.record_closed_link(step);
             }
             return;

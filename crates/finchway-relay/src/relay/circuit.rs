@@ -36,6 +36,8 @@ const CREATE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The head start of the cached addresses of an endpoint's name, which can outlive their TTL by minutes.
 const ADDRESS_QUERY_DELAY: Duration = Duration::from_millis(150);
+/// How long the report of a stop waits for an answer at a new address.
+const RESTARTED_ENDPOINT_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl RelayState {
     /// Returns when the circuit closes or is extended; the data path forwards its cells from then on.
@@ -201,6 +203,7 @@ impl RelayState {
             }
         };
         let (exit, host, listed_addresses) = (&exit, &host, &self.get_listed_addresses());
+        let is_endpoint_host = exit.claim_endpoint_host(host, port);
         let create_hop = |addresses: Result<Vec<_>, _>| async move {
             let addresses = addresses.map_err(|reason| match reason {
                 ResetReason::NotPermitted => (ExtendFailure::NotPermitted, false),
@@ -209,8 +212,8 @@ impl RelayState {
             })?;
             let was_reached = self.endpoint_history.has_reached(identity, &addresses);
             let current_addresses = async {
-                // For any other name, the query's duration would show when a client last used it.
-                if !was_reached {
+                // For any other name, the query's duration would show when a stream first used it.
+                if !was_reached && !is_endpoint_host {
                     return None;
                 }
                 sleep(ADDRESS_QUERY_DELAY).await;
@@ -290,17 +293,32 @@ async fn race_address_lists<T, F: Future<Output = Result<T, ExtendFailure>>>(
     };
     let mut first_race = pin!(create_hop(addresses.clone()));
     let mut second_race = pin!(race_new_addresses);
-    tokio::select! {
+    let results = tokio::select! {
         biased;
         result = &mut first_race => match result {
-            Err(failure) if !is_conclusive(failure) => second_race.await.unwrap_or(result),
-            _ => result,
+            Err(failure @ ExtendFailure::Stopped { .. }) => (failure, timeout(RESTARTED_ENDPOINT_TIMEOUT, second_race).await.unwrap_or(None)),
+            Err(failure) if !is_conclusive(failure) => (failure, second_race.await),
+            _ => return result,
         },
         result = &mut second_race => match result {
-            Some(Err(failure)) if !is_conclusive(failure) => first_race.await.or(Err(failure)),
-            Some(result) => result,
-            None => first_race.await,
+            Some(Ok(hop)) => return Ok(hop),
+            Some(Err(failure)) if is_conclusive(failure) => return Err(failure),
+            _ => match first_race.await {
+                Ok(hop) => return Ok(hop),
+                Err(failure) => (failure, result),
+            },
         },
+    };
+    match results {
+        (_, Some(result @ (Ok(_) | Err(ExtendFailure::Stopped { .. })))) => result,
+        (_, Some(Err(failure))) if is_conclusive(failure) => Err(failure),
+        // The endpoint may still listen at a silent address.
+        (failure, Some(result))
+            if failure != ExtendFailure::Unreachable && !is_conclusive(failure) =>
+        {
+            result
+        }
+        (failure, _) => Err(failure),
     }
 }
 

@@ -124,6 +124,12 @@ impl Exit {
         .await
     }
 
+    /// Precedes the lookup of an endpoint's `host`. Returns false if a stream has put it in the cache.
+    pub fn claim_endpoint_host(&self, host: &str, port: u16) -> bool {
+        // No lookup follows for another `port`, so a stream's would fill the entry.
+        self.policy.allows_some_address(port) && self.host.get_resolver().claim_endpoint_host(host)
+    }
+
     /// Returns the allowed addresses that the name servers now give for a cached `host`.
     pub async fn query_current_addresses(
         &self,

@@ -34,7 +34,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The head start of a TLS handshake over one at another address. It covers a busy relay's backlog,
 /// which a second handshake would only lengthen.
 const SECOND_HANDSHAKE_DELAY: Duration = Duration::from_secs(1);
-/// For the TCP handshakes at a relay's other addresses once one has a closed port. Covers one lost SYN.
+/// For the TCP handshakes at a relay's other addresses after its recorded stop. Covers one lost SYN.
 const ALTERNATIVE_CONNECT_TIMEOUT: Duration = Duration::from_millis(1300);
 /// A killed process's listener may close after its links.
 const PORT_CHECK_DELAY: Duration = Duration::from_millis(200);
@@ -91,9 +91,9 @@ impl RelayState {
             let state = self.clone();
             self.server.tasks.spawn_handshake(async move {
                 let result = state.open_link(next_hop, address, circuit).await;
-                entry.link.set(result.clone()).ok();
+                entry.link.set(result.clone().map(|(link, _)| link)).ok();
                 match result {
-                    Ok(link) => state.watch_link(link, Some(next_hop), Some(address)),
+                    Ok((link, address)) => state.watch_link(link, Some(next_hop), Some(address)),
                     Err(_) => state.links.remove_closed(next_hop),
                 }
             });
@@ -101,12 +101,13 @@ impl RelayState {
         entry.link.wait().await.clone()
     }
 
+    /// Also returns the address that has answered.
     async fn open_link(
         self: &Arc<Self>,
         next_hop: NextHop,
         address: SocketAddr,
         circuit: Holder,
-    ) -> Result<Link, ExtendFailure> {
+    ) -> Result<(Link, SocketAddr), ExtendFailure> {
         self.server.check_descriptors();
         let admission = &self.server.admission;
         let (identity, connector, descriptor) = match next_hop {
@@ -154,8 +155,12 @@ impl RelayState {
             holder: Holder::from_address(address.ip()),
         };
         self.uplink.count_handshake(&stream);
+        let address = stream
+            .get_socket()
+            .peer_addr()
+            .map_err(|_| ExtendFailure::Unreachable)?;
         let link = add_link(self, stream, peer, descriptor).await;
-        link.map_err(|_| ExtendFailure::Unreachable)
+        Ok((link.map_err(|_| ExtendFailure::Unreachable)?, address))
     }
 
     /// Clients take a closed link and then a closed port as proof that such a node has stopped, so
@@ -186,8 +191,9 @@ impl RelayState {
         .await
     }
 
-    /// Also tries the relay's other listed addresses. Their family may be broken at this relay, so
-    /// their silence does not hide a closed port.
+    /// Also tries the relay's other listed addresses. Clients take a closed port or another identity as
+    /// evidence that the relay has stopped, so that is the result only if every address gives it, or the
+    /// address of a recorded stop.
     async fn connect_relay(
         &self,
         identity: Identity,
@@ -199,24 +205,29 @@ impl RelayState {
             .unwrap_or_default();
         addresses.retain(|&address| address != first_address && !lacks_route(address));
         addresses.insert(0, first_address);
-        let (tls_lock, closed_port) = (&Mutex::new(()), &SetOnce::new());
+        let (tls_lock, closed_address) = (&Mutex::new(()), &SetOnce::new());
+        let has_stopped = || {
+            let stopped_address = self.stop_history.get_address(NextHop::Relay(identity));
+            stopped_address.is_some_and(|address| closed_address.get() == Some(&address))
+        };
         let connect_address = |address| async move {
             let admit_link = || self.server.admission.admit_outgoing_link();
             let _descriptor = (address != first_address)
                 .then(|| admit_link().ok_or(ErrorKind::ResourceBusy))
                 .transpose()?;
             let wait_for_timeout = async {
-                closed_port.wait().await;
+                closed_address.wait().await;
                 sleep(ALTERNATIVE_CONNECT_TIMEOUT).await;
+                has_stopped()
             };
             let result = tokio::select! {
                 biased;
                 result = connect_node(address, None) => result,
-                () = wait_for_timeout => Err(ErrorKind::TimedOut.into()),
+                true = wait_for_timeout => Err(ErrorKind::TimedOut.into()),
             };
             let socket = result.inspect_err(|error| {
                 if error.kind() == ErrorKind::ConnectionRefused {
-                    closed_port.set(()).ok();
+                    closed_address.set(address).ok();
                 }
             })?;
             let _tls_guard = timeout(SECOND_HANDSHAKE_DELAY, tls_lock.lock()).await;
@@ -228,6 +239,7 @@ impl RelayState {
         };
         let errors = match race_attempts(addresses, connect_address).await {
             Ok(result) => return result,
+            Err(_) if has_stopped() => return Err(ErrorKind::ConnectionRefused.into()),
             Err(errors) => errors,
         };
         let shows_absence = |error: &io::Error| {
@@ -236,7 +248,7 @@ impl RelayState {
                 ErrorKind::ConnectionRefused | ErrorKind::InvalidData
             )
         };
-        Err((errors.into_iter().max_by_key(shows_absence)).expect("the last attempt has failed"))
+        Err((errors.into_iter().min_by_key(shows_absence)).expect("the last attempt has failed"))
     }
 
     /// Closes `link` when the quota runs out, and removes it from the table once it is closed.
@@ -281,7 +293,7 @@ impl RelayState {
                 timeout(CONNECT_TIMEOUT, self.connect_socket(next_hop, address)).await
             && error.kind() == ErrorKind::ConnectionRefused
         {
-            self.stop_history.record_stop(next_hop, closed_at);
+            self.stop_history.record_stop(next_hop, address, closed_at);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! When exits and endpoints stopped, for clients that had no circuit to them at that time.
 
-use std::{num::NonZero, time::Instant};
+use std::{net::SocketAddr, num::NonZero, time::Instant};
 
 use finchway_protocol::reason::ExtendFailure;
 use lru::LruCache;
@@ -10,7 +10,7 @@ use super::link_table::NextHop;
 
 const MAX_ENTRIES: NonZero<usize> = NonZero::new(1024).unwrap();
 
-pub struct StopHistory(Mutex<LruCache<NextHop, Instant>>);
+pub struct StopHistory(Mutex<LruCache<NextHop, (SocketAddr, Instant)>>);
 
 impl Default for StopHistory {
     fn default() -> Self {
@@ -19,24 +19,28 @@ impl Default for StopHistory {
 }
 
 impl StopHistory {
-    pub fn record_stop(&self, next_hop: NextHop, stopped_at: Instant) {
-        self.0.lock().put(next_hop, stopped_at);
+    /// `address` is the one that carried the link.
+    pub fn record_stop(&self, next_hop: NextHop, address: SocketAddr, stopped_at: Instant) {
+        self.0.lock().put(next_hop, (address, stopped_at));
+    }
+
+    pub fn get_address(&self, next_hop: NextHop) -> Option<SocketAddr> {
+        self.0.lock().get(&next_hop).map(|(address, _)| *address)
     }
 
     pub fn remove_stop(&self, next_hop: NextHop) {
         self.0.lock().pop(&next_hop);
     }
 
-    /// Turns `NotListening` into `Stopped` if the stop of `next_hop` is recorded.
+    /// Turns a closed port, or a relay's successor, into `Stopped` if the stop of `next_hop` is recorded.
     pub fn refine_failure(&self, next_hop: NextHop, failure: ExtendFailure) -> ExtendFailure {
-        let elapsed = self.0.lock().get(&next_hop).map(Instant::elapsed);
-        match (
-            failure,
-            elapsed.map(|elapsed| elapsed.as_millis().try_into()),
-        ) {
-            (ExtendFailure::NotListening, Some(Ok(elapsed_millis))) => {
-                ExtendFailure::Stopped { elapsed_millis }
-            }
+        let elapsed = self.0.lock().get(&next_hop).map(|(_, time)| time.elapsed());
+        let shows_absence = matches!(
+            (failure, next_hop),
+            (ExtendFailure::NotListening, _) | (ExtendFailure::WrongIdentity, NextHop::Relay(_))
+        );
+        match elapsed.map(|elapsed| elapsed.as_millis().try_into()) {
+            Some(Ok(elapsed_millis)) if shows_absence => ExtendFailure::Stopped { elapsed_millis },
             _ => failure,
         }
     }

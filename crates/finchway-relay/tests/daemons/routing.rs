@@ -226,10 +226,12 @@ async fn a_relay_whose_requested_address_accepts_and_stays_silent_is_reached_at_
 }
 
 async fn forward_connections(listener: TcpListener, address: std::net::SocketAddr) {
+    let mut connections = JoinSet::new();
     loop {
         let (mut peer, _) = listener.accept().await.unwrap();
-        let mut relay = TcpStream::connect(address).await.unwrap();
-        tokio::spawn(async move { copy_bidirectional(&mut peer, &mut relay).await });
+        connections.spawn(async move {
+            copy_bidirectional(&mut peer, &mut TcpStream::connect(address).await?).await
+        });
     }
 }
 
@@ -293,6 +295,23 @@ async fn assert_reached_at_other_address(fault: AddressFault) {
 
 #[tokio::test]
 async fn a_silent_address_does_not_hide_the_closed_port_of_a_relay() {
+    let failure = extend_to_closed_and_silent_address(true).await;
+    assert!(
+        matches!(failure, ExtendFailure::Stopped { .. }),
+        "{failure}"
+    );
+}
+
+#[tokio::test]
+async fn a_closed_port_does_not_count_while_the_address_of_the_last_link_is_silent() {
+    assert_eq!(
+        extend_to_closed_and_silent_address(false).await,
+        ExtendFailure::Unreachable
+    );
+}
+
+/// Closes the middle's link to the exit and the exit's IPv4 port, and makes its IPv6 address silent.
+async fn extend_to_closed_and_silent_address(is_link_over_ipv4: bool) -> ExtendFailure {
     let mut network = Network::start().await;
     let exit = &mut network.relays[2];
     let (_ipv4_reservation, ipv4_address) = reserve_address();
@@ -316,14 +335,28 @@ async fn a_silent_address_does_not_hide_the_closed_port_of_a_relay() {
             .is_some_and(|exit| exit.addresses.len() == 2)
     })
     .await;
+    let link_address = if is_link_over_ipv4 {
+        ipv4_address
+    } else {
+        ipv6_address
+    };
+    let mut circuit = network.build_circuit(2).await;
+    circuit
+        .extend_to(
+            link_address,
+            record.identity,
+            &record.onion_key,
+            CircuitPurpose::Normal,
+        )
+        .await
+        .unwrap();
     let mut circuit = network.build_circuit(2).await;
     forwarders.shutdown().await;
     // A full accept queue drops SYNs. The authority's connection may fill it first.
     let _listener = ipv6_reservation.listen(0).unwrap();
     let _connection =
         tokio::time::timeout(Duration::from_millis(500), TcpStream::connect(ipv6_address)).await;
-    let failure = get_failure(extend_circuit(&mut circuit, &record).await);
-    assert_eq!(failure, ExtendFailure::NotListening);
+    get_failure(extend_circuit(&mut circuit, &record).await)
 }
 
 #[tokio::test]

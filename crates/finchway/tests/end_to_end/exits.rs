@@ -487,6 +487,34 @@ fn session_resumes_before_the_cached_address_of_its_endpoint_expires() {
 }
 
 #[test]
+fn request_before_the_update_of_a_dns_record_does_not_keep_the_old_address() {
+    static LAST_OCTET: AtomicU8 = AtomicU8::new(2);
+
+    run_in_namespaces(|| {
+        let socket = UdpSocket::bind("127.0.0.1:53").unwrap();
+        thread::spawn(|| serve_only_ipv4_queries(socket, &LAST_OCTET, 0));
+        let testnet = Testnet::start_with_endpoint(start_echo_server());
+        let endpoint = &testnet.manifest.endpoints[0];
+        let (port, identity) = (endpoint.address.unwrap().port(), endpoint.identity);
+        let changes = format!(
+            "endpoints = [{{ hostname = 'a.finch', address = 'a.test:{port}', identity = '{identity}' }}]"
+        );
+        reload_config(&testnet.manifest.clients[0], &changes, 0);
+        testnet.create_connect_command("a.finch", 1).read_error(1);
+        LAST_OCTET.store(1, Relaxed);
+        // The cache keeps an answer for at least 60 s.
+        wait_until_within(Duration::from_secs(30), "a request succeeds", || {
+            testnet
+                .create_connect_command("a.finch", 1)
+                .output()
+                .unwrap()
+                .status
+                .success()
+        });
+    });
+}
+
+#[test]
 fn corrected_resolv_conf_ends_an_outage_without_a_new_stream() {
     run_in_namespaces(|| {
         let name_server = UdpSocket::bind("127.0.0.2:53").unwrap();

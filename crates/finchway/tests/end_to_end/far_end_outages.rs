@@ -133,10 +133,31 @@ fn session_survives_while_another_host_refuses_connections_at_the_address_of_its
 
 #[test]
 fn stream_survives_while_another_host_refuses_connections_at_the_address_of_its_exit() {
+    assert_survives_refusals_at_exit(false);
+}
+
+#[test]
+fn stream_survives_while_another_host_refuses_connections_at_the_address_of_its_former_exit() {
+    assert_survives_refusals_at_exit(true);
+}
+
+fn assert_survives_refusals_at_exit(is_role_removed: bool) {
     run_in_namespaces(|| {
         let testnet = Testnet::start(&["--relays=3"]);
         let stream = testnet.open_stream(start_echo_server());
         let exit = testnet.get_node("exit0");
+        let _middle = is_role_removed.then(|| {
+            let middle = testnet.get_node("middle0");
+            reload_config(exit, "roles = ['middle']", 0);
+            wait_until("the middle's list has no exit", || {
+                let mut command = create_command(FINCHWAY);
+                command.args(["relays", "--config"]).arg(&middle.config);
+                !command.read_text().contains("exit")
+            });
+            let process = restart_under(&[], "relay", middle);
+            assert_echoes(&stream, b"over a new link");
+            process
+        });
         // Either relay may have opened their link.
         let [port, middle_port] =
             [exit, testnet.get_node("middle0")].map(|node| node.address.unwrap().port());

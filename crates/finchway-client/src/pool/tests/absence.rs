@@ -594,3 +594,20 @@ fn stream_waits_15_minutes_while_its_guards_reach_no_middle() {
         );
     }
 }
+
+#[test]
+fn stop_of_an_earlier_process_resets_no_stream_of_an_endpoint_that_has_closed_its_links() {
+    let mut simulation = Simulation::start([2, 3, 3]);
+    let index = simulation.request_endpoint_stream();
+    simulation.advance_time(5.0);
+    simulation.fail_node(
+        ENDPOINT,
+        ExtendFailure::Stopped {
+            elapsed_millis: 60_000,
+        },
+    );
+    simulation.advance_time(25.0);
+    simulation.faults.clear();
+    simulation.advance_time(3.0);
+    assert!(simulation.streams[index].is_open);
+}

@@ -58,6 +58,9 @@ const LIVENESS_CHECK_TIMEOUT: Duration = Duration::from_millis(150);
 /// While no name server works, a client learns this soon that it needs another exit.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Bounds the delay of an endpoint's failure at its cached address.
+const CACHED_HOST_TIMEOUT: Duration = Duration::from_secs(3);
+
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The health check asks for a random name in each. Neither has signed denials, from which a cache
@@ -165,14 +168,21 @@ impl Resolver {
         result.unwrap_or(Err(LookupError::NoAnswer))?.try_into()
     }
 
+    /// Precedes the lookup of an endpoint's `host`. Returns false if a stream has put it in the cache.
+    pub fn claim_endpoint_host(&self, host: &str) -> bool {
+        parse_address(host).is_none()
+            && parse_name(&normalize_host(host))
+                .is_some_and(|name| self.cache.claim_for_endpoint((name, RecordType::A)))
+    }
+
     /// Asks the name servers for a `host` that the cache has, and leaves the cache unchanged.
     pub async fn query_cached_host(&self, host: &str) -> Option<Vec<IpAddr>> {
         let name = parse_name(&normalize_host(host))?;
-        if !self.cache.contains_key(&(name.clone(), RecordType::A)) {
+        if !self.cache.has_answer(&(name.clone(), RecordType::A)) {
             return None;
         }
         let query = self.query_servers(&name, &[RecordType::A, RecordType::AAAA]);
-        let answer = timeout(OUTAGE_TIMEOUT, query).await.ok()?.ok()?;
+        let answer = timeout(CACHED_HOST_TIMEOUT, query).await.ok()?.ok()?;
         Some(Resolution::try_from(answer).ok()?.addresses)
     }
 

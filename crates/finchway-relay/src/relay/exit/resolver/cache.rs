@@ -26,7 +26,8 @@ struct Entry {
     expires_at: Instant,
 }
 
-pub struct Cache(Mutex<LruCache<Key, Slot>>);
+/// The flag is set if a request for an endpoint has created the slot.
+pub struct Cache(Mutex<LruCache<Key, (Slot, bool)>>);
 
 impl Default for Cache {
     fn default() -> Self {
@@ -52,27 +53,34 @@ impl Cache {
                 answer,
             }
         };
-        self.get_slot(key)
+        self.get_slot(key, false)
+            .0
             .get_or_init(create_entry)
             .await
             .answer
             .clone()
     }
 
-    pub fn contains_key(&self, key: &Key) -> bool {
-        self.0.lock().contains(key)
+    pub fn has_answer(&self, key: &Key) -> bool {
+        self.0
+            .lock()
+            .peek(key)
+            .is_some_and(|(slot, _)| slot.initialized())
     }
 
-    fn get_slot(&self, key: Key) -> Slot {
+    /// Returns whether this request for an endpoint, or an earlier one, has created the slot of `key`.
+    pub fn claim_for_endpoint(&self, key: Key) -> bool {
+        self.get_slot(key, true).1
+    }
+
+    fn get_slot(&self, key: Key, is_for_endpoint: bool) -> (Slot, bool) {
         let mut entries = self.0.lock();
-        let slot = entries.get_or_insert_mut(key, Slot::default);
-        if slot
-            .get()
-            .is_some_and(|entry| entry.expires_at <= Instant::now())
-        {
-            *slot = Slot::default();
+        let create_value = || (Slot::default(), is_for_endpoint);
+        let value = entries.get_or_insert_mut(key, create_value);
+        if (value.0.get()).is_some_and(|entry| entry.expires_at <= Instant::now()) {
+            *value = create_value();
         }
-        slot.clone()
+        value.clone()
     }
 }
 
