@@ -5,6 +5,7 @@
 | Test | How it showed | Cause | Change |
 |---|---|---|---|
 | `stopped_reader_does_not_block_its_circuit` | A timeout in 5 of 197 runs | The test was wrong. It waited for 256 KiB in the client's buffer, but the window shrinks below that as memory fills: it stopped at 221,550 and 261,425 bytes | It waits until the buffer holds 128 KiB and has stopped growing, which shows a full window. 120 of 120 runs pass |
+| `random_events_leave_no_stream_waiting_and_no_circuit_behind` | A stream was not open, in 2 of about 1,200 runs | The test was wrong. It sampled at exactly 5 s, when an open stream had just begun a voluntary move | A stream also passes if it was open one step earlier and has a circuit |
 | `status_and_reload_work_at_the_descriptor_limit` | `Broken pipe`, once | [A bug](n-status-at-descriptor-limit.md) | Fixed |
 | `successor_that_follows_a_download_ends_an_edit` | The edit stayed, in 1 of 60 runs on overloaded cores | The test was wrong. It waited for fresh lists, which another thread stores just before the download is recorded as complete | It waits for that record. The assertion is the same |
 | `seeded_random_faults_lose_and_repeat_nothing` | Failure replies in 3 of 5 runs on overloaded cores, and in none of 18 on busy ones | See below | See below |
