@@ -34,7 +34,7 @@ payloads and tokens, whose values decide nothing. Daemons in end-to-end tests dr
 
 | Copies per core | Packets' lateness p99, s | Runs that fail the test | Cause |
 |--:|--:|--:|---|
-| 2 | 0.6 | 1 of 2 | A failure reply to a request for the endpoint, which is "host unreachable". The test excused only "general failure", although it was meant to excuse every failure reply. It now does |
+| 2 | 0.6 | 1 of 2 | A failure reply to a request for the endpoint, which is "host unreachable". The test excused only "general failure". It now excuses the three replies that an overload causes. A second model rejected our first version, which excused "not allowed" and "refused" too |
 | 4 | 1.1 to 1.7 | 2 of 4 | Hardly a stream opened, so fewer than the required eight resumed |
 | 7 | 2.6 to 4.3 | 7 of 7 | The same |
 

@@ -28,3 +28,16 @@ A two-way cut at 10 ms hit the window in neither of two runs.
 
 **Cost.** The server sees an extra connection without data. An abandoned open whose server has sent a banner or closed stays for `resume_timeout`, or for 60 s at a full far end.
 A far end remembers 10,000 targets, in about 4 MB, and then forgets the oldest.
+
+## Two gaps
+
+An independent model's test found both, with outages of 70 s.
+
+| Gap | Fix | Streams reset before | After, one run |
+|---|---|--:|--:|
+| A draining exit rejected the new connection like any other | It accepts one that replaces its own, unless its quota is used up. Its drain waits for remembered opens too | 35 in three runs | 0 of 19 |
+| The server ignored SYNs for 6 s, and the exit left the retry to a client that cannot make it | The exit asks again itself, with its longer timeout | 31 in two runs | 0 of 14 |
+
+Only the tester's script covers the relay's part, since each case takes over a minute. The engine's tests check that the drain learns of such opens.
+
+**Cost.** An abandoned open holds a drain until `shutdown_timeout`, as an absent client's stream does. If the second connection fails, for example because the server accepts only one, the stream is still reset.

@@ -201,7 +201,7 @@ impl Server {
 
     /// A stream that ends here cannot move, so it may need a new circuit even during shutdown.
     pub fn has_streams(&self) -> bool {
-        self.data_path.get_load().stream_count > 0
+        self.data_path.get_load().stream_count > 0 || self.data_path.has_unconfirmed_opens()
     }
 
     pub fn get_admission_status(&self) -> AdmissionStatus {

@@ -69,14 +69,15 @@ impl Engine {
                 });
             }
             let mut registry = self.shared.streams.lock();
-            let is_new = registry.claim_token(request.token, self.index, sent_at, self.now)
-                || registry.reclaim_token(&request, self.index).is_some();
+            let is_resume = registry.reclaim_token(&request, self.index).is_some();
+            let is_new =
+                is_resume || registry.claim_token(request.token, self.index, sent_at, self.now);
             if request.epoch > 0 {
                 registry.record_repeated_open(request.token, self.channels[channel].name, self.now);
             }
             drop(registry);
             if is_new {
-                self.create_far_stream(channel, id, &request, target.clone());
+                self.create_far_stream(channel, id, &request, target.clone(), is_resume);
                 return Ok(());
             }
         } else {
@@ -86,7 +87,7 @@ impl Engine {
                 .lock()
                 .reclaim_token(&request, self.index);
             if let Some(target) = target {
-                self.create_far_stream(channel, id, &request, target);
+                self.create_far_stream(channel, id, &request, target, true);
                 return Ok(());
             }
         }
@@ -113,6 +114,7 @@ impl Engine {
         id: StreamId,
         request: &OpenRequest,
         target: Target,
+        is_resume: bool,
     ) {
         let far_end = FarEnd::new(request.epoch, target.clone());
         let mut stream = StreamState::new(request.token, Side::Far(far_end), self.now);
@@ -132,6 +134,7 @@ impl Engine {
             CircuitUpdate::StreamRequested {
                 token: request.token,
                 target,
+                is_resume,
             },
         );
     }

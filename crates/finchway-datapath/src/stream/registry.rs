@@ -166,13 +166,19 @@ impl StreamRegistry {
 
     /// Assigns the token of `request` to `worker` and returns its target, if it is an unconfirmed open.
     pub fn reclaim_token(&mut self, request: &OpenRequest, worker: usize) -> Option<Target> {
-        let target = self.unconfirmed_opens.take_target(request)?;
+        let target = self
+            .unconfirmed_opens
+            .take_target(request.token, request.epoch)?;
         self.record_transfer(request.token, worker);
         Some(target)
     }
 
+    pub fn has_unconfirmed_opens(&self) -> bool {
+        !self.unconfirmed_opens.is_empty()
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty() && self.unconfirmed_opens.is_empty()
+        self.entries.is_empty()
     }
 
     pub fn remove_token(&mut self, token: StreamToken) {

@@ -27,6 +27,10 @@ fn run_outage_after_open(far_end: usize, banner_length: usize, duration: Duratio
     (case.client.is_offline, case.network.nodes[GUARD].is_paused) = (true, true);
     get_application(&mut case).write_limit = usize::MAX;
     (0..duration.as_secs()).for_each(|_| run_for(&mut case, SECOND));
+    assert_eq!(
+        case.network.nodes[far_end].shared.has_unconfirmed_opens(),
+        banner_length == 0 && duration < DEFAULT_RESUME_TIMEOUT
+    );
     (case.client.is_offline, case.network.nodes[GUARD].is_paused) = (false, false);
     case.network.server_write_limit = usize::MAX;
     case.network.servers[0].1.write_limit = usize::MAX;

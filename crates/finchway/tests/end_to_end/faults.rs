@@ -213,12 +213,17 @@ fn seeded_random_faults_lose_and_repeat_nothing() {
 /// they must then refuse circuits. This excuses only failure replies, which precede a stream's first byte.
 fn excuse_refusals_on_a_starved_host(report: &mut Value) {
     const MAX_LATENESS_MS: f64 = 25.0;
+    const OVERLOAD_REPLIES: [&str; 3] = ["General failure", "Host unreachable", "TTL expired"];
 
     if report["emulation"]["delay_line_lateness_p99_ms"].as_f64() > Some(MAX_LATENESS_MS) {
         report["checks"].as_array_mut().unwrap().retain(|check| {
             let mut errors = check["detail"].as_str().unwrap().split("; ");
             check["name"] != "no stream fails"
-                || !errors.all(|error| error.contains("Error with reply: "))
+                || !errors.all(|error| {
+                    OVERLOAD_REPLIES
+                        .iter()
+                        .any(|reply| error.contains(&format!("Error with reply: {reply}")))
+                })
         });
     }
 }
