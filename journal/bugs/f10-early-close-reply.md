@@ -175,6 +175,8 @@ Median longest gap of `wake-all` in ms, and the runs that break P4, in virtual t
 | 3, as kept | 901, 901; 1 of 20 | 946; 2 of 12 |
 | 5 | 939, 934; 0 of 20 | 979; 4 of 12 |
 
+**Cost.** In 24 further seeds of `symmetric-4` on 6.1, the median rose from 872 to 939 ms; one run broke P4 on each side.
+
 **What failed.**
 
 - **Paying for more first flights with the later streams' windows.** A trace showed nothing left to take: the eight streams on spare circuits connect first, and all others already get the least window.
