@@ -11,3 +11,4 @@ Deleting a reserve would give its block to whichever program fills the disk, and
 
 **Limit.** By reading, it does not help on a copy-on-write file system, on one without `RENAME_EXCHANGE` (NFS), or on a disk that was full before both files existed. Only tmpfs was tested.
 Failed writes appear in the log, but not in `status`.
+`quota_survives_restarts_on_a_disk_that_was_full_before_the_upgrade` is expected to fail.

@@ -88,36 +88,55 @@ fn daemon_restarts_after_the_inodes_ran_out_while_it_was_running() {
 
 #[test]
 fn quota_survives_restarts_on_a_disk_that_stays_full() {
+    run_in_namespaces(|| assert_quota_survives_restarts(true));
+}
+
+/// A known issue: the data directory of 0.2.0 has no spare file. `should_panic` cannot mark a test
+/// that runs in a child process.
+#[test]
+fn quota_survives_restarts_on_a_disk_that_was_full_before_the_upgrade() {
     run_in_namespaces(|| {
-        let (server, testnet) = (start_echo_server(), Testnet::start_minimal());
-        let exit = testnet.get_node("exit0");
-        let directory = exit.config.parent().unwrap().display();
-        run_script(&format!(
-            "cd {directory}; mkdir disk; mount -t tmpfs -o size=1m,mode=700 disk disk
-             cp -p data/identity.key disk"
-        ));
-        edit_config(exit, "data_directory = 'disk'\nmonthly_quota = '1 GB'");
-        restart_under(&[], "relay", exit).stop(Signal::TERM);
-        run_script(&format!("cat /dev/zero >{directory}/disk/filler || true"));
-        let read_used_bytes = || {
-            finchway_metrics::fetch_metrics(exit.metrics_address)
-                .unwrap()
-                .sum_samples("finchway_quota_used_bytes")
-        };
-        let mut process = start_under(&[], "relay", exit);
-        let client = testnet.get_node("client0");
-        edit_config(
-            client,
-            &format!("socks_listen = '{}'", testnet.get_proxy_address()),
-        );
-        let _client_process = restart_under(&[], "client", client);
-        assert_echoes(&testnet.open_stream(server), &PAYLOAD[..1_000_000]);
-        wait_until("the quota has counted the echo", || read_used_bytes() > 4e6);
-        for _ in 0..2 {
-            let expected_bytes = read_used_bytes();
-            process.stop(Signal::TERM);
-            process = start_under(&[], "relay", exit);
-            assert!(read_used_bytes() >= expected_bytes);
-        }
+        let result = std::panic::catch_unwind(|| assert_quota_survives_restarts(false));
+        let panic = result.expect_err("the known bug is gone; make this an ordinary test");
+        assert_eq!(panic.downcast_ref(), Some(&"the quota has lost its count"));
     });
+}
+
+fn assert_quota_survives_restarts(has_spare_file: bool) {
+    let (server, testnet) = (start_echo_server(), Testnet::start_minimal());
+    let exit = testnet.get_node("exit0");
+    let directory = exit.config.parent().unwrap().display();
+    run_script(&format!(
+        "cd {directory}; mkdir disk; mount -t tmpfs -o size=1m,mode=700 disk disk
+             cp -p data/identity.key disk"
+    ));
+    edit_config(exit, "data_directory = 'disk'\nmonthly_quota = '1 GB'");
+    restart_under(&[], "relay", exit).stop(Signal::TERM);
+    if !has_spare_file {
+        run_script(&format!("rm {directory}/disk/quota.spare"));
+    }
+    run_script(&format!("cat /dev/zero >{directory}/disk/filler || true"));
+    let read_used_bytes = || {
+        finchway_metrics::fetch_metrics(exit.metrics_address)
+            .unwrap()
+            .sum_samples("finchway_quota_used_bytes")
+    };
+    let mut process = start_under(&[], "relay", exit);
+    let client = testnet.get_node("client0");
+    edit_config(
+        client,
+        &format!("socks_listen = '{}'", testnet.get_proxy_address()),
+    );
+    let _client_process = restart_under(&[], "client", client);
+    assert_echoes(&testnet.open_stream(server), &PAYLOAD[..1_000_000]);
+    wait_until("the quota has counted the echo", || read_used_bytes() > 4e6);
+    for _ in 0..2 {
+        let expected_bytes = read_used_bytes();
+        process.stop(Signal::TERM);
+        process = start_under(&[], "relay", exit);
+        assert!(
+            read_used_bytes() >= expected_bytes,
+            "the quota has lost its count"
+        );
+    }
 }
