@@ -19,3 +19,9 @@ By reading, a closed port at a *new* address of an endpoint's name outranked sil
 `stream_survives_while_another_host_refuses_connections_at_the_address_of_its_former_exit`. `a_silent_address_does_not_hide_the_closed_port_of_a_relay` had asserted the first regression, and now closes a link first.
 
 **Cost.** Behind broken IPv6, a killed exit's resets take 1.0 to 1.5 s (one run of each variant), but 55 s unless two of the path's middles had a link to it. A stream with a standby has those.
+
+## A stop that seemed older than a handshake
+
+`client_learns_that_its_exit_was_killed_during_its_pause` passed 20 of 20 runs, and then failed in a full CI run. The client had been paused with a handshake in flight, and read the reply after the kill.
+It dated the handshake by that reading, so the stop seemed to concern an earlier process, and the reset took 55 s. A handshake now has the time at which its build started.
+`handshake_reply_that_is_read_after_a_pause_does_not_hide_a_stop` fails without that. By reading, a build that spans a restart now makes the old stop look current until the next build.

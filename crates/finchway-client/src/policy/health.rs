@@ -34,8 +34,6 @@ const RECOVERY_SUCCESS_COUNT: u32 = 16;
 const CONFIRMATION_TIME: Duration = Duration::from_secs(2);
 /// A silent node is reported at least this often while builds reach its hop.
 const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(12);
-/// A handshake's reply can be queued for this long behind the stop of its sender.
-const MAX_HANDSHAKE_LATENESS: Duration = Duration::from_millis(100);
 
 /// A node's failures count for one position, so that no report about a later hop affects a guard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -76,7 +74,7 @@ pub struct Health {
     missing_services: HashMap<(Identity, ExitService), Instant>,
     /// The relay and the far end of each last link over which a handshake has succeeded.
     verified_links: HashSet<(Identity, Identity)>,
-    /// The latest successful handshake with each far end.
+    /// The start of the latest build that each far end has answered. A paused client reads answers late.
     handshake_times: HashMap<Identity, Instant>,
     /// The unanswered handshakes since each far end's last answer. Its failure can expire between two.
     unreachable_far_ends: HashMap<Identity, Reports>,
@@ -163,7 +161,7 @@ impl Health {
             let elapsed = Duration::from_millis(elapsed_millis.into());
             let handshake_age = self.handshake_times.get(&step.to).map(|time| now - *time);
             // A stop before the latest handshake concerns an earlier process, and perhaps another address.
-            if handshake_age.is_some_and(|age| elapsed > age + MAX_HANDSHAKE_LATENESS) {
+            if handshake_age.is_some_and(|age| elapsed > age) {
                 return self.record_failure(step, Cause::Build(ExtendFailure::Unreachable), now);
             }
             self.record_failure(step, Cause::Build(ExtendFailure::NotListening), now);
@@ -208,9 +206,10 @@ impl Health {
         }
     }
 
-    pub fn record_handshake_time(&mut self, step: Step, now: Instant) {
+    pub fn record_handshake_time(&mut self, step: Step, started_at: Instant) {
         if step.position >= EXIT_POSITION {
-            self.handshake_times.insert(step.to, now);
+            let time = self.handshake_times.entry(step.to).or_insert(started_at);
+            *time = started_at.max(*time);
         }
     }
 

@@ -355,9 +355,12 @@ impl Policy {
     }
 
     /// Returns whether a relay or link of `step` had been failing.
-    pub fn record_handshake(&mut self, step: Step, now: Instant) -> bool {
-        self.health.record_handshake_time(step, now);
+    pub fn record_handshake(&mut self, step: Step) -> bool {
         self.health.record_success(step)
+    }
+
+    pub fn record_handshake_time(&mut self, step: Step, started_at: Instant) {
+        self.health.record_handshake_time(step, started_at);
     }
 
     pub fn record_circuit(&mut self, route: &Route) {

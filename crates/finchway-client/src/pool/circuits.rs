@@ -57,11 +57,10 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
             tables.diagnostics.record_admission(path_id, position);
             if let Some(build) = tables.get_group_mut(group_id).find_build(id) {
                 build.hop_count = position + 1;
+                let started_at = build.started_at;
+                (tables.policy).record_handshake_time(route.get_step(position), started_at);
             }
-            if tables
-                .policy
-                .record_handshake(route.get_step(position), tables.now)
-            {
+            if tables.policy.record_handshake(route.get_step(position)) {
                 tables.wake_blocked_groups();
             }
         }
@@ -280,10 +279,7 @@ fn handle_diagnostic_event(tables: &mut Tables, id: CircuitId, event: CircuitEve
             } else {
                 tables.policy.record_circuit(&route);
             }
-            if tables
-                .policy
-                .record_handshake(route.get_step(position), tables.now)
-            {
+            if tables.policy.record_handshake(route.get_step(position)) {
                 tables.wake_blocked_groups();
             }
         }
@@ -439,6 +435,7 @@ fn start_build(tables: &mut Tables, group_id: GroupId, route: Route, priority: P
     let build = Build {
         id,
         route: route.clone(),
+        started_at: tables.now,
         hop_count: 0,
         stalled_step: None,
     };

@@ -115,6 +115,7 @@ pub struct Circuit {
 pub struct Build {
     pub id: CircuitId,
     pub route: Route,
+    pub started_at: Instant,
     /// The number of hops that have admitted the circuit.
     pub hop_count: usize,
     /// The first step whose handshake was overdue.

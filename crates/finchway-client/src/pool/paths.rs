@@ -169,6 +169,7 @@ fn take_spare(tables: &mut Tables, destination: &Destination) -> Option<PathId> 
     let spares = tables.spare_groups.iter().copied().filter(is_suitable);
     let id = spares.min_by_key(|id| !tables.groups[id].has_sound_primary())?;
     if let Destination::Endpoint(endpoint) = destination {
+        let started_at = tables.now;
         let (build_id, stall_timeout) = (tables.create_id(), tables.stall_timer.get_timeout());
         let group = tables.get_group_mut(id);
         let has_one_circuit = group.builds.is_empty() && group.standby.is_none();
@@ -185,6 +186,7 @@ fn take_spare(tables: &mut Tables, destination: &Destination) -> Option<PathId> 
         group.builds.push(Build {
             id: build_id,
             route: route.clone(),
+            started_at,
             hop_count: route.relays.len(),
             stalled_step: None,
         });

@@ -611,3 +611,25 @@ fn stop_of_an_earlier_process_resets_no_stream_of_an_endpoint_that_has_closed_it
     simulation.advance_time(3.0);
     assert!(simulation.streams[index].is_open);
 }
+
+#[test]
+fn handshake_reply_that_is_read_after_a_pause_does_not_hide_a_stop() {
+    let mut simulation = Simulation::start([2, 3, 1]);
+    let index = simulation.request_stream(0, 443);
+    // The standby's build starts, and reaches its last hop.
+    simulation.advance_time(0.29);
+    assert!(!simulation.list_builds().is_empty());
+    simulation.now += Duration::from_secs(5);
+    simulation.advance_time(0.1);
+    simulation.set_offline(true);
+    let stop = ExtendFailure::Stopped {
+        elapsed_millis: 4000,
+    };
+    simulation.fail_node(get_identity(Role::Exit, 0), stop);
+    simulation.set_offline(false);
+    simulation.advance_time(3.0);
+    assert_eq!(
+        simulation.streams[index].result,
+        Some(Err(StreamError::ExitStopped))
+    );
+}
