@@ -9,3 +9,4 @@
 **Test.** `address_that_the_signer_has_edited_can_be_signed_for_all_nodes` fails without the fix. The reproduction passes in 3 of 3 runs.
 
 **Cost.** Before the first successor, a signer does not know the address that its edit replaced. It lists only the addition, and would sign a draft that changes nothing for the others.
+A test of this fix saw that after a restart with two more authorities in the file; a different draft then needs `signed-successor.json` deleted. We keep it: the signer cannot tell that from an authority added by hand, which it must be able to sign.

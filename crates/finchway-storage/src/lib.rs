@@ -129,6 +129,12 @@ impl DataDirectory {
             .map_err(|cause| StorageError::from_io("create", &path, cause))
     }
 
+    /// Makes one last attempt at the unsaved files that would keep a new inode. Returns whether
+    /// they were created within `timeout`.
+    pub fn finish_new_files(&self, timeout: Duration) -> bool {
+        self.state_writer.finish_new_files(timeout)
+    }
+
     /// Waits at most `timeout` for an attempt at each unsaved file. Returns whether all are saved.
     pub fn flush_writes(&self, timeout: Duration) -> bool {
         self.state_writer.flush_writes(timeout)

@@ -64,6 +64,22 @@ impl StateWriter {
         files.is_empty()
     }
 
+    /// Waits at most `timeout` for one last attempt at each unsaved file that does not exist yet.
+    /// Returns whether they all exist now.
+    pub fn finish_new_files(&self, timeout: Duration) -> bool {
+        let mut paths = Vec::from_iter(self.0.files.lock().keys().cloned());
+        paths.retain(|path| !path.exists());
+        for path in &paths {
+            if let Some(file) = self.0.files.lock().get_mut(path) {
+                file.is_last_request = true;
+            }
+        }
+        if !paths.is_empty() {
+            self.flush_writes(timeout);
+        }
+        paths.iter().all(|path| path.exists())
+    }
+
     fn request_attempt(&self, path: &Path, file: &mut UnsavedFile) {
         file.request_count += 1;
         self.0.change.notify_all();

@@ -137,8 +137,9 @@ fn finish_writes(
     let (directory, start_time) = (data_directory.clone(), Instant::now());
     let (sender, receiver) = mpsc::channel();
     let _ = thread::Builder::new().spawn(move || {
+        let has_new_files = directory.finish_new_files(timeout);
         drop(status_server);
-        let is_saved = directory.flush_writes(timeout);
+        let is_saved = directory.flush_writes(timeout) && has_new_files;
         // The final writes may have needed the same inode.
         StatusServer::reserve_inode(&directory);
         sender.send(is_saved)
@@ -223,6 +224,7 @@ async fn start_services<D: Daemon>(
     start_daemon: impl Start<D>,
 ) -> Result<(Arc<Service<D>>, StatusServer)> {
     let start_time = Instant::now();
+    StatusServer::reserve_inode(&data_directory);
     let identity = data_directory.load_or_create_identity_key()?.get_identity();
     info!(
         "starting finchway {} {VERSION} with identity {identity}",

@@ -72,8 +72,8 @@ impl StatusServer {
         Ok(server)
     }
 
-    /// Keeps the socket's inode for the next start. It is free only once the runtime has dropped
-    /// the listener.
+    /// Keeps the socket's inode for the next [`Self::start`]. It is free only once the runtime has
+    /// dropped the listener.
     pub fn reserve_inode(data_directory: &DataDirectory) {
         let _ = data_directory.create_empty_file(INODE_RESERVE_FILE_NAME);
     }

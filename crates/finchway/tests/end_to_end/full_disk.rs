@@ -87,22 +87,48 @@ fn daemon_restarts_after_the_inodes_ran_out_while_it_was_running() {
 }
 
 #[test]
-fn quota_survives_restarts_on_a_disk_that_stays_full() {
-    run_in_namespaces(|| assert_quota_survives_restarts(true));
+fn files_that_are_new_after_an_upgrade_do_not_take_the_last_inode() {
+    run_in_namespaces(|| {
+        let testnet = Testnet::start_minimal();
+        let exit = testnet.get_node("exit0");
+        run_script(&format!(
+            "cd {}; mkdir disk; mount -t tmpfs -o nr_inodes=32,mode=700 disk disk
+             cp -p data/identity.key data/lock disk
+             for index in $(seq 32); do touch disk/$index || break; done; rm disk/1",
+            exit.config.parent().unwrap().display()
+        ));
+        edit_config(exit, "data_directory = 'disk'");
+        restart_under(&[], "relay", exit).stop(Signal::TERM);
+        start_under(&[], "relay", exit).stop(Signal::TERM);
+        assert!(exit.config.with_file_name("disk/status.reserve").exists());
+    });
 }
 
-/// A known issue: the data directory of 0.2.0 has no spare file. `should_panic` cannot mark a test
-/// that runs in a child process.
+#[test]
+fn quota_survives_restarts_on_a_disk_that_stays_full() {
+    run_in_namespaces(|| assert_quota_survives_restarts(true, true));
+}
+
+#[test]
+fn quota_that_is_first_set_on_a_full_disk_survives_restarts() {
+    expect_known_failure(|| assert_quota_survives_restarts(false, true));
+}
+
 #[test]
 fn quota_survives_restarts_on_a_disk_that_was_full_before_the_upgrade() {
+    expect_known_failure(|| assert_quota_survives_restarts(true, false));
+}
+
+/// `should_panic` cannot mark a test that runs in a child process.
+fn expect_known_failure(test: fn()) {
     run_in_namespaces(|| {
-        let result = std::panic::catch_unwind(|| assert_quota_survives_restarts(false));
+        let result = std::panic::catch_unwind(test);
         let panic = result.expect_err("the known bug is gone; make this an ordinary test");
         assert_eq!(panic.downcast_ref(), Some(&"the quota has lost its count"));
     });
 }
 
-fn assert_quota_survives_restarts(has_spare_file: bool) {
+fn assert_quota_survives_restarts(has_initial_quota: bool, has_spare_file: bool) {
     let (server, testnet) = (start_echo_server(), Testnet::start_minimal());
     let exit = testnet.get_node("exit0");
     let directory = exit.config.parent().unwrap().display();
@@ -110,8 +136,13 @@ fn assert_quota_survives_restarts(has_spare_file: bool) {
         "cd {directory}; mkdir disk; mount -t tmpfs -o size=1m,mode=700 disk disk
              cp -p data/identity.key disk"
     ));
-    edit_config(exit, "data_directory = 'disk'\nmonthly_quota = '1 GB'");
+    let set_quota = || edit_config(exit, "monthly_quota = '1 GB'");
+    edit_config(exit, "data_directory = 'disk'");
+    if has_initial_quota {
+        set_quota();
+    }
     restart_under(&[], "relay", exit).stop(Signal::TERM);
+    set_quota();
     if !has_spare_file {
         run_script(&format!("rm {directory}/disk/quota.spare"));
     }
