@@ -1,4 +1,4 @@
-# Streams were reset although other middles reached their exit (partly open)
+# Streams were reset although other middles reached their exit
 
 **Found by** an independent model's test. Four of eight middles lost their route to the exit for 70 s. 4 and 6 of 60 streams, whose three middles were all among those, were reset after 57 s.
 
@@ -10,9 +10,21 @@
 
 **Cost.** An exit that stalls a stream for 20 s can see it return over the middle of another of the client's paths, which helps it link the two.
 
-## Open: no other circuit to that exit
+## No other circuit to that exit
 
 We also let the path draw those three middles from the whole network. That reset 0 of 120 streams in two runs, and resumed a lone stream in the pool's model.
 But a hostile exit then sees six middles, not three: a chance of 26% instead of 14% for an attacker with 5% of the middle weight. `unreachable_exit_replaces_no_middle` failed, and we removed the draw.
 
-`only_stream_of_an_exit_resumes_although_its_three_middles_cannot_reach_it` is expected to fail.
+**Rejected on paper.** Three fixed backup middles for each client would bound that chance, but would identify the client to every exit that stalls it. The middles of its circuits to other exits give the same 26%.
+
+**Fix.** Any new relay next to the guard can learn it, so the new relay goes *behind* a path's own middle: guard, middle, detour, exit. The detour learns the middle and the exit, which the exit knows already.
+Cells have room for it, because an endpoint is a fourth hop too. After 25 s, a resume draws up to twelve detours. A middle admits position 2 for the new purpose `Detour`, and extends only to a listed relay; an exit admits position 3 for a resume from a listed relay.
+The client must not authenticate itself to this fourth hop, as it does to an endpoint.
+
+**Failed attempt.** We first drew one detour per 2 s, counted anew in each outage. An exit that was later killed had a single reporter for 27 s, and its reset took 31 s. A group that has needed one detour now draws further ones at once.
+
+**Tests.** `only_stream_of_an_exit_resumes_although_its_three_middles_cannot_reach_it` was the expected failure, and `unreachable_exit_replaces_no_middle` still passes.
+`detour_around_silent_links_shows_the_guards_to_no_further_middle` and `a_middle_serves_as_a_detour_to_a_listed_exit_and_to_nothing_else` are new.
+On real processes, with the path's three middles cut in turn, the stream was reset before (one run), and resumed after 25 to 28 s in each of four runs.
+
+**Cost.** Such a stream keeps its fourth hop until it next moves. A guard that colludes with a detour learns the exit. Its middle learns that the circuit is a resume.

@@ -48,11 +48,14 @@ pub enum FarEnd {
 pub struct Route {
     pub relays: [Relay; 3],
     pub endpoint: Option<Arc<Hop>>,
+    /// A second middle, before the exit. A route with one has no `endpoint`.
+    pub detour: Option<Relay>,
 }
 
 /// One hop of a route, and the link that leads to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Step {
+    /// A detour counts as a middle, and the exit behind it as any other.
     pub position: usize,
     /// `None` for the guard.
     pub from: Option<Identity>,
@@ -145,14 +148,15 @@ impl PartialEq for FarEnd {
 
 impl Route {
     pub fn get_hop_count(&self) -> usize {
-        self.relays.len() + usize::from(self.endpoint.is_some())
+        self.iter_relays().count() + usize::from(self.endpoint.is_some())
     }
 
     pub fn get_hop(&self, position: usize) -> Hop {
-        let Some(relay) = self.relays.get(position) else {
+        let Some(relay) = self.iter_relays().nth(position) else {
             return self.get_endpoint().clone();
         };
-        let address = relay.find_address_from(&self.relays[position.saturating_sub(1)]);
+        let previous = self.iter_relays().take(position).last().unwrap_or(relay);
+        let address = relay.find_address_from(previous);
         Hop {
             identity: relay.identity,
             address: HopAddress::Socket(address.expect("adjacent hops share an address family")),
@@ -163,13 +167,13 @@ impl Route {
 
     /// A `position` past the end, which only a faulty hop reports, denotes the last hop.
     pub fn get_step(&self, position: usize) -> Step {
-        let get_identity = |position: usize| match self.relays.get(position) {
+        let get_identity = |position: usize| match self.iter_relays().nth(position) {
             Some(relay) => relay.identity,
             None => self.get_endpoint().node_id,
         };
         let position = position.min(self.get_hop_count() - 1);
         Step {
-            position,
+            position: position - usize::from(self.detour.is_some() && position > MIDDLE_POSITION),
             from: position.checked_sub(1).map(get_identity),
             to: get_identity(position),
         }
@@ -186,6 +190,14 @@ impl Route {
     pub fn count_shared_relays(&self, other: &Self) -> usize {
         let is_shared = |relay: &&Relay| other.contains_node(relay.identity);
         self.relays.iter().filter(is_shared).count()
+    }
+
+    fn iter_relays(&self) -> impl Iterator<Item = &Relay> {
+        let [guard, middle, exit] = &self.relays;
+        [guard, middle]
+            .into_iter()
+            .chain(&self.detour)
+            .chain([exit])
     }
 
     fn get_endpoint(&self) -> &Hop {

@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     pool::{BuildOrder, CircuitEvent, Event},
-    route::{ENDPOINT_POSITION, GUARD_POSITION, Hop, MIDDLE_POSITION},
+    route::{ENDPOINT_POSITION, EXIT_POSITION, GUARD_POSITION, Hop, MIDDLE_POSITION},
 };
 
 /// Is added to the stall timeout. It covers a retransmission at a round trip of several seconds.
@@ -57,7 +57,7 @@ impl CircuitTask {
         link: Option<LinkReceiver>,
         base: Option<Circuit>,
     ) -> Result<(Circuit, bool), CircuitEvent> {
-        let mut is_resume_only = false;
+        let mut is_resume_only = self.order.route.detour.is_some();
         let is_exempt = self.is_exempt_from_window();
         let (circuit, first_position) = match base {
             Some(circuit) => (circuit, ENDPOINT_POSITION),
@@ -84,7 +84,7 @@ impl CircuitTask {
                     reason: TeardownReason::Finished,
                 }));
             }
-            if position == ENDPOINT_POSITION {
+            if position == ENDPOINT_POSITION && self.order.route.endpoint.is_some() {
                 let key = &self.identity_key;
                 circuit.send_message(ControlMessage::Authenticate {
                     identity: key.get_identity(),
@@ -176,6 +176,7 @@ impl CircuitTask {
         };
         let is_far_end = position + 1 == self.order.route.get_hop_count();
         match self.order.purpose {
+            _ if self.order.route.detour.is_some() && position >= EXIT_POSITION => false,
             CircuitPurpose::Resume => {
                 !reason.is_momentary() || *reason == RefusalReason::UplinkTest || is_far_end
             }
@@ -187,12 +188,15 @@ impl CircuitTask {
                         RefusalReason::ShuttingDown | RefusalReason::Quota | RefusalReason::Role
                     )
             }
-            CircuitPurpose::Normal => false,
+            CircuitPurpose::Normal | CircuitPurpose::Detour => false,
         }
     }
 
     fn get_initial_purpose(&self, position: usize) -> CircuitPurpose {
+        let has_detour = self.order.route.detour.is_some();
         match self.order.purpose {
+            _ if has_detour && position == EXIT_POSITION => CircuitPurpose::Detour,
+            _ if has_detour && position > EXIT_POSITION => CircuitPurpose::Resume,
             _ if self.order.query_position > Some(position) => CircuitPurpose::Standby,
             CircuitPurpose::Resume => CircuitPurpose::Normal,
             purpose => purpose,

@@ -2,7 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use finchway_protocol::reason::RefusalReason;
+use finchway_directory::Role;
+use finchway_protocol::{identity::Identity, reason::RefusalReason};
 
 use super::{health::Health, path::Context};
 use crate::{
@@ -25,6 +26,8 @@ pub struct RouteRequest<'a> {
     pub stalled_steps: Vec<Step>,
     /// The far end has the streams, and so admits the circuit even if it is full.
     pub is_resume: bool,
+    /// The relays that a resume may put between a middle and its exit.
+    pub detours: &'a [Identity],
     /// Leaves the probes of failed relays to builds with a shorter delay.
     pub probe_delay: Duration,
 }
@@ -113,7 +116,21 @@ impl RouteRequest<'_> {
                 routes.extend(exits.map(|exit| Route {
                     relays: [guard, middle, exit].map(Relay::clone),
                     endpoint: endpoint.cloned(),
+                    detour: None,
                 }));
+            }
+        }
+        let (relays, direct_count) = (context.relays, routes.len());
+        let detours = self.detours.iter().filter(|_| self.is_resume);
+        for detour in detours.filter_map(|detour| relays.get_relay(detour, Role::Middle)) {
+            for index in 0..direct_count {
+                let [guard, middle, exit] = &routes[index].relays;
+                if relays.can_join([guard, middle, detour]) && relays.can_link(detour, exit) {
+                    routes.push(Route {
+                        detour: Some(detour.clone()),
+                        ..routes[index].clone()
+                    });
+                }
             }
         }
         routes

@@ -151,7 +151,9 @@ impl Policy {
                     && relays.view.is_usable()
                     && relays.get_relay(&relay.identity, role).is_none()
         };
-        hops.take(route.get_hop_count() - 1).any(is_withdrawn) || self.has_conflict(route)
+        let detour = route.detour.iter().map(|relay| (relay, Role::Middle));
+        let earlier_count = EXIT_POSITION + usize::from(route.endpoint.is_some());
+        hops.take(earlier_count).chain(detour).any(is_withdrawn) || self.has_conflict(route)
     }
 
     /// Returns whether the present records put two of the relays in one family or subnet.
@@ -203,6 +205,14 @@ impl Policy {
             now,
         };
         path.add_backup_middle(context, exit, wait, working_middles);
+    }
+
+    /// A detour learns only a path's middle and `exit`, which `exit` knows already.
+    pub fn draw_detour(&self, exit: &RelayRecord, drawn_detours: &[Identity]) -> Option<Identity> {
+        let relay = self.relays.draw_relay(Role::Middle, |relay| {
+            !drawn_detours.contains(&relay.identity) && self.relays.can_link(relay, exit)
+        });
+        relay.map(|relay| relay.identity)
     }
 
     /// The caller has to build the route that this returns, because it may be a relay's only probe.
@@ -349,6 +359,7 @@ impl Policy {
             routes.push(Route {
                 relays,
                 endpoint: None,
+                detour: None,
             });
         }
         routes
@@ -529,9 +540,10 @@ impl Policy {
         // The guard's list may be older than the client's.
         let may_be_unlisted = cause == Cause::Build(ExtendFailure::NotPermitted)
             && self.relays.view.is_newly_listed(&step.to);
-        if step.position == MIDDLE_POSITION && cause == Cause::Teardown {
+        let is_guard_report = step == route.get_step(MIDDLE_POSITION);
+        if is_guard_report && cause == Cause::Teardown {
             self.path_bias.record_delay(route, now);
-        } else if step.position == MIDDLE_POSITION
+        } else if is_guard_report
             && !refusal.is_some_and(RefusalReason::is_momentary)
             && !may_be_unlisted
         {

@@ -41,6 +41,10 @@ const ROUTE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const RESET_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const STANDBY_RETRY_INTERVAL: Duration = Duration::from_secs(20);
 
+/// A group draws its first detour when its exit has been unreachable for this long.
+const DETOUR_DELAY: Duration = Duration::from_secs(25);
+const MAX_DETOUR_COUNT: usize = 12;
+
 pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
     let Some(&group_id) = tables.circuit_groups.get(&id) else {
         return handle_diagnostic_event(tables, id, event);
@@ -94,7 +98,7 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
                         route.get_step(position).to,
                         has_waiting_streams,
                     );
-                    if has_waiting_streams {
+                    if has_waiting_streams && route.detour.is_none() {
                         tables
                             .diagnostics
                             .record_refusal(path_id, &route, position, now);
@@ -399,15 +403,28 @@ fn add_backup_middles(tables: &mut Tables, id: GroupId) {
     let waiting_since = streams.filter_map(|stream| stream.waiting_since).min();
     let start_time = waiting_since.unwrap_or(now).max(online_since);
     let wait = now - start_time.max(tables.suspend_end_time.unwrap_or(start_time));
-    let working_middles = (tables.groups.values().flat_map(Group::iter_circuits))
-        .filter(|circuit| {
-            circuit.is_sound() && circuit.route.relays[EXIT_POSITION].identity == exit.identity
-        })
-        .map(|circuit| circuit.route.relays[MIDDLE_POSITION].identity);
     if let Some(entry) = tables.paths.get_mut(&group.path_id) {
+        let working_middles = (tables.groups.values().flat_map(Group::iter_circuits))
+            .filter(|circuit| {
+                circuit.is_sound() && circuit.route.relays[EXIT_POSITION].identity == exit.identity
+            })
+            .map(|circuit| circuit.route.relays[MIDDLE_POSITION].identity);
         tables
             .policy
             .add_backup_middle(&mut entry.path, exit, wait, working_middles, now);
+    }
+    add_detour(tables, id, wait);
+}
+
+/// Draws the next detour of a group whose exit has been unreachable for `wait`.
+fn add_detour(tables: &mut Tables, id: GroupId, wait: Duration) {
+    let group = &tables.groups[&id];
+    if let FarEnd::Exit(exit) = &group.far_end
+        && group.detours.len() < MAX_DETOUR_COUNT
+        && (wait >= DETOUR_DELAY || !group.detours.is_empty())
+    {
+        let detour = tables.policy.draw_detour(exit, &group.detours);
+        tables.get_group_mut(id).detours.extend(detour);
     }
 }
 

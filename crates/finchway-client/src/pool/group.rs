@@ -5,6 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use finchway_protocol::identity::Identity;
 use finchway_scheduler::TokenBucket;
 use finchway_transport::{CircuitHealth, MAX_STREAMS_PER_CIRCUIT};
 
@@ -92,6 +93,8 @@ pub struct Group {
     pub obstacle: Option<StreamError>,
     /// See [`RouteRequest::rotation`].
     pub rotation: usize,
+    /// See [`RouteRequest::detours`].
+    pub detours: Vec<Identity>,
     circuit_limit: TokenBucket,
     move_limit: TokenBucket,
     /// A stall that ends before this time was not worth its move, so the return needs no reserve for another.
@@ -150,6 +153,7 @@ impl Group {
             retry_time: now,
             obstacle: None,
             rotation,
+            detours: Vec::new(),
             circuit_limit: TokenBucket::new(CIRCUITS_PER_SECOND, CIRCUIT_BURST_SIZE, now),
             move_limit: TokenBucket::new(MOVES_PER_SECOND, MOVE_BURST_SIZE, now),
             brief_stall_deadline: now,
@@ -352,6 +356,7 @@ impl Group {
                 .filter_map(|build| build.stalled_step)
                 .collect(),
             is_resume: priority.is_resume(),
+            detours: &self.detours,
             probe_delay,
         }
     }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use finchway_protocol::{
-    frame::CreateRequest,
+    frame::{CircuitPurpose, CreateRequest},
     handshake::HandshakeReply,
     identity::Identity,
     message::{ControlMessage, HopAddress},
@@ -50,7 +50,10 @@ impl RelayState {
         mut first_request: Option<ControlMessage>,
     ) {
         let holder = Holder::create_unique();
-        let is_exit = position == position::EXIT && first_request.is_none();
+        // A detour has the position of an exit.
+        let is_exit = position >= position::EXIT
+            && first_request.is_none()
+            && (self.exit.read().is_some() || self.server.has_streams());
         let deadline = Instant::now() + UNEXTENDED_TIMEOUT;
         let mut attempt_count = 0;
         loop {
@@ -68,6 +71,7 @@ impl RelayState {
                     purpose,
                     handshake,
                 })) if attempt_count < MAX_EXTEND_ATTEMPTS
+                    && position < position::DETOUR_EXIT
                     && self.quota.get_exhaustion_age().is_none() =>
                 {
                     attempt_count += 1;
@@ -104,15 +108,24 @@ impl RelayState {
         request: CreateRequest,
         circuit: Holder,
     ) -> Result<(Circuit, HandshakeReply), ExtendFailure> {
+        let is_detour = || {
+            request.purpose == CircuitPurpose::Resume
+                && (self
+                    .known_relays
+                    .get_addresses(&identity)
+                    .into_iter()
+                    .flatten())
+                .any(|listed| address == HopAddress::Socket(listed))
+        };
         match address {
-            _ if request.position == position::ENDPOINT => {
+            _ if request.position == position::ENDPOINT && !is_detour() => {
                 self.create_endpoint_hop(address, identity, &request, circuit)
                     .await
             }
             HopAddress::Socket(address) => {
                 let address = self.authorize_relay(identity, address);
                 let addresses = vec![address.ok_or(ExtendFailure::NotPermitted)?];
-                self.create_hop_at(addresses, identity, &request, circuit)
+                self.create_hop_at(addresses, identity, false, &request, circuit)
                     .await
             }
             HopAddress::Name { .. } => Err(ExtendFailure::NotPermitted),
@@ -123,10 +136,10 @@ impl RelayState {
         self: &Arc<Self>,
         addresses: Vec<SocketAddr>,
         identity: Identity,
+        is_endpoint: bool,
         request: &CreateRequest,
         circuit: Holder,
     ) -> Result<(Circuit, HandshakeReply), ExtendFailure> {
-        let is_endpoint = request.position == position::ENDPOINT;
         let open_link = |address| {
             let next_hop = if is_endpoint {
                 NextHop::Endpoint(identity, address)
@@ -219,7 +232,8 @@ impl RelayState {
                 sleep(ADDRESS_QUERY_DELAY).await;
                 Box::pin(exit.query_current_addresses(host, port, listed_addresses)).await
             };
-            let create_hop = |addresses| self.create_hop_at(addresses, identity, request, circuit);
+            let create_hop =
+                |addresses| self.create_hop_at(addresses, identity, true, request, circuit);
             let result = race_address_lists(addresses, current_addresses, create_hop).await;
             result.map_err(|failure| (failure, was_reached))
         };

@@ -169,10 +169,17 @@ impl Hop for RelayState {
     }
 
     fn authorize_circuit(&self, peer: &Peer, request: &CreateRequest) -> Result<(), RefusalReason> {
+        let is_detour_exit =
+            request.position == position::DETOUR_EXIT && request.purpose == CircuitPurpose::Resume;
+        let role_position = match request.position {
+            position::EXIT if request.purpose == CircuitPurpose::Detour => position::MIDDLE,
+            _ if is_detour_exit => position::EXIT,
+            position => position,
+        };
         // A stream cannot move to another exit, so it outlasts the role too.
         let may_resume_streams = || {
             request.purpose == CircuitPurpose::Resume
-                && request.position == position::EXIT
+                && role_position == position::EXIT
                 && match self.quota.get_exhaustion_age() {
                     None => self.server.has_streams(),
                     // Only the exit itself can tell a client that its streams are gone. A refusal
@@ -194,7 +201,7 @@ impl Hop for RelayState {
                 .is_some_and(|identity| self.find_relay(&identity).is_some())
         };
         let roles = self.settings.read().roles;
-        match request.position {
+        match role_position {
             position::GUARD if roles.guard => Ok(()),
             position::MIDDLE if roles.middle && is_from_relay() => Ok(()),
             position::EXIT if (roles.exit || may_resume_streams()) && is_from_relay() => Ok(()),

@@ -225,9 +225,12 @@ async fn complete_handshakes(hop: Arc<impl Hop>) {
         for (pending, _, keys) in answers {
             let (circuit, position) = (pending.circuit, pending.request.position);
             match pending.resume_attempt {
-                Some(leases) => {
-                    tasks.spawn_control(serve_resume_attempt(hop.clone(), circuit, leases))
-                }
+                Some(leases) => tasks.spawn_control(serve_resume_attempt(
+                    hop.clone(),
+                    circuit,
+                    position,
+                    leases,
+                )),
                 None => tasks.spawn_control(hop.clone().serve_circuit(
                     circuit,
                     position,
@@ -245,7 +248,12 @@ async fn complete_handshakes(hop: Arc<impl Hop>) {
 
 /// Rejects new work. The data path resumes streams by itself, and closes a released circuit unless a
 /// stream is attached. A stream to an endpoint needs the circuit to be extended.
-async fn serve_resume_attempt(hop: Arc<impl Hop>, circuit: Circuit, leases: ResumeLeases) {
+async fn serve_resume_attempt(
+    hop: Arc<impl Hop>,
+    circuit: Circuit,
+    position: u8,
+    leases: ResumeLeases,
+) {
     let deadline = Instant::now() + RESUME_ATTEMPT_TIMEOUT;
     let message = tokio::select! {
         biased;
@@ -253,7 +261,7 @@ async fn serve_resume_attempt(hop: Arc<impl Hop>, circuit: Circuit, leases: Resu
         message = reject_streams(&circuit) => message,
     };
     match message {
-        Some(request @ ControlMessage::Extend { .. }) => {
+        Some(request @ ControlMessage::Extend { .. }) if position == position::EXIT => {
             if hop.get_server().admission.admit_forwarded_move(leases) {
                 return Box::pin(hop.extend_resume_attempt(circuit, request)).await;
             }

@@ -393,3 +393,30 @@ async fn a_refused_link_resets_no_streams_of_a_service_that_shares_its_port() {
     }
     open_stream().await.unwrap();
 }
+
+#[tokio::test]
+async fn a_middle_serves_as_a_detour_to_a_listed_exit_and_to_nothing_else() {
+    let mut network = Network::start().await;
+    network.relays[0].reload_with(|settings| settings.roles.middle = true);
+    let [detour, exit] = [0, 2].map(|index| network.relays[index].get_record());
+    let mut circuit = network.build_circuit(2).await;
+    let mut extend_to = async |record: &RelayRecord, address, purpose| {
+        run_with_timeout(circuit.extend_to(address, record.identity, &record.onion_key, purpose))
+            .await
+    };
+    let result = extend_to(&detour, detour.addresses[0], CircuitPurpose::Normal).await;
+    assert_eq!(
+        get_failure(result),
+        ExtendFailure::Refused(RefusalReason::Role)
+    );
+    extend_to(&detour, detour.addresses[0], CircuitPurpose::Detour)
+        .await
+        .unwrap();
+    let result = extend_to(&exit, network.echo_address, CircuitPurpose::Resume).await;
+    assert_eq!(get_failure(result), ExtendFailure::NotPermitted);
+    extend_to(&exit, exit.addresses[0], CircuitPurpose::Resume)
+        .await
+        .unwrap();
+    let stream = network.client.open_stream(&circuit, network.echo_address);
+    stream.await.unwrap().check_echo(100_000).await;
+}

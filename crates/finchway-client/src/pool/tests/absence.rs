@@ -1,9 +1,10 @@
 //! Which reports prove that a far end has lost its streams.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::HashSet, net::SocketAddr, sync::Arc, time::Duration};
 
 use finchway_directory::Role;
 use finchway_protocol::{
+    frame::CircuitPurpose,
     handshake::OnionPublicKey,
     identity::Identity,
     reason::{ExtendFailure, TeardownReason},
@@ -388,9 +389,7 @@ fn stream_whose_middles_cannot_reach_its_exit_resumes_over_that_of_another_strea
     }
 }
 
-/// A known issue. See `journal/bugs/n-partial-partition-resets-streams.md`.
 #[test]
-#[should_panic(expected = "the stream has not resumed")]
 fn only_stream_of_an_exit_resumes_although_its_three_middles_cannot_reach_it() {
     for _ in 0..10 {
         let mut simulation = Simulation::start([2, 200, 200]);
@@ -632,4 +631,47 @@ fn handshake_reply_that_is_read_after_a_pause_does_not_hide_a_stop() {
         simulation.streams[index].result,
         Some(Err(StreamError::ExitStopped))
     );
+}
+
+#[test]
+fn detour_around_silent_links_shows_the_guards_to_no_further_middle() {
+    for middle_count in [4, 200] {
+        let mut simulation = Simulation::start([2, middle_count, 200]);
+        let index = simulation.open_stream(0);
+        let exit = simulation.get_relays(index)[2];
+        simulation.fail_node(exit, SILENT);
+        simulation.routes.clear();
+        simulation.advance_time(15.0);
+        let collect_middles = |simulation: &Simulation| {
+            let circuits = simulation
+                .circuits
+                .values()
+                .filter(|circuit| circuit.order.purpose == CircuitPurpose::Resume);
+            HashSet::<_>::from_iter(circuits.map(|circuit| circuit.order.route.relays[1].identity))
+        };
+        let mut middles = HashSet::new();
+        for _ in 0..4 {
+            simulation.advance_time(1.0);
+            middles.extend(collect_middles(&simulation));
+        }
+        assert_eq!(middles.len(), 3);
+        simulation.link_delays = middles
+            .iter()
+            .map(|middle| ((*middle, exit), Duration::MAX))
+            .collect();
+        simulation.faults.clear();
+        simulation.advance_time(100.0);
+        assert!(
+            simulation.streams[index].is_open,
+            "middle_count {middle_count}"
+        );
+        assert!(middles.contains(&simulation.get_relays(index)[1]));
+        simulation.fail_node(exit, STOPPED);
+        simulation.link_delays.clear();
+        simulation.advance_time(5.0);
+        assert_eq!(
+            simulation.streams[index].result,
+            Some(Err(StreamError::ExitStopped))
+        );
+    }
 }
