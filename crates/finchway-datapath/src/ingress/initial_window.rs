@@ -47,6 +47,9 @@ const MAX_ISOLATED_FRACTION: f64 = 0.9;
 /// A stream is idle if its window is unused for this long, which covers a held request and a distant answer.
 pub(super) const IDLE_WINDOW_DELAY: Duration = Duration::from_secs(1);
 
+/// About the duration of a first flight on an unmeasured line.
+const MAX_IDLE_FLIGHT_COST: Duration = Duration::from_micros(15_500);
+
 const TIMESTAMP_OPTION_BYTES: usize = 12;
 
 /// Counts toward its downlink's sum until it is dropped. The default is for a local destination, and
@@ -95,6 +98,17 @@ impl Downlink {
     /// Returns how long a server's first flight occupies the downlink.
     pub fn compute_flight_duration(&self) -> Duration {
         Duration::from_secs_f64(to_wire_bytes(FIRST_FLIGHT_BYTES) / self.guess_rate())
+    }
+
+    /// Returns what a first flight counts toward a surge. Without load, a slow line admits as many
+    /// simultaneous ones as an unmeasured line. Under load, each would delay other streams by its duration.
+    pub fn compute_flight_cost(&self) -> Duration {
+        let duration = self.compute_flight_duration();
+        if self.get_budget().is_loaded {
+            duration
+        } else {
+            duration.min(MAX_IDLE_FLIGHT_COST)
+        }
     }
 
     /// The bound of a measured line is nearly twice as long, and leaves P4 no margin once it is reached.
@@ -228,6 +242,7 @@ mod tests {
     use std::time::Instant;
 
     use super::*;
+    use crate::ingress::downlink::{DelaySample, REPORT_INTERVAL};
 
     #[test]
     fn windows_shrink_while_earlier_ones_are_unused() {
@@ -257,6 +272,30 @@ mod tests {
                 window.byte_count
             );
         }
+    }
+
+    #[test]
+    fn a_first_flight_costs_a_slow_line_its_duration_only_under_load() {
+        let mut now = Instant::now();
+        let downlink = Downlink::new(1, now);
+        // 3 Mbit/s with a growing queue, and then no input.
+        let [loaded_cost, idle_cost] =
+            [(3750.0, 0.002), (0.0, 0.0)].map(|(wire_bytes, delay_step)| {
+                for index in 0..200 {
+                    now += REPORT_INTERVAL;
+                    let sample = DelaySample {
+                        is_link: true,
+                        delay: delay_step * f64::from(index),
+                        rate: 187_500.0,
+                        history: None,
+                    };
+                    downlink.report_input(0, wire_bytes, vec![sample; 2], now);
+                }
+                assert!(downlink.compute_flight_duration() > Duration::from_millis(35));
+                downlink.compute_flight_cost()
+            });
+        assert!(loaded_cost > Duration::from_millis(35), "{loaded_cost:?}");
+        assert!(idle_cost < Duration::from_millis(16), "{idle_cost:?}");
     }
 
     #[test]

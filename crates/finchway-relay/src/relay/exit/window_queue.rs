@@ -123,6 +123,7 @@ impl WindowQueue {
     /// Returns the window of a `circuit` without a recent connection to the same destination.
     fn reserve_first_window(&self, circuit: Holder) -> InitialWindow {
         let duration = self.downlink.compute_flight_duration();
+        let cost = self.downlink.compute_flight_cost();
         let (mut circuit_meters, now) = (self.circuit_meters.lock(), Instant::now().into_std());
         let meters = circuit_meters.get_or_insert_mut(circuit, || CircuitMeters {
             surge: RateMeter::new(MIN_ISOLATED_GAP, now),
@@ -133,12 +134,11 @@ impl WindowQueue {
         if meters.flood.get_rate(now) * duration.as_secs_f64() > FLOOD_FRACTION {
             return self.downlink.reserve_bounded_window(FLOOD_BOUND_FRACTION);
         }
-        let is_surge = duration.mul_f64(meters.surge.get_sum(now)) > MAX_CIRCUIT_FLIGHTS_DURATION
-            || {
-                let mut meter = self.first_connections.lock();
-                meter.record_amount(1.0, now);
-                duration.mul_f64(meter.get_sum(now)) > MAX_FIRST_FLIGHTS_DURATION
-            };
+        let is_surge = cost.mul_f64(meters.surge.get_sum(now)) > MAX_CIRCUIT_FLIGHTS_DURATION || {
+            let mut meter = self.first_connections.lock();
+            meter.record_amount(1.0, now);
+            cost.mul_f64(meter.get_sum(now)) > MAX_FIRST_FLIGHTS_DURATION
+        };
         if is_surge {
             // Waiting for other servers would break P3, and a first flight for each of them P4.
             self.downlink.reserve_bounded_window(SURGE_BOUND_FRACTION)
