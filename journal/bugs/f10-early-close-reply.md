@@ -185,3 +185,19 @@ Median longest gap of `wake-all` in ms, and the runs that break P4, in virtual t
   That option needs a memory cgroup, and gave `EOPNOTSUPP` on our host, so the idea is unconfirmed. A larger buffer and clamp alone left the server's window at 4,352 bytes.
 
 We did not retry a wait across circuits. A window is free again only once its server answers, so a silent server would delay other users' opens.
+
+## A measured slow line
+
+An independent model's test found that an idle exit with a measured 3 Mbit/s cut every single reply, as 0.2.0 does. One first flight takes 40 ms there, and so counted as a surge by itself.
+Without load, a flight now counts for at most what it takes on an unmeasured line.
+
+| Line, simultaneous fetches | Cut before | After, one run each |
+|---|--:|--:|
+| 3 Mbit/s, one | 16 of 16 | 0 of 8 |
+| 3 Mbit/s, three circuits | Not run | 0 of 24 |
+| 6 Mbit/s, two destinations | 8 of 16 | 0 of 16 |
+| 1 Mbit/s, one | Not run | 0 of 8 |
+
+**Test.** `a_first_flight_costs_a_slow_line_its_duration_only_under_load` uses a new function, so it could not run before.
+
+**Cost.** By calculation, such a flight delays other streams of an idle exit by 40 ms at 3 Mbit/s, and by 120 at 1. **Open:** a busy line keeps the old rule, because P3 applies there.

@@ -47,3 +47,7 @@ A model that wrote none of these checked them.
 | `one_faulty_server_fails_no_lookup_and_delays_only_the_first` | 416 queries instead of 20 at a server that responds with errors | It had required [a bug](n-error-response-causes-failover.md), but the replacement was **less strict**: nothing checked the delay. It now counts delayed lookups |
 | `address_of_a_dynamic_name_expires_with_its_ttl` | Replaced by a test on real processes | It contradicted the documented clipping of TTLs. The replacement is **narrower**: only open sessions |
 | The baseline of added latency, in both reports | Omits first answers | Stricter: the maximum of the old value and a second one |
+| `a_few_simultaneous_circuits_or_destinations_each_admit_a_first_flight_at_once` | Three circuits and two destinations instead of five and three | **Less strict**, and the old test was not wrong. It came with a draft that was reduced before both landed, because five first flights [lengthened the gaps](f10-early-close-reply.md#the-fifth-repair-three-first-flights-for-a-surge) of `wake-all`. Larger bursts remain an expected failure |
+| The expected failures for many silent hosts and for a short false delay | Must pass | As strict, and the second has five more cases |
+| `two_delayed_links_show_a_queue_that_the_median_hides` | Its samples have no history | Same assertions. It does not cover the comparison of means |
+| Two tests of blocked writers, and one of a small session's eviction | Their helpers have a new parameter | The same inputs and assertions |

@@ -50,4 +50,4 @@ A circuit whose first flights would take half of the line for seconds gets small
 
 **Tests.** `connections_of_one_circuit_to_many_silent_hosts_leave_another_a_first_flight` was the expected failure. `no_rate_of_one_circuits_pending_connections_shrinks_the_window_of_another` covers 12 to 250 a second.
 
-**Cost.** A flooding circuit's own answers start with 1 KiB. Below about 7 Mbit/s, one circuit's share and another's first flight can together exceed a surge. See also [F10](f10-early-close-reply.md#the-fifth-repair-three-first-flights-for-a-surge).
+**Cost.** A flooding circuit's own answers start with 1 KiB. On a busy line below about 7 Mbit/s, one circuit's share and another's first flight can together exceed a surge. See also [F10](f10-early-close-reply.md#the-fifth-repair-three-first-flights-for-a-surge).
