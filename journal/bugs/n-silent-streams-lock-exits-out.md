@@ -32,3 +32,11 @@ These still held the address's 128 connections for 3 to 5 minutes. A listener ca
 **Open.** Connections that request a circuit, or go to a relay, still count if the refused relay cannot find them: those of another exit or user at its address, or streams to a second port or address of the node.
 In the first case the abused exit itself still connects. `links_of_another_process_at_an_exits_address_do_not_block_its_link` is the expected failure.
 A limit per local address would fix the second case, but would be no limit on a host that answers for a whole prefix.
+
+## Endpoints with a list of clients: fixed
+
+Any circuit request, even a refused one, protected a link from eviction. Now only an authorized client does. `unauthorized_links_at_an_exits_address_do_not_block_its_link` is the former expected failure, whose links now even complete a handshake.
+
+An endpoint that admits everyone, and a relay, still cannot tell such links from their users'. The expected failure, and `streams_that_act_as_links_do_not_block_their_exits_link`, which needs a refusal, now use such an endpoint.
+
+**Cost.** An address that opens 128 connections within a client's round trip can evict its exit's new link before the authorization.

@@ -34,12 +34,12 @@ pub use self::authorization::AuthorizedClients;
 use self::stream_owners::StreamOwners;
 use crate::{
     AdmissionStatus, DaemonError,
-    admission::{Holder, Lease, LinkLeases},
+    admission::{Holder, LinkLeases},
     destination_pacer::DestinationPacer,
     position,
     server::{
-        Hop, HopOwner, Peer, Server, add_link, bind_listeners, connect_destination, open_stream,
-        retest_full_uplink, start_accepting,
+        Hop, HopOwner, Peer, PendingAuthorization, Server, add_link, bind_listeners,
+        connect_destination, open_stream, retest_full_uplink, start_accepting,
     },
 };
 
@@ -257,8 +257,8 @@ impl Hop for EndpointState {
         }
     }
 
-    /// An exit requests a circuit as soon as its link is open, so an older link without a request
-    /// is a stream of one of its clients.
+    /// An exit requests a circuit as soon as its link is open, so the oldest link without an authorized
+    /// client is a stranger's.
     async fn evict_unused_link(&self, address: Holder) -> bool {
         let is_unused = |entry: &&IncomingLink| {
             entry.source == address && !*entry.is_used.borrow() && !entry.link.is_closed()
@@ -309,14 +309,16 @@ impl Hop for EndpointState {
         circuit: Circuit,
         _: u8,
         transcript_hash: [u8; 32],
-        mut unauthorized: Option<Lease>,
+        mut unauthorized: Option<PendingAuthorization>,
     ) {
         let holder = Holder::create_unique();
         let mut deadline = Instant::now() + AUTHORIZATION_TIMEOUT;
         let mut client = None;
         loop {
             let event = if self.is_authorized(client.as_ref()) {
-                drop(unauthorized.take());
+                if let Some(authorization) = unauthorized.take() {
+                    authorization.record_success();
+                }
                 tokio::select! {
                     event = circuit.receive_event() => event.ok(),
                     () = self.reloaded.notified() => {

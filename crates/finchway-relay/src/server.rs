@@ -36,7 +36,7 @@ use tokio::{
 
 use self::{circuit::PendingHandshake, tasks::Tasks, tls_pacer::TlsPacer};
 pub use self::{
-    circuit::{Peer, add_link},
+    circuit::{Peer, PendingAuthorization, add_link},
     connection::{bind_listeners, remove_covered_addresses, start_accepting},
     destination::{connect_destination, lacks_ipv6_route, lacks_route, report_shortage},
     stream::open_stream,
@@ -45,7 +45,7 @@ pub use self::{
 };
 use crate::{
     AdmissionStatus, DaemonError,
-    admission::{Admission, Holder, Lease, LinkLeases, UplinkBound},
+    admission::{Admission, Holder, LinkLeases, UplinkBound},
     throttle::Throttle,
 };
 
@@ -98,13 +98,13 @@ pub trait Hop: Send + Sync + 'static {
     ) -> Result<(HopKeys, HandshakeReply), HandshakeError>;
 
     /// Answers the client's requests for as long as `circuit` ends at this node. `unauthorized`
-    /// is to be dropped once the client is authorized.
+    /// records when the client is authorized.
     fn serve_circuit(
         self: Arc<Self>,
         circuit: Circuit,
         position: u8,
         transcript_hash: [u8; 32],
-        unauthorized: Option<Lease>,
+        unauthorized: Option<PendingAuthorization>,
     ) -> impl Future<Output = ()> + Send;
 
     /// Answers `request`, an `Extend` on a circuit that a full node has admitted for a resume.

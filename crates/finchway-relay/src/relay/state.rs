@@ -33,9 +33,9 @@ use super::{
     uplink::SharedUplink,
 };
 use crate::{
-    admission::{Holder, Lease, LinkLeases},
+    admission::{Holder, LinkLeases},
     position,
-    server::{Hop, Peer, Server},
+    server::{Hop, Peer, PendingAuthorization, Server},
 };
 
 /// This long after the quota's exhaustion, a stream that remains only delivers what it has received.
@@ -227,7 +227,7 @@ impl Hop for RelayState {
         circuit: Circuit,
         position: u8,
         _: [u8; 32],
-        _: Option<Lease>,
+        _: Option<PendingAuthorization>,
     ) {
         self.server.demand_increased.notify_one();
         self.answer_requests(circuit, position, None).await;

@@ -16,7 +16,10 @@ use finchway_protocol::{
 use finchway_transport::{
     Circuit, CircuitAcceptor, CircuitEvent, Link, Permit, Reservation, tls::TlsStream,
 };
-use tokio::time::{Instant, sleep_until};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep_until},
+};
 
 use super::{
     Hop,
@@ -89,9 +92,6 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
     ) -> Result<Permit, RefusalReason> {
         let hop = self.hop.upgrade().ok_or(RefusalReason::ShuttingDown)?;
         hop.authorize_circuit(&self.peer, &request)?;
-        if let Some(is_used) = self.descriptor.is_used.take() {
-            is_used.send_replace(true);
-        }
         let server = hop.get_server();
         let result = server.admission.admit_circuit(&request, self.peer.holder);
         if result.is_ok()
@@ -142,7 +142,10 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
             request,
             circuit,
             resume_attempt: leases.resume_attempt,
-            unauthorized: leases.unauthorized,
+            unauthorized: leases.unauthorized.map(|lease| PendingAuthorization {
+                _lease: lease,
+                is_link_used: self.descriptor.is_used.clone(),
+            }),
             _backlog_lease: leases.handshake,
         });
         drop(queue);
@@ -189,11 +192,26 @@ impl<H: Hop> Reservation for CircuitPermit<H> {
     }
 }
 
+/// What a circuit to an endpoint holds until its client is authorized.
+pub struct PendingAuthorization {
+    _lease: Lease,
+    is_link_used: Option<watch::Sender<bool>>,
+}
+
+impl PendingAuthorization {
+    /// Protects the circuit's link from eviction.
+    pub fn record_success(self) {
+        if let Some(is_used) = self.is_link_used {
+            is_used.send_replace(true);
+        }
+    }
+}
+
 pub struct PendingHandshake {
     request: CreateRequest,
     circuit: Circuit,
     resume_attempt: Option<ResumeLeases>,
-    unauthorized: Option<Lease>,
+    unauthorized: Option<PendingAuthorization>,
     _backlog_lease: Lease,
 }
 

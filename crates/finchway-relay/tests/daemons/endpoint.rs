@@ -43,6 +43,13 @@ impl Fixture {
         Self::start_with(true).await
     }
 
+    async fn start_public() -> Self {
+        let mut fixture = Self::start_with(false).await;
+        fixture.settings.authorized_clients = AuthorizedClients::Everyone;
+        fixture.endpoint.reload(fixture.settings.clone()).unwrap();
+        fixture
+    }
+
     async fn start_with(testing_network: bool) -> Self {
         let (network, client_key) = (Network::start().await, IdentityKey::generate());
         let data_directory =
@@ -452,7 +459,7 @@ async fn idle_tls_connections_from_an_exits_address_do_not_block_its_link() {
 
 #[tokio::test]
 async fn streams_that_act_as_links_do_not_block_their_exits_link() {
-    let fixture = Fixture::start_with(false).await;
+    let fixture = Fixture::start_public().await;
     let (network, record) = (&fixture.network, &fixture.record);
     let (stream_circuit, mut other_stream) = network.open_echo_stream().await;
     let open_stream = || {
@@ -491,7 +498,15 @@ async fn streams_that_act_as_links_do_not_block_their_exits_link() {
 #[tokio::test]
 #[should_panic(expected = "the exit's address is locked out")]
 async fn links_of_another_process_at_an_exits_address_do_not_block_its_link() {
-    let fixture = Fixture::start_with(false).await;
+    assert_extends_beside_other_links(Fixture::start_public().await).await;
+}
+
+#[tokio::test]
+async fn unauthorized_links_at_an_exits_address_do_not_block_its_link() {
+    assert_extends_beside_other_links(Fixture::start_with(false).await).await;
+}
+
+async fn assert_extends_beside_other_links(fixture: Fixture) {
     let mut links = Vec::new();
     for _ in 0..128 {
         let socket = connect_node(fixture.settings.listen[0], None)
@@ -504,12 +519,12 @@ async fn links_of_another_process_at_an_exits_address_do_not_block_its_link() {
     assert!(result.is_ok(), "the exit's address is locked out");
 }
 
-/// The handshake is for another position and so is refused. A link without circuits needs no heartbeats.
+/// Creates a circuit and closes it. A link without circuits needs no heartbeats.
 async fn request_circuit(socket: TcpStream, endpoint: &RelayRecord) -> FrameStream {
     let connector = Connector::new(None);
     let tls = connector.connect_over(socket, endpoint.identity, Service::Link);
     let mut link = FrameStream::new(tls.await.unwrap());
-    let (_, handshake) = Initiator::start(&endpoint.identity, &endpoint.onion_key, 0).unwrap();
+    let (_, handshake) = Initiator::start(&endpoint.identity, &endpoint.onion_key, 3).unwrap();
     link.queue_frame(&Frame::Create {
         circuit_id: CircuitId(1),
         request: CreateRequest {
@@ -518,9 +533,13 @@ async fn request_circuit(socket: TcpStream, endpoint: &RelayRecord) -> FrameStre
             handshake,
         },
     });
-    let find_refusal =
-        link.find_frame(|frame| matches!(frame, Frame::Refused { .. }).then_some(()));
-    run_with_timeout(find_refusal).await.unwrap();
+    let find_reply = link.find_frame(|frame| matches!(frame, Frame::Created { .. }).then_some(()));
+    run_with_timeout(find_reply).await.unwrap();
+    link.queue_frame(&Frame::Destroy {
+        circuit_id: CircuitId(1),
+        report: Default::default(),
+    });
+    link.flush_frames().await.unwrap();
     link
 }
 
