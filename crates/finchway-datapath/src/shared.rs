@@ -131,7 +131,7 @@ impl Shared {
         *self.resume_timeout.lock()
     }
 
-    /// While `is_exhausted`, a far end gives up each detached stream and reads nothing from its server.
+    /// While `is_exhausted`, a far end gives up each detached stream and reads slowly from its server.
     pub fn set_quota_exhausted(&self, is_exhausted: bool) {
         self.is_quota_exhausted
             .store(is_exhausted, Ordering::Relaxed);

@@ -28,6 +28,10 @@ const MIN_RESEND_BUFFER: usize = ACKNOWLEDGEMENT_THRESHOLD as usize;
 /// The time of the line that discarded input may take in each 200 ms, for all streams together.
 const DISCARD_SECONDS: f64 = 0.05;
 
+/// Replaces the rate in bytes per second once the quota is used up. Discarding cannot stop, because
+/// a server that is blocked in a write would never read what it is owed.
+const EXHAUSTED_QUOTA_RATE: f64 = 256e3;
+
 impl Engine {
     /// Sends the announcements and the requests, and opens the windows, that are due.
     pub(super) fn serve_ingress(&mut self) {
@@ -139,9 +143,12 @@ impl Engine {
             return;
         }
         self.draining_streams.insert(key);
-        let limit = self.egress.get_shard_rate() as f64 * DISCARD_SECONDS;
+        let mut rate = self.egress.get_shard_rate() as f64;
+        if self.shared.is_quota_exhausted() {
+            rate = rate.min(EXHAUSTED_QUOTA_RATE);
+        }
+        let limit = rate * DISCARD_SECONDS;
         let limit = (limit as usize).div_ceil(self.draining_streams.len());
-        let limit = (!self.shared.is_quota_exhausted()).then_some(limit);
         let stream = &mut *self.streams[key];
         if let byte_count @ 1.. = stream.update_drain(&mut self.read_buffer, limit, self.now)
             && let Some(connection) = &stream.connection

@@ -432,9 +432,7 @@ impl Engine {
         }
         self.drain_stream(key);
         let stream = &mut *self.streams[key];
-        if stream.has_drain_timed_out(now)
-            || (is_quota_exhausted && stream.is_drain_deadlocked(now))
-        {
+        if stream.has_drain_timed_out(now) {
             return self.evict_stream(key, EvictionReason::DrainTimeout);
         }
         if self.is_resetting_streams && stream.update_shutdown(now) {

@@ -281,7 +281,7 @@ fn exhaust_quota_during_drain() -> Case {
 }
 
 #[test]
-fn exit_without_quota_reads_nothing_from_a_server_and_resets_it_within_a_minute() {
+fn exit_without_quota_reads_slowly_from_a_server_and_keeps_its_data() {
     let mut case = exhaust_quota_during_drain();
     let exit = case.network.nodes[EXIT].shared.clone();
     get_server(&mut case).write_limit = usize::MAX;
@@ -289,9 +289,10 @@ fn exit_without_quota_reads_nothing_from_a_server_and_resets_it_within_a_minute(
     run_for(&mut case, 10 * SECOND);
     // The links' heartbeats count too.
     let byte_count = exit.sum_statistics().received_bytes - initial_bytes;
-    assert!(byte_count < 20_000, "{byte_count}");
+    assert!((100_000..700_000).contains(&byte_count), "{byte_count}");
+    run_for(&mut case, 120 * SECOND);
     assert_eq!(exit.get_load().stream_count, 1);
-    run_for(&mut case, 55 * SECOND);
+    (0..13).for_each(|_| run_for(&mut case, 60 * SECOND));
     assert_eq!(exit.get_load().stream_count, 0);
 }
 

@@ -173,7 +173,7 @@ impl DataPath {
         self.0.inboxes.shared.set_resume_timeout(resume_timeout);
     }
 
-    /// While `is_exhausted`, a far end gives up each detached stream and reads nothing from its server.
+    /// While `is_exhausted`, a far end gives up each detached stream and reads slowly from its server.
     pub fn set_quota_exhausted(&self, is_exhausted: bool) {
         self.0.inboxes.shared.set_quota_exhausted(is_exhausted);
     }

@@ -121,23 +121,15 @@ impl StreamState {
 
     /// Discards the input of a stream whose other end takes none, and records its output's progress.
     /// Returns the byte count, which is at most `paced_limit` if the input crosses the downlink.
-    /// With a `paced_limit` of `None`, nothing is read.
-    pub fn update_drain(
-        &mut self,
-        buffer: &mut [u8],
-        paced_limit: Option<usize>,
-        now: Instant,
-    ) -> usize {
+    pub fn update_drain(&mut self, buffer: &mut [u8], paced_limit: usize, now: Instant) -> usize {
         let (Some(drain), Some(connection)) = (&mut self.drain, &mut self.connection) else {
             return 0;
         };
-        let limit = paced_limit.map_or(0, |paced_limit| {
-            if connection.get_flow().is_none() || connection.socket.has_loopback_peer() {
-                MAX_DISCARDED_BYTES_PER_VISIT
-            } else {
-                paced_limit.min(ENDLESS_WRITER_BYTES.saturating_sub(drain.discarded_bytes))
-            }
-        });
+        let limit = if connection.get_flow().is_none() || connection.socket.has_loopback_peer() {
+            MAX_DISCARDED_BYTES_PER_VISIT
+        } else {
+            paced_limit.min(ENDLESS_WRITER_BYTES.saturating_sub(drain.discarded_bytes))
+        };
         let byte_count = connection.discard_input(buffer, limit);
         drain.discarded_bytes += byte_count;
         self.needs_socket_reset |= byte_count > 0;
@@ -168,12 +160,6 @@ impl StreamState {
     /// Returns whether received data has waited without progress for as long as a full exit allows.
     pub fn is_drain_expendable(&self, now: Instant) -> bool {
         (self.drain.as_ref()).is_some_and(|drain| now - drain.last_progress_at >= RESUME_WINDOW)
-    }
-
-    /// Like [`Self::is_drain_expendable`], if the server may be blocked in a write that this node does not read.
-    pub fn is_drain_deadlocked(&self, now: Instant) -> bool {
-        self.is_drain_expendable(now)
-            && (self.connection.iter()).any(|connection| connection.socket.count_unread_bytes() > 0)
     }
 
     /// Ends the stream of a client that shuts down once its socket holds no data, so that the reset
