@@ -32,6 +32,9 @@ pub const PACKET_HEADER_BYTES: usize = 66;
 /// Ticks continue for this long after a write last waited for a rate limit.
 const TICK_HOLD_DURATION: Duration = Duration::from_millis(10);
 
+/// Above this mean queueing delay of all links, a full socket window is attributed to the uplink.
+const MIN_BLOCKING_DELAY: Duration = Duration::from_millis(20);
+
 /// What a scheduler flow takes its bytes from.
 #[derive(Clone, Copy)]
 pub(crate) enum FlowOwner {
@@ -272,7 +275,12 @@ impl Egress {
             socket.refresh_sample(&self.uplink, now);
         }
         match socket.window.compute_granted_bytes(urgency, now) {
-            0 => Err(socket.window.schedule_retry(now)),
+            0 => {
+                if self.meter.delay > MIN_BLOCKING_DELAY {
+                    self.uplink.record_blocked_write(now);
+                }
+                Err(socket.window.schedule_retry(now))
+            }
             granted_bytes => Ok(granted_bytes.min(allowed_bytes)),
         }
     }

@@ -4,6 +4,7 @@
 //! in the event loop iteration in which the request arrives.
 
 mod ceiling;
+mod overload_hold;
 mod pool;
 mod rules;
 
@@ -25,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 pub use self::pool::{Holder, Lease, Pool};
-use self::{ceiling::Ceiling, rules::Resources};
+use self::{ceiling::Ceiling, overload_hold::OverloadHold, rules::Resources};
 use crate::{DaemonError, position};
 
 const MIN_UNRESERVED_DESCRIPTORS: usize = 16;
@@ -120,6 +121,7 @@ pub struct Admission {
     data_path: DataPath,
     /// Stays locked until the circuit that it has admitted has its lease.
     ceiling: Mutex<Ceiling>,
+    overload_hold: Mutex<OverloadHold>,
     /// The result of the latest uplink test. It applies while the estimator has no capacity.
     tested_bound: Mutex<UplinkBound>,
     is_testing_uplink: AtomicBool,
@@ -156,6 +158,7 @@ impl Admission {
         Ok(Self {
             data_path,
             ceiling: Mutex::new(ceiling),
+            overload_hold: Mutex::default(),
             tested_bound: Mutex::new(UplinkBound::AtLeast(0)),
             is_testing_uplink: AtomicBool::new(false),
             tested_rate: AtomicU64::new(u64::MAX),
@@ -220,8 +223,12 @@ impl Admission {
         request: &CreateRequest,
         peer: Holder,
     ) -> Result<CircuitLeases, RefusalReason> {
-        let resources = self.get_resources();
-        if let Some(reason) = resources.find_overload() {
+        let mut resources = self.get_resources();
+        if request.purpose != CircuitPurpose::Normal {
+            // Its streams have been admitted, and the backlog of their fault may be what fills the uplink.
+            resources.saturated_rate = None;
+        }
+        if let Some(reason) = self.find_overload(&resources) {
             return Err(reason);
         }
         // Only a guard can tell clients apart. Limiting a relay's share would refuse all the
@@ -467,8 +474,8 @@ impl Admission {
             resources.serves_streams && resources.descriptor_count + 3 > stream_capacity;
         let has_only_reserved_slots =
             !(self.ceiling.lock()).has_free_slot(self.circuits.get_whole_count(), Instant::now());
-        let refusal_reason = resources
-            .find_overload()
+        let refusal_reason = self
+            .find_overload(&resources)
             .or((resources.circuit_count >= normal_capacity).then_some(reason))
             .or(has_only_reserved_slots.then_some(RefusalReason::MaxCircuits))
             .or((resources.descriptor_count >= incoming_capacity).then_some(incoming_reason))
@@ -507,6 +514,10 @@ impl Admission {
         (capacity + reserve, reason)
     }
 
+    fn find_overload(&self, resources: &Resources) -> Option<RefusalReason> {
+        (self.overload_hold.lock()).find_overload(resources, Instant::now())
+    }
+
     fn is_full_of_streams(&self, resources: &Resources) -> bool {
         resources
             .compute_flow_capacity()
@@ -524,6 +535,7 @@ impl Admission {
         }
         Resources {
             load,
+            saturated_rate: self.data_path.get_uplink().get_saturated_rate(),
             circuit_count: self.get_circuit_count(),
             open_circuit_count: self.circuits.get_lease_count(),
             serves_streams: self.serves_streams.load(Relaxed),

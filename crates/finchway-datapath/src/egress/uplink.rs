@@ -86,6 +86,16 @@ impl Uplink {
         state.bandwidth_rate.into_iter().chain(capacity).min()
     }
 
+    /// Returns whether the capacity is unknown, and more load could measure it.
+    pub fn can_measure_capacity(&self) -> bool {
+        self.kind == SchedulerKind::Paced && self.get_capacity().is_none()
+    }
+
+    /// See [`RateController::get_saturated_rate`].
+    pub fn get_saturated_rate(&self) -> Option<u64> {
+        self.state.lock().controller.get_saturated_rate()
+    }
+
     /// See [`RateController::has_filled_link`].
     pub fn has_filled_link(&self) -> bool {
         self.state.lock().controller.has_filled_link()
@@ -156,7 +166,13 @@ impl Uplink {
         if now - state.updated_at >= TICK / 2 {
             self.update_rates(state, now);
         }
-        state.pacer.check_write(urgency, now)
+        (state.pacer.check_write(urgency, now))
+            .inspect_err(|_| state.controller.record_blocked_write(now))
+    }
+
+    /// See [`RateController::record_blocked_write`].
+    pub(super) fn record_blocked_write(&self, now: Instant) {
+        self.state.lock().controller.record_blocked_write(now);
     }
 
     /// If the caller must time its next write, of `byte_count` bytes, returns the bytes since the
@@ -166,8 +182,9 @@ impl Uplink {
         let start_bytes = state.pacer.get_charged_bytes();
         let end_bytes = start_bytes + byte_count as u64;
         (end_bytes >= state.next_sample_bytes).then(|| {
+            let rate = state.controller.get_sampled_rate();
             state.next_sample_bytes =
-                end_bytes + MIN_SAMPLE_DISTANCE_BYTES.max(self.get_rate() / SAMPLES_PER_SECOND);
+                end_bytes + MIN_SAMPLE_DISTANCE_BYTES.max(rate / SAMPLES_PER_SECOND);
             start_bytes - std::mem::replace(&mut state.previous_sample_bytes, start_bytes)
         })
     }

@@ -193,12 +193,16 @@ impl Engine {
         let quantum = selection
             .map_or(0, |(_, quantum)| quantum)
             .max(MIN_DESTINATION_WRITE);
-        let limit = if self.egress.bypasses_uplink(socket) {
+        let bypasses_uplink = self.egress.bypasses_uplink(socket);
+        let limit = if bypasses_uplink {
             granted_bytes.min(IO_BUFFER_SIZE)
         } else {
             limit.min(quantum)
         };
         let byte_count = self.write_stream_data(key, limit.max(MIN_DESTINATION_WRITE));
+        if urgency == Urgency::Interactive && !bypasses_uplink {
+            self.statistics.unmetered_interactive_bytes += byte_count;
+        }
         let stream = &self.streams[key];
         let flow = stream.connection.as_ref().and_then(Connection::get_flow);
         let backlog = match stream.receiver.get_undelivered_bytes() {

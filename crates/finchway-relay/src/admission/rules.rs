@@ -41,6 +41,8 @@ const STREAM_MEMORY_PERCENT: u64 = 80;
 #[derive(Clone, Copy, Debug)]
 pub struct Resources {
     pub load: Load,
+    /// The throughput of an uplink that is full, whose capacity may be unknown or outdated.
+    pub saturated_rate: Option<u64>,
     /// A standby counts as a tenth here, and in full in `open_circuit_count`.
     pub circuit_count: usize,
     pub open_circuit_count: usize,
@@ -96,8 +98,8 @@ impl Resources {
             uplink_capacity,
             ..
         } = self.load;
-        let max_rate =
-            uplink_capacity.map_or(u64::MAX, |rate| rate / 100 * MAX_INTERACTIVE_PERCENT);
+        let max_rate = (uplink_capacity.into_iter().chain(self.saturated_rate).min())
+            .map_or(u64::MAX, |rate| rate / 100 * MAX_INTERACTIVE_PERCENT);
         if self.descriptor_count >= self.max_descriptors {
             Some(RefusalReason::Descriptors)
         } else if event_loop_lag > MAX_EVENT_LOOP_LAG {
@@ -161,7 +163,10 @@ fn compute_socket_capacity(memory_bytes: u64, descriptor_count: usize) -> (usize
 
 #[cfg(test)]
 mod tests {
+    use std::time::Instant;
+
     use super::*;
+    use crate::admission::OverloadHold;
 
     const IDLE: Resources = Resources {
         load: Load {
@@ -173,6 +178,7 @@ mod tests {
             uplink_capacity: None,
             stream_count: 0,
         },
+        saturated_rate: None,
         circuit_count: 0,
         open_circuit_count: 0,
         serves_streams: true,
@@ -235,6 +241,41 @@ mod tests {
             resources.find_overload(),
             Some(RefusalReason::InteractiveLoad)
         );
+    }
+
+    #[test]
+    fn saturated_rate_replaces_an_unknown_or_outdated_capacity() {
+        for uplink_capacity in [None, Some(2_500_000)] {
+            let mut resources = IDLE;
+            resources.load.uplink_capacity = uplink_capacity;
+            resources.saturated_rate = Some(250_000);
+            for (rate, expected) in [
+                (100_000, None),
+                (200_000, Some(RefusalReason::InteractiveLoad)),
+            ] {
+                resources.load.interactive_rate = rate;
+                resources.load.sustained_interactive_rate = rate;
+                assert_eq!(resources.find_overload(), expected);
+            }
+        }
+    }
+
+    #[test]
+    fn full_uplink_keeps_refusing_through_a_dip_of_its_low_rate_share() {
+        let (mut hold, mut resources, start) = (OverloadHold::default(), IDLE, Instant::now());
+        resources.saturated_rate = Some(100_000);
+        for (seconds, percent, is_refused) in [
+            (0, 50, false),
+            (1, 80, true),
+            (9, 50, true),
+            (10, 30, false),
+            (22, 50, false),
+        ] {
+            resources.load.interactive_rate = 1000 * percent;
+            resources.load.sustained_interactive_rate = 1000 * percent;
+            let reason = hold.find_overload(&resources, start + Duration::from_secs(seconds));
+            assert_eq!(reason.is_some(), is_refused, "{percent}% at {seconds} s");
+        }
     }
 
     #[test]

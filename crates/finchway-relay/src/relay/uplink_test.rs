@@ -1,4 +1,4 @@
-//! Measures the uplink with padding when idle circuits or TLS handshakes outgrow the rate that it has delivered.
+//! Measures the uplink with padding when idle circuits, low-rate traffic or TLS handshakes outgrow the rate that it has delivered.
 //!
 //! A fast uplink proves itself within a few round trips. A slow one saturates, and the capacity
 //! that the estimator then reports limits admission.
@@ -24,9 +24,20 @@ const TEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// It limits circuits only if the estimator has confirmed no capacity by the timeout.
 const PLATEAU_DURATION: Duration = Duration::from_millis(300);
 
+/// Less low-rate traffic than this, in bytes per second, starts no test. It fits an uplink of 1 Mbit/s.
+const MIN_INTERACTIVE_RATE: u64 = 64_000;
+
+/// A test must send this multiple of the low-rate traffic, and repeats when that has doubled. The
+/// estimate is no proof here: it starts at 4 Mbit/s, and short bursts raise it beyond a shaper's rate.
+const INTERACTIVE_HEADROOM_FACTOR: u64 = 4;
+
+/// A test's throughput is averaged over at least this time, so that buffers add little to it.
+const MIN_THROUGHPUT_DURATION: Duration = Duration::from_secs(1);
+
 impl RelayState {
     pub async fn test_uplink_on_demand(self: Arc<Self>) {
         let (mut tested_rate, mut tested_at) = (0, Instant::now());
+        let (mut tested_throughput, mut throughput_tested_at) = (0, Instant::now());
         loop {
             self.server.admission.set_tested_rate(tested_rate);
             self.server.demand_increased.notified().await;
@@ -34,11 +45,48 @@ impl RelayState {
             let is_tested = required_rate <= tested_rate && tested_at.elapsed() < RESULT_LIFETIME;
             if !is_tested && self.is_rate_uncertain(required_rate) {
                 (tested_rate, tested_at) = (HEADROOM_FACTOR * required_rate, Instant::now());
-                self.server.admission.set_testing(true);
-                let _ = timeout(TEST_TIMEOUT, self.measure_uplink(tested_rate)).await;
-                self.server.admission.set_testing(false);
+                self.run_test(|| self.is_rate_uncertain(tested_rate)).await;
+            }
+            if let Some(throughput) = self.compute_required_throughput()
+                && (throughput > 2 * tested_throughput
+                    || throughput_tested_at.elapsed() > RESULT_LIFETIME)
+            {
+                (tested_throughput, throughput_tested_at) = (throughput, Instant::now());
+                self.test_throughput(throughput).await;
             }
         }
+    }
+
+    fn compute_required_throughput(&self) -> Option<u64> {
+        let data_path = &self.server.data_path;
+        let settings = self.settings.read();
+        let mut addresses = settings.listen.iter().chain(&settings.advertised_addresses);
+        // The links of a network on one host do not cross the uplink.
+        if addresses.all(|address| address.ip().is_loopback()) {
+            return None;
+        }
+        let load = data_path.get_load();
+        let rate = load.interactive_rate.min(load.sustained_interactive_rate);
+        (rate >= MIN_INTERACTIVE_RATE && data_path.get_uplink().can_measure_capacity())
+            .then_some(INTERACTIVE_HEADROOM_FACTOR * rate)
+    }
+
+    async fn test_throughput(&self, throughput: u64) {
+        let data_path = &self.server.data_path;
+        let (initial_bytes, started_at) = (data_path.get_status().sent_bytes, Instant::now());
+        let is_uncertain = || {
+            let sent_bytes = data_path.get_status().sent_bytes - initial_bytes;
+            let duration = started_at.elapsed().max(MIN_THROUGHPUT_DURATION);
+            (sent_bytes as f64) < throughput as f64 * duration.as_secs_f64()
+                && data_path.get_uplink().can_measure_capacity()
+        };
+        self.run_test(is_uncertain).await;
+    }
+
+    async fn run_test(&self, is_uncertain: impl Fn() -> bool) {
+        self.server.admission.set_testing(true);
+        let _ = timeout(TEST_TIMEOUT, self.measure_uplink(is_uncertain)).await;
+        self.server.admission.set_testing(false);
     }
 
     fn is_rate_uncertain(&self, rate: u64) -> bool {
@@ -46,10 +94,10 @@ impl RelayState {
         uplink.get_rate() < rate && uplink.get_capacity().is_none()
     }
 
-    async fn measure_uplink(&self, rate: u64) {
+    async fn measure_uplink(&self, is_uncertain: impl Fn() -> bool) {
         let uplink = self.server.data_path.get_uplink();
         let (mut plateau_rate, mut grown_at, mut is_full) = (0, Instant::now(), false);
-        while self.is_rate_uncertain(rate) {
+        while is_uncertain() {
             let estimate = uplink.get_rate();
             if estimate > plateau_rate + plateau_rate / 2 {
                 (plateau_rate, grown_at, is_full) = (estimate, Instant::now(), false);

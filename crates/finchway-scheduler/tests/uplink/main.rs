@@ -5,6 +5,7 @@
 mod capacity;
 mod checks;
 mod flow_queues;
+mod overload;
 mod simulation;
 
 use std::time::Duration;

@@ -1,0 +1,80 @@
+//! A line that is full although its capacity is unknown, or far below the estimate.
+
+use crate::simulation::{MBIT, Simulation};
+
+fn create_settled_lines(link_mbit: f64) -> impl Iterator<Item = Simulation> {
+    (0..5).map(move |seed| {
+        let mut line = Simulation::new(link_mbit, 20, seed);
+        line.run_until_settled();
+        line
+    })
+}
+
+/// Samples and reports blocked writes as egress does. Returns the milliseconds with a saturated rate.
+fn run_with_demand(
+    line: &mut Simulation,
+    seconds: u32,
+    get_demand: impl Fn(&Simulation) -> f64,
+) -> u32 {
+    let mut saturated_ms = 0;
+    for _ in 0..1000 * seconds {
+        let demand = get_demand(line);
+        let sender = &mut line.senders[0];
+        sender.offered_rate = demand;
+        if demand > sender.pacing_rate {
+            sender.controller.record_blocked_write(line.now);
+        }
+        saturated_ms += u32::from(sender.controller.get_saturated_rate().is_some());
+        line.write_bytes = (sender.controller.get_sampled_rate() as f64 / 1000.0).max(2200.0);
+        line.run_steps(1);
+    }
+    saturated_ms
+}
+
+#[test]
+fn saturated_rate_follows_a_slower_line_at_once_and_expires_with_the_load() {
+    for mut line in create_settled_lines(20.0) {
+        line.link_rate = 5.0 * MBIT;
+        run_with_demand(&mut line, 5, |_| 6.0 * MBIT);
+        let rate = line.senders[0].controller.get_saturated_rate().unwrap() as f64;
+        assert!((3.5..5.5).contains(&(rate / MBIT)), "{rate}");
+        assert!(line.get_capacity().unwrap() > 10.0 * MBIT);
+
+        run_with_demand(&mut line, 13, |_| MBIT);
+        assert_eq!(line.senders[0].controller.get_saturated_rate(), None);
+    }
+}
+
+#[test]
+fn one_slow_peer_does_not_saturate_the_uplink() {
+    for seed in 0..5 {
+        let mut line = Simulation::new(2.0, 20, seed);
+        line.has_single_queued_link = true;
+        assert_eq!(run_with_demand(&mut line, 20, |_| 3.0 * MBIT), 0);
+    }
+}
+
+#[test]
+fn foreign_delay_neither_saturates_the_uplink_nor_replaces_its_estimate() {
+    for mut line in create_settled_lines(100.0) {
+        for (delay_seconds, seconds) in [(0.0, 62), (0.5, 1), (0.0, 5), (0.1, 30), (0.0, 5)] {
+            line.extra_delay_seconds = delay_seconds;
+            let saturated_ms = run_with_demand(&mut line, seconds, |_| 2.0 * MBIT);
+            // The first period lets the saturation by the initial load expire.
+            assert!(seconds == 62 || saturated_ms == 0);
+        }
+        assert!(line.senders[0].controller.get_rate() as f64 > 90.0 * MBIT);
+    }
+}
+
+#[test]
+fn estimate_follows_a_line_that_falls_to_a_hundredth_under_window_limited_load() {
+    for mut line in create_settled_lines(100.0) {
+        run_with_demand(&mut line, 3, |_| 1000.0);
+        (line.link_rate, line.fifo_seconds, line.jitter_seconds) = (MBIT, 2.0, 0.01);
+        let fill_window = |line: &Simulation| (1000.0 * (25_000.0 - line.queued_bytes)).max(1.0);
+        run_with_demand(&mut line, 20, fill_window);
+        let rate = line.senders[0].controller.get_rate() as f64;
+        assert!((0.5..1.5).contains(&(rate / MBIT)), "{rate}");
+    }
+}
