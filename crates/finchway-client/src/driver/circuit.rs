@@ -69,7 +69,10 @@ impl CircuitTask {
         // An unfinished circuit is closed at once, also if the build is cancelled, because it
         // occupies capacity that the next attempt may need.
         let mut circuit = scopeguard::guard(circuit, |circuit| circuit.close());
-        let mut permit = None;
+        let mut permit = match is_exempt {
+            true => None,
+            false => self.request_window.acquire_initial_permit().await,
+        };
         for position in first_position..self.order.route.get_hop_count() {
             let handshake = self.extend_circuit(&mut circuit, position, &mut is_resume_only);
             let extension = self.run_handshake(position, handshake);

@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
-    time::sleep,
+    time::{Instant, sleep, timeout_at},
 };
 
 use super::message::detect_stall;
@@ -23,10 +24,15 @@ const SLOW_UPLINK_DELAY: Duration = Duration::from_millis(400);
 const MAX_EXTENSION_COUNT: usize = 6;
 /// A silent relay holds up the other builds for at most this long.
 const EXTENSION_TIMEOUT: Duration = Duration::from_secs(1);
+/// A slow uplink shows only after a round trip. So that limit also applies for this long at the start of a
+/// burst, at most once in this interval.
+const MEASUREMENT_DURATION: Duration = Duration::from_millis(300);
+const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct RequestWindow {
     requests: Semaphore,
     extensions: Semaphore,
+    measurement_start_time: Mutex<Option<Instant>>,
 }
 
 impl RequestWindow {
@@ -34,6 +40,7 @@ impl RequestWindow {
         Self {
             requests: Semaphore::new(MAX_REQUEST_COUNT),
             extensions: Semaphore::new(MAX_EXTENSION_COUNT),
+            measurement_start_time: Mutex::new(None),
         }
     }
 
@@ -50,6 +57,22 @@ impl RequestWindow {
         detect_stall(ANSWER_TIMEOUT, request, || drop(permit)).await
     }
 
+    /// Returns a permit for [`Self::run_extension`], unless none becomes free during a burst's measurement.
+    pub async fn acquire_initial_permit(&self) -> Option<SemaphorePermit<'_>> {
+        if let Ok(permit) = self.extensions.try_acquire() {
+            return Some(permit);
+        }
+        let deadline = {
+            let mut start_time = self.measurement_start_time.lock();
+            start_time.take_if(|time| time.elapsed() >= MEASUREMENT_INTERVAL);
+            *start_time.get_or_insert_with(Instant::now) + MEASUREMENT_DURATION
+        };
+        timeout_at(deadline, self.extensions.acquire())
+            .await
+            .ok()?
+            .ok()
+    }
+
     /// Runs `extension` once the window has room. The build keeps `permit` for its next hop.
     pub async fn run_extension<'a, T>(
         &'a self,
@@ -58,9 +81,13 @@ impl RequestWindow {
         has_uplink_become_slow: impl Fn() -> bool,
     ) -> T {
         if permit.is_none() && has_uplink_become_slow() {
-            *permit = self.extensions.acquire().await.ok();
+            *permit = self
+                .extensions
+                .acquire()
+                .await
+                .ok()
+                .filter(|_| has_uplink_become_slow());
         }
-        permit.take_if(|_| !has_uplink_become_slow());
         detect_stall(EXTENSION_TIMEOUT, extension, || *permit = None).await
     }
 }
@@ -69,7 +96,7 @@ impl RequestWindow {
 mod tests {
     use std::sync::Arc;
 
-    use tokio::{task::JoinSet, time::Instant};
+    use tokio::task::JoinSet;
 
     use super::*;
 
@@ -99,6 +126,20 @@ mod tests {
         ] {
             let expected = expected.map(|time| [time; 6]).concat();
             assert_eq!(measure_start_times(round_trip_ms, is_slow).await, expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn seventh_build_waits_for_one_measurement_in_each_interval() {
+        let (window, mut permits) = (RequestWindow::new(), Vec::new());
+        for _ in 0..2 {
+            let start_time = Instant::now();
+            for expected_ms in [0, 0, 0, 0, 0, 0, 300, 300] {
+                permits.push(window.acquire_initial_permit().await);
+                assert_eq!(start_time.elapsed().as_millis(), expected_ms);
+            }
+            permits.clear();
+            sleep(MEASUREMENT_INTERVAL).await;
         }
     }
 
