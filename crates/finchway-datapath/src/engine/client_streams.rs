@@ -154,15 +154,21 @@ impl Engine {
             && attachment.first_message.is_some()
             && channel.get_backlog() == Backlog::Ready;
         let link_delay = (self.egress.get_sample(channel.socket_index)).compute_queue_delay();
-        if let Some(multiplexer) = channel.get_multiplexer()
-            && let Some(event) = stream.traffic.poll_blocking(
-                !is_move_unsent
-                    && (multiplexer.monitor.prober).has_bulk_queue(self.now - 2 * link_delay),
-                multiplexer.monitor.prober.get_last_bulk_input_time(),
-                stream.sender.get_unsent_bytes(),
-                client.is_awaiting_confirmation(),
-            )
-        {
+        let has_credit = channel.get_backlog() != Backlog::Blocked;
+        let Some(prober) = channel.get_multiplexer().map(|end| &end.monitor.prober) else {
+            return;
+        };
+        let last_bulk_input_at = prober.get_last_bulk_input_time();
+        // An upload's credit and reply wait behind other streams' downloads too.
+        let is_behind_downloads = has_credit
+            && prober.is_receiving_bulk()
+            && stream.traffic.is_absent_from_input(last_bulk_input_at);
+        if let Some(event) = stream.traffic.poll_blocking(
+            !is_move_unsent && prober.has_bulk_queue(self.now - 2 * link_delay),
+            last_bulk_input_at,
+            stream.sender.get_unsent_bytes(),
+            client.is_awaiting_confirmation() || is_behind_downloads,
+        ) {
             self.effects
                 .push_back(Effect::Stream(client.create_update(event)));
         }

@@ -87,7 +87,7 @@ impl Engine {
             && let Some(&stream) = multiplexer.streams.get(&id)
         {
             let traffic = &mut self.streams[stream].traffic;
-            traffic.record_cell_boundary(has_filled_cell);
+            traffic.record_cell_boundary(has_filled_cell, self.now);
         }
     }
 

@@ -43,6 +43,8 @@ pub(crate) struct StreamTraffic {
     is_reported: bool,
     /// The latest received data filled its cell, so the sender probably had more.
     expects_data: bool,
+    /// When the stream last received data, or else was created.
+    received_at: Instant,
     /// [`StreamEvent::Blocked`] is in effect for the current attachment.
     is_blocked: bool,
 }
@@ -67,6 +69,7 @@ impl StreamTraffic {
             last_event: None,
             is_reported: false,
             expects_data: false,
+            received_at: now,
             is_blocked: false,
         }
     }
@@ -75,8 +78,13 @@ impl StreamTraffic {
         (self.is_reported, self.is_blocked) = (false, false);
     }
 
-    pub fn record_cell_boundary(&mut self, has_filled_cell: bool) {
-        self.expects_data = has_filled_cell;
+    pub fn record_cell_boundary(&mut self, has_filled_cell: bool, now: Instant) {
+        (self.expects_data, self.received_at) = (has_filled_cell, now);
+    }
+
+    /// Returns whether the bulk cells up to `last_bulk_input_at` have long had no data of this stream.
+    pub fn is_absent_from_input(&self, last_bulk_input_at: Option<Instant>) -> bool {
+        last_bulk_input_at.is_some_and(|time| time - self.received_at > MAX_ABSENCE_DURATION)
     }
 
     /// Records `byte_count` bytes of data that were received or sent in a cell of `demand`.
@@ -175,19 +183,19 @@ impl StreamTraffic {
 
     /// Returns whether the stream should leave a circuit that `has_queue`, if that has changed. A
     /// transfer stays, since it would fill the next circuit too, and leave stale cells in this one.
-    /// It has no such cells yet if its attachment `is_unconfirmed`.
+    /// That does not apply if it `is_absent_from_queue`.
     pub fn poll_blocking(
         &mut self,
         has_queue: bool,
         last_bulk_input_at: Option<Instant>,
         unsent_bytes: usize,
-        is_unconfirmed: bool,
+        is_absent_from_queue: bool,
     ) -> Option<StreamEvent> {
         let is_absent = (self.run.zip(last_bulk_input_at))
             .is_some_and(|(run, time)| time - run.updated_at > MAX_ABSENCE_DURATION);
         let is_backlogged = ((self.is_transfer() || self.expects_data) && !is_absent)
             || unsent_bytes > MAX_UNCONFIRMED_BYTES;
-        let is_backlogged = is_backlogged && !is_unconfirmed;
+        let is_backlogged = is_backlogged && !is_absent_from_queue;
         let event = match self.is_blocked {
             false if has_queue && !is_backlogged => StreamEvent::Blocked,
             true if is_backlogged => StreamEvent::Backlogged,

@@ -222,6 +222,23 @@ fn silent_stream_is_reported_behind_the_queue_of_a_new_transfer() {
 }
 
 #[test]
+fn upload_is_reported_behind_the_queue_of_another_streams_download() {
+    const GUARD: usize = 1;
+
+    let mut case = Case::new(&mut Choices(&[]));
+    case.client.ignores_health = true;
+    for (node, rate) in [(CLIENT, 8000), (GUARD, 40_000)] {
+        let uplink = case.network.nodes[node].shared.get_uplink();
+        uplink.set_bandwidth_rate(Some(rate), case.network.now);
+    }
+    for sizes in [(1 << 20, 1), (1, 1 << 20)] {
+        case.client.open_stream(&mut case.network, EXIT, sizes);
+        run_rounds(&mut case, 1000);
+    }
+    assert_blocked_within_a_second(&mut case, 0);
+}
+
+#[test]
 fn short_reply_on_a_slow_circuit_precedes_its_reset() {
     const REPLY_BYTES: usize = 50_000;
 

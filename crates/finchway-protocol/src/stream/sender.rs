@@ -11,9 +11,9 @@ use crate::{
 /// window still earns a grant.
 const PACED_CREDIT_BYTES: u64 = 16 * 1024;
 
-/// A blocked sender releases an eighth of that credit at this interval, which lasts about 10 s.
+/// A blocked sender releases 1/32 of that credit at this interval, which lasts about 45 s.
 const PACING_INTERVAL: Duration = Duration::from_millis(300);
-const MIN_PACED_BYTES: u64 = 128;
+const MIN_PACED_BYTES: u64 = 32;
 
 /// The sending direction of a stream, with its resend buffer.
 #[derive(Debug)]
@@ -181,7 +181,7 @@ impl StreamSender {
             .paced_credit
             .unwrap_or(PACED_CREDIT_BYTES)
             .min(unused_credit);
-        let released_bytes = u64::from(is_blocked) * (credit / 8).max(MIN_PACED_BYTES);
+        let released_bytes = u64::from(is_blocked) * (credit / 32).max(MIN_PACED_BYTES);
         self.paced_credit = is_grant_delayed.then_some(credit.saturating_sub(released_bytes));
     }
 

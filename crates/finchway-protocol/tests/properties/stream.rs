@@ -368,6 +368,27 @@ fn acknowledgement_does_not_regress_when_the_socket_fails_after_a_resume() {
 }
 
 #[test]
+fn paced_credit_lasts_for_forty_seconds() {
+    let mut now = Instant::now();
+    let mut sender = StreamSender::new(UPLOAD_WINDOW, now);
+    sender.push_data(&vec![0; 2 * UPLOAD_WINDOW as usize]);
+    for second in 0..40 {
+        let previous_offset = sender.get_next_offset();
+        for _ in 0..5 {
+            now += Duration::from_millis(200);
+            sender.pace_credit(true, now);
+            while sender.has_messages() {
+                sender.write_messages(STREAM_ID, &mut PayloadWriter::new(&mut [0; 464]), now);
+            }
+        }
+        assert!(
+            sender.get_next_offset() > previous_offset,
+            "no progress in second {second}"
+        );
+    }
+}
+
+#[test]
 fn sender_progresses_each_second_while_its_grant_is_delayed() {
     const TICK: Duration = Duration::from_millis(200);
 
