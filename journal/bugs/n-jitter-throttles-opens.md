@@ -52,3 +52,15 @@ The test is `longer_route_at_the_start_of_an_upload_does_not_mark_the_uplink_slo
 
 - Adopting the minimum of *any* delay that lasted 6 s also took a full line for a longer route. Chat took 2.75 s behind 256 kbit/s. A real queue varies by hundreds of milliseconds.
 - A longer route shows in two steps: for 5 s, half of it counts as the downlink's queue. The second step marked the uplink again, and opens took up to 28 s. So an adopted delay may still double, by up to 50 ms.
+
+| In real time | Before | After |
+|---|---|---|
+| Slowest session round trip, 150 opens behind 512 kbit/s with jitter | 1.2 to 1.6 s | @J@ |
+| The route gets longer as an upload starts, and 500 streams open 12 to 45 s later | 98 fail | None fail in 4 runs; the slowest takes 1.7 to 8.2 s |
+| The route gets longer as 500 streams open: the slowest | 19 s | @S@ |
+
+**Cost.** A false mark still limits builds for about 11 s.
+
+## Opens that time out behind 256 kbit/s
+
+About 40 of 150 opens fail there after 30 s, and name the uplink. That is true: the shaper sent 32 kB/s in every second, and the ten sessions alone need 38. @N@

@@ -65,3 +65,28 @@ Each test fails without its fix. Only a client's floor counts streams: later hop
 | The same, at most 69 streams | 1.2, 1.3, 1.5 | 0.7 | 0.7 |
 
 **Cost.** A crowded circuit takes up to 12 kB in each interval from the client's other transfers. Behind a queue on its own line, a stream leaves a relay's queue later.
+
+**Failed attempt.** To leave the links a share of that line, we limited downloads to 40% of it while the application's data displaced them. Uploads tripled, but downloads then stalled for up to 41 s, as behind any slow downlink.
+
+## Behind the client's own downlink
+
+That attempt made us shape the downlink too, with the application on its own interface. The daemon before all these fixes stalled for up to 32 s there.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A stream with unsent data never counted as blocked, although its reply and credit waited behind other streams' downloads | It does if the circuit has credit, and 300 ms of bulk input had nothing for it | `upload_is_reported_behind_the_queue_of_another_streams_download` |
+| [Paced credit](f44-upload-behind-download.md) lasted 10 s, but the stream's own download had 30 s of queue at the floor's rate | It lasts 45 s | `paced_credit_lasts_for_forty_seconds` |
+
+Both tests fail without their fixes.
+
+| Longest gap, s | Before | After |
+|---|---|---|
+| 3 Mbit/s in both directions | 32, 15, 31 | 4.2 |
+| The same, at most 69 streams | 8.3, 6.1, 14 | 3.8 |
+| A downlink of 1.5 Mbit/s | 12, 17, 29 | 15 |
+| The same, at most 69 streams | 18, 28, 12 | 9.2 |
+
+**Open.** Twenty blocked streams move to one new circuit. The first few fill it, the guard gives it 800 B/s, and the others' confirmations wait there until they move again.
+
+- Limiting such a circuit to four streams gave 3.4, 4.0, 16 and 9.7 s in those four cases, and slower chat.
+- An initial circuit window of 16 KiB instead of 32 left 2 of 8 runs of `shared-transfers:many-uploads` over 1 s, against 1 of 8. A low-rate burst needs that much anyway, and it lasts 3 s at 5 kB/s.

@@ -73,3 +73,15 @@ And it takes a share that is a multiple of 43 bytes as a sign of backlog. One ch
 **Test.** `downloads_that_share_a_circuit_progress_each_second_behind_a_slow_hop`, which fails with shares and rounds turned off. The last two fixes have only the scenarios.
 
 **Cost.** Headers take up to 9% of a slow shared circuit. `:slow-uplink` fell from 0.77 to 0.70 Mbit/s, and `:crowded` from 3.99 to 3.88.
+
+## The first byte of shared downloads
+
+The histories show loss to be the smaller cause. An unmeasured exit holds most requests for up to 0.7 s. Meanwhile the first few downloads put about 100 kB into the circuit, which lasts 0.8 s. A new circuit takes as long to build behind that queue.
+
+| `:downloads:slow-downlink`, 8 runs each | Longest gap, s | Runs over 1 s |
+|---|---|---|
+| Requests held for 0.25 s | 1.0 to 1.4 | 7 |
+| An initial circuit window of 16 KiB | 0.87 to 1.8 | 6 |
+| Both | 0.97 to 1.2 | 7 |
+
+All 8 runs without them exceeded 1 s, with 1.05 to 2.5 s. We kept neither.

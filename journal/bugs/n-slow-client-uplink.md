@@ -60,3 +60,23 @@ queue is another program's. Behind an uplink below 1.6 Mbit/s, four builds run a
 The pause nearly halved the median of the slowest `Create`, but not the failures, so we discarded it. Downloads fell from 2.0 to 1.6 Mbit/s.
 
 **Open.** Downloads run unlimited for their first 0.3 to 0.6 s. We suspect that their ACKs overflow the FIFO then, and put a link into backoff. The scenario does not measure chat in those first seconds.
+
+## Measuring before extending
+
+The FIFO's records showed that it overflows in the burst's first 100 ms, before any download. The guards answer all 30 `Create` frames within 60 ms, and 30 `Extend` cells follow at once.
+
+| Experiment, 8 runs each | Slowest `Create`: median, worst | Packets dropped |
+|---|---|---|
+| None | 0.44 s, 1.07 s | 46 to 107 |
+| Six builds extend at a time from the start | 0.12 s, 0.38 s | 38 to 61 |
+| Input limited as soon as the uplink counts as slow | 0.36 s, 0.57 s | 31 to 73 |
+| The pacer limited then | 0.34 s, 0.41 s | 19 to 48 |
+| All three | 0.11 s, 0.11 s | 5 to 25 |
+
+The last two assume the line's rate, and would throttle a fast client for 15 s after each false mark. We kept the first, for the first 300 ms of a burst.
+
+All checks then passed in 40 runs (seeds 8601 to 8620, both kernels), with no `Create` over 0.64 s. The test is `seventh_build_waits_for_one_measurement_in_each_interval`.
+
+**Cost.** On any line, a burst's seventh and later builds wait for up to 0.3 s, once in 10 s. Resumes are exempt.
+
+**Still open.** The slowest chat exchange of the first seconds took 0.15 to 1.04 s in those runs. One of three runs in real time, on a busy host, had a `Create` of 1.07 s and added 238 ms later on.
