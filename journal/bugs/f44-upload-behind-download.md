@@ -39,3 +39,5 @@ The script's control had at most 0.12. The last row's runs are seeds 41001 to 41
 
 **Cost.** A new frame, in link protocol 3. A peer that provokes surpluses can double a circuit's share. In one run each, others' fetches in `many-circuits` took 284 ms
 instead of 219, and in `browsers-8` the slower page took 12.3 s instead of 11.4, with downloads at 5.2 Mbit/s against a target of 5.4.
+
+**One gap of 1.5 s** was later seen in about 85 runs of `:crowded`, whose records were not kept. It did not recur in 200 runs (seeds 1 to 100, both kernels), whose longest gap was 0.57 s.

@@ -55,12 +55,12 @@ The test is `longer_route_at_the_start_of_an_upload_does_not_mark_the_uplink_slo
 
 | In real time | Before | After |
 |---|---|---|
-| Slowest session round trip, 150 opens behind 512 kbit/s with jitter | 1.2 to 1.6 s | @J@ |
+| Slowest session round trip, 150 opens behind 512 kbit/s with jitter | 1.2 to 1.6 s | 0.44 to 0.87 s in 4 runs; once 1.1 s in 6 runs of an earlier version |
 | The route gets longer as an upload starts, and 500 streams open 12 to 45 s later | 98 fail | None fail in 4 runs; the slowest takes 1.7 to 8.2 s |
-| The route gets longer as 500 streams open: the slowest | 19 s | @S@ |
+| The route gets longer as 500 streams open: the slowest | 19 s | 11 and 12 s |
 
 **Cost.** A false mark still limits builds for about 11 s.
 
 ## Opens that time out behind 256 kbit/s
 
-About 40 of 150 opens fail there after 30 s, and name the uplink. That is true: the shaper sent 32 kB/s in every second, and the ten sessions alone need 38. @N@
+About 40 of 150 opens fail there after 30 s, and name the uplink. That is true: the shaper sent 32 kB/s in every second, and the ten sessions alone need 38. Beside one session, all 150 opened within 15 s in one run. So this is the documented timeout on a full line, which `opens_that_time_out_behind_a_slow_uplink_name_it` covers.

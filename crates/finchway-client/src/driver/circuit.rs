@@ -58,7 +58,7 @@ impl CircuitTask {
         base: Option<Circuit>,
     ) -> Result<(Circuit, bool), CircuitEvent> {
         let mut is_resume_only = self.order.route.detour.is_some();
-        let is_exempt = self.is_exempt_from_window();
+        let is_exempt = self.order.purpose == CircuitPurpose::Resume;
         let (circuit, first_position) = match base {
             Some(circuit) => (circuit, ENDPOINT_POSITION),
             None => (

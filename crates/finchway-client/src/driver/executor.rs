@@ -183,6 +183,8 @@ impl Executor {
             pool.handle_timeout(now);
             let uplink = self.services.data_path.get_uplink();
             pool.set_slow_uplink_rate(uplink.get_slow_rate(Instant::now()));
+            self.request_window
+                .set_build_count(pool.compute_build_count());
             while let Some(effect) = pool.poll_effect() {
                 self.execute_effect(effect);
             }

@@ -20,9 +20,11 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(25);
 /// The delay of a request that was planned before the uplink proved slow: at most 15 a second.
 const SLOW_UPLINK_DELAY: Duration = Duration::from_millis(400);
 
-/// This many builds that were planned before then may extend their circuits at a time.
-const MAX_EXTENSION_COUNT: usize = 6;
-/// A silent relay holds up the other builds for at most this long.
+/// At least this many builds may extend their circuits at a time behind a slow uplink.
+const MIN_EXTENSION_COUNT: usize = 6;
+/// Each of them takes an equal part of these permits.
+const TOTAL_PERMIT_COUNT: usize = 1 << 20;
+/// A silent relay holds up the other builds for at most this long. It grows in proportion to that limit.
 const EXTENSION_TIMEOUT: Duration = Duration::from_secs(1);
 /// A slow uplink shows only after a round trip. So that limit also applies for this long at the start of a
 /// burst, at most once in this interval.
@@ -32,6 +34,9 @@ const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(10);
 pub struct RequestWindow {
     requests: Semaphore,
     extensions: Semaphore,
+    /// Only its holder waits for `extensions`, so that the others get the latest limit.
+    extension_queue: Semaphore,
+    max_extension_count: Mutex<usize>,
     measurement_start_time: Mutex<Option<Instant>>,
 }
 
@@ -39,7 +44,9 @@ impl RequestWindow {
     pub fn new() -> Self {
         Self {
             requests: Semaphore::new(MAX_REQUEST_COUNT),
-            extensions: Semaphore::new(MAX_EXTENSION_COUNT),
+            extensions: Semaphore::new(TOTAL_PERMIT_COUNT),
+            extension_queue: Semaphore::new(1),
+            max_extension_count: Mutex::new(MIN_EXTENSION_COUNT),
             measurement_start_time: Mutex::new(None),
         }
     }
@@ -59,7 +66,10 @@ impl RequestWindow {
 
     /// Returns a permit for [`Self::run_extension`], unless none becomes free during a burst's measurement.
     pub async fn acquire_initial_permit(&self) -> Option<SemaphorePermit<'_>> {
-        if let Ok(permit) = self.extensions.try_acquire() {
+        if let Ok(permit) = self
+            .extensions
+            .try_acquire_many(self.count_permits_per_build())
+        {
             return Some(permit);
         }
         let deadline = {
@@ -67,10 +77,22 @@ impl RequestWindow {
             start_time.take_if(|time| time.elapsed() >= MEASUREMENT_INTERVAL);
             *start_time.get_or_insert_with(Instant::now) + MEASUREMENT_DURATION
         };
-        timeout_at(deadline, self.extensions.acquire())
-            .await
-            .ok()?
-            .ok()
+        timeout_at(deadline, self.acquire_permit()).await.ok()?
+    }
+
+    /// Takes the pool's `build_count`, which grows with the round trip and the uplink's assumed rate.
+    pub fn set_build_count(&self, build_count: Option<usize>) {
+        *self.max_extension_count.lock() = build_count.unwrap_or(0).max(MIN_EXTENSION_COUNT);
+    }
+
+    fn count_permits_per_build(&self) -> u32 {
+        (TOTAL_PERMIT_COUNT / *self.max_extension_count.lock()) as u32
+    }
+
+    async fn acquire_permit(&self) -> Option<SemaphorePermit<'_>> {
+        let _queue_permit = self.extension_queue.acquire().await;
+        let permit_count = self.count_permits_per_build();
+        self.extensions.acquire_many(permit_count).await.ok()
     }
 
     /// Runs `extension` once the window has room. The build keeps `permit` for its next hop.
@@ -82,13 +104,13 @@ impl RequestWindow {
     ) -> T {
         if permit.is_none() && has_uplink_become_slow() {
             *permit = self
-                .extensions
-                .acquire()
+                .acquire_permit()
                 .await
-                .ok()
                 .filter(|_| has_uplink_become_slow());
         }
-        detect_stall(EXTENSION_TIMEOUT, extension, || *permit = None).await
+        let stall_timeout = EXTENSION_TIMEOUT * *self.max_extension_count.lock() as u32
+            / MIN_EXTENSION_COUNT as u32;
+        detect_stall(stall_timeout, extension, || *permit = None).await
     }
 }
 
@@ -141,6 +163,16 @@ mod tests {
             permits.clear();
             sleep(MEASUREMENT_INTERVAL).await;
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn extension_limit_follows_the_pools_build_count() {
+        let (window, mut permits) = (RequestWindow::new(), Vec::new());
+        window.set_build_count(Some(18));
+        while let Some(permit) = window.acquire_initial_permit().await {
+            permits.push(permit);
+        }
+        assert_eq!(permits.len(), 18);
     }
 
     #[tokio::test(start_paused = true)]

@@ -60,6 +60,13 @@ impl Pool {
         self.tables.build_budget.slow_uplink_rate = rate;
     }
 
+    /// Returns the number of concurrent builds that fit the uplink, if it is slow.
+    pub fn compute_build_count(&self) -> Option<usize> {
+        self.tables
+            .build_budget
+            .compute_build_count(self.tables.now)
+    }
+
     pub fn handle_event(&mut self, event: Event, now: Instant) {
         self.advance_clock(now);
         let tables = &mut self.tables;

@@ -348,7 +348,11 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
         let awaits_uplink = !has_circuit
             && !stream.is_pinned
             && tables.build_budget.slow_uplink_rate.is_some()
-            && matches!(tables.build_queue.first(), Some((Priority::Open, _)));
+            && (matches!(tables.build_queue.first(), Some((Priority::Open, _)))
+                || group
+                    .builds
+                    .iter()
+                    .any(|build| build.stalled_step.is_none()));
         error = (group.obstacle)
             .or(awaits_uplink.then_some(StreamError::UplinkFull))
             .unwrap_or(StreamError::Unreachable { position });

@@ -202,6 +202,53 @@ fn opens_that_time_out_behind_a_slow_uplink_name_it() {
 }
 
 #[test]
+fn open_whose_running_build_waits_for_a_slow_uplink_names_it() {
+    let collect_failures = |stream_count| {
+        let mut simulation = Simulation::start([2, 3, 3]);
+        simulation.pool.set_slow_uplink_rate(Some(16_000.0));
+        simulation.min_handshake_duration = Duration::from_millis(250);
+        for user_index in 0..stream_count {
+            simulation.request_stream(user_index, 443);
+        }
+        simulation.advance_time(31.0);
+        Vec::from_iter(simulation.streams.iter().filter_map(|stream| stream.result))
+    };
+    // With one stream more than can open in time, no build is queued at the timeout.
+    let stream_count = 200 - collect_failures(200).len() + 1;
+    assert_eq!(
+        collect_failures(stream_count),
+        [Err(StreamError::UplinkFull)]
+    );
+}
+
+/// Known issue: remove `should_panic` and the README's row once this test no longer panics.
+#[test]
+#[should_panic(expected = "P4: the stream is on its stalled circuit after 1 s")]
+fn stream_leaves_a_paused_relay_within_a_second_of_two_needless_moves() {
+    use finchway_transport::CircuitHealth::{Responsive, Stalled};
+
+    use self::CircuitEvent::Health;
+
+    let mut simulation = Simulation::start([2, 3, 3]);
+    let index = simulation.open_stream(0);
+    simulation.advance_time(2.0);
+    for _ in 0..2 {
+        let id = simulation.streams[index].circuit_id.unwrap();
+        simulation.send_circuit_event(index, Health(Stalled));
+        simulation.advance_time(0.3);
+        assert_ne!(simulation.streams[index].circuit_id, Some(id));
+        simulation.send_event(Event::Circuit(id, Health(Responsive)));
+    }
+    let id = simulation.streams[index].circuit_id;
+    simulation.send_circuit_event(index, Health(Stalled));
+    simulation.advance_time(1.0);
+    assert!(
+        simulation.streams[index].circuit_id != id,
+        "P4: the stream is on its stalled circuit after 1 s"
+    );
+}
+
+#[test]
 fn congested_circuit_takes_new_streams_while_relays_refuse_another() {
     let mut simulation = Simulation::start([1, 1, 1]);
     let [_, chat] = [0; 2].map(|user_index| simulation.open_stream(user_index));
