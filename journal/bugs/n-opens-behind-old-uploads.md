@@ -59,10 +59,10 @@ Each test fails without its fix. Only a client's floor counts streams: later hop
 
 | Longest gap, s (real processes, one figure per run) | Before | Floor alone | All three |
 |---|---|---|---|
-| Application behind the slow line, about 450 streams | 36, 49, 54, 44 | 24 | 8.7 |
-| The same, at most 69 streams | 5.7, 7.4 | 4.4 | 2.0 |
-| Separate interface, about 400 streams | 2.1, 2.7, 2.9 | 2.5 | 1.3 |
-| The same, at most 69 streams | 1.2, 1.3, 1.5 | 0.7 | 0.7 |
+| Application behind the slow line, about 450 streams | 36, 49, 54, 44 | 24 | 8.7, 16.5 |
+| The same, at most 69 streams | 5.7, 7.4 | 4.4 | 2.0, 2.5 |
+| Separate interface, about 400 streams | 2.1, 2.7, 2.9 | 2.5 | 1.3, 1.5 |
+| The same, at most 69 streams | 1.2, 1.3, 1.5 | 0.7 | 0.7, 1.1 |
 
 **Cost.** A crowded circuit takes up to 12 kB in each interval from the client's other transfers. Behind a queue on its own line, a stream leaves a relay's queue later.
 
