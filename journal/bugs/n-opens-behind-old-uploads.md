@@ -59,12 +59,13 @@ Each test fails without its fix. Only a client's floor counts streams: later hop
 
 | Longest gap, s (real processes, one figure per run) | Before | Floor alone | All three |
 |---|---|---|---|
-| Application behind the slow line, about 450 streams | 36, 49, 54, 44 | 24 | 8.7, 16.5 |
-| The same, at most 69 streams | 5.7, 7.4 | 4.4 | 2.0, 2.5 |
+| Application behind the slow line, about 450 streams | 36, 49, 54, 44 | 24 | 8.7, 16.5, 8.0 |
+| The same, at most 69 streams | 5.7, 7.4 | 4.4 | 2.0 to 3.1 in 5 runs |
 | Separate interface, about 400 streams | 2.1, 2.7, 2.9 | 2.5 | 1.3, 1.5 |
 | The same, at most 69 streams | 1.2, 1.3, 1.5 | 0.7 | 0.7, 1.1 |
 
 **Cost.** A crowded circuit takes up to 12 kB in each interval from the client's other transfers. Behind a queue on its own line, a stream leaves a relay's queue later.
+With the application behind that line and 69 streams, chat lagged by 1.5, 1.9, 3.0, 6.0 and 32 s, against 2.1 and 3.9 before. The 32 s is not traced, and may be such a late move. With 450 streams it lagged by 18 to 32 s, against 10 and 28.
 
 **Failed attempt.** To leave the links a share of that line, we limited downloads to 40% of it while the application's data displaced them. Uploads tripled, but downloads then stalled for up to 41 s, as behind any slow downlink.
 

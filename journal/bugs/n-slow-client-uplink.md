@@ -80,4 +80,4 @@ All checks then passed in 40 runs (seeds 8601 to 8620, both kernels), with no `C
 **Cost.** On any line, a burst's seventh and later builds wait for up to 0.3 s, once in 10 s. Resumes are exempt.
 
 **Still open.** The slowest chat exchange of the first seconds took 0.15 to 1.04 s in those runs. One of three runs in real time, on a busy host, had a `Create` of 1.07 s and added 238 ms later on. There 26 builds started together 2.8 s into the burst, so the slow mark had probably ended early.
-One of ten further runs in virtual time failed likewise, with a gap of 3.2 s and a false teardown. We suspect the baseline of under eight intervals, which absorbs a queue below 200 ms.
+Two of 40 further runs in virtual time failed, one with a gap of 3.2 s and a false teardown. We suspect the baseline of under eight intervals, which absorbs a queue below 200 ms.
