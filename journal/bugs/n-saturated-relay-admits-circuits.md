@@ -33,6 +33,7 @@ In virtual time, `gradual-chat:slowed` refused nobody in 5 of 5 runs before, and
 `one_slow_peer_does_not_saturate_the_uplink` (seen to fail without the check for a shared queue) and `foreign_delay_neither_saturates_the_uplink_nor_replaces_its_estimate`.
 
 **Cost.** An unmeasured relay pads once for each doubling of its low-rate traffic, and each hour, for up to 5 s. That raised the idle p99 of three of twelve scenarios by 10 to 23 ms (one run each), which also raises their baseline for P3.
+In `cold-burst`, the median refusal p99 rose from 1.5 ms (8 runs without this test, at most 16 ms) to 6 ms (9 runs, twice 21 and 36 ms).
 
 **Open.** A line that falls after its measurement is found only when it is full, so a few circuits too many are admitted. The same holds, by reading, for an endpoint, which runs no such test.
 Under chat alone the pacing rate can then stay ten times too high. Replacing it with the saturated throughput left chat at 2.5 to 23 s (3 runs), so we did not keep that.
