@@ -5,15 +5,18 @@
 **Cause.** Each client took its 81 new paths for a steady demand, and built 32 spares. Those 128 circuits passed the limit of 437 for an unmeasured relay, which refused them in the middle of its uplink test, when its FIFOs are fullest.
 We infer that spares also took the slots for which other clients' streams still waited: a client closes its spares only for a stream of its own.
 
-**Fix.** Only six new paths in 100 ms count as demand. Spares come too late for the rest of a burst anyway.
+**Fix.** Only six new paths at once, and 20 a second, count as demand. Spares come too late for the rest of a burst anyway.
 
 | 20 runs each, until 1 s into the load | With a refusal p99 over 10 ms | With failed opens |
 |---|--:|--:|
 | Before | 11 | 4 |
 | After | 0 | 1 |
 
-**Test.** `burst_of_new_paths_adds_few_spares`.
+**Test.** `burst_of_new_paths_adds_few_spares`, which fails without the fix.
 
-**Cost.** A second burst within a few seconds finds about 5 spares instead of 32, and a client with over 60 new paths a second keeps only two.
+**A regression.** The first version, which the table measured, ignored a path after six others within 100 ms. So over 60 a second counted as none, and an independent model's test measured opens of 185 ms instead of 85.
+With a token bucket they take 83 ms, and the same 20 runs had no failure. `high_steady_demand_is_served_by_spares` fails on the first version.
 
-**Open.** In the remaining run the exit refused 31 streams, and in one before the fix 47, with the reason `streams`. So its first test had confirmed only 80 to 85% of its line. That errs on the side that P4 needs, and we left the estimator alone.
+**Cost.** A second burst within a few seconds finds about 5 spares instead of 32.
+
+**Open.** In the remaining run the exit refused 31 streams, and in two others 47 and 54. We infer from those counts that its first test had confirmed only about 80% of its line. That errs on the side that P4 needs, and we left the estimator alone.

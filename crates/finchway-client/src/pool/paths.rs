@@ -25,9 +25,6 @@ const MIN_SPARE_COUNT: usize = 2;
 const MAX_SPARE_COUNT: usize = 32;
 /// At a steady demand the spares last this long, which covers a slow build.
 const SPARE_SUPPLY_SECONDS: f64 = 2.0;
-/// Paths beyond this count within [`BURST_DURATION`] are no steady demand.
-const BURST_PATH_COUNT: usize = 6;
-const BURST_DURATION: Duration = Duration::from_millis(100);
 /// Spares go to exits that allow the most common port, or else any.
 const SPARE_PORTS: [u16; 2] = [443, 0];
 
@@ -51,17 +48,11 @@ pub fn obtain_path(tables: &mut Tables, key: &IsolationKey, destination: &Destin
     tables
         .path_expiries
         .push_back((now + PATH_LIFETIME, key.clone()));
-    if !is_path_burst(tables) {
+    // Spares come too late for a burst, and would take the slots for which other clients' streams wait.
+    if tables.path_demand_limit.try_charge_tokens(1.0, now) {
         tables.path_demand.record_amount(1.0, now);
     }
     id
-}
-
-/// Spares come too late for a burst, and would take the slots for which other clients' streams wait.
-fn is_path_burst(tables: &Tables) -> bool {
-    let earlier_path = tables.path_expiries.iter().nth_back(BURST_PATH_COUNT);
-    earlier_path
-        .is_some_and(|(expiry_time, _)| tables.now + PATH_LIFETIME - *expiry_time < BURST_DURATION)
 }
 
 /// Returns why no spare can be added, if one is missing.

@@ -6,7 +6,7 @@ use std::{
 };
 
 use finchway_protocol::{identity::Identity, reason::ResetReason};
-use finchway_scheduler::RateMeter;
+use finchway_scheduler::{RateMeter, TokenBucket};
 
 use super::{
     build_budget::BuildBudget,
@@ -24,6 +24,9 @@ use crate::{
 };
 
 const PATH_DEMAND_TIME_CONSTANT: Duration = Duration::from_secs(4);
+/// The new paths that count as demand: per second, and at once. That rate earns the most spares.
+const MAX_PATH_DEMAND_RATE: f64 = 20.0;
+const MAX_PATH_DEMAND_BURST: f64 = 6.0;
 
 pub struct Tables {
     /// The time of the event that is being handled.
@@ -43,6 +46,7 @@ pub struct Tables {
     /// The keys of `path_ids`, and when each one's path expires, in that order.
     pub path_expiries: VecDeque<(Instant, IsolationKey)>,
     pub path_demand: RateMeter,
+    pub path_demand_limit: TokenBucket,
 
     pub groups: BTreeMap<GroupId, Group>,
     /// Oldest first.
@@ -126,6 +130,7 @@ impl Tables {
             path_ids: HashMap::new(),
             path_expiries: VecDeque::new(),
             path_demand: RateMeter::new(PATH_DEMAND_TIME_CONSTANT, now),
+            path_demand_limit: TokenBucket::new(MAX_PATH_DEMAND_RATE, MAX_PATH_DEMAND_BURST, now),
             groups: BTreeMap::new(),
             spare_groups: Vec::new(),
             idle_groups: Vec::new(),

@@ -10,3 +10,4 @@ mod paths;
 mod relay_changes;
 mod repeated_requests;
 mod simulation;
+mod spares;
