@@ -41,3 +41,9 @@ An independent model's test found both, with outages of 70 s.
 Only the tester's script covers the relay's part, since each case takes over a minute. The engine's tests check that the drain learns of such opens.
 
 **Cost.** An abandoned open holds a drain until `shutdown_timeout`, as an absent client's stream does. If the second connection fails, for example because the server accepts only one, the stream is still reset.
+The drain's warning said "0 circuits and 0 streams" then, as another test found, and now names those opens.
+
+## Open: the second connection fails
+
+That test also removed the exit role during the outage: 11 and 17 of 24 streams were reset, and 10 before all these changes. A former exit must make no connection, and cannot know at 60 s that it will lose its role.
+Only keeping every first connection would help, which is F42 again. `unconfirmed_open_resumes_although_a_new_connection_would_fail` is expected to fail.

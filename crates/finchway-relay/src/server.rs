@@ -225,9 +225,13 @@ impl Server {
             if start_time.elapsed() >= shutdown_timeout {
                 let status = self.data_path.get_status();
                 tracing::warn!(
-                    "shutdown_timeout of {shutdown_timeout:?} has expired; resetting {} circuits and {} streams",
+                    "shutdown_timeout of {shutdown_timeout:?} has expired; resetting {} circuits and {} streams{}",
                     status.circuit_count,
-                    status.stream_count
+                    status.stream_count,
+                    match self.data_path.has_unconfirmed_opens() {
+                        true => ", and discarding opens that absent clients could have resumed",
+                        false => "",
+                    }
                 );
                 return;
             }

@@ -15,7 +15,7 @@ use super::{
 use crate::StreamEvent;
 
 /// The server writes `banner_length` bytes when it accepts, and the application its request in the outage.
-fn run_outage_after_open(far_end: usize, banner_length: usize, duration: Duration) -> Case {
+fn run_until_outage_ends(far_end: usize, banner_length: usize, duration: Duration) -> Case {
     let mut case = Case::new(&mut Choices(&[]));
     (case.network.nodes[far_end].shared).set_resume_timeout(DEFAULT_RESUME_TIMEOUT);
     (case.client).open_stream(&mut case.network, far_end, (100, 100));
@@ -34,6 +34,11 @@ fn run_outage_after_open(far_end: usize, banner_length: usize, duration: Duratio
     (case.client.is_offline, case.network.nodes[GUARD].is_paused) = (false, false);
     case.network.server_write_limit = usize::MAX;
     case.network.servers[0].1.write_limit = usize::MAX;
+    case
+}
+
+fn run_outage_after_open(far_end: usize, banner_length: usize, duration: Duration) -> Case {
+    let mut case = run_until_outage_ends(far_end, banner_length, duration);
     case.finish_streams();
     case
 }
@@ -77,4 +82,14 @@ fn unconfirmed_open_expires_with_the_resume_timeout() {
     let mut case = run_outage_after_open(EXIT, 0, DEFAULT_RESUME_TIMEOUT + 20 * SECOND);
     assert_eq!(get_application(&mut case).outcome, Some(Outcome::Reset));
     assert_eq!(list_server_results(&case), [(0, Some(Outcome::Reset))]);
+}
+
+/// A known issue. See `journal/bugs/n-unconfirmed-open-expires.md`.
+#[test]
+#[should_panic(expected = "stream 0 failed")]
+fn unconfirmed_open_resumes_although_a_new_connection_would_fail() {
+    let mut case = run_until_outage_ends(EXIT, 0, 70 * SECOND);
+    case.network.rejects_next_stream = true;
+    case.finish_streams();
+    case.check_outcomes();
 }
