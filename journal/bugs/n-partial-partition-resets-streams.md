@@ -28,3 +28,6 @@ The client must not authenticate itself to this fourth hop, as it does to an end
 On real processes, with the path's three middles cut in turn, the stream was reset before (one run), and resumed after 25 to 28 s in each of four runs.
 
 **Cost.** Such a stream keeps its fourth hop until it next moves. A guard that colludes with a detour learns the exit. Its middle learns that the circuit is a resume.
+
+An independent model's test then found that a stream stayed on a detour that had joined the family of its guard or exit, in 3 of 3 runs. The checks for conflicts, and for excluded relays on a shared circuit, now include the detour.
+Test: `stream_leaves_a_detour_that_joins_the_family_of_its_exit`.

@@ -25,3 +25,8 @@ By reading, a closed port at a *new* address of an endpoint's name outranked sil
 `client_learns_that_its_exit_was_killed_during_its_pause` passed 20 of 20 runs, and then failed in a full CI run. The client had been paused with a handshake in flight, and read the reply after the kill.
 It dated the handshake by that reading, so the stop seemed to concern an earlier process, and the reset took 55 s. A handshake now has the time at which its build started.
 `handshake_reply_that_is_read_after_a_pause_does_not_hide_a_stop` fails without that. By reading, a build that spans a restart now makes the old stop look current until the next build.
+
+## A former exit's stop was not recorded
+
+An independent model's test killed a relay that had lost its exit role, during the client's pause. The reset took 55 s in 2 of 2 runs, since relays checked only listed exits' ports.
+They now also remember who has admitted a circuit as its exit. Test: `client_learns_that_its_former_exit_was_killed_during_its_pause`.

@@ -103,7 +103,7 @@ pub struct StreamRefusal {
 pub struct LinkLeases {
     _descriptor: Lease,
     _incoming_connection: Option<Lease>,
-    /// Whether the peer has requested a circuit. The channel closes after the leases are released.
+    /// Whether the link has had an authorized client. The channel closes after the leases are released.
     pub is_used: Option<watch::Sender<bool>>,
 }
 

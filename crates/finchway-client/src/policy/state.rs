@@ -163,8 +163,13 @@ impl Policy {
             .relays
             .each_ref()
             .map(|relay| view.get_relay(&relay.identity).unwrap_or(relay));
+        let detour = route
+            .detour
+            .iter()
+            .map(|relay| view.get_relay(&relay.identity).unwrap_or(relay));
         [[guard, middle], [middle, exit], [guard, exit]]
             .into_iter()
+            .chain(detour.flat_map(|detour| [guard, middle, exit].map(|other| [other, detour])))
             .any(|[first, second]| !view.are_independent(first, second))
     }
 

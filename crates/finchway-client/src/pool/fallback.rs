@@ -17,7 +17,9 @@ pub fn select_circuit(tables: &Tables, stream: &Stream, group: &Group) -> Option
     }
     let get_usable_primary = |other: &Group| {
         let primary = other.primary.as_ref()?;
-        let mut relays = primary.route.relays[..EXIT_POSITION].iter();
+        let mut relays = primary.route.relays[..EXIT_POSITION]
+            .iter()
+            .chain(&primary.route.detour);
         let is_usable = other.far_end.get_node() == group.far_end.get_node()
             && primary.is_sound()
             && tables.count_attached_streams(primary.id) < MAX_STREAM_COUNT

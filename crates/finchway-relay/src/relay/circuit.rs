@@ -162,7 +162,15 @@ impl RelayState {
             let link = race_attempts(addresses.clone(), open_link).await;
             let link = link.map_err(|failures| select_failure(&addresses, failures))?;
             match timeout(CREATE_TIMEOUT, link.request_circuit(request.clone())).await {
-                Ok(Ok(created)) => return Ok(created),
+                Ok(Ok(created)) => {
+                    if !is_endpoint
+                        && request.position >= position::EXIT
+                        && request.purpose != CircuitPurpose::Detour
+                    {
+                        self.stop_history.record_exit(identity);
+                    }
+                    return Ok(created);
+                }
                 Ok(Err(BuildError::Failed(failure))) => return Err(failure),
                 Ok(Err(BuildError::Closed(report)))
                     if report.reason == TeardownReason::LinkClosed =>

@@ -171,7 +171,7 @@ impl RelayState {
         };
         let view = self.publisher.get_subscriber().get_view();
         view.get_relay(&identity)
-            .is_none_or(|relay| relay.roles.exit)
+            .is_none_or(|relay| relay.roles.exit || self.stop_history.was_exit(&identity))
     }
 
     async fn connect_socket(

@@ -2,39 +2,62 @@
 
 use std::{net::SocketAddr, num::NonZero, time::Instant};
 
-use finchway_protocol::reason::ExtendFailure;
+use finchway_protocol::{identity::Identity, reason::ExtendFailure};
 use lru::LruCache;
 use parking_lot::Mutex;
 
 use super::link_table::NextHop;
 
 const MAX_ENTRIES: NonZero<usize> = NonZero::new(1024).unwrap();
+const MAX_EXIT_COUNT: NonZero<usize> = NonZero::new(4096).unwrap();
 
-pub struct StopHistory(Mutex<LruCache<NextHop, (SocketAddr, Instant)>>);
+pub struct StopHistory {
+    stops: Mutex<LruCache<NextHop, (SocketAddr, Instant)>>,
+    /// The relays that have admitted a circuit as its exit. Their streams outlast the role.
+    used_exits: Mutex<LruCache<Identity, ()>>,
+}
 
 impl Default for StopHistory {
     fn default() -> Self {
-        Self(Mutex::new(LruCache::new(MAX_ENTRIES)))
+        Self {
+            stops: Mutex::new(LruCache::new(MAX_ENTRIES)),
+            used_exits: Mutex::new(LruCache::new(MAX_EXIT_COUNT)),
+        }
     }
 }
 
 impl StopHistory {
+    pub fn record_exit(&self, relay: Identity) {
+        self.used_exits.lock().put(relay, ());
+    }
+
+    pub fn was_exit(&self, relay: &Identity) -> bool {
+        self.used_exits.lock().contains(relay)
+    }
+
     /// `address` is the one that carried the link.
     pub fn record_stop(&self, next_hop: NextHop, address: SocketAddr, stopped_at: Instant) {
-        self.0.lock().put(next_hop, (address, stopped_at));
+        self.stops.lock().put(next_hop, (address, stopped_at));
     }
 
     pub fn get_address(&self, next_hop: NextHop) -> Option<SocketAddr> {
-        self.0.lock().get(&next_hop).map(|(address, _)| *address)
+        self.stops
+            .lock()
+            .get(&next_hop)
+            .map(|(address, _)| *address)
     }
 
     pub fn remove_stop(&self, next_hop: NextHop) {
-        self.0.lock().pop(&next_hop);
+        self.stops.lock().pop(&next_hop);
     }
 
     /// Turns a closed port, or a relay's successor, into `Stopped` if the stop of `next_hop` is recorded.
     pub fn refine_failure(&self, next_hop: NextHop, failure: ExtendFailure) -> ExtendFailure {
-        let elapsed = self.0.lock().get(&next_hop).map(|(_, time)| time.elapsed());
+        let elapsed = self
+            .stops
+            .lock()
+            .get(&next_hop)
+            .map(|(_, time)| time.elapsed());
         let shows_absence = matches!(
             (failure, next_hop),
             (ExtendFailure::NotListening, _) | (ExtendFailure::WrongIdentity, NextHop::Relay(_))

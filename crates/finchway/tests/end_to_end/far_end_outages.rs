@@ -141,6 +141,15 @@ fn stream_survives_while_another_host_refuses_connections_at_the_address_of_its_
     assert_survives_refusals_at_exit(true);
 }
 
+fn remove_exit_role(exit: &ManifestEntry, middle: &ManifestEntry) {
+    reload_config(exit, "roles = ['middle']", 0);
+    wait_until("the middle's list has no exit", || {
+        let mut command = create_command(FINCHWAY);
+        command.args(["relays", "--config"]).arg(&middle.config);
+        !command.read_text().contains("exit")
+    });
+}
+
 fn assert_survives_refusals_at_exit(is_role_removed: bool) {
     run_in_namespaces(|| {
         let testnet = Testnet::start(&["--relays=3"]);
@@ -148,12 +157,7 @@ fn assert_survives_refusals_at_exit(is_role_removed: bool) {
         let exit = testnet.get_node("exit0");
         let _middle = is_role_removed.then(|| {
             let middle = testnet.get_node("middle0");
-            reload_config(exit, "roles = ['middle']", 0);
-            wait_until("the middle's list has no exit", || {
-                let mut command = create_command(FINCHWAY);
-                command.args(["relays", "--config"]).arg(&middle.config);
-                !command.read_text().contains("exit")
-            });
+            remove_exit_role(exit, middle);
             let process = restart_under(&[], "relay", middle);
             assert_echoes(&stream, b"over a new link");
             process
@@ -196,6 +200,18 @@ fn client_learns_that_its_exit_was_killed_during_its_pause() {
     let testnet = Testnet::start_minimal();
     let stream = testnet.open_stream(start_echo_server());
     kill_during_client_pause(&testnet, testnet.get_node("exit0"));
+    assert_is_reset(&stream);
+    let error = testnet.fetch_client_status().latest_error.unwrap();
+    assert_contains(&error.message, "exit has stopped");
+}
+
+#[test]
+fn client_learns_that_its_former_exit_was_killed_during_its_pause() {
+    let testnet = Testnet::start_minimal();
+    let stream = testnet.open_stream(start_echo_server());
+    let exit = testnet.get_node("exit0");
+    remove_exit_role(exit, testnet.get_node("middle0"));
+    kill_during_client_pause(&testnet, exit);
     assert_is_reset(&stream);
     let error = testnet.fetch_client_status().latest_error.unwrap();
     assert_contains(&error.message, "exit has stopped");

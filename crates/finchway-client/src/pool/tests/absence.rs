@@ -11,7 +11,7 @@ use finchway_protocol::{
 };
 
 use super::{
-    network::{create_records, get_identity},
+    network::{START_TIME, create_records, get_identity},
     simulation::{ENDPOINT, FULL, SILENT, STOPPED, Simulation},
 };
 use crate::{
@@ -674,4 +674,38 @@ fn detour_around_silent_links_shows_the_guards_to_no_further_middle() {
             Some(Err(StreamError::ExitStopped))
         );
     }
+}
+
+#[test]
+fn stream_leaves_a_detour_that_joins_the_family_of_its_exit() {
+    let mut records = create_records([2, 200, 1]);
+    let mut simulation = Simulation::start_with(&records, PathSettings::default());
+    let index = simulation.open_stream(0);
+    let exit = simulation.get_relays(index)[2];
+    partition_exit(&mut simulation, exit, None);
+    simulation.advance_time(20.0);
+    while !simulation.streams[index].is_open {
+        assert_eq!(simulation.streams[index].result, None);
+        let middles = simulation.collect_hops(1).into_iter();
+        simulation.broken_links = middles.map(|middle| (middle, exit)).collect();
+        simulation.advance_time(0.04);
+    }
+    let get_detour = |simulation: &Simulation| {
+        let circuit = &simulation.circuits[&simulation.streams[index].circuit_id.unwrap()];
+        circuit
+            .order
+            .route
+            .detour
+            .as_ref()
+            .map(|relay| relay.identity)
+    };
+    let detour = get_detour(&simulation).unwrap();
+    for record in &mut records {
+        if [detour, exit].contains(&record.identity) {
+            record.family = Some([1; 12]);
+        }
+    }
+    simulation.set_view(&records, START_TIME);
+    simulation.advance_time(10.0);
+    assert_ne!(get_detour(&simulation), Some(detour));
 }
