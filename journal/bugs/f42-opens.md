@@ -28,3 +28,5 @@ The last column is the rest of finding 17, and stays open. The FIFO is filled by
 
 Of ten runs of 60 s, on five seeds and both kernels, one had 18 failed opens. The same seed had a refusal p99 of 123 ms on the other kernel, where a guard refused for `bandwidth` and `interactive_burst`.
 One seed had a [teardown of over 5 s](f46-late-teardowns.md) on both kernels. We tried nothing beyond the [earlier changes](../false-refusals.md).
+
+Sixteen later runs of 45 s had no failed open, so there was none to trace. [Spare circuits](n-spares-take-slots-of-a-burst.md) caused false refusals in another scenario.
