@@ -27,7 +27,15 @@ The client must not authenticate itself to this fourth hop, as it does to an end
 `detour_around_silent_links_shows_the_guards_to_no_further_middle` and `a_middle_serves_as_a_detour_to_a_listed_exit_and_to_nothing_else` are new.
 On real processes, with the path's three middles cut in turn, the stream was reset before (one run), and resumed after 25 to 28 s in each of four runs.
 
-**Cost.** Such a stream keeps its fourth hop until it next moves. A guard that colludes with a detour learns the exit. Its middle learns that the circuit is a resume.
+**Cost.** Such a stream has a fourth hop while the partition lasts. A guard that colludes with a detour learns the exit. Its middle learns that the circuit is a resume.
 
 An independent model's test then found that a stream stayed on a detour that had joined the family of its guard or exit, in 3 of 3 runs. The checks for conflicts, and for excluded relays on a shared circuit, now include the detour.
 Test: `stream_leaves_a_detour_that_joins_the_family_of_its_exit`.
+
+The same test found four more gaps.
+
+- A stream kept a detour that had been excluded, in 5 of 5 runs: `allows_route` did not know detours.
+- After a plain outage of 35 s, 2 to 8 of 10 streams stayed on four hops. A detour now ranks behind a direct standby. `stream_leaves_an_excluded_detour_and_returns_to_a_direct_route` tests both.
+- **Open:** during the partition the stream has no standby, so an upload stalls for 2.8 to 3.9 s when a hop is paused. An exit admits position 3 only for a resume. We had no time to try standbys there. `stream_on_a_detour_has_a_standby` is expected to fail.
+- **Open:** detours belong to a group, and a download moves streams to new groups, which get no circuit. Chat then shares the download's circuit (p99 of up to 330 ms), `status` omits it, and the next fault stalled the streams for 25 s in 7 of 15 runs.
+  Keeping detours for each path and exit should fix that; we had no time to try. `transfer_on_a_detour_gets_a_circuit_of_its_own` is expected to fail.

@@ -135,7 +135,8 @@ impl Policy {
     /// Returns whether the directory and the settings still allow each relay in its position, and
     /// the three together.
     pub fn allows_route(&self, route: &Route) -> bool {
-        let mut hops = route.relays.iter().zip(Role::ALL);
+        let detour = route.detour.iter().map(|relay| (relay, Role::Middle));
+        let mut hops = route.relays.iter().zip(Role::ALL).chain(detour);
         hops.all(|(relay, role)| self.relays.get_relay(&relay.identity, role).is_some())
             && !self.has_conflict(route)
     }

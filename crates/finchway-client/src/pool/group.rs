@@ -453,7 +453,7 @@ impl Priority {
 
 impl Circuit {
     pub fn is_sound(&self) -> bool {
-        matches!(self.get_defects(), (false, false, _))
+        matches!(self.get_defects(), (false, false, ..))
     }
 
     fn is_shorter_former_primary(&self, primary: &Self) -> bool {
@@ -462,11 +462,12 @@ impl Circuit {
             && round_trips.is_some_and(|(current, previous)| previous + MIN_RETURN_GAIN < current)
     }
 
-    fn get_defects(&self) -> (bool, bool, bool) {
+    fn get_defects(&self) -> (bool, bool, bool, bool) {
         (
             self.health == CircuitHealth::Stalled,
             self.is_obsolete,
             self.was_slow,
+            self.route.detour.is_some(),
         )
     }
 }

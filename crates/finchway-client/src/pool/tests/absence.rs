@@ -680,26 +680,9 @@ fn detour_around_silent_links_shows_the_guards_to_no_further_middle() {
 fn stream_leaves_a_detour_that_joins_the_family_of_its_exit() {
     let mut records = create_records([2, 200, 1]);
     let mut simulation = Simulation::start_with(&records, PathSettings::default());
-    let index = simulation.open_stream(0);
+    let index = open_stream_on_detour(&mut simulation);
     let exit = simulation.get_relays(index)[2];
-    partition_exit(&mut simulation, exit, None);
-    simulation.advance_time(20.0);
-    while !simulation.streams[index].is_open {
-        assert_eq!(simulation.streams[index].result, None);
-        let middles = simulation.collect_hops(1).into_iter();
-        simulation.broken_links = middles.map(|middle| (middle, exit)).collect();
-        simulation.advance_time(0.04);
-    }
-    let get_detour = |simulation: &Simulation| {
-        let circuit = &simulation.circuits[&simulation.streams[index].circuit_id.unwrap()];
-        circuit
-            .order
-            .route
-            .detour
-            .as_ref()
-            .map(|relay| relay.identity)
-    };
-    let detour = get_detour(&simulation).unwrap();
+    let detour = get_detour(&simulation, index).unwrap();
     for record in &mut records {
         if [detour, exit].contains(&record.identity) {
             record.family = Some([1; 12]);
@@ -707,5 +690,70 @@ fn stream_leaves_a_detour_that_joins_the_family_of_its_exit() {
     }
     simulation.set_view(&records, START_TIME);
     simulation.advance_time(10.0);
-    assert_ne!(get_detour(&simulation), Some(detour));
+    assert_ne!(get_detour(&simulation, index), Some(detour));
+}
+
+fn open_stream_on_detour(simulation: &mut Simulation) -> usize {
+    let index = simulation.open_stream(0);
+    let exit = simulation.get_relays(index)[2];
+    partition_exit(simulation, exit, None);
+    simulation.advance_time(20.0);
+    while !simulation.streams[index].is_open {
+        assert_eq!(simulation.streams[index].result, None);
+        let middles = simulation.collect_hops(1).into_iter();
+        simulation.broken_links = middles.map(|middle| (middle, exit)).collect();
+        simulation.advance_time(0.04);
+    }
+    index
+}
+
+fn get_detour(simulation: &Simulation, index: usize) -> Option<Identity> {
+    let circuit = &simulation.circuits[&simulation.streams[index].circuit_id.unwrap()];
+    Some(circuit.order.route.detour.as_ref()?.identity)
+}
+
+#[test]
+fn stream_leaves_an_excluded_detour_and_returns_to_a_direct_route() {
+    let mut simulation = Simulation::start([2, 200, 1]);
+    let index = open_stream_on_detour(&mut simulation);
+    let detour = get_detour(&simulation, index).unwrap();
+    simulation.send_event(Event::Reload(PathSettings {
+        excluded_relays: [detour].into(),
+        ..PathSettings::default()
+    }));
+    simulation.advance_time(10.0);
+    assert_ne!(get_detour(&simulation, index), Some(detour));
+    simulation.broken_links.clear();
+    simulation.advance_time(30.0);
+    assert_eq!(get_detour(&simulation, index), None);
+}
+
+/// A known issue. See `journal/bugs/n-partial-partition-resets-streams.md`.
+#[test]
+#[should_panic(expected = "the stream has no standby")]
+fn stream_on_a_detour_has_a_standby() {
+    let mut simulation = Simulation::start([2, 200, 1]);
+    open_stream_on_detour(&mut simulation);
+    simulation.advance_time(30.0);
+    let ids = simulation.list_circuits_through(get_identity(Role::Exit, 0));
+    assert!(
+        ids.iter()
+            .any(|id| simulation.circuits[id].order.purpose == CircuitPurpose::Standby),
+        "the stream has no standby"
+    );
+}
+
+/// A known issue. See `journal/bugs/n-partial-partition-resets-streams.md`.
+#[test]
+#[should_panic(expected = "the transfer has no circuit of its own")]
+fn transfer_on_a_detour_gets_a_circuit_of_its_own() {
+    let mut simulation = Simulation::start([2, 200, 1]);
+    let chat_index = simulation.open_stream(0);
+    let index = open_stream_on_detour(&mut simulation);
+    simulation.send_stream_event(index, finchway_transport::StreamEvent::SustainedBulk);
+    simulation.advance_time(10.0);
+    assert_ne!(
+        simulation.streams[index].circuit_id, simulation.streams[chat_index].circuit_id,
+        "the transfer has no circuit of its own"
+    );
 }
