@@ -1,7 +1,7 @@
 # The scenarios of F44 to F55, on unused seeds
 
 A scenario counts as fixed after 20 unused seeds on Linux 6.1 and 6.12, which is 40 runs, and three runs in real time. Most fixes had fewer, so we ran what two hours on eight cores allowed.
-**Eight scenarios that had counted as fixed failed at least once**, and so did `fault-random`. One failure led to [a fix](n-spares-take-slots-of-a-burst.md), and the rest are known issues.
+**Nine scenarios that had counted as fixed failed at least once**, and so did `fault-random`. One failure led to [a fix](n-spares-take-slots-of-a-burst.md), and the rest are known issues.
 
 The build was `08a958d`. † marks a later one, with that fix. Seeds start at 85001. Cells give failed runs of all runs. A check that the scenario itself removes does not count.
 
@@ -27,9 +27,9 @@ The build was `08a958d`. † marks a later one, with that fix. Seeds start at 85
 | | `surge` | 1 of 40 | 1 of 3 | **Open**: gaps of 1.07 s |
 | | `cold-wake`†, 6 s | 34 of 80 | | Open: up to 98 ms added, and gaps of up to 1.13 s |
 | F51 | `slow-client` | 0 of 1 | | Open as before |
-| F52 | `saturated-path:lossy` | 0 of 33 | 0 of 3 | No failure, seven runs short |
-| F53 | `random` | 0 of 38 | The host lacks the qdiscs | No failure, two runs short |
-| | `slow-relays` | 0 of 22 | 0 of 3 | No failure, 18 runs short |
+| F52 | `saturated-path:lossy` | 1 of 35 | 0 of 3 | **Open**: a gap of 1.06 s |
+| F53 | `random` | 0 of 40 | The host lacks the qdiscs | Fixed in virtual time |
+| | `slow-relays` | 0 of 24 | 0 of 3 | No failure, 16 runs short |
 | | `failover-no-fault:jitter` | 0 of 4 | 1 of 3 | **Open** in real time: a gap of 1.37 s. A run takes 14 minutes |
 | | `distant-links`, `busy-middle`, `busy-exit` | | | Open as before; not swept |
 | F54 | `fault-full-exit` | 0 of 40 | 1 of 6 | **Open** in real time: a refusal p99 of 24 ms |
