@@ -1,4 +1,4 @@
-# The uplink estimate did not follow a large fall of the line
+# The uplink estimate does not follow a large fall of the line (open)
 
 **Found by** an independent model's test of the core. A middle fell from 1 Gbit/s to 1 Mbit/s under two downloads. Its estimate was unchanged 50 s later, and chat took 0.14 to 0.49 s instead of 23 ms.
 
@@ -7,7 +7,7 @@ Where it found one, the rate returned to the old estimate within 2 s, because th
 
 **Failed attempt.** Denser samples during any delay gave 30 a second, but no measurement for 45 s in two runs.
 
-**Fix.** If several links have over 20 ms of delay for 2 s, at under a quarter of the rate, bulk is paced at half the throughput for up to 3 s. If the delay then vanishes, and returns afterwards, the throughput replaces the estimate.
+**A fix that we undid** (da695e8). If several links have over 20 ms of delay for 2 s, at under a quarter of the rate, bulk is paced at half the throughput for up to 3 s. If the delay then vanishes, and returns afterwards, the throughput replaces the estimate.
 Foreign delay does neither, so an idle relay keeps its rate. The first version slowed cold starts under scattered delays, which three simulations showed, so rates up to 8 Mbit/s are exempt.
 
 | The tester's script, after 50 s | Before: estimate, chat p90 | After |
@@ -18,6 +18,12 @@ Foreign delay does neither, so an idle relay keeps its rate. The first version s
 
 A fall from 1,000 to 5 Mbit/s left no queue (p90 6 ms, 1 run), but short bursts later raised the estimate to 5 MB/s, [as is known](n-uplink-estimate-runs-away.md) on such a short path.
 
-**Test.** `estimate_follows_a_line_that_falls_to_a_hundredth_under_window_limited_load`, which was seen to fail without the fix.
+**Test.** `estimate_follows_a_line_that_falls_to_a_hundredth_under_window_limited_load` passed with it, and is now expected to fail.
 
 **Cost.** Under lasting foreign delay, light bulk traffic is halved for up to 3 s, at pauses that double to 64 s. A download that starts then waits at the progress floor. Low-rate flows are not slowed.
+
+**Why we undid it.** Another model's test gave a guard of 100 Mbit/s two clients behind a downlink of 1 Mbit/s, with one download each. Its estimate fell to 1.2 Mbit/s in 5 of 5 runs, and it refused a third user in three; before the fix in none, and after its removal in none of three.
+Halving bulk shows that a queue is this sender's, but not that it is on its uplink. That is plain use, and so worse than the old bug.
+A veto by any undelayed link is untried. It would not help while the slow clients are the only ones.
+
+With four downloads behind 2 Mbit/s, the older code lowered its estimate and refused too (one run). That is [a bug of its own](n-slow-clients-lower-estimate.md).

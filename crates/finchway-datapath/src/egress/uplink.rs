@@ -182,9 +182,8 @@ impl Uplink {
         let start_bytes = state.pacer.get_charged_bytes();
         let end_bytes = start_bytes + byte_count as u64;
         (end_bytes >= state.next_sample_bytes).then(|| {
-            let rate = state.controller.get_sampled_rate();
             state.next_sample_bytes =
-                end_bytes + MIN_SAMPLE_DISTANCE_BYTES.max(rate / SAMPLES_PER_SECOND);
+                end_bytes + MIN_SAMPLE_DISTANCE_BYTES.max(self.get_rate() / SAMPLES_PER_SECOND);
             start_bytes - std::mem::replace(&mut state.previous_sample_bytes, start_bytes)
         })
     }

@@ -70,15 +70,6 @@ impl Search {
         change
     }
 
-    /// Discards the measurements of a line that has certainly changed to `rate`.
-    pub fn replace_estimate(&mut self, rate: f64) {
-        *self = Self {
-            total_count: self.total_count.max(MEASUREMENT_COUNT),
-            ..Self::default()
-        };
-        self.record_measurement(rate, rate, true);
-    }
-
     /// Records that the line has carried `rate` for a while without a queue.
     pub fn confirm_rate(&mut self, rate: f64) {
         if rate >= self.target_rate {
