@@ -51,3 +51,9 @@ A model that wrote none of these checked them.
 | The expected failures for many silent hosts and for a short false delay | Must pass | As strict, and the second has five more cases |
 | `two_delayed_links_show_a_queue_that_the_median_hides` | Its samples have no history | Same assertions. It does not cover the comparison of means |
 | Two tests of blocked writers, and one of a small session's eviction | Their helpers have a new parameter | The same inputs and assertions |
+| `excuse_refusals_on_a_starved_host` | Excuses replies 4 and 6 too, in any number | **Less strict** on a starved host, where a hung open now passes |
+| `random_events_leave_no_stream_waiting_and_no_circuit_behind` | A stream may be moving at the last step | Marginally weaker, and justified: it must have been open 50 ms earlier |
+| `a_silent_address_does_not_hide_the_closed_port_of_a_relay` | The relay has had a link | It had required a false report of a stop |
+| Two tests of links that pose as clients | A public endpoint and valid handshakes | The same assertions. A private endpoint has a new test |
+| `exit_without_quota_reads_slowly_from_a_server_and_keeps_its_data` | Replaces a test that required a loss | Stricter on data, and looser on the quota by design |
+| `failure_for_one_name_sends_no_other_lookup_to_a_later_server` | Its slow server is 130 ms away | The same assertion with a harder input |

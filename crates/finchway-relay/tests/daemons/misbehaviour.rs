@@ -233,23 +233,24 @@ async fn a_malformed_frame_closes_only_its_link() {
     let huge_cell = [&[1, 1, 0, 0xff, 0xff, 0xff, 0x7f][..], &[0; MAX_FRAME_SIZE]].concat();
     let [reused_identifier, even_identifier] =
         [1, 2].map(|id| [&[4, id, 0, 0, 52][..], &[0; 52]].concat());
-    'frames: for bytes in [
+    for bytes in [
         unknown_type,
         endless_identifier,
         huge_cell,
         reused_identifier,
         even_identifier,
     ] {
-        for _ in 0..5 {
-            let (mut link, _) = open_raw_link(&network, 0).await;
-            link.stream.write_all(&bytes).await.unwrap();
-            // A link that stayed open would carry a heartbeat next. So can one whose relay has not
-            // read `bytes` yet, which is why a later link may show the close instead.
-            if link.find_frame(|_| Some(())).await.is_err() {
-                continue 'frames;
-            }
-        }
-        panic!("the link stayed open after {:?}", &bytes[..1]);
+        let (mut link, _) = open_raw_link(&network, 0).await;
+        link.stream.write_all(&bytes).await.unwrap();
+        // Heartbeats may precede the relay's read. A link that stayed open would carry six.
+        let mut indexes = 0..;
+        assert!(
+            link.find_frame(|_| indexes.next().filter(|index| *index == 3))
+                .await
+                .is_err(),
+            "{:?}",
+            &bytes[..1]
+        );
     }
     bystander.check_echo(5000).await;
 }

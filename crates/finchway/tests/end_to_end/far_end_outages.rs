@@ -16,6 +16,16 @@ use crate::support::*;
 
 fn pause_node(node: &ManifestEntry, during_pause: impl FnOnce()) {
     send_signal(node.pid, Signal::STOP);
+    // On a busy host, the other threads run on until one has handled the signal.
+    wait_until("all threads have stopped", || {
+        let mut tasks = std::fs::read_dir(format!("/proc/{}/task", node.pid))
+            .unwrap()
+            .flatten();
+        tasks.all(|task| {
+            let status = std::fs::read_to_string(task.path().join("status"));
+            status.is_ok_and(|status| status.contains("State:\tT"))
+        })
+    });
     during_pause();
     send_signal(node.pid, Signal::CONT);
 }
