@@ -27,3 +27,5 @@ An independent model's test found both.
   An exit now also asks again if a request for an endpoint created the cache entry. Streams that use the name later do not reach the name server, so its timing shows nothing of them.
   Test: `request_before_the_update_of_a_dns_record_does_not_keep_the_old_address`. If a stream has cached the name first, the old address still stays.
 - A name server that took 1.1 s was never heard. The query now has 3 s, but delays a `Stopped` by only 1 s.
+
+The same test killed an endpoint after a move from an address that is now silent. Its sessions were reset after 5.0 and 5.1 s, since the old address is awaited too. That is not fixed.

@@ -387,8 +387,7 @@ fn measure_blocked_write(mut reader: TcpStream, mut server: TcpStream) -> Durati
 #[test]
 #[ignore = "slow: run by .ci/run"]
 fn reader_that_slows_down_blocks_its_server_for_less_than_a_minute() {
-    let outcome_path = Path::new(env!("CARGO_TARGET_TMPDIR")).join("slow-reader-outcome");
-    run_in_namespaces_within(10 * TIMEOUT, || {
+    report_known_delay("a server's write blocked", Duration::from_secs(60), || {
         run_script("ip link set lo mtu 1500; ip address add 192.0.2.1/32 dev lo");
         let listener = TcpListener::bind("192.0.2.1:0").unwrap();
         let testnet = Testnet::start_minimal();
@@ -402,12 +401,24 @@ fn reader_that_slows_down_blocks_its_server_for_less_than_a_minute() {
             thread::spawn(|| measure_blocked_write(reader, server))
         }));
         let waits = downloads.into_iter().map(|thread| thread.join().unwrap());
-        let wait = waits.max().unwrap();
-        let verdict = match wait < Duration::from_secs(60) {
+        waits.max().unwrap()
+    });
+}
+
+/// Runs `measure_delay` in namespaces, and prints whether its result reaches `limit`.
+fn report_known_delay(
+    description: &str,
+    limit: Duration,
+    measure_delay: impl FnOnce() -> Duration,
+) {
+    let outcome_path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(description);
+    run_in_namespaces_within(10 * TIMEOUT, || {
+        let delay = measure_delay();
+        let verdict = match delay < limit {
             true => "did not show",
             false => "showed",
         };
-        let outcome = format!("Known bug {verdict}: a server's write blocked for {wait:.0?}\n");
+        let outcome = format!("Known bug {verdict}: {description} for {delay:.1?}\n");
         fs::write(&outcome_path, outcome).unwrap();
     });
     // Unlike `eprintln`, this is not captured.
@@ -458,7 +469,7 @@ fn killed_endpoint_resets_its_sessions_although_aaaa_queries_fail() {
 fn session_resumes_before_the_cached_address_of_its_endpoint_expires() {
     static LAST_OCTET: AtomicU8 = AtomicU8::new(2);
 
-    run_in_namespaces(|| {
+    report_known_delay("a session stalled", Duration::from_secs(1), || {
         let socket = UdpSocket::bind("127.0.0.1:53").unwrap();
         thread::spawn(|| serve_only_ipv4_queries(socket, &LAST_OCTET, 0));
         let testnet = Testnet::start_with_endpoint(start_echo_server());
@@ -475,14 +486,18 @@ fn session_resumes_before_the_cached_address_of_its_endpoint_expires() {
         stream
             .set_read_timeout(Some(Duration::from_secs(40)))
             .unwrap();
+        let mut longest_stall = Duration::ZERO;
         for verdict in ["reject with tcp reset", "drop"] {
             let octet = LAST_OCTET.fetch_add(1, Relaxed);
             run_script(&format!(
                 "nft 'table ip fault {{ chain input {{ type filter hook input priority 0; \
                  ip daddr 127.0.0.{octet} tcp dport {port} {verdict}; }}; }}'"
             ));
+            let start_time = std::time::Instant::now();
             assert_echoes(&stream, b"still open");
+            longest_stall = longest_stall.max(start_time.elapsed());
         }
+        longest_stall
     });
 }
 
