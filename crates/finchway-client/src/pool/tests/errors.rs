@@ -548,3 +548,20 @@ fn name_goes_to_an_exit_that_allows_ipv4() {
     simulation.open_failures.extend(failures);
     (0..10).for_each(|user_index| _ = simulation.open_stream(user_index));
 }
+
+/// A known issue. See `journal/bugs/n-late-confirmation-resets-request.md`.
+#[test]
+#[should_panic(expected = "the request was reset")]
+fn request_with_data_outlasts_a_late_confirmation_on_a_working_circuit() {
+    let mut simulation = Simulation::start([2, 3, 3]);
+    simulation.answers_opens = false;
+    let index = simulation.request_stream(0, 443);
+    simulation.advance_time(2.0);
+    // No other event tells the pool of early data while the stream keeps its circuit.
+    simulation.send_stream_event(index, finchway_transport::StreamEvent::EarlyDataRejected);
+    simulation.advance_time(38.0);
+    assert_eq!(
+        simulation.streams[index].result, None,
+        "the request was reset"
+    );
+}
