@@ -26,7 +26,7 @@ use crate::{
 
 /// How long a request waits for a directory and a circuit, and then for the far end's answer.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long after a suspend a request waits for its circuit's teardown, which shows whether it has sent data.
+/// How long after a fault or a suspend the teardown of a stream's circuit arrives at the latest.
 const DETACHMENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a request waits while every relay for a position is full. It covers one probe of each,
 /// and leaves time for the error to reach the application within a second.
@@ -59,6 +59,7 @@ pub fn open_stream(tables: &mut Tables, id: StreamId, key: IsolationKey, destina
         start_time: tables.now,
         waiting_since: Some(tables.now),
         has_opened: false,
+        detached_at: None,
         blocked_at: None,
         abandoned_at: None,
         former_group: None,
@@ -81,6 +82,7 @@ pub fn handle_event(tables: &mut Tables, id: StreamId, attach_count: u32, event:
             finish_stream(tables, id, result);
         }
         StreamEvent::Finished => handle_finished(tables, id),
+        StreamEvent::EarlyDataSent => tables.get_stream_mut(id).has_early_data = true,
         _ if attach_count != stream.attach_count => {}
         StreamEvent::OpenFailed(_)
         | StreamEvent::Detached {
@@ -97,7 +99,6 @@ pub fn handle_event(tables: &mut Tables, id: StreamId, attach_count: u32, event:
         StreamEvent::SustainedBulk => separate_stream(tables, id, GroupKind::Bulk),
         StreamEvent::LowRate => separate_stream(tables, id, GroupKind::LowRate),
         StreamEvent::Blocked => leave_congested_group(tables, id),
-        StreamEvent::EarlyDataRejected => tables.get_stream_mut(id).has_early_data = true,
         StreamEvent::Released => {}
         StreamEvent::Backlogged => cancel_separation(tables, id),
     }
@@ -384,7 +385,7 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
                 .max(tables.stall_timer.get_mean())
                 .unwrap_or_default(),
         );
-    let may_resume = stream.has_opened || stream.is_resuming;
+    let may_resume = stream.may_resume();
     let deadline = if may_resume || stream.abandoned_at.is_some() {
         // Without a route the client connects to no guard, which is no sign of an outage.
         let routeless_since = (error == StreamError::NoPath).then_some(waiting_since);
@@ -396,14 +397,19 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
             RESET_TIMEOUT
         } else if stream.destination.is_endpoint() {
             ENDPOINT_RESUME_TIMEOUT
+        } else if stream.circuit_id.is_some() {
+            // A failed exit loses its circuits, so this confirmation is only late.
+            RESET_TIMEOUT
         } else {
             // Full or unreachable relays are no sign of a failed exit, which keeps the stream for `RESET_TIMEOUT`.
             let refused_at =
                 group.and_then(|group| tables.policy.get_resume_refusal_time(&group.far_end));
-            let refusal_duration = refused_at.map_or(Duration::ZERO, |time| {
+            let reached_at =
+                (stream.detached_at).and_then(|time| time.checked_sub(DETACHMENT_TIMEOUT));
+            let extension = refused_at.max(reached_at).map_or(Duration::ZERO, |time| {
                 time.saturating_duration_since(start_time)
             });
-            (EXIT_RESUME_TIMEOUT + refusal_duration).min(RESET_TIMEOUT)
+            (EXIT_RESUME_TIMEOUT + extension).min(RESET_TIMEOUT)
         };
         tables
             .suspend_end_time
@@ -463,7 +469,7 @@ fn check_absence(
         _ if !stream.destination.is_endpoint() => return Ok(()),
         ExtendFailure::NotListening if absence.has_closed_link => StreamError::EndpointStopped,
         // The endpoint may still have the stream, perhaps at another address.
-        _ if stream.has_opened || stream.is_resuming || stream.abandoned_at.is_some() => {
+        _ if stream.may_resume() || stream.abandoned_at.is_some() => {
             return Ok(());
         }
         ExtendFailure::NotListening => StreamError::EndpointStopped,
@@ -633,7 +639,7 @@ fn handle_detachment(tables: &mut Tables, id: StreamId, is_pinned: bool, is_idle
     tables.set_stream_circuit(id, None);
     restore_group(tables, id);
     let stream = tables.get_stream_mut(id);
-    stream.is_pinned = is_pinned;
+    (stream.is_pinned, stream.detached_at) = (is_pinned, Some(now));
     let is_repeated = is_pinned && stream.waiting_since.is_some();
     if is_pinned && !stream.is_resuming && !stream.has_opened {
         stream.waiting_since = None;

@@ -93,6 +93,8 @@ pub struct Stream {
     /// Since when the stream waits for the far end to confirm an open or a resume.
     pub waiting_since: Option<Instant>,
     pub has_opened: bool,
+    /// When the stream last lost a circuit.
+    pub detached_at: Option<Instant>,
     /// When the stream last left a congested circuit.
     pub blocked_at: Option<Instant>,
     /// When the stream timed out, if it remains only so that its far end gets the reset.
@@ -107,6 +109,13 @@ pub struct Stream {
     pub has_early_data: bool,
     /// The far ends that have not opened the stream, and their reasons.
     pub rejections: Vec<(Identity, ResetReason)>,
+}
+
+impl Stream {
+    /// Returns whether a timeout could lose data, because the stream has opened or sent some.
+    pub fn may_resume(&self) -> bool {
+        self.has_opened || self.is_resuming || (self.has_early_data && self.is_pinned)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

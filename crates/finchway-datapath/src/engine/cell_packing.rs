@@ -243,7 +243,8 @@ impl Engine {
         if let Side::Client(client) = &mut stream.side
             && stream.sender.get_next_offset() > previous_offset
         {
-            client.record_sent(self.now, self.suspended_duration);
+            let update = client.record_sent(self.now, self.suspended_duration);
+            self.effects.extend(update.map(Effect::Stream));
             self.mark_sent_data(key);
         }
         self.mark_confirmation(key);

@@ -469,10 +469,6 @@ impl Engine {
         let is_completion = stream.accepts_completion();
         match (&mut stream.side, reason) {
             (Side::Client(client), ..) if reason.is_open_failure() && !client.has_opened() => {
-                if client.is_pinned() {
-                    let update = client.create_update(StreamEvent::EarlyDataRejected);
-                    self.effects.push_back(Effect::Stream(update));
-                }
                 self.effects
                     .push_back(Effect::Stream(client.report_open_failure(reason)));
             }

@@ -21,8 +21,9 @@ pub enum StreamEvent {
     /// The far end did not connect, and no byte has reached the destination. The stream is
     /// detached: attach it to any circuit, or call [`Stream::abort`].
     OpenFailed(ResetReason),
-    /// Precedes [`Self::OpenFailed`] if the open has carried data, as the next one will.
-    EarlyDataRejected,
+    /// An open has carried data before its confirmation, as every later one will. No later
+    /// attachment makes this obsolete.
+    EarlyDataSent,
     /// The circuit is gone, or the attachment was not possible. Attach the stream again, or abort
     /// it. If `is_pinned`, it has opened or sent data, and only a circuit to the same
     /// far end will do. If `is_idle`, it has carried no data for a while.
@@ -202,9 +203,15 @@ impl ClientEnd {
         Ok(())
     }
 
-    pub fn record_sent(&mut self, now: Instant, suspended_duration: Duration) {
+    pub fn record_sent(
+        &mut self,
+        now: Instant,
+        suspended_duration: Duration,
+    ) -> Option<StreamUpdate> {
+        let update = (!self.is_pinned()).then(|| self.create_update(StreamEvent::EarlyDataSent));
         self.first_sent_at.get_or_insert(now + suspended_duration);
         self.last_data_at = now;
+        update
     }
 
     pub fn is_pinned(&self) -> bool {

@@ -55,7 +55,9 @@ pub(super) struct ClientStream {
     /// Modulo the number of circuits, this is the index of the next one.
     pub attach_count: u32,
     pub circuit: Option<Address>,
+    /// Excludes [`StreamEvent::EarlyDataSent`], which sets `has_early_data`.
     pub last_event: Option<StreamEvent>,
+    pub has_early_data: bool,
 }
 
 impl Client {
@@ -82,6 +84,7 @@ impl Client {
             attach_count: 0,
             circuit: None,
             last_event: None,
+            has_early_data: false,
         });
         let request = NewStream {
             locator,
@@ -222,11 +225,14 @@ impl Client {
 
     fn update_stream(&mut self, update: StreamUpdate) {
         let stream = &mut self.streams[u128::from_le_bytes(update.locator.0) as usize];
-        let previous = stream.last_event.replace(update.event);
         assert!(
-            !matches!(previous, Some(StreamEvent::Closed(_))),
+            !matches!(stream.last_event, Some(StreamEvent::Closed(_))),
             "{update:?} follows the close"
         );
+        match update.event {
+            StreamEvent::EarlyDataSent => stream.has_early_data = true,
+            event => stream.last_event = Some(event),
+        }
         if let StreamEvent::Detached { .. } | StreamEvent::OpenFailed(_) = update.event {
             stream.needs_circuit |= update.attach_count == stream.attach_count;
         }

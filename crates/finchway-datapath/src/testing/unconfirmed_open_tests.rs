@@ -93,3 +93,18 @@ fn unconfirmed_open_resumes_although_a_new_connection_would_fail() {
     case.finish_streams();
     case.check_outcomes();
 }
+
+#[test]
+fn data_before_the_confirmation_is_reported_at_once() {
+    for write_limit in [0, 100] {
+        let mut case = Case::new(&mut Choices(&[]));
+        (case.client).open_stream(&mut case.network, EXIT, (100, 100));
+        get_application(&mut case).write_limit = write_limit;
+        let mut is_reported = false;
+        while case.client.streams[0].last_event != Some(StreamEvent::Opened) {
+            is_reported = case.client.streams[0].has_early_data;
+            case.run_round(usize::MAX, Duration::from_micros(10));
+        }
+        assert_eq!(is_reported, write_limit > 0);
+    }
+}

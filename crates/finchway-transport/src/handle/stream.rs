@@ -102,7 +102,7 @@ impl Stream {
                     self.is_finished = true;
                     return event;
                 }
-                StreamEvent::Draining(_) => return event,
+                StreamEvent::Draining(_) | StreamEvent::EarlyDataSent => return event,
                 _ if attach_count == self.attach_count => return event,
                 _ => {}
             }

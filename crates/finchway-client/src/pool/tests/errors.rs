@@ -6,7 +6,7 @@ use finchway_transport::StreamEvent;
 
 use super::{
     network::{START_TIME, create_records, create_view, get_identity, parse_policy},
-    simulation::{ENDPOINT, FULL, STOPPED, Simulation},
+    simulation::{ENDPOINT, FULL, SILENT, STOPPED, Simulation},
 };
 use crate::{
     error::StreamError,
@@ -527,7 +527,7 @@ fn request_with_early_data_waits_for_the_answer_of_its_last_exit() {
             let has_timed_out = attempt_index == 2 && !has_early_data;
             assert_eq!(simulation.streams[index].is_abandoned, has_timed_out);
             if has_early_data {
-                simulation.send_stream_event(index, StreamEvent::EarlyDataRejected);
+                simulation.send_stream_event(index, StreamEvent::EarlyDataSent);
             }
             simulation.answers_opens = true;
             simulation.advance_time(0.04);
@@ -549,19 +549,49 @@ fn name_goes_to_an_exit_that_allows_ipv4() {
     (0..10).for_each(|user_index| _ = simulation.open_stream(user_index));
 }
 
-/// A known issue. See `journal/bugs/n-late-confirmation-resets-request.md`.
-#[test]
-#[should_panic(expected = "the request was reset")]
-fn request_with_data_outlasts_a_late_confirmation_on_a_working_circuit() {
+/// Returns a request with data, or else a moving stream, whose exit has not answered for 600 s.
+fn withhold_confirmation(is_move: bool) -> (Simulation, usize) {
     let mut simulation = Simulation::start([2, 3, 3]);
-    simulation.answers_opens = false;
+    simulation.answers_opens = is_move;
     let index = simulation.request_stream(0, 443);
     simulation.advance_time(2.0);
-    // No other event tells the pool of early data while the stream keeps its circuit.
-    simulation.send_stream_event(index, finchway_transport::StreamEvent::EarlyDataRejected);
-    simulation.advance_time(38.0);
-    assert_eq!(
-        simulation.streams[index].result, None,
-        "the request was reset"
-    );
+    simulation.answers_opens = false;
+    if is_move {
+        simulation.fail_node(simulation.get_relays(index)[1], STOPPED);
+    } else {
+        simulation.streams[index].is_pinned = true;
+        simulation.send_stream_event(index, StreamEvent::EarlyDataSent);
+    }
+    simulation.advance_time(600.0);
+    assert_eq!(simulation.streams[index].result, None, "is_move {is_move}");
+    (simulation, index)
+}
+
+#[test]
+fn request_with_data_outlasts_a_late_confirmation_on_a_working_circuit() {
+    let (mut simulation, index) = withhold_confirmation(false);
+    simulation.answers_opens = true;
+    simulation.advance_time(0.1);
+    assert!(simulation.streams[index].is_open);
+}
+
+#[test]
+fn wait_for_a_late_confirmation_does_not_count_against_a_later_resume() {
+    for is_move in [false, true] {
+        let (mut simulation, index) = withhold_confirmation(is_move);
+        simulation.fail_node(simulation.get_relays(index)[2], SILENT);
+        simulation.advance_time(45.0);
+        assert_eq!(simulation.streams[index].result, None, "is_move {is_move}");
+        simulation.advance_time(15.0);
+        assert!(simulation.streams[index].is_abandoned, "is_move {is_move}");
+    }
+}
+
+#[test]
+fn wait_for_a_confirmation_on_a_working_circuit_ends_after_15_minutes() {
+    for is_move in [false, true] {
+        let (mut simulation, index) = withhold_confirmation(is_move);
+        simulation.advance_time(301.0);
+        assert!(simulation.streams[index].is_abandoned, "is_move {is_move}");
+    }
 }
