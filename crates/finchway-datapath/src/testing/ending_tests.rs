@@ -297,6 +297,18 @@ fn exit_without_quota_reads_slowly_from_a_server_and_keeps_its_data() {
 }
 
 #[test]
+fn drain_does_not_time_out_while_the_discard_rate_blocks_the_server() {
+    let mut case = exhaust_quota_during_drain();
+    let exit = case.network.nodes[EXIT].shared.clone();
+    // Leaves this stream at most 16 kB/s, as three other writers would.
+    (exit.get_uplink()).set_bandwidth_rate(Some(64_000), case.network.now);
+    get_server(&mut case).write_limit = usize::MAX;
+    (0..16).for_each(|_| run_for(&mut case, 60 * SECOND));
+    assert_eq!(exit.get_load().stream_count, 1);
+    assert_eq!(read_remainder(&mut case, get_server), 400_000);
+}
+
+#[test]
 fn exit_without_quota_keeps_the_data_for_a_server_that_only_pauses() {
     let mut case = exhaust_quota_during_drain();
     run_for(&mut case, 120 * SECOND);

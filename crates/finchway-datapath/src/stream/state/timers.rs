@@ -35,6 +35,8 @@ pub(super) struct Drain {
     last_progress_at: Instant,
     /// The input since `last_progress_at`.
     discarded_bytes: usize,
+    /// The latest time since then at which the rate limit has left input unread.
+    throttled_at: Instant,
 }
 
 impl Drain {
@@ -43,6 +45,7 @@ impl Drain {
             confirmed_offset: 0,
             last_progress_at: now,
             discarded_bytes: 0,
+            throttled_at: now,
         }
     }
 }
@@ -132,6 +135,9 @@ impl StreamState {
         };
         let byte_count = connection.discard_input(buffer, limit);
         drain.discarded_bytes += byte_count;
+        if byte_count == limit {
+            drain.throttled_at = now;
+        }
         self.needs_socket_reset |= byte_count > 0;
         let confirmed_offset = (self.receiver.get_delivered_offset())
             .saturating_sub(connection.read_unconfirmed_bytes());
@@ -147,13 +153,15 @@ impl StreamState {
     }
 
     /// Returns whether received data has waited for too long. An application may pause for any time,
-    /// and closing its socket releases the stream. Nobody is left to release a server's.
+    /// and closing its socket releases the stream. Nobody is left to release a server's, whose
+    /// timeout does not run while this node's rate limit blocks it in a write.
     pub fn has_drain_timed_out(&self, now: Instant) -> bool {
         self.drain.as_ref().is_some_and(|drain| {
             now - drain.last_progress_at >= DRAIN_TIMEOUT
                 && self.connection.is_some()
-                && (matches!(self.side, Side::Far(_))
-                    || drain.discarded_bytes >= ENDLESS_WRITER_BYTES)
+                && (drain.discarded_bytes >= ENDLESS_WRITER_BYTES
+                    || (matches!(self.side, Side::Far(_))
+                        && now - drain.throttled_at >= DRAIN_TIMEOUT))
         })
     }
 
