@@ -198,6 +198,6 @@ Without load, a flight now counts for at most what it takes on an unmeasured lin
 | 6 Mbit/s, two destinations | 8 of 16 | 0 of 16 |
 | 1 Mbit/s, one | Not run | 0 of 8 |
 
-**Test.** `a_first_flight_costs_a_slow_line_its_duration_only_under_load` uses a new function, so it could not run before.
+**Test.** `a_first_flight_costs_a_slow_line_its_duration_only_under_load` uses a new function, so it could not run before. It fails, with a cost of 42 ms, if that function applies no cap.
 
 **Cost.** By calculation, such a flight delays other streams of an idle exit by 40 ms at 3 Mbit/s, and by 120 at 1. **Open:** a busy line keeps the old rule, because P3 applies there.

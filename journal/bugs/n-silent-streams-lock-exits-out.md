@@ -40,3 +40,20 @@ Any circuit request, even a refused one, protected a link from eviction. Now onl
 An endpoint that admits everyone, and a relay, still cannot tell such links from their users'. The expected failure, and `streams_that_act_as_links_do_not_block_their_exits_link`, which needs a refusal, now use such an endpoint.
 
 **Cost.** An address that opens 128 connections within a client's round trip can evict its exit's new link before the authorization.
+
+## Links between relays: fixed
+
+On real daemons, 140 clients at a guard's address held its 128 connections at a middle. After the guard's restart, 5 of 5 requests over that link failed with `peer_share`. With the fix, 5 of 5 succeeded.
+
+**Fix.** A relay's ClientHello offers a second ALPN name. Beyond an address's limit, the listener completes only such handshakes, in a second pool of 128, and keeps the link if the peer proves a listed identity.
+The link then counts against that identity, which may have four, so no other relay at the address can fill the pool with links. Without the name, a client would learn of its refusal by a close, and take its guard for down.
+
+**Test.** `only_a_listed_relay_opens_links_beyond_the_limit_of_its_address` fails without the fix.
+
+**Cost.** 15 bytes per handshake, and up to 128 more descriptors per address for unfinished handshakes. A silent connection beyond the limit gets its refusal after 0.5 s.
+The name proves nothing. By calculation, a flood of over 256 stalled handshakes a second still competes with the relay's, as it does within the limit.
+
+## Endpoints that admit everyone: no fix in this design
+
+An endpoint has no relay list, and so no key by which to recognize an exit. A program at the exit's address can send the same bytes as the exit, including circuits and heartbeats.
+Any rule that refuses or evicts among them can therefore hit the exit, and without one, a single address takes the endpoint's descriptors. A fix needs endpoints that follow the directory, which we did not build.

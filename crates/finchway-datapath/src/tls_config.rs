@@ -38,6 +38,9 @@ pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     })
 });
 
+/// An initiator that will authenticate a link offers this ALPN name too. No acceptor selects it.
+pub const RELAY_PROTOCOL_NAME: &[u8] = b"finchway-relay";
+
 /// The protocol that a connection carries, negotiated with ALPN so that a relay needs one port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Service {
@@ -55,7 +58,7 @@ impl Service {
     }
 
     /// The suffix is the version of the service's wire format.
-    fn as_protocol_name(self) -> &'static [u8] {
+    pub fn as_protocol_name(self) -> &'static [u8] {
         match self {
             Self::Link => b"finchway-link/3",
             Self::Directory => b"finchway-directory/2",
@@ -92,6 +95,7 @@ pub(crate) fn create_client_config_with_provider(
     identity: Identity,
     service: Service,
 ) -> ClientConfig {
+    let is_relay_link = service == Service::Link && own_key.has_certs();
     let mut config = ClientConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has TLS 1.3 cipher suites")
@@ -99,6 +103,7 @@ pub(crate) fn create_client_config_with_provider(
         .with_custom_certificate_verifier(Arc::new(PinnedServerVerifier { identity }))
         .with_client_cert_resolver(own_key);
     config.alpn_protocols = vec![service.as_protocol_name().to_vec()];
+    (config.alpn_protocols).extend(is_relay_link.then(|| RELAY_PROTOCOL_NAME.to_vec()));
     config.resumption = Resumption::disabled();
     config.enable_secret_extraction = true;
     config

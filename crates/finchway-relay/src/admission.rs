@@ -36,6 +36,9 @@ const RECOMMENDED_DESCRIPTOR_LIMIT: usize = 16_384;
 /// A client needs one; the rest is for clients behind one NAT and relays on one host.
 const MAX_CONNECTIONS_PER_ADDRESS: usize = 128;
 
+/// Beyond its address's limit. A relay needs one, and its earlier links may not have timed out yet.
+const MAX_RESERVED_LINKS_PER_RELAY: usize = 4;
+
 /// Two per stream of a full circuit, and half as many again for cancelled requests.
 const MAX_DESCRIPTORS_PER_CIRCUIT: usize = 3 * finchway_transport::MAX_STREAMS_PER_CIRCUIT;
 
@@ -397,8 +400,12 @@ impl Admission {
     /// Takes a descriptor for a connection from `address`.
     pub fn admit_connection(&self, address: Holder) -> Result<LinkLeases, RefusalReason> {
         let (resources, holder) = (self.get_resources(), self.get_holder(address));
+        let max_count = match address {
+            Holder::Relay(_) => MAX_RESERVED_LINKS_PER_RELAY,
+            _ => MAX_CONNECTIONS_PER_ADDRESS,
+        };
         let acquire_from = |pool: &Pool, (capacity, reason)| {
-            pool.acquire_lease(holder, capacity, MAX_CONNECTIONS_PER_ADDRESS)
+            pool.acquire_lease(holder, capacity, max_count)
                 .map_err(|shortage| shortage.to_reason(reason))
         };
         let incoming_limit = (

@@ -70,6 +70,9 @@ pub trait Hop: Send + Sync + 'static {
     /// Returns up to `max_count` links that may carry the padding of an uplink test.
     fn list_relay_links(&self, max_count: usize) -> Vec<Link>;
 
+    /// Whether [`Self::is_listed_relay`] can be true.
+    const HAS_RELAY_LIST: bool = false;
+
     fn is_listed_relay(&self, _identity: &Identity) -> bool {
         false
     }

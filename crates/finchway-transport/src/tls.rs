@@ -6,7 +6,7 @@ mod stream;
 
 use std::{io, net::SocketAddr, sync::Arc};
 
-pub use finchway_datapath::tls_config::Service;
+pub use finchway_datapath::tls_config::{RELAY_PROTOCOL_NAME, Service};
 use finchway_datapath::{
     tls::Handshake,
     tls_config::{OptionalClientKey, create_client_config, create_server_config, parse_identity},
@@ -67,14 +67,14 @@ impl Connector {
     }
 }
 
-/// Returns whether the ClientHello that waits in `socket` asks for `service`, without reading it.
-pub async fn is_service_requested(socket: &TcpStream, service: Service) -> io::Result<bool> {
+/// Returns whether the ClientHello that waits in `socket` offers `protocol_name`, without reading it.
+pub async fn is_protocol_offered(socket: &TcpStream, protocol_name: &[u8]) -> io::Result<bool> {
     let (mut bytes, mut acceptor) = (vec![0; 4096], rustls::server::Acceptor::default());
     let length = socket.peek(&mut bytes).await?;
     acceptor.read_tls(&mut &bytes[..length])?;
     Ok(acceptor.accept().ok().flatten().is_some_and(|accepted| {
         let mut names = accepted.client_hello().alpn().into_iter().flatten();
-        names.any(|name| Service::from_protocol_name(name) == Some(service))
+        names.any(|name| name == protocol_name)
     }))
 }
 

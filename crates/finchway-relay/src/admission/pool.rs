@@ -9,7 +9,7 @@ use std::{
     },
 };
 
-use finchway_protocol::reason::RefusalReason;
+use finchway_protocol::{identity::Identity, reason::RefusalReason};
 use finchway_transport::Reservation;
 use ipnet::IpNet;
 use parking_lot::Mutex;
@@ -25,6 +25,10 @@ const UNIT_WEIGHT: usize = 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Holder {
     Network(IpNet),
+    /// The handshakes beyond a network's limit, which must authenticate a listed relay.
+    RelayHandshakes(IpNet),
+    /// The links that such handshakes have opened, by the first half of the relay's identity.
+    Relay([u8; 16]),
     /// One connection or circuit.
     Unique(u64),
 }
@@ -35,6 +39,18 @@ impl Holder {
         let address = address.to_canonical();
         let prefix_length = if address.is_ipv4() { 32 } else { 48 };
         Self::Network(IpNet::new_assert(address, prefix_length).trunc())
+    }
+
+    pub fn from_identity(identity: &Identity) -> Self {
+        Self::Relay(std::array::from_fn(|index| identity.0[index]))
+    }
+
+    /// Returns the holder of this network's handshakes beyond its limit.
+    pub fn to_relay_handshakes(self) -> Self {
+        match self {
+            Self::Network(network) => Self::RelayHandshakes(network),
+            holder => holder,
+        }
     }
 
     pub fn create_unique() -> Self {

@@ -147,6 +147,8 @@ impl Hop for RelayState {
         .await;
     }
 
+    const HAS_RELAY_LIST: bool = true;
+
     fn is_listed_relay(&self, identity: &Identity) -> bool {
         self.known_relays.get_addresses(identity).is_some()
     }

@@ -17,7 +17,7 @@ use finchway_transport::{
     connection_slots::ConnectionSlots,
     listener::{accept_connection, bind_listener},
     pending_handshakes::{PendingHandshake, PendingHandshakes, wait_for_client_hello},
-    tls::{Accepted, Acceptor, Service, is_service_requested},
+    tls::{Accepted, Acceptor, RELAY_PROTOCOL_NAME, Service, is_protocol_offered},
 };
 use itertools::Itertools;
 use rustix::net::sockopt::set_tcp_quickack;
@@ -96,8 +96,8 @@ pub fn start_accepting(
 }
 
 /// Never waits for the backlog: the kernel's accept queue has no limit per source address.
-async fn accept_connections(
-    hop: Arc<impl Hop>,
+async fn accept_connections<H: Hop>(
+    hop: Arc<H>,
     listener: TcpListener,
     handshaker: Arc<Handshaker>,
 ) {
@@ -109,42 +109,85 @@ async fn accept_connections(
         charge_incoming_connection(server.data_path.get_uplink());
         server.check_descriptors();
         let address = Holder::from_address(peer_address.ip());
-        let mut admission = server.admission.admit_connection(address);
-        let has_evicted = match admission {
-            Ok(_) => false,
-            Err(RefusalReason::PeerShare) => {
-                handshakes.evict_from_source(address).await || hop.evict_unused_link(address).await
-            }
-            Err(_) => handshakes.evict_oldest().await,
-        };
-        if has_evicted {
-            admission = server.admission.admit_connection(address);
-        }
-        let (hop, handshaker) = (hop.clone(), handshaker.clone());
+        let admission = admit_or_evict(&*hop, &handshakes, address).await;
+        let handshaker = handshaker.clone();
         let mut reason = match admission {
             Ok(leases) => {
                 let handshake = handshakes.add_handshake(address);
-                server.tasks.spawn_handshake(
-                    handshaker.serve_admitted(hop, socket, address, leases, handshake),
-                );
+                server.tasks.spawn_handshake(handshaker.serve_admitted(
+                    hop.clone(),
+                    socket,
+                    address,
+                    leases,
+                    handshake,
+                ));
                 continue;
             }
             Err(reason) => reason,
         };
+        let may_be_relay = H::HAS_RELAY_LIST && reason == RefusalReason::PeerShare;
         if 2 * handshakes.get_count() > server.admission.get_incoming_count() {
             // Those will soon have finished, or else can be evicted.
             reason = RefusalReason::ConnectionRate;
         }
-        if hop.is_authority_address(peer_address.ip())
-            && let Ok(slot) = authority_slots.clone().try_acquire_owned()
-        {
-            server
-                .tasks
-                .spawn_control(handshaker.serve_authority(hop, socket, reason, slot));
+        let excess = ExcessConnection {
+            socket,
+            reason,
+            authority_slots: (hop.is_authority_address(peer_address.ip()))
+                .then(|| authority_slots.clone()),
+        };
+        let holder = address.to_relay_handshakes();
+        if may_be_relay && let Ok(leases) = admit_or_evict(&*hop, &handshakes, holder).await {
+            let handshake = handshakes.add_handshake(holder);
+            server.tasks.spawn_handshake(handshaker.serve_relay(
+                hop.clone(),
+                excess,
+                address,
+                leases,
+                handshake,
+            ));
         } else {
-            reject_connection(server, socket, reason);
+            handshaker.refuse_unless_authority(hop.clone(), excess);
         }
     }
+}
+
+/// Admits a connection of `holder`, if necessary in place of another.
+async fn admit_or_evict(
+    hop: &impl Hop,
+    handshakes: &PendingHandshakes<Holder>,
+    holder: Holder,
+) -> Result<LinkLeases, RefusalReason> {
+    let admission = &hop.get_server().admission;
+    let result = admission.admit_connection(holder);
+    let has_evicted = match result {
+        Ok(_) => false,
+        Err(RefusalReason::PeerShare) => {
+            handshakes.evict_from_source(holder).await || hop.evict_unused_link(holder).await
+        }
+        Err(_) => handshakes.evict_oldest().await,
+    };
+    match has_evicted {
+        true => admission.admit_connection(holder),
+        false => result,
+    }
+}
+
+/// A connection beyond a limit.
+struct ExcessConnection {
+    socket: TcpStream,
+    reason: RefusalReason,
+    /// `None` unless it comes from an authority's address.
+    authority_slots: Option<Arc<Semaphore>>,
+}
+
+/// Returns whether a ClientHello that offers `protocol_name` arrives within [`MIN_EVICTION_AGE`].
+async fn wait_for_protocol(socket: &TcpStream, protocol_name: &[u8]) -> bool {
+    let is_offered = async {
+        wait_for_client_hello(socket).await?;
+        is_protocol_offered(socket, protocol_name).await
+    };
+    matches!(timeout(MIN_EVICTION_AGE, is_offered).await, Ok(Ok(true)))
 }
 
 fn reject_connection(server: &Server, socket: TcpStream, reason: RefusalReason) {
@@ -193,6 +236,52 @@ impl Handshaker {
         });
     }
 
+    /// Serves only a link of a listed relay, which other programs at its `address` must not lock out.
+    /// A client offers no [`RELAY_PROTOCOL_NAME`], and so gets its refusal before the handshake.
+    async fn serve_relay(
+        self: Arc<Self>,
+        hop: Arc<impl Hop>,
+        excess: ExcessConnection,
+        address: Holder,
+        leases: LinkLeases,
+        mut handshake: PendingHandshake<Holder>,
+    ) {
+        let server = hop.get_server();
+        let is_relay = async {
+            let result = handshake.receive_client_hello(&excess.socket).await;
+            result.is_some() && wait_for_protocol(&excess.socket, RELAY_PROTOCOL_NAME).await
+        };
+        if timeout(MIN_EVICTION_AGE, is_relay).await != Ok(true) {
+            drop(leases);
+            return self.refuse_unless_authority(hop, excess);
+        }
+        let tls = handshake.run_until_evicted(self.accept_tls(server, excess.socket, address));
+        let result = timeout(HANDSHAKE_TIMEOUT, tls).await;
+        drop(leases);
+        if let Ok(Some(Ok(connection))) = result
+            && connection.service == Service::Link
+            && let Some(identity) = connection.peer_identity
+            && hop.is_listed_relay(&identity)
+            && let Ok(leases) =
+                (server.admission).admit_connection(Holder::from_identity(&identity))
+        {
+            (server.tasks).spawn_control(hop.clone().serve_link(connection, address, leases));
+        } else {
+            server.data_path.count_refusal(excess.reason);
+        }
+    }
+
+    fn refuse_unless_authority(self: Arc<Self>, hop: Arc<impl Hop>, excess: ExcessConnection) {
+        let (server, socket, reason) = (hop.get_server(), excess.socket, excess.reason);
+        match (excess.authority_slots).and_then(|slots| slots.try_acquire_owned().ok()) {
+            Some(slot) => {
+                let task = self.serve_authority(hop.clone(), socket, reason, slot);
+                server.tasks.spawn_control(task);
+            }
+            None => reject_connection(server, socket, reason),
+        }
+    }
+
     /// Refuses anything but the directory, since a client may share an authority's address.
     async fn serve_authority(
         self: Arc<Self>,
@@ -201,14 +290,7 @@ impl Handshaker {
         reason: RefusalReason,
         _slot: OwnedSemaphorePermit,
     ) {
-        let is_for_directory = async {
-            wait_for_client_hello(&socket).await?;
-            is_service_requested(&socket, Service::Directory).await
-        };
-        if !matches!(
-            timeout(MIN_EVICTION_AGE, is_for_directory).await,
-            Ok(Ok(true))
-        ) {
+        if !wait_for_protocol(&socket, Service::Directory.as_protocol_name()).await {
             reject_connection(hop.get_server(), socket, reason);
         } else if let Ok(Ok(connection)) =
             timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket)).await
@@ -244,3 +326,6 @@ impl Handshaker {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
