@@ -1,13 +1,12 @@
 //! Atomic file replacement, and the versioned JSON envelope of state files.
 
 use std::{
-    fs::{self, DirBuilder, File},
+    fs::{self, DirBuilder, File, Metadata, Permissions},
     io::{self, ErrorKind, Write},
-    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
     path::Path,
 };
 
-use atomic_write_file::AtomicWriteFile;
 use serde::{
     Deserialize, Serialize,
     de::{DeserializeOwned, IgnoredAny},
@@ -18,6 +17,9 @@ use zeroize::Zeroizing;
 use crate::StorageError;
 
 const PRIVATE_FILE_MODE: u32 = 0o600;
+
+/// Distinguishes a temporary file from an operator's backup.
+const TEMPORARY_SUFFIX: &str = ".finchway-tmp";
 
 #[derive(Serialize, Deserialize)]
 struct Envelope<T> {
@@ -75,15 +77,8 @@ pub fn remove_temporary_files(directory: &Path) -> Result<(), StorageError> {
     Ok(())
 }
 
-/// [`AtomicWriteFile`] names its temporary file `.NAME.` and six random letters and digits.
-/// A suffix that can be a word or a date may be an operator's backup, as may any copy of a key.
 fn is_temporary_name(file_name: &str) -> bool {
-    let parts: Vec<_> = file_name.split('.').collect();
-    matches!(parts[..], ["", _, "json" | "bin", suffix]
-        if suffix.len() == 6
-            && suffix.bytes().all(|byte| byte.is_ascii_alphanumeric())
-            && suffix.bytes().any(|byte| byte.is_ascii_lowercase())
-            && suffix.bytes().skip(1).any(|byte| byte.is_ascii_uppercase()))
+    file_name.starts_with('.') && file_name.ends_with(TEMPORARY_SUFFIX)
 }
 
 pub fn read_file(path: &Path) -> Result<Option<Vec<u8>>, StorageError> {
@@ -96,15 +91,27 @@ pub fn read_file(path: &Path) -> Result<Option<Vec<u8>>, StorageError> {
 }
 
 pub fn write_file(path: &Path, content: &[u8]) -> Result<(), StorageError> {
-    AtomicWriteFile::options()
-        .mode(PRIVATE_FILE_MODE)
-        .open(path)
-        .and_then(|mut file| {
-            give_to_directory_owner(file.as_file(), path);
-            file.write_all(content)?;
-            file.commit()
-        })
-        .map_err(|cause| StorageError::from_io("write", path, cause))
+    replace_atomically(path, content).map_err(|cause| StorageError::from_io("write", path, cause))
+}
+
+/// Keeps the mode of an existing file, and its owner if this process may set that.
+fn replace_atomically(path: &Path, content: &[u8]) -> io::Result<()> {
+    let directory_path = path.with_file_name(".");
+    let directory = File::open(&directory_path)?;
+    let mut file = tempfile::Builder::new()
+        .prefix(".")
+        .suffix(TEMPORARY_SUFFIX)
+        .permissions(Permissions::from_mode(PRIVATE_FILE_MODE))
+        .tempfile_in(directory_path)?;
+    if let Some(previous) = fs::symlink_metadata(path).ok().filter(Metadata::is_file) {
+        let _ = fchown(&file, Some(previous.uid()), Some(previous.gid()));
+        file.as_file().set_permissions(previous.permissions())?;
+    }
+    give_to_directory_owner(file.as_file(), path);
+    file.as_file_mut().write_all(content)?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    directory.sync_all()
 }
 
 /// Writes the state file at `path` without the daemon's lock, and waits for the disk.

@@ -141,8 +141,9 @@ fn failed_write_is_retried_with_the_latest_state() {
 fn open_removes_temporary_files_only() {
     let root = tempdir().unwrap();
     let cases = [
-        (".relay-lists.bin.aB3xY9", false),
-        (".guards.json.0Qm2zz", false),
+        (".aB3xY9.finchway-tmp", false),
+        (".4oz12u.finchway-tmp", false),
+        (".guards.json.preFix", true),
         (".identity.key.backup", true),
         ("identity.key.aB3xY9", true),
         (".profile", true),
@@ -160,13 +161,12 @@ fn open_removes_temporary_files_only() {
     }
 }
 
-/// A known issue. See `journal/bugs/n-temporary-files-remain.md`.
 #[test]
-#[should_panic(expected = "the temporary file remains")]
-fn open_removes_a_temporary_file_whose_suffix_has_no_capital() {
+fn replaced_file_keeps_its_mode() {
     let root = tempdir().unwrap();
-    let path = root.path().join(".network-origin.json.4oz12u");
-    fs::write(&path, "content").unwrap();
-    DataDirectory::open(root.path()).unwrap();
-    assert!(!path.exists(), "the temporary file remains");
+    let path = root.path().join("state.json");
+    fs::write(&path, "").unwrap();
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+    finchway_storage::store_state(&path, 1, &7).unwrap();
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o640);
 }

@@ -105,3 +105,19 @@ fn interrupt_ends_a_daemon_whose_final_directory_change_stalls() {
     send_signal(client.pid, Signal::INT);
     wait_until("the client exits", || !is_running(client.pid));
 }
+
+#[test]
+fn start_removes_the_copy_of_a_key_that_a_killed_process_has_left() {
+    let root = tempfile::tempdir().unwrap();
+    let mut command = create_command("strace");
+    command.args(["-qq", "-e", "inject=/^rename:error=EIO:signal=KILL"]);
+    command.args([FINCHWAY, "keygen", "--data-directory"]);
+    command.arg(root.path()).output().unwrap();
+    let list_files = || {
+        let entries = fs::read_dir(root.path()).unwrap();
+        Vec::from_iter(entries.map(|entry| entry.unwrap().file_name()))
+    };
+    assert_eq!(list_files().len(), 1);
+    finchway_storage::DataDirectory::open(root.path()).unwrap();
+    assert_eq!(list_files(), ["lock"]);
+}
