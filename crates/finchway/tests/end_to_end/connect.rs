@@ -530,6 +530,11 @@ fn interrupt_shared_download(signal: Option<rustix::process::Signal>) -> Result<
     });
     application.set_read_timeout(Some(TIMEOUT)).unwrap();
     let mut command = testnet.create_connect_command("127.0.0.1", server.port());
+    if signal == Some(rustix::process::Signal::KILL) {
+        // `timeout` cannot forward this signal.
+        let wrapper = std::mem::replace(&mut command, Command::new(FINCHWAY));
+        command.args(wrapper.get_args().skip(2));
+    }
     command
         .stdin(OwnedFd::from(input))
         .stdout(OwnedFd::from(output.try_clone().unwrap()));
@@ -626,7 +631,6 @@ fn end_of_the_download_does_not_wait_for_the_delivery_of_a_finished_upload() {
 }
 
 #[test]
-#[should_panic(expected = "false end of file")]
 fn sigkill_resets_a_shared_tcp_output() {
     let end = interrupt_shared_download(Some(rustix::process::Signal::KILL));
     assert!(end.is_err(), "false end of file");
