@@ -8,6 +8,7 @@ mod file;
 mod identity_key;
 mod spare_file;
 mod state_writer;
+mod summary_file;
 
 use std::{
     fs::{File, TryLockError},
@@ -24,6 +25,8 @@ pub use crate::{
     file::{load_state, store_state},
     identity_key::{load_identity_key, load_or_create_identity_key, load_or_store_identity_key},
 };
+
+const LOCK_FILE_NAME: &str = "lock";
 
 /// One block, and too large for a file system to store in the inode.
 const SPARE_FILE_BYTES: usize = 4096;
@@ -44,7 +47,7 @@ impl DataDirectory {
     pub fn open(path: impl AsRef<Path>) -> Result<Self, StorageError> {
         let path = path.as_ref().to_owned();
         file::create_directory(&path)?;
-        let lock_path = path.join("lock");
+        let lock_path = path.join(LOCK_FILE_NAME);
         let lock_file = file::open_lock_file(&lock_path)
             .map_err(|cause| StorageError::from_io("create", &lock_path, cause))?;
         match lock_file.try_lock() {
@@ -93,8 +96,36 @@ impl DataDirectory {
     ) -> Result<(), StorageError> {
         let path = self.path.join(file_name);
         let content = file::encode_state(&path, version, state)?;
-        self.state_writer.write_file(path, content);
+        self.state_writer.write_file(path, content, None);
         Ok(())
+    }
+
+    /// Like [`Self::save_state`]. While the disk is too full for `state`, a file name holds
+    /// `summary`, which must be short and have no slash.
+    pub fn save_state_with_summary<T: Serialize>(
+        &self,
+        file_name: &str,
+        version: u32,
+        state: &T,
+        summary: String,
+    ) -> Result<(), StorageError> {
+        let path = self.path.join(file_name);
+        let content = file::encode_state(&path, version, state)?;
+        self.state_writer.write_file(path, content, Some(summary));
+        Ok(())
+    }
+
+    /// Returns the summaries of states that did not fit. After a crash, `file_name` may be newer.
+    pub fn load_summaries(&self, file_name: &str) -> Result<Vec<String>, StorageError> {
+        self.flush_writes(Duration::MAX);
+        summary_file::list_summaries(&self.path.join(file_name))
+            .map_err(|cause| StorageError::from_io("list", &self.path, cause))
+    }
+
+    /// Returns whether the disk has no room even for the summary of `file_name`.
+    pub fn is_out_of_space(&self, file_name: &str) -> bool {
+        self.state_writer
+            .is_out_of_space(&self.path.join(file_name))
     }
 
     /// Reads the file that [`Self::write_file`] wrote, or returns `None` if it is absent.
@@ -109,7 +140,7 @@ impl DataDirectory {
     /// supersedes it.
     pub fn write_file(&self, file_name: &str, content: Vec<u8>) {
         self.state_writer
-            .write_file(self.path.join(file_name), content.into());
+            .write_file(self.path.join(file_name), content.into(), None);
     }
 
     /// Reserves one block, with which an existing `file_name` can be replaced on a full disk.
@@ -117,7 +148,7 @@ impl DataDirectory {
         let path = spare_file::get_spare_path(&self.path.join(file_name));
         if !path.exists() {
             self.state_writer
-                .write_file(path, vec![b' '; SPARE_FILE_BYTES].into());
+                .write_file(path, vec![b' '; SPARE_FILE_BYTES].into(), None);
         }
     }
 

@@ -13,7 +13,7 @@ use std::{
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use zeroize::Zeroizing;
 
-use crate::{StorageError, file, spare_file};
+use crate::{StorageError, file, spare_file, summary_file};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -30,6 +30,9 @@ struct Queue {
 #[derive(Default)]
 struct UnsavedFile {
     content: Arc<Zeroizing<Vec<u8>>>,
+    summary: Option<String>,
+    /// The last attempt has saved neither `content` nor `summary` on a full disk.
+    is_out_of_space: bool,
     /// Counts the requests for an attempt that starts after the request.
     request_count: u64,
     /// The `request_count` at the start of the last attempt that has ended.
@@ -39,11 +42,17 @@ struct UnsavedFile {
 }
 
 impl StateWriter {
-    pub fn write_file(&self, path: PathBuf, content: Zeroizing<Vec<u8>>) {
+    pub fn write_file(&self, path: PathBuf, content: Zeroizing<Vec<u8>>, summary: Option<String>) {
         let mut files = self.0.files.lock();
         let file = files.entry(path.clone()).or_default();
         file.content = Arc::new(content);
+        file.summary = summary;
         self.request_attempt(&path, file);
+    }
+
+    pub fn is_out_of_space(&self, path: &Path) -> bool {
+        let files = self.0.files.lock();
+        files.get(path).is_some_and(|file| file.is_out_of_space)
     }
 
     /// Waits at most `timeout` until the latest content of each file is saved or has failed once
@@ -118,8 +127,13 @@ impl Queue {
         loop {
             let file = &files[path];
             let (content, request_count) = (file.content.clone(), file.request_count);
-            let is_last_attempt = file.is_last_request;
-            let result = MutexGuard::unlocked(&mut files, || replace_file(path, &content));
+            let (summary, is_last_attempt) = (file.summary.clone(), file.is_last_request);
+            let (result, is_out_of_space) = MutexGuard::unlocked(&mut files, || {
+                let result = replace_file(path, &content);
+                let is_out_of_space =
+                    summary.is_some_and(|summary| !update_summary(path, &summary, &result));
+                (result, is_out_of_space)
+            });
             match (&result, has_failed) {
                 (Err(error), false) => tracing::warn!("{error}; retrying"),
                 (Ok(()), true) => tracing::info!(?path, "saved a file after a failed write"),
@@ -129,6 +143,7 @@ impl Queue {
             self.change.notify_all();
             let file = files.get_mut(path).expect("only this thread removes it");
             file.attempted_count = request_count;
+            file.is_out_of_space = is_out_of_space;
             if is_last_attempt || !has_failed && Arc::ptr_eq(&content, &file.content) {
                 files.remove(path);
                 return;
@@ -137,6 +152,19 @@ impl Queue {
                 |files: &mut BTreeMap<_, UnsavedFile>| files[path].request_count == request_count;
             self.change
                 .wait_while_for(&mut files, is_idle, RETRY_INTERVAL);
+        }
+    }
+}
+
+/// Follows a write of `path` with `write_result`. Returns false if a full disk rejects `summary` too.
+fn update_summary(path: &Path, summary: &str, write_result: &Result<(), StorageError>) -> bool {
+    match write_result {
+        Err(StorageError::DiskFull { .. }) => summary_file::replace_summary(path, summary).is_ok(),
+        Err(_) => true,
+        Ok(()) => {
+            // The next write repeats this.
+            let _ = summary_file::remove_summaries(path);
+            true
         }
     }
 }

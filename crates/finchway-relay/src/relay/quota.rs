@@ -38,8 +38,14 @@ impl Quota {
         data_directory: Arc<DataDirectory>,
     ) -> Result<Self, StorageError> {
         let saved_usage = data_directory.load_state(FILE_NAME, FILE_VERSION)?;
+        let mut saved_usage: Usage = saved_usage.unwrap_or_default();
+        for summary in data_directory.load_summaries(FILE_NAME)? {
+            if saved_usage.merge_summary(&summary).is_none() {
+                tracing::warn!("ignoring the invalid summary {summary:?} of {FILE_NAME}");
+            }
+        }
         data_directory.reserve_space(FILE_NAME);
-        let mut ledger = Ledger::new(limit, start_day, saved_usage.unwrap_or_default());
+        let mut ledger = Ledger::new(limit, start_day, saved_usage);
         // `set_limit` then logs a quota that is already used up.
         ledger.limit = None;
         let quota = Self {
@@ -102,7 +108,11 @@ impl Quota {
 
     fn count_traffic(&self, process_bytes: u64) {
         let today = Offset::UTC.to_datetime(Timestamp::now()).date();
-        self.update_ledger(|ledger| ledger.record_traffic(process_bytes, today));
+        let is_out_of_space = self.data_directory.is_out_of_space(FILE_NAME);
+        self.update_ledger(|ledger| {
+            ledger.is_out_of_space = is_out_of_space;
+            ledger.record_traffic(process_bytes, today);
+        });
     }
 
     fn update_ledger(&self, update: impl FnOnce(&mut Ledger)) {
@@ -113,6 +123,7 @@ impl Quota {
         if level != previous_level {
             *self.exhausted_at.lock() = (level == QuotaLevel::Exhausted).then(Instant::now);
         }
+        let is_out_of_space = ledger.is_out_of_space;
         drop(ledger);
         match (level, status) {
             _ if level == previous_level => {}
@@ -122,6 +133,10 @@ impl Quota {
                 );
                 self.exhaustion.notify_waiters();
             }
+            (QuotaLevel::Draining, _) if is_out_of_space => tracing::warn!(
+                "the disk of data_directory has no room for the count of monthly_quota; asking \
+                 clients to move until it has"
+            ),
             (QuotaLevel::Draining, _) => {
                 tracing::warn!("monthly_quota is 99% used; asking clients to move")
             }
@@ -129,14 +144,17 @@ impl Quota {
         }
     }
 
-    /// A full or slow disk does not stop the relay; the count in memory still enforces the quota.
+    /// A slow disk does not stop the relay; the count in memory still enforces the quota.
     fn save_usage(&self, take_usage: fn(&mut Ledger) -> Option<Usage>) {
         // Held until the write is queued, so that an older usage cannot replace a newer one.
         let mut ledger = self.ledger.lock();
         if let Some(usage) = take_usage(&mut ledger)
-            && let Err(error) = self
-                .data_directory
-                .save_state(FILE_NAME, FILE_VERSION, &usage)
+            && let Err(error) = self.data_directory.save_state_with_summary(
+                FILE_NAME,
+                FILE_VERSION,
+                &usage,
+                usage.format_summary(),
+            )
         {
             tracing::warn!("cannot save the use of monthly_quota: {error}");
         }

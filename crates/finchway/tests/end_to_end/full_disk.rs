@@ -111,20 +111,48 @@ fn quota_survives_restarts_on_a_disk_that_stays_full() {
 
 #[test]
 fn quota_that_is_first_set_on_a_full_disk_survives_restarts() {
-    expect_known_failure(|| assert_quota_survives_restarts(false, true));
+    run_in_namespaces(|| assert_quota_survives_restarts(false, true));
 }
 
 #[test]
 fn quota_survives_restarts_on_a_disk_that_was_full_before_the_upgrade() {
-    expect_known_failure(|| assert_quota_survives_restarts(true, false));
+    run_in_namespaces(|| assert_quota_survives_restarts(true, false));
 }
 
-/// `should_panic` cannot mark a test that runs in a child process.
-fn expect_known_failure(test: fn()) {
+#[test]
+fn relay_drains_while_its_disk_has_no_room_for_the_count_of_its_quota() {
     run_in_namespaces(|| {
-        let result = std::panic::catch_unwind(test);
-        let panic = result.expect_err("the known bug is gone; make this an ordinary test");
-        assert_eq!(panic.downcast_ref(), Some(&"the quota has lost its count"));
+        let testnet = Testnet::start_minimal();
+        let exit = testnet.get_node("exit0");
+        run_script(&format!(
+            "cd {}; mkdir disk; mount -t tmpfs -o nr_inodes=32,mode=700 disk disk
+             cp -p data/identity.key disk",
+            exit.config.parent().unwrap().display()
+        ));
+        edit_config(exit, "data_directory = 'disk'");
+        let process = restart_under(&[], "relay", exit);
+        let data_directory = exit.config.with_file_name("disk");
+        let is_draining = || {
+            fetch_status(exit)
+                .to_string()
+                .contains(r#""refusal_reason":"quota""#)
+        };
+        let mut file_index = 0;
+        let mut fill_disk = || {
+            while fs::write(data_directory.join(file_index.to_string()), "").is_ok() {
+                file_index += 1;
+            }
+        };
+        fill_disk();
+        reload_config(exit, "monthly_quota = '1 GB'", 0);
+        wait_until("the relay drains", || {
+            fill_disk();
+            is_draining()
+        });
+        assert_contains(&process.read_log(), "no room for the count");
+        let path = data_directory.display();
+        run_script(&format!("mount -o remount,nr_inodes=1000 {path}"));
+        wait_until("the relay accepts circuits", || !is_draining());
     });
 }
 
@@ -170,4 +198,9 @@ fn assert_quota_survives_restarts(has_initial_quota: bool, has_spare_file: bool)
             "the quota has lost its count"
         );
     }
+    run_script(&format!("rm {directory}/disk/filler"));
+    wait_until("the state file has replaced the summary", || {
+        let names = run_script(&format!("ls {directory}/disk"));
+        !str::from_utf8(&names).unwrap().contains("quota.unsaved")
+    });
 }

@@ -17,6 +17,8 @@ const MAX_SAVE_INTERVAL: Duration = Duration::from_secs(60);
 
 const MAX_OTHER_PERIODS: usize = 8;
 
+const SUMMARY_VERSION: &str = "1";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum QuotaLevel {
     Available,
@@ -91,9 +93,52 @@ pub struct Usage {
     moved_count: Option<(Date, u64)>,
 }
 
+impl Usage {
+    /// Returns the present period's count as part of a file name.
+    pub fn format_summary(&self) -> String {
+        format!(
+            "{SUMMARY_VERSION}_{}_{}_{}_{}_{}",
+            self.month_start,
+            self.byte_count,
+            self.reserved_bytes,
+            self.unconfirmed_bytes,
+            self.crash_count
+        )
+    }
+
+    /// Applies a result of [`Self::format_summary`], unless it is invalid. Either may be the older
+    /// one, so no count decreases.
+    pub fn merge_summary(&mut self, summary: &str) -> Option<()> {
+        let mut fields = summary.split('_');
+        fields.next().filter(|&field| field == SUMMARY_VERSION)?;
+        let mut usage = Self {
+            month_start: fields.next()?.parse().ok()?,
+            byte_count: fields.next()?.parse().ok()?,
+            reserved_bytes: fields.next()?.parse().ok()?,
+            unconfirmed_bytes: fields.next()?.parse().ok()?,
+            crash_count: fields.next()?.parse().ok()?,
+            ..self.clone()
+        };
+        if usage.month_start != self.month_start {
+            (usage.carried_count, usage.moved_count) = (None, None);
+            let periods = &mut usage.other_periods;
+            for (_, byte_count) in periods.extract_if(.., |period| period.0 == usage.month_start) {
+                usage.byte_count = usage.byte_count.max(byte_count);
+            }
+            periods.extend((self.byte_count > 0).then_some((self.month_start, self.byte_count)));
+        } else if usage.byte_count < self.byte_count {
+            return Some(());
+        }
+        *self = usage;
+        Some(())
+    }
+}
+
 pub struct Ledger {
     pub limit: Option<u64>,
     pub start_day: QuotaStartDay,
+    /// The disk cannot store the count, so a restart would forget further traffic.
+    pub is_out_of_space: bool,
     usage: Usage,
     saved_usage: Usage,
     saved_at: Option<Instant>,
@@ -109,6 +154,7 @@ impl Ledger {
         let mut ledger = Self {
             limit,
             start_day,
+            is_out_of_space: false,
             usage: Usage {
                 reserved_bytes: 0,
                 unconfirmed_bytes: saved_usage.unconfirmed_bytes.saturating_add(reserved_bytes),
@@ -248,6 +294,7 @@ impl Ledger {
             Some(limit) if self.usage.byte_count >= limit - limit / DRAIN_DIVISOR => {
                 QuotaLevel::Draining
             }
+            Some(_) if self.is_out_of_space => QuotaLevel::Draining,
             _ => QuotaLevel::Available,
         }
     }
@@ -285,6 +332,28 @@ mod tests {
     fn get_count(ledger: &Ledger) -> (u64, Date) {
         let status = ledger.get_status().unwrap();
         (status.used_bytes, status.reset_date)
+    }
+
+    #[test]
+    fn summary_and_state_file_give_the_latest_count_in_either_order() {
+        for later_date in [TODAY, date(2028, 1, 1)] {
+            let mut ledger = create_ledger();
+            ledger.record_traffic(5000, TODAY);
+            let older_usage = ledger.take_exact_usage().unwrap();
+            ledger.record_traffic(7000, later_date);
+            let newer_usage = ledger.take_exact_usage().unwrap();
+            for (mut usage, summary) in [
+                (Usage::default(), newer_usage.format_summary()),
+                (older_usage.clone(), newer_usage.format_summary()),
+                (newer_usage, older_usage.format_summary()),
+            ] {
+                assert_eq!(usage.merge_summary("2_2027-12-01_1_0_0_0"), None);
+                usage.merge_summary(&summary).unwrap();
+                let mut restarted_ledger = load_ledger(LIMIT, usage);
+                restarted_ledger.record_traffic(0, later_date);
+                assert_eq!(get_count(&restarted_ledger), get_count(&ledger));
+            }
+        }
     }
 
     #[test]
