@@ -38,6 +38,8 @@ const CREATE_TIMEOUT: Duration = Duration::from_secs(10);
 const ADDRESS_QUERY_DELAY: Duration = Duration::from_millis(150);
 /// How long the report of a stop waits for an answer at a new address.
 const RESTARTED_ENDPOINT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The least time for the new addresses of an endpoint's name that a stream has cached.
+const MIN_PADDED_FAILURE_DELAY: Duration = Duration::from_secs(1);
 
 impl RelayState {
     /// Returns when the circuit closes or is extended; the data path forwards its cells from then on.
@@ -212,6 +214,7 @@ impl RelayState {
             .read()
             .clone()
             .ok_or(ExtendFailure::NotPermitted)?;
+        let is_name = matches!(address, HopAddress::Name { .. });
         let (host, port, _query_descriptor) = match address {
             HopAddress::Socket(address) => (address.ip().to_string(), address.port(), None),
             HopAddress::Name { host, port } => {
@@ -232,9 +235,10 @@ impl RelayState {
                 _ => (ExtendFailure::Unreachable, false),
             })?;
             let was_reached = self.endpoint_history.has_reached(identity, &addresses);
+            // The query's duration and result would show when a stream first used the name.
+            let is_padded = is_name && !was_reached && !is_endpoint_host;
             let current_addresses = async {
-                // For any other name, the query's duration would show when a stream first used it.
-                if !was_reached && !is_endpoint_host {
+                if !was_reached && !is_name {
                     return None;
                 }
                 sleep(ADDRESS_QUERY_DELAY).await;
@@ -242,7 +246,8 @@ impl RelayState {
             };
             let create_hop =
                 |addresses| self.create_hop_at(addresses, identity, true, request, circuit);
-            let result = race_address_lists(addresses, current_addresses, create_hop).await;
+            let result =
+                race_address_lists(addresses, current_addresses, is_padded, create_hop).await;
             result.map_err(|failure| (failure, was_reached))
         };
         match exit
@@ -304,9 +309,12 @@ impl RelayState {
 }
 
 /// Calls `create_hop` with `addresses`, and concurrently with the further ones of `current_addresses`.
+///
+/// If `is_padded`, only a success depends on those, which takes the requested identity's key.
 async fn race_address_lists<T, F: Future<Output = Result<T, ExtendFailure>>>(
     addresses: Vec<SocketAddr>,
     current_addresses: impl Future<Output = Option<Vec<SocketAddr>>>,
+    is_padded: bool,
     create_hop: impl Fn(Vec<SocketAddr>) -> F,
 ) -> Result<T, ExtendFailure> {
     let race_new_addresses = async {
@@ -319,6 +327,21 @@ async fn race_address_lists<T, F: Future<Output = Result<T, ExtendFailure>>>(
     };
     let mut first_race = pin!(create_hop(addresses.clone()));
     let mut second_race = pin!(race_new_addresses);
+    if is_padded {
+        let deadline = Instant::now() + MIN_PADDED_FAILURE_DELAY;
+        let padded_race = async {
+            let result = first_race.await;
+            if matches!(result, Err(failure) if !is_conclusive(failure)) {
+                sleep_until(deadline).await;
+            }
+            result
+        };
+        return tokio::select! {
+            biased;
+            result = padded_race => result,
+            Some(Ok(hop)) = second_race => Ok(hop),
+        };
+    }
     let results = tokio::select! {
         biased;
         result = &mut first_race => match result {
@@ -378,4 +401,30 @@ fn select_failure(addresses: &[SocketAddr], mut failures: Vec<ExtendFailure>) ->
                 || matches!(failure, ExtendFailure::Stopped { .. })
         })
         .unwrap_or(ExtendFailure::Unreachable)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn padded_failure_is_independent_of_the_query_and_the_new_addresses() {
+        let [old, new] = [1, 2].map(|octet| SocketAddr::from(([127, 0, 0, octet], 1)));
+        for (delay_ms, address) in [(0, old), (300, old), (0, new), (300, new), (5000, new)] {
+            let current_addresses = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                Some(vec![address])
+            };
+            let create_hop = |addresses: Vec<_>| async move {
+                Err::<(), _>(match addresses == [old] {
+                    true => ExtendFailure::NotListening,
+                    false => ExtendFailure::WrongIdentity,
+                })
+            };
+            let started_at = Instant::now();
+            let result = race_address_lists(vec![old], current_addresses, true, create_hop).await;
+            assert_eq!(result, Err(ExtendFailure::NotListening));
+            assert_eq!(started_at.elapsed(), MIN_PADDED_FAILURE_DELAY);
+        }
+    }
 }

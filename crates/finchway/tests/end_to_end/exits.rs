@@ -503,6 +503,15 @@ fn session_resumes_before_the_cached_address_of_its_endpoint_expires() {
 
 #[test]
 fn request_before_the_update_of_a_dns_record_does_not_keep_the_old_address() {
+    assert_endpoint_is_reached_after_dns_update(false);
+}
+
+#[test]
+fn stream_before_the_update_of_a_dns_record_does_not_keep_the_old_address() {
+    assert_endpoint_is_reached_after_dns_update(true);
+}
+
+fn assert_endpoint_is_reached_after_dns_update(is_cached_by_stream: bool) {
     static LAST_OCTET: AtomicU8 = AtomicU8::new(2);
 
     run_in_namespaces(|| {
@@ -511,6 +520,9 @@ fn request_before_the_update_of_a_dns_record_does_not_keep_the_old_address() {
         let testnet = Testnet::start_with_endpoint(start_echo_server());
         let endpoint = &testnet.manifest.endpoints[0];
         let (port, identity) = (endpoint.address.unwrap().port(), endpoint.identity);
+        if is_cached_by_stream {
+            testnet.create_connect_command("a.test", port).read_error(1);
+        }
         let changes = format!(
             "endpoints = [{{ hostname = 'a.finch', address = 'a.test:{port}', identity = '{identity}' }}]"
         );
