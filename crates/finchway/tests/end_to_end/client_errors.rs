@@ -32,6 +32,19 @@ fn misconfigured_endpoint_and_rejected_destination_are_told_apart() {
 }
 
 #[test]
+fn missing_middle_is_named_as_a_cause_of_having_no_circuit() {
+    let testnet = Testnet::start_minimal();
+    let (client, middle) = (testnet.get_node("client0"), testnet.get_node("middle0"));
+    let changes = format!("excluded_relays = ['{}']", middle.identity);
+    reload_config(client, &changes, 0);
+    wait_until("the status names the missing middle", || {
+        let status = create_status_command(&client.config).read_text();
+        let mut rows = status.lines().filter(|row| row.contains("No circuit"));
+        rows.any(|row| row.contains("middle or exit is missing"))
+    });
+}
+
+#[test]
 fn full_position_is_named_with_the_refusal_reason() {
     let testnet = Testnet::start_minimal();
     let _stream = testnet.open_stream(start_echo_server());

@@ -521,8 +521,11 @@ fn request_that_is_pending_at_a_shutdown_names_that_cause() {
 }
 
 /// Returns how a TCP output ends whose parent shuts it down, after `signal` or else a reset of
-/// standard input has ended the command during a download.
-fn interrupt_shared_download(signal: Option<rustix::process::Signal>) -> Result<(), io::ErrorKind> {
+/// standard input has ended the command during a download. If `has_wrapper`, `timeout` gets `signal`.
+fn interrupt_shared_download(
+    signal: Option<rustix::process::Signal>,
+    has_wrapper: bool,
+) -> Result<(), io::ErrorKind> {
     let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
     let [(sender, input), (mut application, output)] = [(); 2].map(|()| {
         let peer = std::net::TcpStream::connect(server).unwrap();
@@ -530,8 +533,7 @@ fn interrupt_shared_download(signal: Option<rustix::process::Signal>) -> Result<
     });
     application.set_read_timeout(Some(TIMEOUT)).unwrap();
     let mut command = testnet.create_connect_command("127.0.0.1", server.port());
-    if signal == Some(rustix::process::Signal::KILL) {
-        // `timeout` cannot forward this signal.
+    if !has_wrapper {
         let wrapper = std::mem::replace(&mut command, Command::new(FINCHWAY));
         command.args(wrapper.get_args().skip(2));
     }
@@ -555,7 +557,7 @@ fn interrupt_shared_download(signal: Option<rustix::process::Signal>) -> Result<
 #[test]
 fn signal_or_input_error_resets_a_shared_tcp_output() {
     for signal in [Some(rustix::process::Signal::TERM), None] {
-        let end = interrupt_shared_download(signal);
+        let end = interrupt_shared_download(signal, true);
         assert_eq!(end, Err(io::ErrorKind::ConnectionReset), "{signal:?}");
     }
 }
@@ -632,7 +634,14 @@ fn end_of_the_download_does_not_wait_for_the_delivery_of_a_finished_upload() {
 
 #[test]
 fn sigkill_resets_a_shared_tcp_output() {
-    let end = interrupt_shared_download(Some(rustix::process::Signal::KILL));
+    let end = interrupt_shared_download(Some(rustix::process::Signal::KILL), false);
+    assert_eq!(end, Err(io::ErrorKind::ConnectionReset));
+}
+
+#[test]
+#[should_panic(expected = "false end of file")]
+fn sigkill_of_a_wrapper_resets_a_shared_tcp_output() {
+    let end = interrupt_shared_download(Some(rustix::process::Signal::KILL), true);
     assert!(end.is_err(), "false end of file");
 }
 
@@ -674,4 +683,40 @@ fn upload_that_is_lost_after_the_download_has_ended_resets_its_tcp_socket() {
     drop(destination);
     assert_eq!(process.wait().unwrap().code(), Some(1));
     wait_until("the reset has arrived", || application.peer_addr().is_err());
+}
+
+#[test]
+fn complete_download_ends_cleanly_before_the_reset_for_a_lost_upload() {
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let mut application = std::net::TcpStream::connect(server).unwrap();
+    application.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let mut standard_io = Socket::from(connections.recv_timeout(TIMEOUT).unwrap());
+    // A full standard output blocks the command's first write.
+    standard_io.set_send_buffer_size(4096).unwrap();
+    standard_io.set_nonblocking(true).unwrap();
+    for _ in 0..10 {
+        while standard_io.write(&[0; 4096]).is_ok() {}
+        thread::sleep(Duration::from_millis(50));
+    }
+    let standard_io = OwnedFd::from(standard_io);
+    let mut command = testnet.create_connect_command("127.0.0.1", server.port());
+    command
+        .stdin(standard_io.try_clone().unwrap())
+        .stdout(standard_io);
+    let mut process = command.stderr(Stdio::null()).spawn().unwrap();
+    let mut destination = connections.recv_timeout(TIMEOUT).unwrap();
+    destination.write_all(b"reply").unwrap();
+    drop(destination);
+    let port = testnet.get_proxy_address().port();
+    wait_until("the command's socket has received the FIN", || {
+        !run_script(&format!("ss -Htn state close-wait 'dport = :{port}'")).is_empty()
+    });
+    // More than all buffers on the way take, so the command's upload has failed afterwards.
+    for _ in 0..64 {
+        application.write_all(&PAYLOAD[..1 << 20]).unwrap();
+    }
+    let (received, end) = read_until_end(&application);
+    assert!(received.ends_with(b"reply"));
+    assert_eq!(end, Ok(()));
+    assert_eq!(process.wait().unwrap().code(), Some(1));
 }

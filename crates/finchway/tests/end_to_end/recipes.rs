@@ -41,6 +41,24 @@ fn ssh_recipe_covers_each_spelling_of_a_host_and_needs_no_local_lookup() {
 }
 
 #[test]
+fn ssh_advice_disables_the_gssapi_key_exchange_of_later_settings() {
+    let recipes = include_str!("../../../../docs/recipes.md");
+    let (_, advice) = recipes.split_once("enable `GSSAPIKeyExchange`").unwrap();
+    let line = advice.split('`').nth(1).unwrap();
+    let (first_line, rest) = read_recipe("ssh, scp and rsync").split_once('\n').unwrap();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    // Only some builds of ssh know the option.
+    let config = format!(
+        "IgnoreUnknown GSSAPIKeyExchange\n{first_line}\n{line}\n{rest}\nHost *\nGSSAPIKeyExchange yes\n"
+    );
+    fs::write(&file, config).unwrap();
+    let mut command = create_command("ssh");
+    command.args(["-T", "-G", "-F"]).arg(file.path());
+    let settings = command.arg("home.finch").read_text();
+    assert!(!settings.contains("gssapikeyexchange yes"));
+}
+
+#[test]
 #[ignore = "needs Chromium; .ci/run installs it and runs this test"]
 fn chromium_recipe_lets_no_page_send_multicast_dns() {
     // The image keeps the page loading until Chromium's timeout, since the proxy never answers.
