@@ -25,3 +25,6 @@ the tracer first. Their first version looked for a temporary file as the sign of
 
 The records have 4.5%, and 245 MB of 200. Measured again on a release build, the excess was 19 MB at 1,423 MB/s, which is 13 ms of traffic, and 0.28 MB at 14 MB/s, which is 21 ms (one run each).
 Both are within the documented 40 ms, so nothing was changed.
+
+A later test saw [0.1 s](n-exhausted-exit-keeps-reading.md) on an overloaded host. With eight downloads through a middle or an exit, at 26 to 890 MB/s, twelve more runs gave 11 to 36 ms.
+The data path publishes its counters every 20 ms and the quota reads them every 20 ms, and a thread that waits for a core adds its wait. No margin bounds that, so the manual now gives both figures.

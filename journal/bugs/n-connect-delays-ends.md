@@ -11,6 +11,6 @@
 Our first attempt always shut the socket down. Two existing tests showed that `connect && echo done` then loses its output.
 
 **Tests.** `reset_of_standard_input_reaches_the_destination_while_a_tcp_output_is_paused` and `end_of_the_download_does_not_wait_for_the_delivery_of_a_finished_upload` fail without the fixes.
-The first passed without its fix while it waited for 90 s, because the test network's own timeout then caused the reset. The second row has only the script.
+The first passed without its fix while it waited for 90 s, because the test network's own timeout then caused the reset. `complete_download_ends_cleanly_before_the_reset_for_a_lost_upload` covers the second row, and fails with its fix disabled.
 
 **Cost.** A process other than the parent that shares both standard streams' socket can no longer write after the download's end.

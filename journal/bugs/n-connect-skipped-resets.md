@@ -14,7 +14,31 @@ We rejected restoring the linger time at a signal: a truncated download would en
 
 **Cost.** A script's fallback after such a `timeout` gets a write error; before the previous fix it worked. Under inetd, an upload whose outcome is unknown ends in a reset too.
 
+## SIGKILL
+
+SIGKILL left only the zero linger time, with the first row's symptoms. While a download to a TCP socket is incomplete, a child process in its own process group now waits for the command's end, and resets the socket.
+That alone races with the parent's `shutdown`. So the child also traces a thread that exits at once, and never reaps it: the kernel then reports the command's end only after the child's. A zombie takes no signals, so job control is unchanged.
+
+| Clean ends, under a parent that waits and then shuts the socket down | Before | Child without `ptrace` | After |
+|---|--:|--:|--:|
+| SIGKILL | 100 of 100 | 2 of 100 | 0 of 100 |
+| After three SIGSTOPs and SIGCONTs | 10 of 10 | 0 of 10 | 0 of 10 |
+| `timeout -s KILL` | 20 of 20 | 20 of 20 | 20 of 20 |
+
+**Test.** `sigkill_resets_a_shared_tcp_output` fails on the old command. Its earlier version killed only the `timeout` around the command, and stays as an expected failure, `sigkill_of_a_wrapper_resets_a_shared_tcp_output`.
+
+**Cost.** A second process and about 6 ms, only with a TCP socket as output.
+
 ## Open
 
-- SIGKILL leaves only the zero linger time, with the first row's symptoms: `sigkill_resets_a_shared_tcp_output`.
-- After a failed open, a socket that the parent keeps ends cleanly, because a reset would break `connect || fallback`: `failed_open_resets_a_shared_tcp_output`.
+**A killed wrapper.** `timeout -s KILL` kills itself too. The parent waits for the wrapper, whose end we cannot delay, and its FIN leaves first. No process can take a FIN back.
+
+**A failed open, on a socket that the parent keeps,** ends cleanly: `failed_open_resets_a_shared_tcp_output`.
+
+| Attempt | Result |
+|---|---|
+| Always reset | That test passes, and `failed_open_keeps_the_later_output_of_a_script_to_its_tcp_socket` fails: `connect \|\| fallback` loses its socket |
+| Leave a zero linger time | The script's later output was [discarded](n-connect-shared-tcp-socket.md), 10 of 10 |
+
+No process that outlives the command can do better. A parent that closes the socket without a write may have ignored the failure, or have run a fallback that stored the peer's upload or had an empty answer.
+The socket's history is the same, and the right ends are opposite. Only the parent knows, and it has the exit status.

@@ -9,6 +9,15 @@ Deleting a reserve would give its block to whichever program fills the disk, and
 
 **Test.** `quota_survives_restarts_on_a_disk_that_stays_full` fails without the fix. The reproduction passes in 3 of 3 runs (96 MB in the first).
 
-**Limit.** By reading, it does not help on a copy-on-write file system, on one without `RENAME_EXCHANGE` (NFS), or on a disk that was full before both files existed. Only tmpfs was tested.
-Failed writes appear in the log, but not in `status`.
-`quota_survives_restarts_on_a_disk_that_was_full_before_the_upgrade` is expected to fail.
+## Without a usable spare block
+
+The spare file did not help on a disk that was full before both files existed, or, by reading, on NFS and copy-on-write file systems.
+
+**Fix.** The period and its count then go into a file name, `quota.unsaved.*`, which needs no data block. It is a hard link to `lock`, so most file systems need no inode either, and later saves rename it.
+A start merges it with `quota.json`, whose format is unchanged, and the next complete write removes it. If even that name does not fit, the relay logs why and drains, as at 99% of its quota, until a write succeeds.
+Draining at the first failed write would be simpler, but would let any full disk take a relay out of service.
+
+**Tests.** `quota_survives_restarts_on_a_disk_that_was_full_before_the_upgrade`, `quota_that_is_first_set_on_a_full_disk_survives_restarts` and
+`relay_drains_while_its_disk_has_no_room_for_the_count_of_its_quota` run real daemons, and fail on the old one. Only tmpfs was tested.
+
+**Cost.** The name omits the counts of periods that a wrong clock has left since the disk filled. What a draining relay still carries is not saved. `status` gives `quota` as the reason, and only the log names the disk.

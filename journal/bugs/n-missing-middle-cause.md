@@ -4,4 +4,6 @@
 
 **Cause.** `NoPath` covers both cases, and its text named one.
 
-**Fix.** The text names both. A separate error would have to be added to the two rules for outages that test for `NoPath`. Only the text changed, so there is no new test.
+**Fix.** The text names both. A separate error would have to be added to the two rules for outages that test for `NoPath`.
+
+**Test.** `missing_middle_is_named_as_a_cause_of_having_no_circuit` fails without that part of the text.

@@ -13,4 +13,4 @@
 **Cost.** No Kerberos login to those hosts.
 
 **Key exchange.** A later test found 20 local queries in five logins if the user's own file enables `GSSAPIKeyExchange`. The recipe cannot simply disable it: an ssh without that patch rejects the whole file,
-and `IgnoreUnknown` would override the user's own list. So the manual tells those users to add the line. No test covers that.
+and `IgnoreUnknown` would override the user's own list. So the manual tells those users to add the line. `ssh_advice_disables_the_gssapi_key_exchange_of_later_settings` takes that line from the manual, and fails with another one.

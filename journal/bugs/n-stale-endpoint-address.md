@@ -25,7 +25,18 @@ An independent model's test found both.
 
 - One request between the move and the record's update kept the endpoint unreachable for 70 and 155 s, since the exits had never reached it at the cached address.
   An exit now also asks again if a request for an endpoint created the cache entry. Streams that use the name later do not reach the name server, so its timing shows nothing of them.
-  Test: `request_before_the_update_of_a_dns_record_does_not_keep_the_old_address`. If a stream has cached the name first, the old address still stays.
+  Test: `request_before_the_update_of_a_dns_record_does_not_keep_the_old_address`.
 - A name server that took 1.1 s was never heard. The query now has 3 s, but delays a `Stopped` by only 1 s.
 
 The same test killed an endpoint after a move from an address that is now silent. Its sessions were reset after 5.0 and 5.1 s, since the old address is awaited too. That is not fixed.
+
+## A name that a stream has cached
+
+If a stream to a server had cached the name, and the endpoint had never answered at that address, the exit did not ask again, and the old address stayed for minutes.
+
+**Fix.** It asks for these names too, but only a circuit can come of that. A failure is that of the cached addresses, and takes at least 1 s, whatever the lookup and the new addresses do.
+So a client without an endpoint at that name learns neither the lookup's duration nor whether the addresses have changed. An attempt that needs over 1 s leaves its link open for the next request.
+
+**Tests.** `stream_before_the_update_of_a_dns_record_does_not_keep_the_old_address` runs real daemons. With the fix disabled no request succeeded in 30 s, and `padded_failure_is_independent_of_the_query_and_the_new_addresses` failed too.
+
+**Cost.** Such an exit reports an absent endpoint after 1 s instead of at once.

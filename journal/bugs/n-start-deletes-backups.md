@@ -8,4 +8,4 @@
 
 **Test.** Four more names in `open_removes_temporary_files_only`.
 
-**Cost.** About a tenth of real leftovers stay. They are rare, since a file opened with `O_TMPFILE` has that name only between two system calls. A backup such as `.guards.json.preFix` is still removed.
+**Cost.** About a tenth of real leftovers stayed, and a backup such as `.guards.json.preFix` was still removed. [A suffix of our own](n-temporary-files-remain.md) has since replaced this rule.
