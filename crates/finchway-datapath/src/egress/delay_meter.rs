@@ -113,6 +113,7 @@ impl DelayMeter {
                     let shared_delay = self.shared_delay.record_sample(delay, now).min(link_delay);
                     self.results.push(DelaySample {
                         link: *index,
+                        is_to_client: socket.is_to_client,
                         delay: delay - link_delay + shared_delay,
                         ..result
                     });

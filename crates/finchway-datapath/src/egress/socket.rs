@@ -25,6 +25,7 @@ pub(super) struct GatedSocket {
     pub path_delay: PathDelay,
     timeout_recovery: TimeoutRecovery,
     pub selector: CongestionControlSelector,
+    pub is_to_client: bool,
 }
 
 impl GatedSocket {
@@ -37,6 +38,7 @@ impl GatedSocket {
             path_delay: PathDelay::new(now),
             timeout_recovery: TimeoutRecovery::default(),
             selector: CongestionControlSelector::default(),
+            is_to_client: false,
         };
         if kind == SchedulerKind::Paced {
             socket

@@ -96,6 +96,11 @@ impl Uplink {
         self.state.lock().controller.get_saturated_rate()
     }
 
+    /// See [`RateController::get_delay`].
+    pub fn get_delay(&self) -> Duration {
+        self.state.lock().controller.get_delay()
+    }
+
     /// See [`RateController::has_filled_link`].
     pub fn has_filled_link(&self) -> bool {
         self.state.lock().controller.has_filled_link()
@@ -177,11 +182,12 @@ impl Uplink {
 
     /// If the caller must time its next write, of `byte_count` bytes, returns the bytes since the
     /// previous timed write began.
-    pub(super) fn claim_sample(&self, byte_count: usize) -> Option<u64> {
+    pub(super) fn claim_sample(&self, byte_count: usize, is_to_client: bool) -> Option<u64> {
         let state = &mut self.state.lock();
         let start_bytes = state.pacer.get_charged_bytes();
         let end_bytes = start_bytes + byte_count as u64;
-        (end_bytes >= state.next_sample_bytes).then(|| {
+        let is_relay_sample = !is_to_client && state.controller.claim_relay_sample();
+        (is_relay_sample || end_bytes >= state.next_sample_bytes).then(|| {
             state.next_sample_bytes =
                 end_bytes + MIN_SAMPLE_DISTANCE_BYTES.max(self.get_rate() / SAMPLES_PER_SECOND);
             start_bytes - std::mem::replace(&mut state.previous_sample_bytes, start_bytes)
@@ -225,20 +231,21 @@ impl Uplink {
     }
 
     fn update_rates(&self, state: &mut State, now: Instant) {
-        let (pacing_rate, rate) = if self.kind == SchedulerKind::Paced {
+        let (pacing_rate, urgent_rate, rate) = if self.kind == SchedulerKind::Paced {
             let charged_bytes = state.describe_pacer(now).charged_bytes;
             (
                 state
                     .controller
                     .update_pacing_rate(charged_bytes, state.lost_bytes, now),
+                state.controller.get_urgent_rate(),
                 state.controller.get_rate(),
             )
         } else {
             let rate = state.bandwidth_rate.unwrap_or(UNLIMITED_RATE);
-            (rate, rate)
+            (rate, rate, rate)
         };
         state.pacer.set_rate(pacing_rate, now);
-        state.pacer.record_estimate(rate, now);
+        state.pacer.record_estimate(urgent_rate, now);
         state.updated_at = now;
         self.rate.store(rate, Relaxed);
         let delay = state.controller.get_foreign_delay();
@@ -256,6 +263,7 @@ impl State {
     fn describe_pacer(&self, now: Instant) -> DelaySample {
         DelaySample {
             link: 0,
+            is_to_client: false,
             sent_at: now,
             charged_bytes: self.pacer.get_charged_bytes() - self.lost_bytes,
             byte_count: 0,

@@ -225,6 +225,8 @@ impl Engine {
             let (flow, control_flow) = (self.channels[key].flow, self.links[link_key].control_flow);
             self.scheduler
                 .assign_link_client(flow, control_flow, self.now);
+            self.egress
+                .mark_client_link(self.links[link_key].socket_index);
         }
         self.effects.push_back(Effect::CircuitRequested {
             link: link_key,

@@ -17,6 +17,7 @@ const STANDING_BATCH_COUNT: usize = 3;
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Point {
     pub link: usize,
+    pub is_to_client: bool,
     pub sent_at: f64,
     pub charged_bytes: f64,
     pub byte_count: f64,
@@ -68,6 +69,10 @@ impl History {
             self.samples.insert(index, sample);
         }
         is_recent
+    }
+
+    pub fn get_samples(&self) -> &[Point] {
+        &self.samples
     }
 
     pub fn compute_latest_delay(&self) -> f64 {

@@ -127,6 +127,7 @@ fn preempted_worker_may_report_an_earlier_time() {
     let (mut controller, sent_at) = (RateController::new(start), start + Duration::from_secs(1));
     let sample = DelaySample {
         link: 0,
+        is_to_client: false,
         sent_at,
         charged_bytes: 0,
         byte_count: 0,
@@ -155,6 +156,7 @@ fn times_in_any_order_leave_every_result_usable() {
             });
             let sample = DelaySample {
                 link: rng.random_range(0..4),
+                is_to_client: step % 3 > 0,
                 sent_at,
                 charged_bytes: step * 2000,
                 byte_count: 2000,

@@ -54,6 +54,53 @@ fn one_slow_peer_does_not_saturate_the_uplink() {
     }
 }
 
+/// Returns a guard's line after 20 s of overload, and the milliseconds with a saturated rate.
+fn overload_clients(
+    client_count: usize,
+    has_queue_at_clients: bool,
+    seed: u64,
+) -> (Simulation, u32) {
+    let mut line = Simulation::new(2.0, 20, seed);
+    (line.client_count, line.has_queue_at_clients) = (client_count, has_queue_at_clients);
+    let saturated_ms = run_with_demand(&mut line, 20, |_| 3.0 * MBIT);
+    (line, saturated_ms)
+}
+
+#[test]
+fn few_slow_clients_limit_neither_admission_nor_low_rate_flows() {
+    for (client_count, seed) in [(2, 0), (2, 1), (3, 2), (8, 3)] {
+        let (mut line, saturated_ms) = overload_clients(client_count, true, seed);
+        assert_eq!((saturated_ms, line.get_capacity()), (0, None));
+        let controller = &mut line.senders[0].controller;
+        assert!(controller.get_urgent_rate() as f64 > 3.0 * MBIT);
+        assert!(controller.claim_relay_sample() && !controller.claim_relay_sample());
+        controller.set_ceiling(Some(100_000));
+        assert_eq!(controller.get_urgent_rate(), 100_000);
+    }
+}
+
+#[test]
+fn few_clients_that_fill_the_uplink_measure_it() {
+    for seed in 0..5 {
+        let (line, saturated_ms) = overload_clients(2, false, seed);
+        assert!(saturated_ms > 10_000, "{saturated_ms}");
+        assert!(line.get_capacity().is_some());
+        let controller = &line.senders[0].controller;
+        assert_eq!(controller.get_urgent_rate(), controller.get_rate());
+    }
+}
+
+/// A known issue. See `journal/bugs/n-slow-clients-lower-estimate.md`.
+#[test]
+#[should_panic(expected = "the clients' downlinks limit admission")]
+fn many_clients_whose_downlinks_fill_together_do_not_limit_admission() {
+    let (line, saturated_ms) = overload_clients(24, true, 0);
+    assert!(
+        saturated_ms == 0 && line.get_capacity().is_none(),
+        "the clients' downlinks limit admission"
+    );
+}
+
 #[test]
 fn foreign_delay_neither_saturates_the_uplink_nor_replaces_its_estimate() {
     for mut line in create_settled_lines(100.0) {

@@ -49,6 +49,10 @@ pub struct Simulation {
     pub has_unsampled_backlog: bool,
     /// Whether the queue is a slow peer's, and the few writes to other peers meet none.
     pub has_single_queued_link: bool,
+    /// If positive, this many clients share the writes, and one in 20 goes to a relay.
+    pub client_count: usize,
+    /// Whether the queue is at those clients' downlinks.
+    pub has_queue_at_clients: bool,
     /// If set, the first sender alternates between a backlog and this rate, ten times a second on average.
     pub pause_rate: Option<f64>,
     /// Whether every write counts as limited by the pacer, as short bursts do on a short path.
@@ -98,6 +102,8 @@ impl Simulation {
             has_flow_queues: false,
             has_unsampled_backlog: false,
             has_single_queued_link: false,
+            client_count: 0,
+            has_queue_at_clients: false,
             flow_queues: FlowQueues::default(),
             write_bytes: MIN_BULK_WRITE_BYTES,
             varying_delay: Duration::ZERO,
@@ -222,13 +228,18 @@ impl Simulation {
                 );
             let poll_error = STEP.mul_f64(self.rng.random());
             let link = sender.charged_bytes as usize % LINK_COUNT;
-            let is_queued = !self.has_single_queued_link || link > 0;
+            let is_to_client = self.client_count > 0 && self.rng.random_bool(0.95);
+            let is_queued = (!self.has_single_queued_link || link > 0)
+                && (!self.has_queue_at_clients || is_to_client);
             let sample = DelaySample {
                 link: if self.has_single_queued_link {
                     link.min(1)
+                } else if is_to_client {
+                    LINK_COUNT + self.rng.random_range(0..self.client_count)
                 } else {
                     link
                 },
+                is_to_client,
                 sent_at: self.now,
                 charged_bytes: sender.charged_bytes as u64,
                 byte_count: byte_count as u64,
