@@ -1,5 +1,6 @@
 //! Finds a stream by its token, and remembers closed tokens so that no request runs twice.
 
+mod expired_tokens;
 mod forgotten_tokens;
 mod repeated_opens;
 mod unconfirmed_opens;
@@ -17,8 +18,8 @@ use finchway_protocol::{
 
 pub(crate) use self::unconfirmed_opens::UnconfirmedOpen;
 use self::{
-    forgotten_tokens::ForgottenTokens, repeated_opens::RepeatedOpens,
-    unconfirmed_opens::UnconfirmedOpens,
+    expired_tokens::ExpiredTokens, forgotten_tokens::ForgottenTokens,
+    repeated_opens::RepeatedOpens, unconfirmed_opens::UnconfirmedOpens,
 };
 use crate::{history::ChannelName, table::StreamKey};
 
@@ -29,6 +30,7 @@ const MAX_CLOSED_TOKENS: usize = 50_000;
 const TOKEN_LIFETIME: Duration = RESUME_WINDOW.saturating_mul(2);
 
 /// The rest of [`TOKEN_LIFETIME`] covers the drift between the client's clock and this one.
+/// An older open needs [`ExpiredTokens`].
 const MAX_OPEN_AGE: Duration = Duration::from_secs(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +56,7 @@ pub(crate) struct StreamRegistry {
     closed_tokens: [VecDeque<(Instant, StreamToken)>; 3],
     repeated_opens: RepeatedOpens,
     forgotten_tokens: ForgottenTokens,
+    expired_tokens: ExpiredTokens,
     /// Their tokens are not in `entries`.
     unconfirmed_opens: UnconfirmedOpens,
     /// An earlier process may have had any token.
@@ -67,6 +70,7 @@ impl StreamRegistry {
             closed_tokens: Default::default(),
             repeated_opens: RepeatedOpens::default(),
             forgotten_tokens: ForgottenTokens::default(),
+            expired_tokens: ExpiredTokens::new(now),
             unconfirmed_opens: UnconfirmedOpens::default(),
             started_at: now,
         }
@@ -90,7 +94,8 @@ impl StreamRegistry {
         now: Instant,
     ) -> bool {
         let is_unused = unused_before >= self.started_at
-            && now - unused_before < MAX_OPEN_AGE
+            && (now - unused_before < MAX_OPEN_AGE
+                || self.expired_tokens.is_unused(token, unused_before, now))
             && !self.entries.contains_key(&token)
             && !self.repeated_opens.contains(token)
             && !self.unconfirmed_opens.contains(token)
@@ -154,6 +159,7 @@ impl StreamRegistry {
             self.entries.remove(&oldest);
             if matches!(retention, Retention::Required) {
                 self.forgotten_tokens.insert(oldest, closed_at);
+                self.expired_tokens.insert(oldest, now);
             }
         }
     }
@@ -189,13 +195,19 @@ impl StreamRegistry {
         while let Some(token) = self.unconfirmed_opens.pop_expired(now) {
             self.record_close(token, ResetReason::ResumeTimeout, Retention::Optional, now);
         }
-        self.repeated_opens.remove_expired_tokens(now);
+        for token in self.repeated_opens.remove_expired_tokens(now) {
+            self.expired_tokens.insert(token, now);
+        }
+        self.expired_tokens.remove_oldest_tokens(now);
         self.forgotten_tokens.remove_expired_tokens(now);
-        for closed_tokens in &mut self.closed_tokens {
+        for (index, closed_tokens) in self.closed_tokens.iter_mut().enumerate() {
             while let Some((_, token)) =
                 closed_tokens.pop_front_if(|(closed_at, _)| now - *closed_at >= TOKEN_LIFETIME)
             {
                 self.entries.remove(&token);
+                if index == Retention::Required as usize {
+                    self.expired_tokens.insert(token, now);
+                }
             }
         }
     }
@@ -233,5 +245,53 @@ mod tests {
             assert!(!registry.claim_token(tokens[1], 0, closed_at, later));
             assert!(registry.claim_token(tokens[1], 0, later, later));
         }
+    }
+
+    #[test]
+    fn old_open_connects_only_if_no_stream_can_have_had_its_token() {
+        let started_at = Instant::now();
+        let get_time = |seconds| started_at + Duration::from_secs(seconds);
+        let [closed, rejected, unused, other] = [1, 2, 3, 4].map(|byte| StreamToken([byte; 16]));
+        let mut registry = StreamRegistry::new(started_at);
+        for (token, retention) in [
+            (closed, Retention::Required),
+            (rejected, Retention::Unconnected),
+        ] {
+            registry.record_close(token, ResetReason::EgressRefused, retention, get_time(1001));
+        }
+        registry.record_repeated_open(
+            rejected,
+            ChannelName {
+                link: 0,
+                circuit: 0,
+            },
+            get_time(1001),
+        );
+        registry.remove_expired_tokens(get_time(1200));
+        for (token, send_seconds, arrival_seconds, is_expected) in [
+            (closed, 1000, 1800, false),
+            (rejected, 1000, 1800, false),
+            (unused, 1000, 1900, false),
+            // A previous process may have received this, if the client's clock is slow.
+            (unused, 1, 800, false),
+            (unused, 1000, 1800, true),
+        ] {
+            let is_claimed =
+                registry.claim_token(token, 0, get_time(send_seconds), get_time(arrival_seconds));
+            assert_eq!(is_claimed, is_expected, "{token:?} from {send_seconds} s");
+        }
+
+        for index in 0..MAX_CLOSED_TOKENS as u128 {
+            let token = StreamToken(index.to_le_bytes());
+            registry.record_close(
+                token,
+                ResetReason::Completed,
+                Retention::Required,
+                get_time(1600),
+            );
+        }
+        registry.remove_expired_tokens(get_time(1800));
+        assert!(!registry.claim_token(closed, 0, get_time(1000), get_time(1800)));
+        assert!(registry.claim_token(other, 0, get_time(1400), get_time(1800)));
     }
 }

@@ -108,3 +108,24 @@ fn data_before_the_confirmation_is_reported_at_once() {
         assert_eq!(is_reported, write_limit > 0);
     }
 }
+
+#[test]
+fn request_that_an_outage_has_kept_from_its_far_end_for_minutes_runs_once() {
+    let mut case = Case::new(&mut Choices(&[]));
+    run_for(&mut case, 10 * SECOND);
+    (case.client).open_stream(&mut case.network, EXIT, (100, 100));
+    get_application(&mut case).write_limit = usize::MAX;
+    while !case.client.streams[0].has_early_data {
+        case.run_round(usize::MAX, Duration::from_micros(10));
+    }
+    (case.client.is_offline, case.network.nodes[GUARD].is_paused) = (true, true);
+    (0..600).for_each(|_| run_for(&mut case, SECOND));
+    assert!(case.network.servers.is_empty());
+    (case.client.is_offline, case.network.nodes[GUARD].is_paused) = (false, false);
+    case.finish_streams();
+    case.check_outcomes();
+    assert_eq!(
+        list_server_results(&case),
+        [(100, Some(Outcome::Completed))]
+    );
+}

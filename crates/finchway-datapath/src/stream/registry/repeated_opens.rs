@@ -51,12 +51,15 @@ impl RepeatedOpens {
         }
     }
 
-    pub fn remove_expired_tokens(&mut self, now: Instant) {
+    /// Returns the removed tokens.
+    pub fn remove_expired_tokens(&mut self, now: Instant) -> Vec<StreamToken> {
+        let mut expired_tokens = Vec::new();
         while let Some((_, token, channel)) = self
             .arrivals
             .pop_front_if(|(arrived_at, ..)| now - *arrived_at >= TOKEN_LIFETIME)
         {
             self.tokens.remove(&token);
+            expired_tokens.push(token);
             for holder in list_holders(channel) {
                 if let Entry::Occupied(mut count) = self.token_counts.entry(holder) {
                     *count.get_mut() -= 1;
@@ -66,6 +69,7 @@ impl RepeatedOpens {
                 }
             }
         }
+        expired_tokens
     }
 }
 
