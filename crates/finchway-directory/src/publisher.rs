@@ -16,7 +16,6 @@ use std::{
 };
 
 use finchway_protocol::{
-    handshake::OnionKey,
     identity::{Identity, IdentityKey},
 };
 use finchway_storage::DataDirectory;
@@ -28,7 +27,7 @@ use tokio::{sync::watch, task::JoinSet};
 use self::{
     bandwidth::{AdvertisedUplink, ObservedBandwidth, load_claim, save_claims},
     monitor::monitor_descriptor,
-    onion_keys::OnionKeys,
+    onion_keys::{AcceptedKeys, OnionKeys},
     publication::{Acceptance, maintain_publications},
 };
 use crate::{
@@ -197,7 +196,7 @@ impl Publisher {
     }
 
     /// Returns the keys that the relay accepts in circuit handshakes now, the listed one first.
-    pub fn get_onion_keys(&self) -> Arc<[OnionKey; 3]> {
+    pub fn get_onion_keys(&self) -> AcceptedKeys {
         self.state.get_onion_keys()
     }
 
@@ -307,7 +306,7 @@ impl Publisher {
 }
 
 impl PublisherState {
-    fn get_onion_keys(&self) -> Arc<[OnionKey; 3]> {
+    fn get_onion_keys(&self) -> AcceptedKeys {
         self.onion_keys
             .lock()
             .get_keys(&self.identity_key, self.store.get_network_time())

@@ -77,6 +77,7 @@ impl Pool {
                     self.spare_relay_count = view.get_relay_count();
                     paths::remove_spares(tables);
                 }
+                paths::update_exit_records(tables, &view);
                 tables.policy.set_view(view, is_current);
                 self.handle_relay_change();
             }

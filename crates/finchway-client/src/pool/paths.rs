@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use finchway_directory::NetworkView;
 use finchway_protocol::frame::CircuitPurpose;
 
 use super::{
@@ -105,6 +106,17 @@ pub fn replace_endpoint(tables: &mut Tables, previous: &Arc<Hop>, current: &Arc<
             tables.release_circuit(build.id);
         }
         tables.request_build(id);
+    }
+}
+
+/// A resume at an unlisted exit needs its last listed key and addresses, however old the stream is.
+pub fn update_exit_records(tables: &mut Tables, view: &NetworkView) {
+    for group in tables.groups.values_mut() {
+        if let FarEnd::Exit(exit) = &mut group.far_end
+            && let Some(record) = view.get_relay(&exit.identity)
+        {
+            *exit = record.clone();
+        }
     }
 }
 

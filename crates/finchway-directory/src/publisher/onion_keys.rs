@@ -4,7 +4,7 @@
 //! restart from any backup. An onion key only authenticates the relay, as its identity key does;
 //! forward secrecy comes from the ephemeral keys of each handshake.
 
-use std::sync::Arc;
+use std::{array, sync::Arc};
 
 use finchway_protocol::{handshake::OnionKey, identity::IdentityKey};
 
@@ -14,17 +14,26 @@ use crate::{
 };
 
 const ROTATION_PERIOD_SECONDS: u64 = 7 * DAY_SECONDS;
+/// An exit can be unlisted for a quota month, and its clients then resume with its last listed key.
+const PREVIOUS_KEY_COUNT: usize = 6;
+
+/// The current key, the next one and the previous ones.
+pub type AcceptedKeys = Arc<[OnionKey; PREVIOUS_KEY_COUNT + 2]>;
 
 pub struct OnionKeys {
     period_index: u64,
-    keys: Arc<[OnionKey; 3]>,
+    keys: AcceptedKeys,
 }
 
 impl OnionKeys {
     pub fn new(identity_key: &IdentityKey, now: UnixTime) -> Self {
         let period_index = get_period_index(identity_key, now);
         // The next key is the listed one after a clock that was ahead has been corrected.
-        let keys = [period_index, period_index.wrapping_sub(1), period_index + 1].map(|index| {
+        let keys = array::from_fn(|key_index| {
+            let index = match key_index {
+                0 | 1 => period_index + key_index as u64,
+                _ => period_index.wrapping_sub(key_index as u64 - 1),
+            };
             let label = [b"onion key", &index.to_be_bytes()[..]].concat();
             OnionKey::from_bytes(&derive_secret(identity_key.as_seed(), &label))
         });
@@ -34,8 +43,7 @@ impl OnionKeys {
         }
     }
 
-    /// Returns the current, the previous and the next key.
-    pub fn get_keys(&mut self, identity_key: &IdentityKey, now: UnixTime) -> Arc<[OnionKey; 3]> {
+    pub fn get_keys(&mut self, identity_key: &IdentityKey, now: UnixTime) -> AcceptedKeys {
         if self.period_index != get_period_index(identity_key, now) {
             *self = Self::new(identity_key, now);
         }

@@ -205,14 +205,15 @@ fn descriptor_and_family_proof_are_bound_to_their_relay() {
 fn onion_key_rotates_weekly_with_overlap_and_needs_no_state() {
     let key = IdentityKey::generate();
     let mut onion_keys = OnionKeys::new(&key, START);
-    let [first, second, third] = [0, 7, 14].map(|day| {
+    let [first, second, last, expired] = [0, 7, 42, 49].map(|day| {
         onion_keys
             .get_keys(&key, START + day * DAY_SECONDS)
             .each_ref()
             .map(|key| key.get_public_key())
     });
     assert_ne!(first[0], second[0]);
-    assert!(second.contains(&first[0]) && !third.contains(&first[0]));
+    assert!(first.contains(&second[0]) && second.contains(&first[0]));
+    assert!(last.contains(&first[0]) && !expired.contains(&first[0]));
     assert_eq!(
         OnionKeys::new(&key, START).get_keys(&key, START)[0].get_public_key(),
         first[0]

@@ -21,8 +21,8 @@ const FILE_VERSION: u32 = 1;
 const DELISTING_GRACE_PERIOD: Duration = Duration::from_secs(3600);
 
 /// How long after its grace period circuits still extend to a relay, which may be draining its
-/// streams. The handshake key that its clients have lasts for at least as long.
-const ADDRESS_RETENTION: Duration = Duration::from_hours(7 * 24);
+/// streams until its next quota month. The handshake key that its clients have lasts for at least as long.
+const ADDRESS_RETENTION: Duration = Duration::from_hours(35 * 24);
 
 /// Beyond this many relays past their grace period, the oldest are forgotten.
 const MAX_FORMER_RELAY_COUNT: usize = 10_000;
@@ -173,9 +173,7 @@ mod tests {
         KnownRelays::load(view, data_directory)
     }
 
-    /// A known issue. See `journal/bugs/n-draining-exit-forgotten.md`.
     #[test]
-    #[should_panic(expected = "no stream can resume")]
     fn an_exit_that_drains_for_the_rest_of_a_month_stays_reachable() {
         let (identity, directory) = (Identity([1; 32]), tempfile::TempDir::new().unwrap());
         let relays = load_with_listed_relay(identity, &directory);

@@ -1,6 +1,7 @@
 //! What open streams do when the directory or the settings withdraw relays.
 
 use finchway_directory::NetworkView;
+use finchway_protocol::handshake::OnionPublicKey;
 
 use super::{
     network::{START_TIME, create_records},
@@ -125,4 +126,26 @@ fn resume_avoids_a_relay_that_was_denied_while_another_had_its_role() {
 #[test]
 fn resume_avoids_relays_that_were_denied_as_the_last_of_their_role() {
     check_resume_after_denial(&[0], true, true);
+}
+
+#[test]
+fn resume_at_an_unlisted_exit_uses_its_last_listed_key() {
+    let (mut simulation, index) = start_stream(false);
+    let exit = simulation.get_relays(index)[EXIT_POSITION];
+    let (mut records, onion_key) = (create_records(RELAY_COUNTS), OnionPublicKey([1; 32]));
+    for record in &mut records {
+        record.onion_key = onion_key;
+    }
+    simulation.set_view(&records, START_TIME);
+    records.retain(|record| record.identity != exit);
+    simulation.set_view(&records, START_TIME);
+    simulation.set_offline(true);
+    simulation.advance_time(5.0);
+    simulation.set_offline(false);
+    simulation.advance_time(5.0);
+    let circuit = &simulation.circuits[&simulation.streams[index].circuit_id.unwrap()];
+    assert_eq!(
+        circuit.order.route.relays[EXIT_POSITION].onion_key,
+        onion_key
+    );
 }
