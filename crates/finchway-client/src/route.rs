@@ -189,7 +189,7 @@ impl Route {
 
     pub fn count_shared_relays(&self, other: &Self) -> usize {
         let is_shared = |relay: &&Relay| other.contains_node(relay.identity);
-        self.relays.iter().filter(is_shared).count()
+        self.iter_relays().filter(is_shared).count()
     }
 
     fn iter_relays(&self) -> impl Iterator<Item = &Relay> {

@@ -26,7 +26,7 @@ pub struct RouteRequest<'a> {
     pub stalled_steps: Vec<Step>,
     /// The far end has the streams, and so admits the circuit even if it is full.
     pub is_resume: bool,
-    /// The relays that a resume may put between a middle and its exit.
+    /// The relays that may go between a middle and the exit, which has the streams already.
     pub detours: &'a [Identity],
     /// Leaves the probes of failed relays to builds with a shorter delay.
     pub probe_delay: Duration,
@@ -121,7 +121,7 @@ impl RouteRequest<'_> {
             }
         }
         let (relays, direct_count) = (context.relays, routes.len());
-        let detours = self.detours.iter().filter(|_| self.is_resume);
+        let detours = self.detours.iter();
         for detour in detours.filter_map(|detour| relays.get_relay(detour, Role::Middle)) {
             for index in 0..direct_count {
                 let [guard, middle, exit] = &routes[index].relays;

@@ -318,6 +318,9 @@ fn plan_build(tables: &mut Tables, id: GroupId, priority: Priority) {
     }
     if priority.is_resume() {
         add_backup_middles(tables, id);
+    } else if tables.groups[&id].needs_detour_standby() {
+        // With few candidates, the standby might share the primary's detour.
+        (0..MAX_DETOUR_COUNT).for_each(|_| add_detour(tables, id, Duration::ZERO));
     }
     let RouteSelection {
         route,
@@ -443,7 +446,11 @@ fn select_route(tables: &mut Tables, id: GroupId, priority: Priority) -> RouteSe
         .paths
         .get_mut(&group.path_id)
         .expect("a path outlives its groups");
-    let request = group.create_route_request(priority, probe_delay, now);
+    let mut request = group.create_route_request(priority, probe_delay, now);
+    // A new request can go to another exit instead.
+    if !priority.is_resume() && !group.streams.iter().any(|id| tables.streams[id].has_opened) {
+        request.detours = &[];
+    }
     tables.policy.select_route(&mut entry.path, &request, now)
 }
 

@@ -356,9 +356,17 @@ impl Group {
                 .filter_map(|build| build.stalled_step)
                 .collect(),
             is_resume: priority.is_resume(),
-            detours: &self.detours,
+            detours: match !is_standby || self.needs_detour_standby() {
+                true => &self.detours,
+                false => &[],
+            },
             probe_delay,
         }
+    }
+
+    /// Returns whether the primary has a detour, and no standby.
+    pub fn needs_detour_standby(&self) -> bool {
+        self.standby.is_none() && self.primary.iter().any(Circuit::has_detour)
     }
 
     pub fn iter_statuses(&self, now: Instant) -> impl Iterator<Item = CircuitStatus> {
@@ -427,9 +435,10 @@ impl Group {
         usize::from(matches!(self.far_end, FarEnd::Exit(_)))
     }
 
+    /// A standby with a detour counts as missing, so that the group keeps probing direct routes.
     fn count_shared_relays(&self) -> Option<usize> {
         let (primary, standby) = (self.primary.as_ref()?, self.standby.as_ref()?);
-        Some(primary.route.count_shared_relays(&standby.route))
+        (!standby.has_detour()).then(|| primary.route.count_shared_relays(&standby.route))
     }
 
     /// Returns when an equal route replaces the standby, which relays count in full if it was active.
@@ -456,6 +465,10 @@ impl Circuit {
         matches!(self.get_defects(), (false, false, ..))
     }
 
+    fn has_detour(&self) -> bool {
+        self.route.detour.is_some()
+    }
+
     fn is_shorter_former_primary(&self, primary: &Self) -> bool {
         let round_trips = primary.round_trip.zip(self.round_trip);
         self.active_at.is_some()
@@ -467,7 +480,7 @@ impl Circuit {
             self.health == CircuitHealth::Stalled,
             self.is_obsolete,
             self.was_slow,
-            self.route.detour.is_some(),
+            self.has_detour(),
         )
     }
 }

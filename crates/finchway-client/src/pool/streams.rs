@@ -725,7 +725,13 @@ fn find_attached_group(tables: &Tables, id: StreamId) -> Option<GroupId> {
 
 fn change_group(tables: &mut Tables, id: StreamId, previous_id: GroupId, kind: GroupKind) {
     let group = &tables.groups[&previous_id];
+    let detours = group.detours.clone();
     join_group(tables, id, group.path_id, group.far_end.clone(), kind);
+    if let Some(group_id) = tables.streams[&id].group_id
+        && tables.groups[&group_id].detours.is_empty()
+    {
+        tables.get_group_mut(group_id).detours = detours;
+    }
     update_stream(tables, id);
 }
 

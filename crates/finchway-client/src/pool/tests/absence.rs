@@ -728,9 +728,7 @@ fn stream_leaves_an_excluded_detour_and_returns_to_a_direct_route() {
     assert_eq!(get_detour(&simulation, index), None);
 }
 
-/// A known issue. See `journal/bugs/n-partial-partition-resets-streams.md`.
 #[test]
-#[should_panic(expected = "the stream has no standby")]
 fn stream_on_a_detour_has_a_standby() {
     let mut simulation = Simulation::start([2, 200, 1]);
     open_stream_on_detour(&mut simulation);
@@ -743,9 +741,7 @@ fn stream_on_a_detour_has_a_standby() {
     );
 }
 
-/// A known issue. See `journal/bugs/n-partial-partition-resets-streams.md`.
 #[test]
-#[should_panic(expected = "the transfer has no circuit of its own")]
 fn transfer_on_a_detour_gets_a_circuit_of_its_own() {
     let mut simulation = Simulation::start([2, 200, 1]);
     let chat_index = simulation.open_stream(0);
@@ -756,4 +752,29 @@ fn transfer_on_a_detour_gets_a_circuit_of_its_own() {
         simulation.streams[index].circuit_id, simulation.streams[chat_index].circuit_id,
         "the transfer has no circuit of its own"
     );
+}
+
+#[test]
+fn streams_that_leave_a_detour_survive_the_failure_of_any_relay_before_their_exit() {
+    for position in 0..3 {
+        let mut simulation = Simulation::start([2, 200, 1]);
+        let chat_index = simulation.open_stream(0);
+        let index = open_stream_on_detour(&mut simulation);
+        simulation.send_stream_event(index, finchway_transport::StreamEvent::SustainedBulk);
+        simulation.advance_time(10.0);
+        let [guard, middle, _] = simulation.get_relays(index);
+        let relay = [guard, middle, get_detour(&simulation, index).unwrap()][position];
+        simulation.fail_node(relay, SILENT);
+        // No build completes within this time.
+        simulation.advance_time(0.1);
+        for index in [chat_index, index] {
+            assert!(simulation.streams[index].is_open, "position {position}");
+        }
+        simulation.faults.clear();
+        simulation.broken_links.clear();
+        simulation.advance_time(60.0);
+        for index in [chat_index, index] {
+            assert_eq!(get_detour(&simulation, index), None, "position {position}");
+        }
+    }
 }
