@@ -501,6 +501,28 @@ fn stream_of_a_killed_exit_is_reset_promptly_although_its_link_timed_out() {
     );
 }
 
+/// A known issue. See `journal/bugs/n-stop-report-regressions.md`.
+#[test]
+#[should_panic(expected = "the stream has not been reset")]
+fn stream_of_a_killed_exit_is_reset_promptly_although_its_second_address_is_silent() {
+    let mut simulation = Simulation::start([2, 3, 1]);
+    let index = simulation.request_stream(0, 443);
+    simulation.advance_time(0.2);
+    let [_, linked_middle, exit] = simulation.get_relays(index);
+    // A middle without a recorded stop waits for the silent address.
+    let middles = (0..3).map(|index| get_identity(Role::Middle, index));
+    simulation.link_delays = middles
+        .filter(|middle| *middle != linked_middle)
+        .map(|middle| ((middle, exit), Duration::MAX))
+        .collect();
+    simulation.fail_node(exit, ExtendFailure::Stopped { elapsed_millis: 0 });
+    simulation.advance_time(5.0);
+    assert!(
+        simulation.streams[index].result.is_some(),
+        "the stream has not been reset"
+    );
+}
+
 #[test]
 fn stop_during_an_outage_resets_streams_and_one_before_the_latest_handshake_does_not() {
     for (elapsed_millis, is_reset) in [(10_000, true), (60_000, false)] {
