@@ -52,8 +52,6 @@ pub enum CircuitUpdate {
     StreamRequested {
         token: StreamToken,
         target: Target,
-        /// The connection replaces one that this node has closed as unconfirmed.
-        is_resume: bool,
     },
     /// The hop at `position` is about to shut down, or has no slot for the standby.
     Draining {

@@ -100,11 +100,6 @@ impl Shared {
         Some(self.streams.lock().locate_stream(token).ok()?.worker)
     }
 
-    /// Returns whether a client may resume a stream that has no connection and is in no count.
-    pub fn has_unconfirmed_opens(&self) -> bool {
-        self.streams.lock().has_unconfirmed_opens()
-    }
-
     /// Valid only at a client, which does not remember closed streams.
     pub fn has_streams(&self) -> bool {
         !self.streams.lock().is_empty()

@@ -15,9 +15,7 @@ use std::{
     },
 };
 
-use finchway_protocol::{
-    identity::{Identity, IdentityKey},
-};
+use finchway_protocol::identity::{Identity, IdentityKey};
 use finchway_storage::DataDirectory;
 use finchway_transport::tls::TlsStream;
 use parking_lot::Mutex;

@@ -204,7 +204,7 @@ impl Server {
 
     /// A stream that ends here cannot move, so it may need a new circuit even during shutdown.
     pub fn has_streams(&self) -> bool {
-        self.data_path.get_load().stream_count > 0 || self.data_path.has_unconfirmed_opens()
+        self.data_path.get_load().stream_count > 0
     }
 
     pub fn get_admission_status(&self) -> AdmissionStatus {
@@ -228,13 +228,9 @@ impl Server {
             if start_time.elapsed() >= shutdown_timeout {
                 let status = self.data_path.get_status();
                 tracing::warn!(
-                    "shutdown_timeout of {shutdown_timeout:?} has expired; resetting {} circuits and {} streams{}",
+                    "shutdown_timeout of {shutdown_timeout:?} has expired; resetting {} circuits and {} streams",
                     status.circuit_count,
                     status.stream_count,
-                    match self.data_path.has_unconfirmed_opens() {
-                        true => ", and discarding opens that absent clients could have resumed",
-                        false => "",
-                    }
                 );
                 return;
             }

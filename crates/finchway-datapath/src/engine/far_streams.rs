@@ -69,25 +69,13 @@ impl Engine {
                 });
             }
             let mut registry = self.shared.streams.lock();
-            let is_resume = registry.reclaim_token(&request, self.index).is_some();
-            let is_new =
-                is_resume || registry.claim_token(request.token, self.index, sent_at, self.now);
+            let is_new = registry.claim_token(request.token, self.index, sent_at, self.now);
             if request.epoch > 0 {
                 registry.record_repeated_open(request.token, self.channels[channel].name, self.now);
             }
             drop(registry);
             if is_new {
-                self.create_far_stream(channel, id, &request, target.clone(), is_resume);
-                return Ok(());
-            }
-        } else {
-            let target = self
-                .shared
-                .streams
-                .lock()
-                .reclaim_token(&request, self.index);
-            if let Some(target) = target {
-                self.create_far_stream(channel, id, &request, target, true);
+                self.create_far_stream(channel, id, &request, target.clone());
                 return Ok(());
             }
         }
@@ -114,9 +102,8 @@ impl Engine {
         id: StreamId,
         request: &OpenRequest,
         target: Target,
-        is_resume: bool,
     ) {
-        let far_end = FarEnd::new(request.epoch, target.clone());
+        let far_end = FarEnd::new(request.epoch);
         let mut stream = StreamState::new(request.token, Side::Far(far_end), self.now);
         stream.epoch = request.epoch;
         let key = self
@@ -134,7 +121,6 @@ impl Engine {
             CircuitUpdate::StreamRequested {
                 token: request.token,
                 target,
-                is_resume,
             },
         );
     }

@@ -7,7 +7,6 @@ use finchway_protocol::{
     frame::Demand,
     message::{StreamId, StreamMessage},
     reason::ResetReason,
-    stream::RESUME_WINDOW,
 };
 use finchway_scheduler::priority::Source;
 
@@ -23,7 +22,6 @@ use crate::{
         attachment::Attachment,
         client_end::StreamEvent,
         connection::Connection,
-        registry::UnconfirmedOpen,
         state::{Side, StreamState},
     },
     table::{Address, ChannelKey, StreamKey},
@@ -129,20 +127,6 @@ impl Engine {
             }
             Side::Far(far_end) => {
                 let reason = result.err().unwrap_or(ResetReason::Completed);
-                if let Some(target) = stream.get_unconfirmed_target(self.now)
-                    && reason == ResetReason::ResumeTimeout
-                {
-                    let open = UnconfirmedOpen {
-                        target: target.clone(),
-                        epoch: stream.epoch,
-                        expires_at: self.now
-                            + self
-                                .shared
-                                .get_resume_timeout()
-                                .saturating_sub(RESUME_WINDOW),
-                    };
-                    return registry.record_unconfirmed_open(stream.locator, open);
-                }
                 registry.record_close(
                     stream.locator,
                     reason,
@@ -426,9 +410,6 @@ impl Engine {
         }
         if stream.has_expired(|| self.shared.get_resume_timeout(), now) {
             return self.fail_stream(key, self.streams[key].get_expiry_reason());
-        }
-        if stream.get_unconfirmed_target(now).is_some() {
-            return self.close_stream(key, Err(ResetReason::ResumeTimeout));
         }
         self.drain_stream(key);
         let stream = &mut *self.streams[key];

@@ -6,7 +6,7 @@ use std::{
 };
 
 use finchway_protocol::{
-    message::{OpenRequest, StreamId, StreamMessage, Target},
+    message::{OpenRequest, StreamId, StreamMessage},
     stream::StreamReceiver,
 };
 
@@ -20,10 +20,8 @@ pub(crate) struct FarEnd {
     pub permit: Option<Permit>,
     /// Keeps new users from taking the admission slot that the stream's resume will need.
     pub lost_circuit_permit: Option<Arc<Permit>>,
-    /// The client is known to have seen a confirmation. Until then it may have left for another exit.
+    /// The client is known to have seen a confirmation. Until then its opens have a target.
     pub is_open_at_client: bool,
-    /// Present until the client has sent data or an acknowledgement.
-    pub target: Option<Box<Target>>,
     /// The client has shown that it will not repeat its open.
     is_open_final: bool,
     /// An earlier open, perhaps with data, may still be delayed on another circuit.
@@ -33,9 +31,8 @@ pub(crate) struct FarEnd {
 }
 
 impl FarEnd {
-    pub fn new(epoch: u32, target: Target) -> Self {
+    pub fn new(epoch: u32) -> Self {
         Self {
-            target: Some(Box::new(target)),
             has_delayed_open: epoch > 0,
             ..Self::default()
         }
@@ -53,9 +50,6 @@ impl FarEnd {
             message,
             StreamMessage::Acknowledge { .. } | StreamMessage::Reset(_)
         );
-        if self.is_open_final || matches!(message, StreamMessage::Data(_)) {
-            self.target = None;
-        }
     }
 
     pub fn record_departure(&mut self, channel: ChannelName, id: StreamId, sent_offset: u64) {

@@ -3,23 +3,16 @@
 mod expired_tokens;
 mod forgotten_tokens;
 mod repeated_opens;
-mod unconfirmed_opens;
 
 use std::{
     collections::{HashMap, VecDeque},
     time::{Duration, Instant},
 };
 
-use finchway_protocol::{
-    message::{OpenRequest, StreamToken, Target},
-    reason::ResetReason,
-    stream::RESUME_WINDOW,
-};
+use finchway_protocol::{message::StreamToken, reason::ResetReason, stream::RESUME_WINDOW};
 
-pub(crate) use self::unconfirmed_opens::UnconfirmedOpen;
 use self::{
-    expired_tokens::ExpiredTokens, forgotten_tokens::ForgottenTokens,
-    repeated_opens::RepeatedOpens, unconfirmed_opens::UnconfirmedOpens,
+    expired_tokens::ExpiredTokens, forgotten_tokens::ForgottenTokens, repeated_opens::RepeatedOpens,
 };
 use crate::{history::ChannelName, table::StreamKey};
 
@@ -57,8 +50,6 @@ pub(crate) struct StreamRegistry {
     repeated_opens: RepeatedOpens,
     forgotten_tokens: ForgottenTokens,
     expired_tokens: ExpiredTokens,
-    /// Their tokens are not in `entries`.
-    unconfirmed_opens: UnconfirmedOpens,
     /// An earlier process may have had any token.
     started_at: Instant,
 }
@@ -71,7 +62,6 @@ impl StreamRegistry {
             repeated_opens: RepeatedOpens::default(),
             forgotten_tokens: ForgottenTokens::default(),
             expired_tokens: ExpiredTokens::new(now),
-            unconfirmed_opens: UnconfirmedOpens::default(),
             started_at: now,
         }
     }
@@ -98,7 +88,6 @@ impl StreamRegistry {
                 || self.expired_tokens.is_unused(token, unused_before, now))
             && !self.entries.contains_key(&token)
             && !self.repeated_opens.contains(token)
-            && !self.unconfirmed_opens.contains(token)
             && !self.forgotten_tokens.may_contain(token, unused_before);
         if is_unused {
             self.record_transfer(token, worker);
@@ -164,25 +153,6 @@ impl StreamRegistry {
         }
     }
 
-    /// Like [`Self::record_close`], for a stream that [`Self::reclaim_token`] can create again.
-    pub fn record_unconfirmed_open(&mut self, token: StreamToken, open: UnconfirmedOpen) {
-        self.entries.remove(&token);
-        self.unconfirmed_opens.insert(token, open);
-    }
-
-    /// Assigns the token of `request` to `worker` and returns its target, if it is an unconfirmed open.
-    pub fn reclaim_token(&mut self, request: &OpenRequest, worker: usize) -> Option<Target> {
-        let target = self
-            .unconfirmed_opens
-            .take_target(request.token, request.epoch)?;
-        self.record_transfer(request.token, worker);
-        Some(target)
-    }
-
-    pub fn has_unconfirmed_opens(&self) -> bool {
-        !self.unconfirmed_opens.is_empty()
-    }
-
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }
@@ -192,9 +162,6 @@ impl StreamRegistry {
     }
 
     pub fn remove_expired_tokens(&mut self, now: Instant) {
-        while let Some(token) = self.unconfirmed_opens.pop_expired(now) {
-            self.record_close(token, ResetReason::ResumeTimeout, Retention::Optional, now);
-        }
         for token in self.repeated_opens.remove_expired_tokens(now) {
             self.expired_tokens.insert(token, now);
         }

@@ -444,25 +444,6 @@ fn endpoint_keeps_a_complete_reply_for_an_absent_client() {
 }
 
 #[test]
-fn far_end_keeps_a_silent_stream_for_long_only_if_the_client_saw_it_open() {
-    for (open_duration, expected_stream_count) in [(Duration::ZERO, 0), (SECOND / 10, 1)] {
-        let mut case = Case::new(&mut Choices(&[]));
-        let exit = case.network.nodes[EXIT].shared.clone();
-        exit.set_resume_timeout(DEFAULT_RESUME_TIMEOUT);
-        case.client.open_stream(&mut case.network, EXIT, (100, 100));
-        (
-            case.network.server_write_limit,
-            get_application(&mut case).write_limit,
-        ) = (0, 0);
-        case.run_until(|case| !case.network.servers.is_empty());
-        run_in_steps(&mut case, open_duration);
-        case.network.nodes[CLIENT].is_paused = true;
-        run_for(&mut case, 70 * SECOND);
-        assert_eq!(exit.get_load().stream_count, expected_stream_count);
-    }
-}
-
-#[test]
 fn idle_client_wakes_only_for_the_heartbeats_of_its_two_guards() {
     let mut case = open_idle_stream(EXIT, 2, (200, 200));
     run_in_steps(&mut case, 20 * SECOND);

@@ -27,10 +27,6 @@ fn run_until_outage_ends(far_end: usize, banner_length: usize, duration: Duratio
     (case.client.is_offline, case.network.nodes[GUARD].is_paused) = (true, true);
     get_application(&mut case).write_limit = usize::MAX;
     (0..duration.as_secs()).for_each(|_| run_for(&mut case, SECOND));
-    assert_eq!(
-        case.network.nodes[far_end].shared.has_unconfirmed_opens(),
-        banner_length == 0 && duration < DEFAULT_RESUME_TIMEOUT
-    );
     (case.client.is_offline, case.network.nodes[GUARD].is_paused) = (false, false);
     case.network.server_write_limit = usize::MAX;
     case.network.servers[0].1.write_limit = usize::MAX;
@@ -51,14 +47,14 @@ fn list_server_results(case: &Case) -> Vec<(usize, Option<Outcome>)> {
 }
 
 #[test]
-fn request_after_an_unconfirmed_open_arrives_once_on_a_new_connection() {
+fn request_after_an_unconfirmed_open_arrives_once_on_the_first_connection() {
     for far_end in [EXIT, ENDPOINT] {
         for seconds in [70, 840] {
             let mut case = run_outage_after_open(far_end, 0, seconds * SECOND);
             case.check_outcomes();
             assert_eq!(
                 list_server_results(&case),
-                [(0, Some(Outcome::Reset)), (100, Some(Outcome::Completed))]
+                [(100, Some(Outcome::Completed))]
             );
             case.check_release();
         }
@@ -84,14 +80,38 @@ fn unconfirmed_open_expires_with_the_resume_timeout() {
     assert_eq!(list_server_results(&case), [(0, Some(Outcome::Reset))]);
 }
 
-/// A known issue. See `journal/bugs/n-unconfirmed-open-expires.md`.
 #[test]
-#[should_panic(expected = "stream 0 failed")]
 fn unconfirmed_open_resumes_although_a_new_connection_would_fail() {
     let mut case = run_until_outage_ends(EXIT, 0, 70 * SECOND);
     case.network.rejects_next_stream = true;
     case.finish_streams();
     case.check_outcomes();
+}
+
+/// A known issue. See `journal/bugs/n-unconfirmed-open-expires.md`.
+#[test]
+#[should_panic(expected = "the first far end still has the stream")]
+fn open_that_its_client_has_repeated_at_another_far_end_is_released() {
+    let mut case = Case::new(&mut Choices(&[]));
+    let exit = case.network.nodes[EXIT].shared.clone();
+    exit.set_resume_timeout(DEFAULT_RESUME_TIMEOUT);
+    (case.client).open_stream(&mut case.network, EXIT, (100, 100));
+    (
+        case.network.server_write_limit,
+        get_application(&mut case).write_limit,
+    ) = (0, 0);
+    case.run_until(|case| !case.network.servers.is_empty());
+    (case.client.is_offline, case.network.nodes[GUARD].is_paused) = (true, true);
+    run_for(&mut case, 10 * SECOND);
+    case.client.streams[0].far_end = ENDPOINT;
+    (case.client.is_offline, case.network.nodes[GUARD].is_paused) = (false, false);
+    (0..70).for_each(|_| run_for(&mut case, SECOND));
+    assert_eq!(case.network.servers.len(), 2);
+    assert_eq!(
+        exit.get_load().stream_count,
+        0,
+        "the first far end still has the stream"
+    );
 }
 
 #[test]

@@ -266,8 +266,7 @@ impl RelayState {
         let Some(exit) = self.exit.read().clone() else {
             return stream.reject(ResetReason::NotPermitted);
         };
-        let is_resume = stream.is_resume && self.quota.get_exhaustion_age().is_none();
-        if self.get_drain_reason().is_some() && !is_resume {
+        if self.get_drain_reason().is_some() {
             return stream.reject(ResetReason::Overloaded);
         }
         let (target, listed_addresses) = (stream.target.clone(), self.get_listed_addresses());
@@ -275,12 +274,9 @@ impl RelayState {
         let registration = self.stream_destinations.create_registration();
         let (permit, aborter) = (Box::new(registration.clone()), stream.create_aborter());
         let connect = async move {
-            let open_target = || exit.open_target(&target, &listed_addresses, circuit);
-            let socket = match open_target().await {
-                // A client asks again only for a first open. The second attempt has a longer timeout.
-                Err(ResetReason::EgressTimeout) if is_resume => open_target().await?,
-                result => result?,
-            };
+            let socket = exit
+                .open_target(&target, &listed_addresses, circuit)
+                .await?;
             // A socket that the server has already reset has no peer, but may hold a reply.
             if let Ok(address) = socket.peer_addr() {
                 // Streams would take the connections with which this relay publishes and downloads.

@@ -56,7 +56,7 @@ pub fn open_stream(
     registration: Permit,
     connect: impl Future<Output = Result<TcpStream, ResetReason>> + Send + 'static,
 ) {
-    if server.is_shutting_down() && !stream.is_resume {
+    if server.is_shutting_down() {
         return stream.reject(ResetReason::Overloaded);
     }
     server.demand_increased.notify_one();

@@ -164,10 +164,6 @@ impl DataPath {
         }
     }
 
-    pub fn has_unconfirmed_opens(&self) -> bool {
-        self.0.inboxes.shared.has_unconfirmed_opens()
-    }
-
     /// Sets how long a far end keeps a detached stream.
     pub fn set_resume_timeout(&self, resume_timeout: Duration) {
         self.0.inboxes.shared.set_resume_timeout(resume_timeout);

@@ -189,8 +189,6 @@ pub struct PendingStream {
     pub(crate) token: StreamToken,
     pub(crate) rejection: Option<ResetReason>,
     pub target: Target,
-    /// This node has accepted the stream before, so its client cannot use another.
-    pub is_resume: bool,
 }
 
 impl PendingStream {

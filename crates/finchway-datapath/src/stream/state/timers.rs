@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use finchway_protocol::{
-    message::Target,
     reason::ResetReason,
     stream::{ACKNOWLEDGEMENT_DELAY, ACKNOWLEDGEMENT_THRESHOLD, RESUME_WINDOW},
 };
@@ -90,24 +89,6 @@ impl StreamState {
         // A client that resumes too late gets a reset, which is all that this stream has left for it.
         let has_only_reset = self.pending_reset.is_some() && self.is_input_acknowledged();
         now - since >= get_resume_timeout() || (has_only_reset && self.is_expendable(now))
-    }
-
-    /// Returns the target of an expendable stream whose client may have left for another exit, and
-    /// whose connection has carried nothing in either direction.
-    pub fn get_unconfirmed_target(&self, now: Instant) -> Option<&Target> {
-        let Side::Far(far_end) = &self.side else {
-            return None;
-        };
-        far_end.target.as_deref().filter(|_| {
-            self.is_expendable(now)
-                && !far_end.is_open_at_client
-                && self.pending_reset.or(self.lost_peer_reason).is_none()
-                && self.receiver.get_received_offset() == 0
-                && self.sender.get_buffered_bytes() == 0
-                && !self.sender.is_ended()
-                && (self.connection.iter())
-                    .all(|connection| connection.socket.count_unread_bytes() == 0)
-        })
     }
 
     /// Returns the answer to a client that resumes after the stream's expiry.
