@@ -36,7 +36,7 @@ const CREATE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The head start of the cached addresses of an endpoint's name, which can outlive their TTL by minutes.
 const ADDRESS_QUERY_DELAY: Duration = Duration::from_millis(150);
-/// How long the report of a stop waits for an answer at a new address.
+/// How long the report of a stop at one address waits for an answer at another.
 const RESTARTED_ENDPOINT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The least time for the new addresses of an endpoint's name that a stream has cached.
 const MIN_PADDED_FAILURE_DELAY: Duration = Duration::from_secs(1);
@@ -348,6 +348,10 @@ async fn race_address_lists<T, F: Future<Output = Result<T, ExtendFailure>>>(
         result = &mut second_race => match result {
             Some(Ok(hop)) => return Ok(hop),
             Some(Err(failure)) if is_conclusive(failure) => return Err(failure),
+            Some(Err(failure @ ExtendFailure::Stopped { .. })) => match timeout(RESTARTED_ENDPOINT_TIMEOUT, first_race).await {
+                Ok(Ok(hop)) => return Ok(hop),
+                _ => return Err(failure),
+            },
             _ => match first_race.await {
                 Ok(hop) => return Ok(hop),
                 Err(failure) => (failure, result),
@@ -421,6 +425,29 @@ mod tests {
             let result = race_address_lists(vec![old], current_addresses, true, create_hop).await;
             assert_eq!(result, Err(ExtendFailure::NotListening));
             assert_eq!(started_at.elapsed(), MIN_PADDED_FAILURE_DELAY);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_old_address_delays_the_report_of_a_stop_by_at_most_a_second() {
+        const STOPPED: ExtendFailure = ExtendFailure::Stopped { elapsed_millis: 0 };
+
+        let [old, new] = [1, 2].map(|octet| SocketAddr::from(([127, 0, 0, octet], 1)));
+        for (delay_ms, old_result, expected) in [
+            (5000, Err(ExtendFailure::Unreachable), Err(STOPPED)),
+            (900, Ok(()), Ok(())),
+        ] {
+            let create_hop = |addresses: Vec<_>| async move {
+                if addresses == [new] {
+                    return Err(STOPPED);
+                }
+                sleep(Duration::from_millis(delay_ms)).await;
+                old_result
+            };
+            let (started_at, current_addresses) = (Instant::now(), async { Some(vec![new]) });
+            let result = race_address_lists(vec![old], current_addresses, false, create_hop).await;
+            assert_eq!(result, expected);
+            assert!(started_at.elapsed() <= RESTARTED_ENDPOINT_TIMEOUT);
         }
     }
 }
