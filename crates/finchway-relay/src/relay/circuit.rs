@@ -115,6 +115,7 @@ impl RelayState {
                 && (self
                     .known_relays
                     .get_addresses(&identity)
+                    .or_else(|| self.known_relays.get_former_addresses(&identity))
                     .into_iter()
                     .flatten())
                 .any(|listed| address == HopAddress::Socket(listed))
