@@ -15,3 +15,29 @@ The 55 s count from 5 s before it last lost one. The timeouts of exits, endpoint
 `wait_for_a_confirmation_on_a_working_circuit_ends_after_15_minutes` and `data_before_the_confirmation_is_reported_at_once` are new.
 
 **Cost.** An exit that answers probes but never an open holds a request with data for 15 minutes, not 30 s.
+
+## Requests that arrived after 100 s
+
+With that fix, 3 streams were still reset, none of which had reached its server. A far end remembered tokens for 120 s, so it rejected any open older than 100 s as a possible duplicate. An outage of that length had the same effect.
+
+**Fix.** The tokens that matter move to a table of 50,000, which knows how far back it is complete. An open of up to 15 minutes connects if it was first sent within that time, by a margin of 1% of its age for clock drift.
+We rejected a longer lifetime in the existing tables: a busy exit would fill them eight times sooner, and then reset opens that are only seconds old.
+
+**Tests.** `request_that_an_outage_has_kept_from_its_far_end_for_minutes_runs_once` and `old_open_connects_only_if_no_stream_can_have_had_its_token` fail without it.
+On real processes, ten requests went into a cut of 130 s: none was answered before, and each ran once after (one run each).
+
+**Cost.** By calculation, up to 5 MB at a far end. A relay that withholds a request can deliver it, once, up to 15 minutes later. A far end that closes over 50,000 such streams during the delay still resets the request.
+
+## The other streams were slow, not stuck
+
+| One run each | Before | First fix | Both |
+|---|--:|--:|--:|
+| Refused, because the guards were full | 247 | 526 | 270 |
+| Reset | 118 | 3 | 2 |
+| All others complete after | Stopped at 370 s, with 426 still running | 415 s | 460 s |
+
+The streams carry 130 to 145 MB, and shared 2.2 to 4 Mbit/s. Some success replies took almost five minutes. Thirty seconds after the last request, 893 of the 902 that waited had reached their server, so the confirmation waits on its way back.
+By reading, it waits at the far end for its stream's first turn, behind those of up to 127 others on a circuit that gets about 20 kbit/s.
+
+The last two resets ended uploads after exactly 130 KiB and over six minutes, and no node logged a failure for them. Their applications had closed sockets with unsent data.
+Probably their own kernels gave those up behind the client's closed window; we did not confirm that.

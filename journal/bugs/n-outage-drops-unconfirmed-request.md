@@ -15,4 +15,4 @@ After a pause the timers run before any teardown is read, so an attached request
 
 **Cost.** If the far end falls silent in that window, such a request's reset takes 55 s or 15 minutes, not 30 s.
 
-**What remains, by reading.** If the far end never received the request, it cannot rule out a repetition after 100 s, and answers with a reset.
+A request that the far end had never received was still reset after 100 s, until [a later fix](n-late-confirmation-resets-request.md#requests-that-arrived-after-100-s).

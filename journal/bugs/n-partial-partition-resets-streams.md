@@ -36,6 +36,24 @@ The same test found four more gaps.
 
 - A stream kept a detour that had been excluded, in 5 of 5 runs: `allows_route` did not know detours.
 - After a plain outage of 35 s, 2 to 8 of 10 streams stayed on four hops. A detour now ranks behind a direct standby. `stream_leaves_an_excluded_detour_and_returns_to_a_direct_route` tests both.
-- **Open:** during the partition the stream has no standby, so an upload stalls for 2.8 to 3.9 s when a hop is paused. An exit admits position 3 only for a resume. We had no time to try standbys there. `stream_on_a_detour_has_a_standby` is expected to fail.
-- **Open:** detours belong to a group, and a download moves streams to new groups, which get no circuit. Chat then shares the download's circuit (p99 of up to 330 ms), `status` omits it, and the next fault stalled the streams for 25 s in 7 of 15 runs.
-  Keeping detours for each path and exit should fix that; we had no time to try. `transfer_on_a_detour_gets_a_circuit_of_its_own` is expected to fail.
+- During the partition the stream had no standby, so an upload stalled for 2.8 to 3.9 s when a hop was paused.
+- Detours belong to a group, and a download moves streams to new groups, which got no circuit. Chat then shared the download's circuit (p99 of up to 330 ms), `status` omitted it, and the next fault stalled the streams for 25 s in 7 of 15 runs.
+
+## Standbys and further circuits on detours
+
+**Fix** for the last two. A stream takes its group's detours to its next group, and any build for an open stream may use them. A primary with a detour gets a standby over another.
+Such a standby counts as missing, so the group keeps probing direct routes. Relays needed no change: the exit sees a resume.
+
+**Wrong guess.** One further detour for the standby seemed enough. In 1 of 50 runs of the pool's model the standby then shared the primary's, so a group now draws all twelve at that point. A detour learns nothing until it is used.
+
+**Tests.** `stream_on_a_detour_has_a_standby` and `transfer_on_a_detour_gets_a_circuit_of_its_own` were expected failures. `streams_that_leave_a_detour_survive_the_failure_of_any_relay_before_their_exit` is new, and fails without the inherited detours.
+
+| Chat, a download and an upload on real processes, one run each | Before | After |
+|---|---|---|
+| Circuits in `status` | 1 | 3, each with a standby |
+| Longest gap at four pauses of 5 s | 0.52 to 0.98 s | 0.08 to 0.19 s |
+| 30 s after the partition | Direct primaries | Direct primaries and standbys |
+
+That script did not show the stall of 25 s before the fix either.
+
+**Cost.** The detour and the exit count such a standby as a full circuit. By reading, a full exit closes it after 3 s, and the client builds another.

@@ -12,5 +12,15 @@ We rejected marking the three as lacking the port: one request to a closed port 
 
 **Cost.** Repeated requests to a closed or silent port make one more attempt.
 
-**Open.** Four exits that block a port give the same answers as a destination that refuses them, and a fifth draw would let a destination search for its own exit.
-`destination_reaches_at_most_four_exits_of_a_path` forbids that, so `request_gets_past_four_exits_that_block_its_port` is expected to fail.
+## Open: no fix keeps the bound on a destination's exits
+
+A destination may make a path use at most four exits, or it could search for its own. Compare two networks:
+
+1. The firewalls of the path's first four exits block the port, and the destination is honest.
+2. No exit blocks it. The destination answers those four source addresses with the same resets, ICMP errors or silence.
+
+The exits receive the same packets, so they report the same, and the client must act alike in both. To serve the request in the first, it must try a fifth exit, which breaks the bound in the second.
+Other requests do not separate the two: a web page chooses the hosts and the port, and can pick a port that nothing else uses. An exit's test against a third host does not either, since almost no host answers on such a port.
+A larger bound only changes the number of exits for which this holds.
+
+So the path's expiry is the only remedy, and new credentials are the user's. `request_gets_past_four_exits_that_block_its_port` is the first network, and is expected to fail. `destination_reaches_at_most_four_exits_of_a_path` is the second.

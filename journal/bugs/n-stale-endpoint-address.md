@@ -28,7 +28,8 @@ An independent model's test found both.
   Test: `request_before_the_update_of_a_dns_record_does_not_keep_the_old_address`.
 - A name server that took 1.1 s was never heard. The query now has 3 s, but delays a `Stopped` by only 1 s.
 
-The same test killed an endpoint after a move from an address that is now silent. Its sessions were reset after 5.0 and 5.1 s, since the old address is awaited too. That is not fixed.
+The same test killed an endpoint after a move from an address that is now silent. Its sessions were reset after 5.0 and 5.1 s, since the old address was awaited too.
+A stop at a new address now waits 1 s for the old one, as in the opposite case. `silent_old_address_delays_the_report_of_a_stop_by_at_most_a_second` fails with a longer wait.
 
 ## A name that a stream has cached
 

@@ -19,6 +19,7 @@ By reading, a closed port at a *new* address of an endpoint's name outranked sil
 `stream_survives_while_another_host_refuses_connections_at_the_address_of_its_former_exit`. `a_silent_address_does_not_hide_the_closed_port_of_a_relay` had asserted the first regression, and now closes a link first.
 
 **Cost.** Behind broken IPv6, a killed exit's resets take 1.0 to 1.5 s (one run of each variant), but 55 s unless two of the path's middles had a link to it. A stream with a standby has those.
+`stream_of_a_killed_exit_is_reset_promptly_although_its_second_address_is_silent` shows the rest, and is expected to fail.
 
 ## A stop that seemed older than a handshake
 

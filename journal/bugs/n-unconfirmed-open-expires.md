@@ -43,7 +43,20 @@ Only the tester's script covers the relay's part, since each case takes over a m
 **Cost.** An abandoned open holds a drain until `shutdown_timeout`, as an absent client's stream does. If the second connection fails, for example because the server accepts only one, the stream is still reset.
 The drain's warning said "0 circuits and 0 streams" then, as another test found, and now names those opens.
 
-## Open: the second connection fails
+## The second connection can fail, so the first now stays
 
 That test also removed the exit role during the outage: 11 and 17 of 24 streams were reset, and 10 before all these changes. A former exit must make no connection, and cannot know at 60 s that it will lose its role.
-Only keeping every first connection would help, which is F42 again. `unconfirmed_open_resumes_although_a_new_connection_would_fail` is expected to fail.
+
+**Fix.** Lost data is worse than an idle connection, so we took the option that we had rejected. A far end keeps such a stream like any other, and the remembered targets and second connections are gone.
+
+**Tests.** `unconfirmed_open_resumes_although_a_new_connection_would_fail` was the expected failure. `request_after_an_unconfirmed_open_arrives_once_on_the_first_connection` replaces the test of the second connection.
+On real processes, with a one-way cut of 70 s and the role removed, 0 of 8 requests were answered before, and 8 of 8 after (one run each).
+
+**Cost, which is open.** F42's abandoned open again holds an empty connection for `resume_timeout`, or for 60 s at a full far end. A server that closes idle connections during the outage now ends this stream like any other.
+`far_end_keeps_a_silent_stream_for_long_only_if_the_client_saw_it_open` asserted the release for a paused client, which is the loss itself.
+`open_that_its_client_has_repeated_at_another_far_end_is_released` replaces it, and is expected to fail.
+
+| Rejected on paper | Why |
+|---|---|
+| The client sends the first exit a reset | It leaves only an exit that is failing. It would have to probe that for 15 minutes, and delay its own shutdown by 30 s, after most crashes of an exit |
+| Release the stream only if the far end's own link failed | The client may have had the confirmation then too |
