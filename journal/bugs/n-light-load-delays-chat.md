@@ -1,12 +1,34 @@
-# Two fixes delay chat at slow, lightly loaded exits (open)
+# Two fixes delayed chat at slow, lightly loaded exits
 
-**Found by** two independent models' tests of those fixes. We keep both, because the old bugs were worse, and have tried no repair.
+**Found by** two independent models' tests of those fixes.
 
-| Fix | Trigger | Chat, before and after | Cause, by reading | The old bug |
-|---|---|---|---|---|
-| da695e8 | 80 kB/s of low-rate uploads at an unmeasured exit of 2 Mbit/s | At most 57 ms; 260 to 570 ms (10 runs each) | The uplink test pads at the pacer's rate, which bursts have raised to several times the line's | [Chat took up to 41 s](n-saturated-relay-admits-circuits.md) |
-| f5685c6 | Three fetches of 14 kB at an idle exit of 1.5 Mbit/s | p99 17 to 37 ms; 67 to 73 ms (3 runs each) | Three first flights are admitted together | [Replies were cut](f10-early-close-reply.md) |
+## The uplink test for low-rate traffic
 
-**Test.** `light-load` and its case `fetches` are expected failures. In six runs each, they add 68 to 170 ms and, at 1 Mbit/s, 380 to 400 ms. We did not run them on the older code.
+**How it showed.** With da695e8, [against chat that took up to 41 s](n-saturated-relay-admits-circuits.md), 80 kB/s of low-rate uploads at an unmeasured exit of 2 Mbit/s made chat take 260 to 570 ms instead of at most 57.
+The same padding fell into scenarios' idle phase, and so raised the baseline of P3.
 
-The same padding can fall into a scenario's idle phase. In `symmetric-50` it raised the baseline of P3 by 10 to 16 ms, so that check is looser by as much.
+**Cause.** The test padded as fast as the pacer allowed, which starts at 4 Mbit/s and sends pulses of three times that. So it filled every line, however fast. Low-rate writes pass a drain, so the queue lasted.
+
+**Fix.** This test's padding has its own rate. It rises within 2 s to three times the traffic, and pauses while the mean delay is 3 ms above its initial value.
+
+| Virtual time | `light-load`: added p99, ms | `gradual-chat`: runs in which over 5% of the exchanges of the first 22 s took over 0.1 s |
+|---|---|--:|
+| Before | 113-148 (5 runs) | 2 of 12 |
+| Only the rising rate | 48-121 (5) | Not computed |
+| Padding to twice the traffic, after each 25% of growth, with pauses | 9-28 (12) | 4 of 12, with up to 41% |
+| Pauses at 2 ms | 13-48 (12) | 2 of 12, with up to 40% |
+| **The fix** | 16-45 (15) | 0 of 15 |
+
+A smaller multiple only postpones the saturation to a load at which the queue no longer drains. Shorter pauses confirm the capacity less often, and the next test then meets such a load.
+
+In the idle phase of `symmetric-50`, 15 to 29 exchanges were over 5 ms late before, and 0 to 2 with a rising rate (five runs each). Its added p99 went from -30 to -2 ms to 5 to 7 ms, so the check is as strict as it was.
+
+**Tests.** `ramp_rises_to_its_rate_and_cancels_the_cells_that_are_due_during_an_added_delay` and `padding_ends_after_its_cell_count_although_unlimited_padding_preceded_it` cover the new parts.
+Only `light-load` fails without them. Its margin is too thin for `must_pass`, and similar drafts reached 55 ms, so it stays among the expected failures.
+
+**Cost.** The test takes 3 to 8 s instead of up to 5. In 3 of 15 runs of `gradual-chat` it confirmed no capacity, so the next one ran at twice the load.
+
+## Three first flights (open)
+
+With f5685c6, [against replies that were cut](f10-early-close-reply.md), three fetches of 14 kB at an idle exit of 1.5 Mbit/s raised chat's p99 from 17-37 to 67-73 ms (3 runs each).
+`light-load:fetches`, at 1 Mbit/s, adds 377 to 394 ms (5 runs) and is an expected failure.

@@ -78,6 +78,8 @@ pub(crate) struct LinkState {
 pub(crate) struct Padding {
     pub flow: FlowId,
     pub until: Instant,
+    /// `None` is unlimited.
+    pub remaining_cell_count: Option<usize>,
 }
 
 impl LinkState {

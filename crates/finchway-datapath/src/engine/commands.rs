@@ -20,7 +20,10 @@ impl Engine {
         self.now = now;
         match command {
             Command::Link(key, LinkCommand::SendPadding(duration)) => {
-                self.send_padding(key, duration)
+                self.send_padding(key, duration, None)
+            }
+            Command::Link(key, LinkCommand::SendPaddingCells(duration, cell_count)) => {
+                self.send_padding(key, duration, Some(cell_count))
             }
             Command::Link(key, LinkCommand::SetIdleTimeout(timeout)) => {
                 if let Some(link) = self.links.get_mut(key) {

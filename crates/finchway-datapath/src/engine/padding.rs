@@ -31,7 +31,13 @@ impl Engine {
         }
     }
 
-    pub(super) fn send_padding(&mut self, key: LinkKey, duration: Duration) {
+    /// A `cell_count` replaces the cells that still wait, but keeps as many again, so that a full pacer stays in use.
+    pub(super) fn send_padding(
+        &mut self,
+        key: LinkKey,
+        duration: Duration,
+        cell_count: Option<usize>,
+    ) {
         let Some(link) = self
             .links
             .get_mut(key)
@@ -39,16 +45,19 @@ impl Engine {
         else {
             return;
         };
-        let flow = match &link.padding {
-            Some(padding) => padding.flow,
+        let (flow, waiting_cell_count) = match &link.padding {
+            Some(padding) => (padding.flow, padding.remaining_cell_count.unwrap_or(0)),
             None => {
-                self.scheduler
-                    .add_flow(link.socket_index, FlowClass::Padding, FlowOwner::Padding)
+                let socket = link.socket_index;
+                let flow =
+                    (self.scheduler).add_flow(socket, FlowClass::Padding, FlowOwner::Padding);
+                (flow, 0)
             }
         };
         link.padding = Some(Padding {
             flow,
             until: self.now + duration,
+            remaining_cell_count: cell_count.map(|count| count + waiting_cell_count.min(count)),
         });
         let source = Source::Declared(Demand::MAX);
         self.scheduler.record_arrival(flow, 0, source, self.now);
@@ -63,12 +72,14 @@ impl Engine {
 
     pub(super) fn serve_padding_flow(&mut self, key: LinkKey, output: &mut [u8]) -> usize {
         let length = PADDING_FRAME.encode(output);
-        match self.links[key].padding {
-            Some(Padding { flow, until })
-                if (self.padding_resumes_at..until).contains(&self.now) =>
+        match &mut self.links[key].padding {
+            Some(padding)
+                if padding.remaining_cell_count.is_none_or(|count| count > 1)
+                    && (self.padding_resumes_at..padding.until).contains(&self.now) =>
             {
+                padding.remaining_cell_count = padding.remaining_cell_count.map(|count| count - 1);
                 self.scheduler
-                    .record_service(flow, length, Backlog::Ready, self.now);
+                    .record_service(padding.flow, length, Backlog::Ready, self.now);
             }
             _ => self.stop_padding(key),
         }

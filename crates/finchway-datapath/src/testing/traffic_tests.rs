@@ -310,6 +310,28 @@ fn padding_pauses_after_a_low_rate_cell_has_waited() {
     assert_eq!(has_padded, [false, true]);
 }
 
+#[test]
+fn padding_ends_after_its_cell_count_although_unlimited_padding_preceded_it() {
+    const MIDDLE: usize = 2;
+
+    let mut case = Case::new(&mut Choices(&[]));
+    case.client.open_stream(&mut case.network, EXIT, (1, 1));
+    run_rounds(&mut case, 1000);
+    let shared = case.network.nodes[MIDDLE].shared.clone();
+    let initial_bytes = shared.sum_statistics().sent_bytes;
+    let (worker, link) = case.network.links[&(MIDDLE, EXIT)];
+    let duration = 1500 * ROUND_DURATION;
+    for command in [
+        LinkCommand::SendPadding(duration),
+        LinkCommand::SendPaddingCells(duration, 10),
+    ] {
+        case.network.nodes[MIDDLE].post_command(worker, Command::Link(link, command));
+    }
+    run_rounds(&mut case, 1500);
+    let sent_bytes = shared.sum_statistics().sent_bytes - initial_bytes;
+    assert!((20_480..30_000).contains(&sent_bytes), "{sent_bytes}");
+}
+
 /// Returns a case whose guard forwards 3 kB/s, once its first `stream_count` streams are open and silent.
 fn open_uploads_behind_slow_guard(stream_count: usize, byte_count: usize) -> Case {
     let mut case = Case::new(&mut Choices(&[]));

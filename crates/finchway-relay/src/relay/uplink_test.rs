@@ -3,10 +3,13 @@
 //! A fast uplink proves itself within a few round trips. A slow one saturates, and the capacity
 //! that the estimator then reports limits admission.
 
+mod padding_ramp;
+
 use std::{sync::Arc, time::Duration};
 
 use tokio::time::{Instant, timeout};
 
+use self::padding_ramp::send_padding_ramp;
 use super::state::RelayState;
 use crate::{
     admission::UplinkBound,
@@ -27,17 +30,18 @@ const PLATEAU_DURATION: Duration = Duration::from_millis(300);
 /// Less low-rate traffic than this, in bytes per second, starts no test. It fits an uplink of 1 Mbit/s.
 const MIN_INTERACTIVE_RATE: u64 = 64_000;
 
-/// A test must send this multiple of the low-rate traffic, and repeats when that has doubled. The
-/// estimate is no proof here: it starts at 4 Mbit/s, and short bursts raise it beyond a shaper's rate.
+/// Padding rises until the uplink carries this multiple of the low-rate traffic, and again when that has
+/// doubled. The estimate is no proof here: it starts at 4 Mbit/s, and short bursts raise it beyond a shaper's rate.
 const INTERACTIVE_HEADROOM_FACTOR: u64 = 4;
 
-/// A test's throughput is averaged over at least this time, so that buffers add little to it.
-const MIN_THROUGHPUT_DURATION: Duration = Duration::from_secs(1);
+/// That padding lasts for the first time, or for up to the second if the estimate falls short of its goal.
+const MIN_RAMP_DURATION: Duration = Duration::from_secs(3);
+const MAX_RAMP_DURATION: Duration = Duration::from_secs(8);
 
 impl RelayState {
     pub async fn test_uplink_on_demand(self: Arc<Self>) {
         let (mut tested_rate, mut tested_at) = (0, Instant::now());
-        let (mut tested_throughput, mut throughput_tested_at) = (0, Instant::now());
+        let (mut tested_load, mut load_tested_at) = (0, Instant::now());
         loop {
             self.server.admission.set_tested_rate(tested_rate);
             self.server.demand_increased.notified().await;
@@ -47,17 +51,17 @@ impl RelayState {
                 (tested_rate, tested_at) = (HEADROOM_FACTOR * required_rate, Instant::now());
                 self.run_test(|| self.is_rate_uncertain(tested_rate)).await;
             }
-            if let Some(throughput) = self.compute_required_throughput()
-                && (throughput > 2 * tested_throughput
-                    || throughput_tested_at.elapsed() > RESULT_LIFETIME)
+            if let Some(load) = self.find_unmeasured_load()
+                && (load > 2 * tested_load || load_tested_at.elapsed() > RESULT_LIFETIME)
             {
-                (tested_throughput, throughput_tested_at) = (throughput, Instant::now());
-                self.test_throughput(throughput).await;
+                (tested_load, load_tested_at) = (load, Instant::now());
+                self.test_headroom(load).await;
             }
         }
     }
 
-    fn compute_required_throughput(&self) -> Option<u64> {
+    /// Returns the rate of the low-rate traffic, if it needs a test.
+    fn find_unmeasured_load(&self) -> Option<u64> {
         let data_path = &self.server.data_path;
         let settings = self.settings.read();
         let mut addresses = settings.listen.iter().chain(&settings.advertised_addresses);
@@ -68,19 +72,34 @@ impl RelayState {
         let load = data_path.get_load();
         let rate = load.interactive_rate.min(load.sustained_interactive_rate);
         (rate >= MIN_INTERACTIVE_RATE && data_path.get_uplink().can_measure_capacity())
-            .then_some(INTERACTIVE_HEADROOM_FACTOR * rate)
+            .then_some(rate)
     }
 
-    async fn test_throughput(&self, throughput: u64) {
-        let data_path = &self.server.data_path;
-        let (initial_bytes, started_at) = (data_path.get_status().sent_bytes, Instant::now());
-        let is_uncertain = || {
-            let sent_bytes = data_path.get_status().sent_bytes - initial_bytes;
-            let duration = started_at.elapsed().max(MIN_THROUGHPUT_DURATION);
-            (sent_bytes as f64) < throughput as f64 * duration.as_secs_f64()
-                && data_path.get_uplink().can_measure_capacity()
+    /// Tests whether the uplink carries `INTERACTIVE_HEADROOM_FACTOR` times `interactive_rate`.
+    async fn test_headroom(&self, interactive_rate: u64) {
+        let required_rate = INTERACTIVE_HEADROOM_FACTOR * interactive_rate;
+        let uplink = self.server.data_path.get_uplink();
+        let (started_at, initial_rate) = (Instant::now(), uplink.get_rate());
+        // Between its first measurements, the estimate returns to 4 Mbit/s.
+        let mut has_fallen = false;
+        let may_continue = || {
+            let rate = uplink.get_rate();
+            has_fallen |= rate < initial_rate.min(required_rate);
+            let duration = if has_fallen || rate < required_rate {
+                MAX_RAMP_DURATION
+            } else {
+                MIN_RAMP_DURATION
+            };
+            // The test for a burst of circuits must not wait.
+            started_at.elapsed() < duration
+                && uplink.can_measure_capacity()
+                && !self.is_rate_uncertain(self.server.compute_required_rate())
         };
-        self.run_test(is_uncertain).await;
+        send_padding_ramp(self, required_rate - interactive_rate, may_continue).await;
+        if started_at.elapsed() >= MAX_RAMP_DURATION && uplink.has_filled_link() {
+            let bound = UplinkBound::Capacity(uplink.get_rate());
+            self.server.admission.set_tested_bound(bound);
+        }
     }
 
     async fn run_test(&self, is_uncertain: impl Fn() -> bool) {
