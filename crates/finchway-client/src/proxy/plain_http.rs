@@ -39,6 +39,8 @@ struct Session {
     /// Bytes that have been read from `application`, and not yet forwarded.
     input: Vec<u8>,
     upstream: Option<Upstream>,
+    /// An earlier request has been served on `application`.
+    is_application_reused: bool,
     /// The application has left before the end of a response.
     is_response_abandoned: bool,
     /// Present while the end of the process would discard part of a response.
@@ -56,6 +58,7 @@ pub async fn serve_plain_http(
         application: Connection::new(socket),
         input: received,
         upstream: None,
+        is_application_reused: false,
         is_response_abandoned: false,
         shutdown_token: None,
     };
@@ -81,6 +84,7 @@ impl Session {
             if !self.serve_request(request).await? {
                 return Ok(());
             }
+            self.is_application_reused = true;
         }
     }
 
@@ -127,6 +131,8 @@ impl Session {
             }
             self.close_upstream(true);
         }
+        let mut progress = Progress::default();
+        progress.is_reconnection_hidden = self.is_application_reused && self.upstream.is_none();
         let upstream = match self.upstream.take() {
             Some(upstream) => upstream,
             None => match self.open_upstream(route.clone()).await {
@@ -143,7 +149,6 @@ impl Session {
         // If this process ends during the response, that must not look like the end of its body.
         self.application.set_reset_on_close(true);
         self.shutdown_token = Some(self.router.tasks.delay_shutdown());
-        let progress = Progress::default();
         let result = run_exchange(
             &self.application,
             &mut self.input,

@@ -250,6 +250,38 @@ fn request_that_has_reached_its_server_gets_no_error_response() {
 }
 
 #[test]
+fn curl_does_not_repeat_a_request_that_fails_on_a_new_stream() {
+    let testnet = Testnet::start_minimal();
+    let proxy = format!("http://{}", testnet.get_proxy_address());
+    for (is_reset, expected_status) in [(true, 56), (false, 52)] {
+        let (address, connections) = start_accepting_server();
+        let url = format!("http://{address}/");
+        let mut command = create_command("curl");
+        command.args(["-s", "-x", &proxy, &url, "--next"]);
+        command.args(["-s", "-x", &proxy, "-d", "item=1", &url]);
+        let mut process = command.spawn().unwrap();
+        let respond = |mut server: TcpStream| {
+            read_http_head(&server).unwrap();
+            write!(server, "HTTP/1.1 204 OK\r\nConnection: close\r\n\r\n").unwrap();
+        };
+        respond(connections.recv_timeout(TIMEOUT).unwrap());
+        let server = connections.recv_timeout(TIMEOUT).unwrap();
+        read_http_head(&server).unwrap();
+        assert_receives_text(&server, "item=1");
+        if is_reset {
+            reset_after_delivery(server);
+        } else {
+            drop(server);
+        }
+        wait_until("curl exits", || {
+            assert!(connections.try_recv().is_err(), "the request runs twice");
+            process.try_wait().unwrap().is_some()
+        });
+        assert_eq!(process.wait().unwrap().code(), Some(expected_status));
+    }
+}
+
+#[test]
 fn silent_server_learns_that_the_application_has_left() {
     let testnet = Testnet::start_minimal();
     for has_response_begun in [false, true] {

@@ -33,6 +33,8 @@ const MALFORMED_RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How far one request and its response have got.
 #[derive(Default)]
 pub struct Progress {
+    /// The request is the first on the server's connection, but not on the application's.
+    pub is_reconnection_hidden: bool,
     /// The request's last byte has been read from the application.
     is_request_received: AtomicBool,
     /// Set to whether the server has taken the whole request.
@@ -173,8 +175,13 @@ async fn forward_parsed_response(
     progress: &Progress,
 ) -> io::Result<Reuse> {
     let mut response = loop {
-        let Some(head) = read_head(server, input, MAX_RESPONSE_HEAD_BYTES).await? else {
-            // The server has closed without a response, and the application sees just that.
+        let result = read_head(server, input, MAX_RESPONSE_HEAD_BYTES).await;
+        if progress.is_reconnection_hidden && !matches!(result, Ok(Some(_))) {
+            // An application repeats a request if a reused connection ends without any answer.
+            application.write_all(request.get_response_start()).await?;
+        }
+        let Some(head) = result? else {
+            // The server has closed without a response, and the application gets that end of file.
             return Ok(Reuse::default());
         };
         let response = request

@@ -203,6 +203,14 @@ impl RequestHead {
         (response.into(), is_reusable)
     }
 
+    /// Returns bytes that start a response and state no outcome. HTTP/1.0 has no interim response.
+    pub fn get_response_start(&self) -> &'static [u8] {
+        match self.minor_version {
+            0 => b"HTTP/1.0 ",
+            _ => b"HTTP/1.1 100 Continue\r\n\r\n",
+        }
+    }
+
     fn encode_persistence(&self, is_persistent: bool) -> &'static str {
         match (is_persistent, self.minor_version) {
             (false, _) => "Connection: close\r\n",
