@@ -13,7 +13,8 @@ const VERSION: u32 = 2;
 pub fn load_guards(directory: &DataDirectory) -> Result<GuardSample, StorageError> {
     match directory.load_state(FILE_NAME, VERSION) {
         Err(StorageError::UnsupportedVersion { version: 1, .. }) => {
-            let sample = directory.load_state(FILE_NAME, 1)?.unwrap_or_default();
+            let mut sample: GuardSample = directory.load_state(FILE_NAME, 1)?.unwrap_or_default();
+            sample.promote_first_member();
             save_guards(directory, &sample);
             directory.flush_writes(Duration::MAX);
             Ok(sample)

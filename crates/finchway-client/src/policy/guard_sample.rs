@@ -68,6 +68,13 @@ impl GuardSample {
         primaries.map(|member| member.identity)
     }
 
+    /// Version 1 marks no primary guard. Its client used the first member, which may be unlisted now.
+    pub fn promote_first_member(&mut self) {
+        if let Some(member) = self.guards.first_mut() {
+            member.is_primary = true;
+        }
+    }
+
     /// A stored list may be outdated, so it changes no membership.
     pub fn update_members(&mut self, relays: &Relays) {
         let now = relays.view.get_time();

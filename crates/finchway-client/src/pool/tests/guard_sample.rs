@@ -130,3 +130,19 @@ fn version_1_file_keeps_its_guards_and_loses_its_middles() {
         HashSet::from([guards[0], guards[1]])
     );
 }
+
+#[test]
+fn guard_of_a_version_1_file_stays_primary_although_the_first_list_lacks_it() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let path = temporary_directory.path().join("guards.json");
+    fs::write(&path, VERSION_1_FILE).unwrap();
+    let directory = DataDirectory::open(temporary_directory.path()).unwrap();
+    let sample = load_guards(&directory).unwrap();
+    let guard = sample.iter_identities().next().unwrap();
+    let mut records = create_records([50, 2, 2]);
+    let mut simulation = Simulation::new(PathSettings::default(), sample);
+    simulation.set_view(&records, START_TIME);
+    records[0].identity = guard;
+    simulation.set_view(&records, START_TIME + 10);
+    assert!(simulation.pool.list_caches().contains(&guard));
+}
