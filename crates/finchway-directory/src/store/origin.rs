@@ -3,7 +3,7 @@
 //! An unsigned set has no serial. The node therefore records when its operator last changed it: the
 //! changed addresses are newer than the successors that were saved by then, and older than those that
 //! follow its next complete download. A successor has no date, so one that arrives in between may be
-//! older or newer, and the node keeps the addresses of both.
+//! older or newer, and the node keeps the addresses of both. The same holds for a new node's first set.
 
 use std::{collections::BTreeSet, path::Path};
 
@@ -27,6 +27,9 @@ pub struct Origin {
     adopted_serial: u32,
     /// The authorities whose addresses the operator has changed since that successor.
     edited_authorities: BTreeSet<Identity>,
+    /// These unsigned settings are a new node's first, so any of their addresses may be an edit.
+    #[serde(default)]
+    is_initial: bool,
     /// The serial of the first complete download after the edit.
     confirmed_serial: Option<u32>,
 }
@@ -48,6 +51,7 @@ impl Origin {
             edited_serial: settings.edited_serial,
             adopted_serial: settings.edited_serial,
             edited_authorities: BTreeSet::new(),
+            is_initial: false,
             confirmed_serial: None,
         };
         let saved_serial = find_saved_serial(settings, chain);
@@ -56,6 +60,8 @@ impl Origin {
             origin.edited_authorities.extend(settings.get_identities());
         }
         let Some(previous) = previous else {
+            origin.is_initial =
+                chain.is_empty() && settings.successor.is_none() && settings.edited_serial == 0;
             return origin;
         };
         if previous.authorities == origin.authorities
@@ -116,13 +122,21 @@ impl Origin {
     }
 
     /// Puts the edited addresses before those of the successor in `settings`, or in their place if
-    /// that successor is known to be older.
+    /// that successor is known to be older. Initial addresses follow the successor's.
     pub fn apply_edits(&self, settings: &mut DirectorySettings) {
         let serial = settings.get_serial();
         if serial == 0 || !self.has_edits_at(serial) {
             return;
         }
         let authorities = &mut settings.authorities;
+        for server in self.authorities.iter().filter(|_| self.is_initial) {
+            let is_same_authority = |other: &AuthorityAddress| other.identity == server.identity;
+            if let Some(index) = authorities.iter().rposition(is_same_authority)
+                && !authorities.contains(server)
+            {
+                authorities.insert(index + 1, *server);
+            }
+        }
         for &identity in &self.edited_authorities {
             if let Some(index) = authorities
                 .iter()
@@ -147,7 +161,8 @@ impl Origin {
 
     /// Makes the successors after `serial` end the edits. Returns whether that is a change.
     pub fn confirm_serial(&mut self, serial: u32) -> bool {
-        let is_change = self.confirmed_serial.is_none() && !self.edited_authorities.is_empty();
+        let is_change = self.confirmed_serial.is_none()
+            && (self.is_initial || !self.edited_authorities.is_empty());
         if is_change {
             self.confirmed_serial = Some(serial);
         }

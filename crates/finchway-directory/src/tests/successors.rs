@@ -202,6 +202,32 @@ fn edited_address_overrides_an_earlier_successor_that_arrives_later() {
 }
 
 #[test]
+fn new_node_keeps_its_address_beside_that_of_a_successor_before_its_first_download() {
+    let ((signers, first), host) = (create_signers(1), Host::new());
+    let move_to_port = |port| {
+        let mut settings = first.clone();
+        settings.authorities[0].address.set_port(port);
+        settings
+    };
+    let list_ports = |store: &ListStore| {
+        let authorities = &store.get_settings().authorities;
+        Vec::from_iter(authorities.iter().map(|server| server.address.port()))
+    };
+    let adopt_port = |store: &ListStore, port| {
+        let successor = sign_successor(&store.get_settings(), &move_to_port(port), &signers);
+        assert!(store.network.adopt_successors(&[successor]));
+    };
+    let store = open_store(&move_to_port(3), &host);
+    adopt_port(&store, 2);
+    assert_eq!(list_ports(&store), [2, 3]);
+    store.network.confirm_serial(1);
+    let store = open_store(&move_to_port(3), &host);
+    assert_eq!(list_ports(&store), [2, 3]);
+    adopt_port(&store, 4);
+    assert_eq!(list_ports(&store), [4]);
+}
+
+#[test]
 fn edited_signed_file_overrides_its_own_successor_and_requires_a_restart() {
     let ((signers, first), hosts) = (create_signers(3), [Host::new(), Host::new()]);
     let (mut moved, mut edited) = (first.clone(), first.clone());

@@ -84,11 +84,10 @@ impl NetworkFile {
         Ok(settings)
     }
 
+    /// With edited addresses, the result is an edited signed file, which overrides its successor.
     pub fn format_settings(settings: DirectorySettings) -> String {
         let (serial, predecessors, signatures) = settings
             .successor
-            // Its signatures do not cover addresses that the operator has edited since.
-            .filter(|successor| successor.authorities == settings.authorities)
             .map(|successor| {
                 (
                     successor.serial,
@@ -155,5 +154,10 @@ mod tests {
         assert_eq!(edited.authorities[1].address.port(), 9102);
         assert_eq!(edited.successor, None);
         assert_eq!(edited.edited_serial, 1);
+
+        settings.authorities = edited.authorities.clone();
+        std::fs::write(&file, NetworkFile::format_settings(settings)).unwrap();
+        let shown = NetworkFile::load_settings(file.path(), true).unwrap();
+        assert_eq!(shown, edited);
     }
 }
