@@ -36,6 +36,8 @@ fn ssh_recipe_covers_each_spelling_of_a_host_and_needs_no_local_lookup() {
             .arg(host)
             .read_text();
         assert_contains(&settings, "proxycommand finchway connect");
+        // mosh looks this name up.
+        assert_contains(&settings, "hostname 255.255.255.255");
         assert!(!settings.contains("gssapiauthentication yes"), "{host}");
     }
 }
@@ -63,6 +65,7 @@ fn ssh_advice_disables_the_gssapi_key_exchange_of_later_settings() {
 fn chromium_recipe_lets_no_page_send_multicast_dns() {
     // The image keeps the page loading until Chromium's timeout, since the proxy never answers.
     const PAGE: &str = "<img src='http://service.finch/'><script>(async () => {
+        new PresentationRequest(['cast:CC1AD845', 'https://service.finch/']).getAvailability();
         const [caller, callee] = [new RTCPeerConnection(), new RTCPeerConnection()];
         caller.createDataChannel('channel');
         await caller.setLocalDescription();
