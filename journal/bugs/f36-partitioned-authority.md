@@ -42,3 +42,5 @@ no rule can keep them in one case and unlist them in the other. They are listed 
 | A longer wait | It only moves the limit, and keeps dead relays listed for as long |
 
 Until the partition ends, only nodes inside it can download the shorter lists, and for them the lists are correct.
+
+We also tried it without the hour's limit. The expected failure then passed, and three tests failed because relays that had left for good stayed listed, `silent_majority_is_unlisted_after_an_hour` among them.

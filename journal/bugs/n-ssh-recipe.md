@@ -14,3 +14,6 @@
 
 **Key exchange.** A later test found 20 local queries in five logins if the user's own file enables `GSSAPIKeyExchange`. The recipe cannot simply disable it: an ssh without that patch rejects the whole file,
 and `IgnoreUnknown` would override the user's own list. So the manual tells those users to add the line. `ssh_advice_disables_the_gssapi_key_exchange_of_later_settings` takes that line from the manual, and fails with another one.
+
+**mosh and endpoints.** A later test found that `mosh home.finch` asked the local resolver, since only `example.org` had the unreachable `HostName`. `HostKeyAlias` takes no pattern or token, so each endpoint needs its own block, which the recipe now shows.
+mosh then makes no connection to port 53 instead of two (one run each). The first test checks the name, and fails with the previous recipe.
