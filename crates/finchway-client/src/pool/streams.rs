@@ -456,22 +456,22 @@ fn check_absence(
     let is_unanimous = || {
         absence.reporter_count >= MAX_TRIED_EXIT_COUNT && !has_pending_extension(tables, far_end)
     };
+    let needs_far_end = stream.may_resume() || stream.abandoned_at.is_some();
     Err(match absence.cause {
         _ if !absence.is_verified
             && (stream.is_pinned || !(absence.is_lasting || is_unanimous())) =>
         {
             return Ok(());
         }
-        // Without a closed link, the answers may come from a firewall or another host.
-        _ if !stream.destination.is_endpoint() && stream.is_pinned && absence.has_closed_link => {
+        // Without a closed link, the answers may come from a firewall or another host. A request
+        // without data goes to another exit once it is detached.
+        _ if !stream.destination.is_endpoint() && needs_far_end && absence.has_closed_link => {
             StreamError::ExitStopped
         }
         _ if !stream.destination.is_endpoint() => return Ok(()),
         ExtendFailure::NotListening if absence.has_closed_link => StreamError::EndpointStopped,
         // The endpoint may still have the stream, perhaps at another address.
-        _ if stream.may_resume() || stream.abandoned_at.is_some() => {
-            return Ok(());
-        }
+        _ if needs_far_end => return Ok(()),
         ExtendFailure::NotListening => StreamError::EndpointStopped,
         ExtendFailure::WrongIdentity => StreamError::EndpointIdentity,
         ExtendFailure::HostNotFound => StreamError::EndpointNotFound,

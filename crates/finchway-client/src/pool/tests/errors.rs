@@ -1,8 +1,11 @@
 //! When a request fails, and with which cause.
 
 use finchway_directory::Role;
-use finchway_protocol::reason::{ExtendFailure, RefusalReason, ResetReason};
-use finchway_transport::StreamEvent;
+use finchway_protocol::{
+    onion::Report,
+    reason::{ExtendFailure, RefusalReason, ResetReason, TeardownReason},
+};
+use finchway_transport::{CircuitHealth, StreamEvent};
 
 use super::{
     network::{START_TIME, create_records, create_view, get_identity, parse_policy},
@@ -594,4 +597,35 @@ fn wait_for_a_confirmation_on_a_working_circuit_ends_after_15_minutes() {
         simulation.advance_time(301.0);
         assert!(simulation.streams[index].is_abandoned, "is_move {is_move}");
     }
+}
+
+#[test]
+fn request_without_data_leaves_an_exit_that_stopped_before_its_circuit_closed() {
+    let mut simulation = Simulation::start([2, 3, 3]);
+    simulation.answers_opens = false;
+    let index = simulation.request_stream(0, 443);
+    simulation.advance_time(0.1);
+    let exit = simulation.get_relays(index)[2];
+    // A paused guard withholds the teardown, while builds through the other one find the stop.
+    simulation
+        .faults
+        .insert(exit, ExtendFailure::Stopped { elapsed_millis: 0 });
+    simulation.send_circuit_event(index, CircuitEvent::Health(CircuitHealth::Stalled));
+    simulation.advance_time(2.5);
+    let circuit_id = simulation.streams[index].circuit_id.take().unwrap();
+    let report = Report {
+        position: None,
+        reason: TeardownReason::LinkTimeout,
+    };
+    simulation.close_circuit(circuit_id, report);
+    assert_eq!(simulation.streams[index].result, None);
+    simulation.streams[index].far_end = None;
+    let event = StreamEvent::Detached {
+        is_pinned: false,
+        is_idle: false,
+    };
+    simulation.send_stream_event(index, event);
+    simulation.answers_opens = true;
+    simulation.advance_time(1.0);
+    assert!(simulation.streams[index].is_open);
 }

@@ -88,7 +88,7 @@ pub struct ModelStream {
     /// The stream has opened or sent data.
     pub is_pinned: bool,
     /// The far end that may have the stream.
-    far_end: Option<Identity>,
+    pub far_end: Option<Identity>,
 }
 
 pub struct ModelCircuit {
