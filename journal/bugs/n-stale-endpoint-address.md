@@ -29,7 +29,9 @@ An independent model's test found both.
 - A name server that took 1.1 s was never heard. The query now has 3 s, but delays a `Stopped` by only 1 s.
 
 The same test killed an endpoint after a move from an address that is now silent. Its sessions were reset after 5.0 and 5.1 s, since the old address was awaited too.
-A stop at a new address now waits 1 s for the old one, as in the opposite case. `silent_old_address_delays_the_report_of_a_stop_by_at_most_a_second` fails with a longer wait.
+Our own script took 10.4 s in 2 of 2 runs. A stop at a new address now waits only 1 s for the old one, as in the opposite case.
+That gave 6.5 s, because the first attempt finds a closed port before the stop is recorded. The exit now repeats that attempt after 0.5 s: 1.7 s in 3 of 3 runs.
+Test: `silent_old_address_delays_the_report_of_a_stop_by_under_two_seconds`, whose first version failed with the longer wait. The cost is one more connect to a closed port.
 
 ## A name that a stream has cached
 

@@ -38,6 +38,8 @@ const CREATE_TIMEOUT: Duration = Duration::from_secs(10);
 const ADDRESS_QUERY_DELAY: Duration = Duration::from_millis(150);
 /// How long the report of a stop at one address waits for an answer at another.
 const RESTARTED_ENDPOINT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A stop is recorded within this time of its link's close.
+const STOP_DETECTION_DELAY: Duration = Duration::from_millis(500);
 /// The least time for the new addresses of an endpoint's name that a stream has cached.
 const MIN_PADDED_FAILURE_DELAY: Duration = Duration::from_secs(1);
 
@@ -320,6 +322,12 @@ async fn race_address_lists<T, F: Future<Output = Result<T, ExtendFailure>>>(
         if new_addresses.is_empty() {
             return None;
         }
+        let result = create_hop(new_addresses.clone()).await;
+        if !matches!(result, Err(ExtendFailure::NotListening)) {
+            return Some(result);
+        }
+        // Unlike a closed port, a stop ends the wait for a silent old address.
+        sleep(STOP_DETECTION_DELAY).await;
         Some(create_hop(new_addresses).await)
     };
     let mut first_race = pin!(create_hop(addresses.clone()));
@@ -430,7 +438,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn silent_old_address_delays_the_report_of_a_stop_by_at_most_a_second() {
+    async fn silent_old_address_delays_the_report_of_a_stop_by_under_two_seconds() {
         const STOPPED: ExtendFailure = ExtendFailure::Stopped { elapsed_millis: 0 };
 
         let [old, new] = [1, 2].map(|octet| SocketAddr::from(([127, 0, 0, octet], 1)));
@@ -438,17 +446,23 @@ mod tests {
             (5000, Err(ExtendFailure::Unreachable), Err(STOPPED)),
             (900, Ok(()), Ok(())),
         ] {
+            let started_at = Instant::now();
             let create_hop = |addresses: Vec<_>| async move {
                 if addresses == [new] {
-                    return Err(STOPPED);
+                    let is_recorded = started_at.elapsed() >= Duration::from_millis(200);
+                    return Err(if is_recorded {
+                        STOPPED
+                    } else {
+                        ExtendFailure::NotListening
+                    });
                 }
                 sleep(Duration::from_millis(delay_ms)).await;
                 old_result
             };
-            let (started_at, current_addresses) = (Instant::now(), async { Some(vec![new]) });
+            let current_addresses = async { Some(vec![new]) };
             let result = race_address_lists(vec![old], current_addresses, false, create_hop).await;
             assert_eq!(result, expected);
-            assert!(started_at.elapsed() <= RESTARTED_ENDPOINT_TIMEOUT);
+            assert!(started_at.elapsed() < Duration::from_secs(2));
         }
     }
 }
