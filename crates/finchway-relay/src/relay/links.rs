@@ -63,10 +63,8 @@ impl RelayState {
                         address.is_ipv4() == source.ip().to_canonical().is_ipv4()
                     })
                 });
-        if identity.is_some_and(|identity| self.may_hold_streams(NextHop::Relay(identity)))
-            && ignore_stateless_resets(stream.get_socket()).is_err()
-        {
-            return;
+        if identity.is_some_and(|identity| self.may_hold_streams(NextHop::Relay(identity))) {
+            ignore_stateless_resets(stream.get_socket()).ok();
         }
         let Ok(link) = add_link(self, stream, Peer { identity, holder }, descriptor).await else {
             return;
@@ -141,7 +139,8 @@ impl RelayState {
                 }
             };
             if self.may_hold_streams(next_hop) {
-                ignore_stateless_resets(stream.get_socket())?;
+                // Recent kernels require `CAP_NET_ADMIN` for it.
+                ignore_stateless_resets(stream.get_socket()).ok();
             }
             Ok(stream)
         };
