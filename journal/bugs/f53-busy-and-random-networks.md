@@ -69,9 +69,9 @@ That raises the idle p99, which the check subtracts, from about 8 ms to 14-377, 
 
 **Cost.** Below 8 Mbit/s, chats that become downloads together can queue up to 35 ms more, by calculation. In three runs each, `wake-all:symmetric-4` and `repeated-wake` passed, and `staggered-wake` added 49 to 66 ms instead of 113 to 117.
 
-**Open: a held request can wait for 0.7 s.** In some runs, from about 20 s into the load, the pacer of turns admits no request until its timeout. Single probes of `9feb52e` had the same delay. We did not find what keeps the pacer in debt.
+**A held request could wait for 0.7 s**, which was [fixed later](n-held-request-starves.md). In some runs, from about 20 s into the load, the pacer of turns admits no request until its timeout. Single probes of `9feb52e` had the same delay. We did not find what keeps the pacer in debt.
 A stream's first request is always held. With the chats starting 28 s into the load, on the draft that counted small windows, eight first requests waited over 40 ms, and up to 693, in one of six runs.
-The scenario's P3 stays an expected failure, but it covers only the probes, which are now rarely held. No test checks those first requests.
+The scenario's P3 stays an expected failure, but it covers only the probes, which are now rarely held.
 
 ## The busy relays
 

@@ -420,7 +420,9 @@ impl ServerWindows {
 
     /// Returns a stream, possibly closed, whose request is due for [`Self::release_request`].
     pub fn pop_request(&mut self, now: Instant) -> Option<StreamKey> {
-        let ready_at = self.pacer.compute_ready_time(self.limits.burst_bytes, now);
+        let ready_at = self
+            .pacer
+            .compute_request_time(self.limits.burst_bytes, now);
         self.requests.pop_request(ready_at, now)
     }
 
@@ -436,7 +438,10 @@ impl ServerWindows {
             // Linux exceeds its largest window so far only for data that finds room in the buffer.
             stream.turn = Some((now, 2 * BURST_WINDOW_BYTES));
         }
-        let is_overdue = self.pacer.compute_ready_time(self.limits.burst_bytes, now) > now;
+        let is_overdue = self
+            .pacer
+            .compute_request_time(self.limits.burst_bytes, now)
+            > now;
         // A distant server's first flight cannot exceed the handshake's window.
         let is_widened = !is_overdue && stream.initial_window.is_none();
         if (is_widened || stream.is_near()) && input.buffer.get_pending_bytes() == 0 {
@@ -457,15 +462,17 @@ impl ServerWindows {
             } else {
                 self.requests.predict_answer(window_bytes)
             };
-            (self.pacer).charge_opening(stream.precharged_bytes, stream.refills.get_min_rtt(), now);
+            (self.pacer).charge_request(stream.precharged_bytes, stream.refills.get_min_rtt(), now);
         }
     }
 
     pub(super) fn get_next_timeout(&self, now: Instant) -> Option<Instant> {
         let timeouts = [
             (self.turns.get_ready_flow_count() > 0).then(|| self.pacer.compute_turn_time(now)),
-            (self.requests)
-                .get_next_timeout(self.pacer.compute_ready_time(self.limits.burst_bytes, now)),
+            (self.requests).get_next_timeout(
+                self.pacer
+                    .compute_request_time(self.limits.burst_bytes, now),
+            ),
             self.turns.get_next_timeout(),
             self.timers.peek().map(|&Reverse((time, _))| time),
         ];

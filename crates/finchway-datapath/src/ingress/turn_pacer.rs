@@ -25,6 +25,8 @@ const MIN_TURN_FRACTION: f64 = 0.03;
 /// The same for turns that the floor has promoted. With 0.03, ten downloads on 4 Mbit/s had gaps of
 /// 1.1 s during a surge of requests.
 const LATE_TURN_FRACTION: f64 = 0.06;
+/// The same for held requests. Links' input can keep the bucket in debt for seconds.
+const MIN_REQUEST_FRACTION: f64 = 0.15;
 
 /// Arrivals are reserved at this multiple of the rate, so that postponed turns catch up.
 const ARRIVAL_GAIN: f64 = 1.05;
@@ -37,6 +39,8 @@ pub(super) struct TurnPacer {
     has_backlog: bool,
     /// The time and the size of the latest turn.
     latest_turn: (Instant, usize),
+    /// The time of the latest released request, and the size of its expected answer.
+    latest_request: (Instant, usize),
     /// The first waiting turn belongs to the progress floor.
     pub has_late_turn: bool,
     unpaced_input: RateMeter,
@@ -55,6 +59,7 @@ impl TurnPacer {
             extra_depth_bytes: 0.0,
             has_backlog: false,
             latest_turn: (now, 0),
+            latest_request: (now, 0),
             has_late_turn: false,
             unpaced_input: RateMeter::new(RATE_TIME_CONSTANT, now),
             unused_charges: [1, 10].map(|factor| RateMeter::new(factor * RATE_TIME_CONSTANT, now)),
@@ -131,6 +136,12 @@ impl TurnPacer {
         self.charge_opening(byte_count, round_trip, now)
     }
 
+    /// Charges the answer to a request that was held, like [`Self::charge_opening`].
+    pub fn charge_request(&mut self, byte_count: usize, round_trip: Duration, now: Instant) {
+        self.latest_request = (now, byte_count);
+        self.charge_opening(byte_count, round_trip, now);
+    }
+
     /// Returns whether a turn may start. Call it until it is false, also when no turn `is_waiting`.
     pub fn admit_turn(&mut self, is_waiting: bool, now: Instant) -> bool {
         let is_admitted = is_waiting && self.compute_turn_time(now) <= now;
@@ -142,19 +153,37 @@ impl TurnPacer {
     }
 
     pub fn compute_turn_time(&self, now: Instant) -> Instant {
-        let (started_at, byte_count) = self.latest_turn;
         let fraction = if self.has_late_turn {
             LATE_TURN_FRACTION
         } else {
             MIN_TURN_FRACTION
         };
-        let interval = Duration::from_secs_f64(byte_count as f64 / (fraction * self.get_rate()));
-        (self.compute_ready_time(0, now)).min((started_at + interval).max(now))
+        self.compute_ready_time(0, self.latest_turn, fraction, now)
     }
 
-    /// Returns the time from which the bucket's debt is at most `max_debt_bytes`.
-    pub fn compute_ready_time(&self, max_debt_bytes: usize, now: Instant) -> Instant {
-        (self.bucket).compute_ready_time(-(max_debt_bytes as f64), now)
+    /// Returns the time from which a held request may leave.
+    pub fn compute_request_time(&self, max_debt_bytes: usize, now: Instant) -> Instant {
+        self.compute_ready_time(
+            max_debt_bytes,
+            self.latest_request,
+            MIN_REQUEST_FRACTION,
+            now,
+        )
+    }
+
+    /// Returns the time from which the bucket's debt is at most `max_debt_bytes`, or `min_fraction` of
+    /// the rate has paid for the opening of `byte_count` bytes at `opened_at`.
+    fn compute_ready_time(
+        &self,
+        max_debt_bytes: usize,
+        (opened_at, byte_count): (Instant, usize),
+        min_fraction: f64,
+        now: Instant,
+    ) -> Instant {
+        let interval =
+            Duration::from_secs_f64(byte_count as f64 / (min_fraction * self.get_rate()));
+        let ready_time = (self.bucket).compute_ready_time(-(max_debt_bytes as f64), now);
+        ready_time.min((opened_at + interval).max(now))
     }
 
     /// Reserves the first `duration` of free time from `earliest_time` on, and returns its start.

@@ -668,6 +668,24 @@ fn an_interactive_request_is_held_only_in_a_surge() {
 }
 
 #[test]
+fn occasional_requests_are_not_held_while_links_fill_the_downlink() {
+    let mut exit = Exit::new();
+    let run_with_link_input = |exit: &mut Exit, milliseconds: usize| {
+        for _ in 0..milliseconds {
+            exit.servers.charge_input(1.1 * RATE / 1000.0, exit.now);
+            exit.run_for(1);
+        }
+    };
+    run_with_link_input(&mut exit, 1000);
+    for _ in 0..10 {
+        let key = exit.send_request(10, 2000);
+        run_with_link_input(&mut exit, 5);
+        assert!(!exit.is_request_held(key));
+        run_with_link_input(&mut exit, 100);
+    }
+}
+
+#[test]
 fn requests_after_small_answers_are_not_charged_their_whole_windows() {
     let mut exit = Exit::new();
     exit.initial_window_bytes = 12 * SEGMENT_BYTES;
