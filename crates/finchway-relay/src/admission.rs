@@ -201,8 +201,11 @@ impl Admission {
 
     /// Returns whether a burst of circuits has outrun the uplink test.
     pub fn awaits_uplink_test(&self) -> bool {
-        let rate = self.data_path.get_uplink().get_rate();
-        (self.get_resources()).awaits_uplink_test(rate.max(self.tested_rate.load(Relaxed)))
+        let (uplink, mut resources) = (self.data_path.get_uplink(), self.get_resources());
+        if resources.load.uplink_capacity == uplink.get_ceiling() && uplink.can_measure_capacity() {
+            resources.load.uplink_capacity = None;
+        }
+        resources.awaits_uplink_test(uplink.get_rate().max(self.tested_rate.load(Relaxed)))
     }
 
     pub fn set_tested_bound(&self, bound: UplinkBound) {
@@ -212,6 +215,9 @@ impl Admission {
     pub fn get_uplink_bound(&self) -> UplinkBound {
         let uplink = self.data_path.get_uplink();
         match (uplink.get_capacity(), *self.tested_bound.lock()) {
+            (Some(ceiling), UplinkBound::Capacity(rate)) if uplink.can_measure_capacity() => {
+                UplinkBound::Capacity(rate.max(uplink.get_rate()).min(ceiling))
+            }
             (Some(rate), _) => UplinkBound::Capacity(rate),
             (None, UplinkBound::Capacity(rate)) => {
                 UplinkBound::Capacity(rate.max(uplink.get_rate()))
@@ -534,8 +540,7 @@ impl Admission {
     fn get_resources(&self) -> Resources {
         let mut load = self.data_path.get_load();
         // During a test, the estimate of a fast uplink can pause on its way up.
-        if load.uplink_capacity.is_none()
-            && !self.is_testing_uplink.load(Relaxed)
+        if !self.is_testing_uplink.load(Relaxed)
             && let UplinkBound::Capacity(rate) = self.get_uplink_bound()
         {
             load.uplink_capacity = Some(rate);

@@ -15,6 +15,8 @@ const UNLIMITED_RATE: u64 = 50_000_000_000;
 /// Writes are timed at equal distances in bytes, which gives this many per second at the full rate.
 const SAMPLES_PER_SECOND: u64 = 1000;
 const MIN_SAMPLE_DISTANCE_BYTES: u64 = 2000;
+/// No pulse exceeds `bandwidth_rate`, so an estimate of this share proves it.
+const PROVEN_CEILING_PERCENT: u64 = 75;
 
 /// The host's uplink. Rates are in bytes per second and include packet headers.
 #[derive(Debug)]
@@ -86,9 +88,14 @@ impl Uplink {
         state.bandwidth_rate.into_iter().chain(capacity).min()
     }
 
-    /// Returns whether the capacity is unknown, and more load could measure it.
+    /// Returns whether the capacity is unknown, and more load could measure it. `bandwidth_rate` may
+    /// exceed the line's rate, so it counts only once the estimate is near it.
     pub fn can_measure_capacity(&self) -> bool {
-        self.kind == SchedulerKind::Paced && self.get_capacity().is_none()
+        let state = self.state.lock();
+        self.kind == SchedulerKind::Paced
+            && state.controller.get_capacity(state.updated_at).is_none()
+            && (state.bandwidth_rate)
+                .is_none_or(|ceiling| self.get_rate() < ceiling / 100 * PROVEN_CEILING_PERCENT)
     }
 
     /// See [`RateController::get_saturated_rate`].

@@ -110,7 +110,7 @@ impl RelayState {
 
     fn is_rate_uncertain(&self, rate: u64) -> bool {
         let uplink = self.server.data_path.get_uplink();
-        uplink.get_rate() < rate && uplink.get_capacity().is_none()
+        uplink.get_rate() < rate && uplink.can_measure_capacity()
     }
 
     async fn measure_uplink(&self, is_uncertain: impl Fn() -> bool) {
