@@ -39,5 +39,5 @@ On real processes, ten requests went into a cut of 130 s: none was answered befo
 The streams carry 130 to 145 MB, and shared 2.2 to 4 Mbit/s. Some success replies took almost five minutes. Thirty seconds after the last request, 893 of the 902 that waited had reached their server, so the confirmation waits on its way back.
 By reading, it waits at the far end for its stream's first turn, behind those of up to 127 others on a circuit that gets about 20 kbit/s.
 
-The last two resets ended uploads after exactly 130 KiB and over six minutes, and no node logged a failure for them. Their applications had closed sockets with unsent data.
-Probably their own kernels gave those up behind the client's closed window; we did not confirm that.
+The last two resets ended uploads after exactly 130 KiB and over six minutes, and no node logged a failure for them. Their applications had closed their sockets by then.
+Linux gives up such a socket's unsent data after minutes behind a closed window: over plain TCP, a reader of 100 bytes a second got a reset after 125 KiB too. We infer that cause, and did not trace it in those two streams.

@@ -6,4 +6,4 @@
 
 **Fix.** The stop fails only a stream that has opened or sent data. Any other is detached, and goes to another exit.
 
-**Test.** `request_without_data_leaves_an_exit_that_stopped_before_its_circuit_closed` fails without it.
+**Test.** `request_without_data_leaves_an_exit_that_stopped_before_its_circuit_closed` fails without it. The script's 8 requests now succeed, after the teardown's 2.5 s.
