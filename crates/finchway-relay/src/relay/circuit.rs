@@ -55,9 +55,8 @@ impl RelayState {
     ) {
         let holder = Holder::create_unique();
         // A detour has the position of an exit.
-        let is_exit = position >= position::EXIT
-            && first_request.is_none()
-            && (self.exit.read().is_some() || self.server.has_streams());
+        let answers_streams = position >= position::EXIT && first_request.is_none();
+        let is_exit = answers_streams && (self.exit.read().is_some() || self.server.has_streams());
         let deadline = Instant::now() + UNEXTENDED_TIMEOUT;
         let mut attempt_count = 0;
         loop {
@@ -96,7 +95,7 @@ impl RelayState {
                         Err(failure) => circuit.send_message(ControlMessage::ExtendFailed(failure)),
                     }
                 }
-                Ok(CircuitEvent::StreamRequested(stream)) if is_exit => {
+                Ok(CircuitEvent::StreamRequested(stream)) if answers_streams => {
                     self.open_exit_stream(stream, holder)
                 }
                 Ok(_) => return circuit.close(),
@@ -112,6 +111,11 @@ impl RelayState {
         request: CreateRequest,
         circuit: Holder,
     ) -> Result<(Circuit, HandshakeReply), ExtendFailure> {
+        if request.position == position::ENDPOINT
+            && let Some(reason) = self.get_extend_refusal(&identity)
+        {
+            return Err(ExtendFailure::ExitFull(reason));
+        }
         let is_detour = || {
             request.purpose == CircuitPurpose::Resume
                 && (self

@@ -86,6 +86,18 @@ impl RelayState {
             .then_some(RefusalReason::ShuttingDown)
     }
 
+    /// Returns why a circuit at the position of an exit may not be extended to `next_hop`. A relay
+    /// that has no streams may have admitted it only to report that.
+    pub fn get_extend_refusal(&self, next_hop: &Identity) -> Option<RefusalReason> {
+        let roles = self.settings.read().roles;
+        let is_relay = self.is_listed_relay(next_hop)
+            || self.known_relays.get_former_addresses(next_hop).is_some();
+        let has_role = roles.exit || (roles.middle && is_relay);
+        (self.get_drain_reason())
+            .or((!has_role).then_some(RefusalReason::Role))
+            .filter(|_| !self.server.has_streams())
+    }
+
     pub async fn follow_directory(self: Arc<Self>) {
         let mut views = self.publisher.get_subscriber().watch_view();
         views.mark_changed();
@@ -178,19 +190,14 @@ impl Hop for RelayState {
             _ if is_detour_exit => position::EXIT,
             position => position,
         };
-        // A stream cannot move to another exit, so it outlasts the role too.
+        // A stream cannot move to another exit, so it outlasts the role too. And only the relay itself
+        // can tell a client that a stream is gone, as after a restart: a refusal could come from the middle.
         let may_resume_streams = || {
             request.purpose == CircuitPurpose::Resume
                 && role_position == position::EXIT
-                && match self.quota.get_exhaustion_age() {
-                    None => self.server.has_streams(),
-                    // Only the exit itself can tell a client that its streams are gone. A refusal
-                    // could come from the middle.
-                    Some(age) => {
-                        age < RESUME_WINDOW
-                            && (!self.server.has_streams() || age > MAX_EXPIRY_DELAY)
-                    }
-                }
+                && self.quota.get_exhaustion_age().is_none_or(|age| {
+                    age < RESUME_WINDOW && (!self.server.has_streams() || age > MAX_EXPIRY_DELAY)
+                })
         };
         if let Some(reason) = self.get_drain_reason()
             && !may_resume_streams()

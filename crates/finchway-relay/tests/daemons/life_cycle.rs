@@ -2,8 +2,13 @@
 
 use std::{fs, time::Duration};
 
-use finchway_protocol::reason::{ExtendFailure, RefusalReason, ResetReason};
+use finchway_directory::RelayRecord;
+use finchway_protocol::{
+    identity::Identity,
+    reason::{ExtendFailure, RefusalReason, ResetReason},
+};
 use finchway_relay::Relay;
+use finchway_transport::StreamEvent;
 use prometheus_client::registry::Registry;
 
 use crate::support::{
@@ -173,11 +178,7 @@ async fn a_quota_file_of_the_first_release_opens_whole() {
     let mut network = Network::start().await;
     let middle = &mut network.relays[1];
     middle.stop_daemon().await;
-    let month_start = jiff::Timestamp::now().strftime("%Y-%m-01");
-    let content = format!(
-        r#"{{"version":1,"state":{{"month_start":"{month_start}","byte_count":600000000}}}}"#
-    );
-    fs::write(middle.data_directory.get_path().join("quota.json"), content).unwrap();
+    write_first_release_quota_file(middle, 600_000_000);
     middle.settings.monthly_quota = Some(1 << 30);
     middle.start_daemon().await;
     assert_eq!(
@@ -202,4 +203,72 @@ async fn a_stream_resumes_at_a_relay_that_has_given_up_the_exit_role() {
         .open_stream(&circuit, network.echo_address)
         .await;
     assert_eq!(result.err(), Some(ResetReason::NotPermitted));
+}
+
+#[tokio::test]
+async fn an_exit_that_restarts_without_its_role_reports_that_a_stream_is_gone() {
+    assert_restarted_exit_resets_stream(RefusalReason::Role, |exit| {
+        (exit.settings.roles.exit, exit.settings.roles.middle) = (false, true);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_exit_that_restarts_with_a_nearly_used_quota_reports_that_a_stream_is_gone() {
+    assert_restarted_exit_resets_stream(RefusalReason::Quota, |exit| {
+        write_first_release_quota_file(exit, 9_950_000_000);
+        exit.settings.monthly_quota = Some(10_000_000_000);
+    })
+    .await;
+}
+
+/// The exit must also refuse new work on a resume's circuit, an extension with `expected_reason`.
+async fn assert_restarted_exit_resets_stream(
+    expected_reason: RefusalReason,
+    change_exit: impl FnOnce(&mut TestRelay),
+) {
+    let mut network = Network::start().await;
+    let (lost_circuit, mut stream) = network.open_echo_stream().await;
+    stream.check_echo(100).await;
+    let exit = &mut network.relays[2];
+    exit.stop_daemon().await;
+    run_with_timeout(lost_circuit.wait_closed()).await;
+    change_exit(exit);
+    exit.start_daemon().await;
+    wait_until(|| exit.get_status().publisher.directory.relay_count > 0).await;
+
+    let mut circuit = network.build_resume_circuit().await;
+    let endpoint = RelayRecord {
+        identity: Identity([7; 32]),
+        addresses: vec![network.echo_address],
+        ..RelayRecord::clone(&network.relays[0].get_record())
+    };
+    let failure = get_failure(extend_circuit(&mut circuit, &endpoint).await);
+    assert_eq!(failure, ExtendFailure::ExitFull(expected_reason));
+    stream.handle.attach_to(&circuit);
+    let receive_result = async {
+        loop {
+            if let StreamEvent::Closed(result) = stream.handle.receive_event().await {
+                break result;
+            }
+        }
+    };
+    assert_eq!(
+        run_with_timeout(receive_result).await,
+        Err(ResetReason::UnknownToken)
+    );
+    let circuit = network.build_resume_circuit().await;
+    let open = network.client.open_stream(&circuit, network.echo_address);
+    assert!(matches!(
+        open.await.err(),
+        Some(ResetReason::NotPermitted | ResetReason::Overloaded)
+    ));
+}
+
+fn write_first_release_quota_file(relay: &TestRelay, byte_count: u64) {
+    let month_start = jiff::Timestamp::now().strftime("%Y-%m-01");
+    let content = format!(
+        r#"{{"version":1,"state":{{"month_start":"{month_start}","byte_count":{byte_count}}}}}"#
+    );
+    fs::write(relay.data_directory.get_path().join("quota.json"), content).unwrap();
 }
