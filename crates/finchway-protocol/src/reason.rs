@@ -61,6 +61,11 @@ impl RefusalReason {
                 | Self::UplinkTest
         )
     }
+
+    /// Returns whether a far end that gives this reason takes no new streams, but still admits resumes.
+    pub fn is_draining(self) -> bool {
+        matches!(self, Self::ShuttingDown | Self::Quota | Self::Role)
+    }
 }
 
 /// Why a hop could not extend a circuit.

@@ -184,13 +184,7 @@ impl CircuitTask {
                 !reason.is_momentary() || *reason == RefusalReason::UplinkTest || is_far_end
             }
             // A draining far end keeps its streams, and can report their stalls only over a standby.
-            CircuitPurpose::Standby => {
-                is_far_end
-                    && matches!(
-                        reason,
-                        RefusalReason::ShuttingDown | RefusalReason::Quota | RefusalReason::Role
-                    )
-            }
+            CircuitPurpose::Standby => is_far_end && reason.is_draining(),
             CircuitPurpose::Normal | CircuitPurpose::Detour => false,
         }
     }

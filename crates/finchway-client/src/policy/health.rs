@@ -307,8 +307,17 @@ impl Health {
 
     /// Returns whether the node has refused a circuit, and has not fully recovered.
     pub fn has_refused(&self, position: usize, node: Identity) -> bool {
-        let failure = self.failures.get(&Component::Node(position, node));
-        failure.is_some_and(|failure| failure.cause.get_refusal().is_some())
+        self.get_unrecovered_refusal(position, node).is_some()
+    }
+
+    /// Returns the node's latest refusal, unless it has fully recovered.
+    pub fn get_unrecovered_refusal(
+        &self,
+        position: usize,
+        node: Identity,
+    ) -> Option<RefusalReason> {
+        let failure = self.failures.get(&Component::Node(position, node))?;
+        failure.cause.get_refusal()
     }
 
     /// Returns why the node does not exist, if that was confirmed at or after `time`.

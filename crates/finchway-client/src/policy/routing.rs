@@ -26,6 +26,8 @@ pub struct RouteRequest<'a> {
     pub stalled_steps: Vec<Step>,
     /// The far end has the streams, and so admits the circuit even if it is full.
     pub is_resume: bool,
+    /// The far end has the streams, and so admits the circuit even while it drains.
+    pub is_standby: bool,
     /// The relays that may go between a middle and the exit, which has the streams already.
     pub detours: &'a [Identity],
     /// Leaves the probes of failed relays to builds with a shorter delay.
@@ -152,9 +154,10 @@ impl RouteRequest<'_> {
 
     fn get_probe_time(&self, health: &Health, route: &Route) -> Option<Instant> {
         let admits_resume = |step: &Step| {
-            self.is_resume
-                && (step.position, step.to) == self.far_end.get_node()
-                && health.has_refused(step.position, step.to)
+            (step.position, step.to) == self.far_end.get_node()
+                && (health.get_unrecovered_refusal(step.position, step.to)).is_some_and(|reason| {
+                    self.is_resume || (self.is_standby && reason.is_draining())
+                })
         };
         let steps = route.iter_steps().filter(|step| !admits_resume(step));
         steps

@@ -356,6 +356,7 @@ impl Group {
                 .filter_map(|build| build.stalled_step)
                 .collect(),
             is_resume: priority.is_resume(),
+            is_standby,
             detours: match !is_standby || self.needs_detour_standby() {
                 true => &self.detours,
                 false => &[],

@@ -17,6 +17,7 @@ use super::{
 use crate::{
     error::StreamError,
     pool::event::{CircuitEvent, Event},
+    status::CircuitState,
 };
 
 #[test]
@@ -723,5 +724,34 @@ fn stream_of_a_silent_exit_is_reset_in_time_although_one_middle_is_full() {
             simulation.streams[index].result.is_some(),
             "a stream has outlasted its resume timeout"
         );
+    }
+}
+
+#[test]
+fn refused_opens_and_spares_do_not_starve_the_standby_of_a_draining_exit() {
+    for reason in [
+        RefusalReason::ShuttingDown,
+        RefusalReason::Quota,
+        RefusalReason::Role,
+    ] {
+        let mut simulation = Simulation::start([2, 3, 1]);
+        simulation.admits_resumes_while_draining = true;
+        let index = simulation.open_stream(0);
+        let exit = simulation.get_relays(index)[2];
+        simulation
+            .faults
+            .insert(exit, ExtendFailure::Refused(reason));
+        for user_index in 1..100 {
+            simulation.request_stream(user_index, 443);
+            simulation.advance_time(0.2);
+            if user_index == 50 {
+                simulation.fail_node(simulation.get_relays(index)[1], STOPPED);
+            }
+        }
+        assert!(simulation.streams[index].is_open);
+        let circuits = simulation.pool.list_circuits(simulation.now);
+        let primaries = circuits.iter().filter(|circuit| circuit.stream_count > 0);
+        let standbys = (circuits.iter()).filter(|circuit| circuit.state == CircuitState::Standby);
+        assert_eq!(standbys.count(), primaries.count(), "{reason:?}");
     }
 }

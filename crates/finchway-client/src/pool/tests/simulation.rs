@@ -55,6 +55,8 @@ pub struct Simulation {
     pub min_handshake_duration: Duration,
     /// Whether a node with the fault [`FULL`] admits resumes.
     pub has_move_reserve: bool,
+    /// Whether a draining node admits resumes and standbys, as a far end does.
+    pub admits_resumes_while_draining: bool,
     /// Whether far ends answer opens and moves.
     pub answers_opens: bool,
     /// What the previous hop reports when a node fails.
@@ -123,6 +125,7 @@ impl Simulation {
             link_delays: HashMap::new(),
             min_handshake_duration: Duration::ZERO,
             has_move_reserve: false,
+            admits_resumes_while_draining: false,
             answers_opens: true,
             teardown_reason: TeardownReason::LinkClosed,
             open_failures: HashMap::new(),
@@ -413,9 +416,12 @@ impl Simulation {
             fault = Some(&STOPPED);
         } else if delay > Some(&duration) {
             fault = Some(&SILENT);
-        } else if fault == Some(&FULL)
+        } else if (fault == Some(&FULL)
             && self.has_move_reserve
-            && circuit.order.purpose == CircuitPurpose::Resume
+            && circuit.order.purpose == CircuitPurpose::Resume)
+            || (matches!(fault, Some(ExtendFailure::Refused(reason)) if reason.is_draining())
+                && self.admits_resumes_while_draining
+                && circuit.order.purpose != CircuitPurpose::Normal)
         {
             (fault, circuit.is_resume_only) = (None, true);
         }
