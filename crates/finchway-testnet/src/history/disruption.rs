@@ -177,7 +177,28 @@ impl Disruption<'_> {
         } else {
             self.get_wait_period().end
         };
-        self.fault.period.start..end + BACKLOG_TIME
+        let start = match self.fault.kind {
+            FaultKind::Terminate if self.is_fatal() && self.position > 0 => self.find_loss_time(),
+            _ => Duration::ZERO,
+        };
+        start.max(self.fault.period.start)..end + BACKLOG_TIME
+    }
+
+    /// Returns when the stream left the last circuit on which its far end answered. A far end serves
+    /// its streams while it drains.
+    fn find_loss_time(&self) -> Duration {
+        let changes = &self.stream.changes;
+        let is_answer = |change: &Change| change.kind == StreamChange::Opened;
+        (changes.iter().rposition(is_answer)).map_or(Duration::ZERO, |index| {
+            changes.get(index + 1).map_or(NEVER, |change| change.time)
+        })
+    }
+
+    /// Returns whether `fault` is a drain of the stream's far end that has outlasted the recovery.
+    pub fn has_recovered_during_drain(&self, fault: &FaultRecord) -> bool {
+        fault.kind == FaultKind::Terminate
+            && self.path.last() == Some(&fault.node.as_str())
+            && (self.recovery_time).is_some_and(|time| time < self.find_loss_time())
     }
 }
 

@@ -167,6 +167,7 @@ impl FaultTiming {
             ..recovery_time.min(start_time + MAX_TEARDOWN_DELAY);
         let has_other_faults = faults
             .iter()
+            .filter(|other| !disruption.has_recovered_during_drain(other))
             .any(|other| other != fault && other.overlaps_period(&window));
         let worst_case = if has_other_faults {
             &mut self.recovery_among_other_faults

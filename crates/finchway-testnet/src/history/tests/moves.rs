@@ -76,8 +76,6 @@ fn late_teardown_of_a_circuit_that_its_stream_has_left_violates_p2() {
 fn only_an_exchange_that_meets_the_fault_counts_toward_its_cost() {
     let mut records = load_moves("", |_| {});
     let mut streams = records.histories["client0"].streams.iter();
-    let is_move =
-        |change: &Change| matches!(change.kind, StreamChange::Attached { epoch: 1.., .. });
     let moved_stream = streams.find(|stream| stream.changes.iter().any(is_move));
     let port = moved_stream.unwrap().application_port;
     add_connection(&mut records, port.unwrap());
@@ -87,4 +85,37 @@ fn only_an_exchange_that_meets_the_fault_counts_toward_its_cost() {
         .failover
         .added_latency_ms;
     assert_eq!((latencies.sample_count, latencies.max.round()), (1, 330.0));
+}
+
+#[test]
+fn drain_of_an_exit_excuses_nothing_while_its_stream_continues() {
+    let mut records = load_moves("", |_| {});
+    let mut streams = records.histories["client0"].streams.iter();
+    let port = streams
+        .find(|stream| stream.changes.iter().any(is_move))
+        .unwrap()
+        .application_port;
+    add_connection(&mut records, port.unwrap());
+    let expected_recovery_ms = HistoryReport::new(&records)
+        .unwrap()
+        .faults
+        .recovery_after_timeout
+        .max_ms;
+    records.faults.push(FaultRecord {
+        kind: FaultKind::Terminate,
+        ..create_exit_cut(Duration::from_secs(1)..NEVER)
+    });
+    let history = assert_failures(&records, &[]).history.unwrap();
+    assert!(expected_recovery_ms > 0.0);
+    assert_eq!(
+        history.faults.recovery_after_timeout.max_ms,
+        expected_recovery_ms
+    );
+
+    add_exchange(&mut records, 7, 130);
+    assert_failures(&records, &["P3"]);
+}
+
+fn is_move(change: &Change) -> bool {
+    matches!(change.kind, StreamChange::Attached { epoch: 1.., .. })
 }
