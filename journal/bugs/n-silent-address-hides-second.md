@@ -12,4 +12,4 @@
 
 **Cost.** Beyond a round trip of 125 ms, a new link to a dual-stack relay also opens and closes a second TCP connection.
 
-**Elsewhere, by reading.** An exit already races whole links to an endpoint's addresses. A client gives a guard's silent address 20 s and then takes the next; it uses its other guard meanwhile, and time without a guard resets no stream.
+**Elsewhere, by reading.** An exit already races whole links to an endpoint's addresses. A client gave a guard's silent address 20 s, which was [a bug of its own](n-guard-silent-first-address.md).

@@ -4,7 +4,7 @@
 
 mod stream;
 
-use std::{io, net::SocketAddr, sync::Arc};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 pub use finchway_datapath::tls_config::{RELAY_PROTOCOL_NAME, Service};
 use finchway_datapath::{
@@ -23,6 +23,10 @@ use crate::{
     connection_refusal::decode_refusal, linux_socket::restore_host_congestion_control,
     tcp_socket::create_socket,
 };
+
+/// The head start of a TLS handshake over one at another address. It covers a busy relay's backlog,
+/// which a second handshake would only lengthen.
+pub const SECOND_HANDSHAKE_DELAY: Duration = Duration::from_secs(1);
 
 /// Opens TLS connections. A clone shares the key.
 #[derive(Clone)]

@@ -2,9 +2,15 @@
 
 use std::{io, net::SocketAddr, time::Duration};
 
-use finchway_protocol::reason::{RefusalReason, TeardownReason};
+use finchway_protocol::{
+    identity::Identity,
+    reason::{RefusalReason, TeardownReason},
+};
 use finchway_transport::{
-    Link, connection_refusal::ConnectionRefusal, tcp_socket::create_socket, tls::Service,
+    Link,
+    connection_refusal::ConnectionRefusal,
+    tcp_socket::create_socket,
+    tls::{Connector, SECOND_HANDSHAKE_DELAY, Service, TlsStream},
 };
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::{
@@ -122,15 +128,14 @@ impl GuardTask {
         let mut attempt_count = 0;
         loop {
             let socket = self.connect_socket(&mut attempt_count).await;
-            let start_time = Instant::now();
             let handshake = async {
-                let handshake = connector.connect_over(socket, self.guard.identity, Service::Link);
-                data_path
-                    .add_link(timeout(HANDSHAKE_TIMEOUT, handshake).await??, None)
-                    .await
+                let (identity, addresses) = (self.guard.identity, &self.guard.addresses);
+                let race = race_handshakes(connector, socket, identity, addresses);
+                let (stream, tls_duration) = timeout(HANDSHAKE_TIMEOUT, race).await??;
+                io::Result::Ok((data_path.add_link(stream, None).await?, tls_duration))
             };
             let error = match handshake.await {
-                Ok(link) => return Ok((link, start_time.elapsed())),
+                Ok(connection) => return Ok(connection),
                 Err(error) => error,
             };
             match error.downcast() {
@@ -209,6 +214,82 @@ impl GuardTask {
     }
 }
 
+/// Runs the TLS handshake on `socket` and, if that is slow, one at the other of `addresses`.
+/// Also returns the duration of the successful one.
+///
+/// Only a failure on `socket` counts, because the client may have no route to the other address.
+async fn race_handshakes(
+    connector: &Connector,
+    socket: TcpStream,
+    identity: Identity,
+    addresses: &[SocketAddr],
+) -> io::Result<(TlsStream, Duration)> {
+    let first_address = socket.peer_addr()?;
+    let run_handshake = |socket| async move {
+        let start_time = Instant::now();
+        let stream = connector
+            .connect_over(socket, identity, Service::Link)
+            .await?;
+        Ok((stream, start_time.elapsed()))
+    };
+    let run_second_handshake = async {
+        let address = *addresses
+            .iter()
+            .find(|address| **address != first_address)?;
+        sleep(SECOND_HANDSHAKE_DELAY).await;
+        let socket = connect_address(address, HANDSHAKE_TIMEOUT).await.ok()?;
+        run_handshake(socket).await.ok()
+    };
+    tokio::select! {
+        biased;
+        result = run_handshake(socket) => result,
+        Some(connection) = run_second_handshake => Ok(connection),
+    }
+}
+
 async fn connect_address(address: SocketAddr, time_limit: Duration) -> io::Result<TcpStream> {
     timeout(time_limit, create_socket(address)?.connect(address)).await?
+}
+
+#[cfg(test)]
+mod tests {
+    use finchway_protocol::identity::IdentityKey;
+    use finchway_transport::tls::Acceptor;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// Runs the race between two listeners, of which the one at `working_index` answers after
+    /// `delay`. The other one is silent if it is the first, and otherwise closes the connection.
+    async fn assert_race_winner(working_index: usize, delay: Duration) {
+        let bind_listener = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let listeners = [bind_listener().await, bind_listener().await];
+        let addresses = (listeners.each_ref()).map(|listener| listener.local_addr().unwrap());
+        let (key, connector) = (IdentityKey::generate(), Connector::new(None));
+        let socket = TcpStream::connect(addresses[0]).await.unwrap();
+        let serve_handshake = async {
+            if working_index == 0 {
+                drop(listeners[1].accept().await?);
+            }
+            let (socket, _) = listeners[working_index].accept().await?;
+            sleep(delay).await;
+            Acceptor::new(&key).accept(socket).await
+        };
+        let race = race_handshakes(&connector, socket, key.get_identity(), &addresses);
+        let results = async { tokio::try_join!(race, serve_handshake) };
+        let results = timeout(HANDSHAKE_TIMEOUT, results).await;
+        let ((stream, _), _) = results.expect("no handshake has completed").unwrap();
+        let address = stream.get_socket().peer_addr().unwrap();
+        assert_eq!(address, addresses[working_index]);
+    }
+
+    #[tokio::test]
+    async fn guard_whose_first_address_accepts_and_stays_silent_is_reached_at_its_other_one() {
+        assert_race_winner(1, Duration::ZERO).await;
+    }
+
+    #[tokio::test]
+    async fn slow_handshake_survives_a_failure_at_the_other_address() {
+        assert_race_winner(0, Duration::from_millis(100)).await;
+    }
 }

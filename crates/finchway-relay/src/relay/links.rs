@@ -15,7 +15,7 @@ use finchway_transport::{
     Link,
     connection_refusal::ConnectionRefusal,
     tcp_socket::{connect_node, ignore_stateless_resets},
-    tls::{Connector, Service, TlsStream},
+    tls::{Connector, SECOND_HANDSHAKE_DELAY, Service, TlsStream},
 };
 use tokio::{
     net::TcpStream,
@@ -31,9 +31,6 @@ use crate::{
 
 /// Covers the TCP and TLS handshakes with two lost SYNs.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// The head start of a TLS handshake over one at another address. It covers a busy relay's backlog,
-/// which a second handshake would only lengthen.
-const SECOND_HANDSHAKE_DELAY: Duration = Duration::from_secs(1);
 /// For the TCP handshakes at a relay's other addresses after its recorded stop. Covers one lost SYN.
 const ALTERNATIVE_CONNECT_TIMEOUT: Duration = Duration::from_millis(1300);
 /// A killed process's listener may close after its links.
