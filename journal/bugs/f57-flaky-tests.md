@@ -8,7 +8,7 @@
 | `random_events_leave_no_stream_waiting_and_no_circuit_behind` | A stream was not open, in 2 of about 1,200 runs | The test was wrong. It sampled at exactly 5 s, when an open stream had just begun a voluntary move | A stream also passes if it was open one step earlier and has a circuit |
 | `status_and_reload_work_at_the_descriptor_limit` | `Broken pipe`, once | [A bug](n-status-at-descriptor-limit.md) | Fixed |
 | `successor_that_follows_a_download_ends_an_edit` | The edit stayed, in 1 of 60 runs on overloaded cores | The test was wrong. It waited for fresh lists, which another thread stores just before the download is recorded as complete | It waits for that record. The assertion is the same |
-| `a_malformed_frame_closes_only_its_link` | Once, on overloaded cores | By reading, a heartbeat left the relay before it had read the frame | Three frames may precede the close. A reviewer rejected our first change, five attempts, as less strict |
+| `a_malformed_frame_closes_only_its_link` | Once, on overloaded cores | By reading, a heartbeat left the relay before it had read the frame | Up to three heartbeats and no other frame may precede the close, which must come within 30 s; an idle link closes after 3 minutes. A reviewing model rejected two earlier changes as less strict: five attempts, and any three frames without a timeout |
 | `client_that_shuts_down_rejects_the_request_of_an_earlier_connection` | `Broken pipe`, once on a busy host | By reading, the exit confirmed the reset before SIGSTOP took effect, so the client had exited | `pause_node` waits until every thread has stopped |
 | `seeded_random_faults_lose_and_repeat_nothing` | Failure replies in 3 of 5 runs on overloaded cores, and in none of 18 on busy ones | See below | See below |
 | `fault-small` in `scripts/check-promises` | No failure yet | Three to five seconds after its kill, up to four exchanges take 55 ms longer, and a fifth would fail P3. The release shows the same p99. Not traced | P3 is printed there, and required in `fault-small-cuts` and `-kills`, whose slowest exchange in eight runs added 34 ms |

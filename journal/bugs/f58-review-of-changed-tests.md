@@ -57,3 +57,8 @@ A model that wrote none of these checked them.
 | Two tests of links that pose as clients | A public endpoint and valid handshakes | The same assertions. A private endpoint has a new test |
 | `exit_without_quota_reads_slowly_from_a_server_and_keeps_its_data` | Replaces a test that required a loss | Stricter on data, and looser on the quota by design |
 | `failure_for_one_name_sends_no_other_lookup_to_a_later_server` | Its slow server is 130 ms away | The same assertion with a harder input |
+| The checker's bound on the part of a recovery that no fault explains (6c21ea7) | A new check | Stricter. `generate.toml` disables this bound on overlapping faults |
+| The checker's match of each reset to its own stream's fault (0ba19d9) | Excuses fewer resets | Stricter |
+| Scenario checks and limits (1810c43) | Restored | Stricter |
+| `pause_node` | Waits until every thread has stopped | As strict |
+| `a_malformed_frame_closes_only_its_link` (e438065) | Tolerated any three frames, without a timeout | **Less strict**: a relay that only destroyed the circuit would have passed once the idle link closed. [Since repaired](f57-flaky-tests.md) |

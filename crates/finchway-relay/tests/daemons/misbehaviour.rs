@@ -242,15 +242,16 @@ async fn a_malformed_frame_closes_only_its_link() {
     ] {
         let (mut link, _) = open_raw_link(&network, 0).await;
         link.stream.write_all(&bytes).await.unwrap();
-        // Heartbeats may precede the relay's read. A link that stayed open would carry six.
-        let mut indexes = 0..;
-        assert!(
-            link.find_frame(|_| indexes.next().filter(|index| *index == 3))
-                .await
-                .is_err(),
-            "{:?}",
-            &bytes[..1]
-        );
+        // Heartbeats may precede the relay's read. Six precede the heartbeat timeout, which would
+        // close this silent link anyway. `TEST_TIMEOUT` is a sixth of the shortest idle timeout.
+        let mut heartbeat_count = 0;
+        let find_unexpected_frame = link.find_frame(|frame| {
+            heartbeat_count += 1;
+            let is_expected = matches!(frame, Frame::Heartbeat { .. }) && heartbeat_count <= 3;
+            (!is_expected).then(|| format!("{frame:?}"))
+        });
+        let result = run_with_timeout(find_unexpected_frame).await;
+        assert!(result.is_err(), "{result:?} after {:?}", &bytes[..1]);
     }
     bystander.check_echo(5000).await;
 }
