@@ -10,5 +10,5 @@
 
 **Cost.** On such a disk, a state file that never existed stays unsaved, with a warning.
 
-**Open.** The same tester found that a quota that is first set on a full disk is never saved, because the spare file can only be exchanged with an existing one.
-Creating an empty `quota.json` at every start made `quota_that_is_first_set_on_a_full_disk_survives_restarts` pass. We took it out again: one existing test failed, and by reading two more would race with that write.
+The same tester found that a quota that is first set on a full disk was never saved, because the spare file can only be exchanged with an existing one.
+Creating an empty `quota.json` at every start broke an existing test. [A file name](n-full-disk-resets-quota.md#without-a-usable-spare-block) now holds that count.

@@ -1,7 +1,5 @@
 //! Reads and writes `guards.json`.
 
-use std::time::Duration;
-
 use finchway_storage::{DataDirectory, StorageError};
 
 use crate::policy::GuardSample;
@@ -16,7 +14,6 @@ pub fn load_guards(directory: &DataDirectory) -> Result<GuardSample, StorageErro
             let mut sample: GuardSample = directory.load_state(FILE_NAME, 1)?.unwrap_or_default();
             sample.promote_first_member();
             save_guards(directory, &sample);
-            directory.flush_writes(Duration::MAX);
             Ok(sample)
         }
         result => Ok(result?.unwrap_or_default()),

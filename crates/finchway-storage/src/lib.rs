@@ -81,7 +81,7 @@ impl DataDirectory {
         file_name: &str,
         version: u32,
     ) -> Result<Option<T>, StorageError> {
-        self.flush_writes(Duration::MAX);
+        self.flush_file(file_name);
         file::load_state(&self.path.join(file_name), version)
     }
 
@@ -117,7 +117,7 @@ impl DataDirectory {
 
     /// Returns the summaries of states that did not fit. After a crash, `file_name` may be newer.
     pub fn load_summaries(&self, file_name: &str) -> Result<Vec<String>, StorageError> {
-        self.flush_writes(Duration::MAX);
+        self.flush_file(file_name);
         summary_file::list_summaries(&self.path.join(file_name))
             .map_err(|cause| StorageError::from_io("list", &self.path, cause))
     }
@@ -130,7 +130,7 @@ impl DataDirectory {
 
     /// Reads the file that [`Self::write_file`] wrote, or returns `None` if it is absent.
     pub fn read_file(&self, file_name: &str) -> Result<Option<Vec<u8>>, StorageError> {
-        self.flush_writes(Duration::MAX);
+        self.flush_file(file_name);
         file::read_file(&self.path.join(file_name))
     }
 
@@ -164,6 +164,11 @@ impl DataDirectory {
     /// they were created within `timeout`.
     pub fn finish_new_files(&self, timeout: Duration) -> bool {
         self.state_writer.finish_new_files(timeout)
+    }
+
+    /// Waits for an attempt at `file_name` if it is unsaved, and for no other file.
+    pub fn flush_file(&self, file_name: &str) {
+        self.state_writer.flush_file(&self.path.join(file_name));
     }
 
     /// Waits at most `timeout` for an attempt at each unsaved file. Returns whether all are saved.

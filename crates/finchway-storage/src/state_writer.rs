@@ -58,14 +58,23 @@ impl StateWriter {
     /// Waits at most `timeout` until the latest content of each file is saved or has failed once
     /// more. Returns whether everything is saved.
     pub fn flush_writes(&self, timeout: Duration) -> bool {
+        self.flush_matching(|_| true, timeout)
+    }
+
+    /// Like [`Self::flush_writes`], for one file and without a timeout.
+    pub fn flush_file(&self, path: &Path) {
+        self.flush_matching(|other| other == path, Duration::MAX);
+    }
+
+    fn flush_matching(&self, is_match: impl Fn(&Path) -> bool, timeout: Duration) -> bool {
         let mut files = self.0.files.lock();
-        for (path, file) in &mut *files {
+        for (path, file) in files.iter_mut().filter(|(path, _)| is_match(path)) {
             self.request_attempt(path, file);
         }
-        let is_pending = |files: &mut BTreeMap<_, UnsavedFile>| {
-            files
-                .values()
-                .any(|file| file.has_thread && file.attempted_count < file.request_count)
+        let is_pending = |files: &mut BTreeMap<PathBuf, UnsavedFile>| {
+            files.iter().any(|(path, file)| {
+                is_match(path) && file.has_thread && file.attempted_count < file.request_count
+            })
         };
         self.0
             .change

@@ -6,7 +6,11 @@ mod kinds;
 use std::{
     io,
     path::{Path, PathBuf},
-    sync::{Arc, mpsc},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+        mpsc,
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -19,6 +23,10 @@ use finchway_protocol::identity::Identity;
 use finchway_storage::DataDirectory;
 use prometheus_client::registry::Registry;
 use sd_notify::NotifyState;
+use signal_hook::{
+    consts::{SIGINT, SIGTERM},
+    flag::register_conditional_shutdown,
+};
 use tokio::{
     net::TcpListener,
     runtime::{self, Runtime},
@@ -45,6 +53,8 @@ const TESTING_SUMMARY_PERIOD: Duration = Duration::from_mins(1);
 /// How long an exit waits for the disk: after a complete shutdown, and after a signal to exit at once.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(15);
 const INTERRUPT_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a start waits for its writes, which could otherwise take the status socket's inode.
+const START_FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 
 type Settings<D> = <<D as Daemon>::Config as KindConfig>::Settings;
 
@@ -182,6 +192,11 @@ async fn handle_signals<D: Daemon>(
 ) -> Result<(Arc<DataDirectory>, StatusServer, Duration)> {
     let mut terminations = signal(SignalKind::terminate())?;
     let mut interrupts = signal(SignalKind::interrupt())?;
+    // The start may block on the disk, and has no stream or count to lose.
+    let is_starting = Arc::new(AtomicBool::new(true));
+    for signal_number in [SIGINT, SIGTERM] {
+        register_conditional_shutdown(signal_number, 0, is_starting.clone())?;
+    }
     // The lock comes first, so that a second daemon reports it rather than a port in use.
     let data_directory = Arc::new(DataDirectory::open(&config.common.data_directory)?);
     let (service, status_server) = start_services(
@@ -192,6 +207,7 @@ async fn handle_signals<D: Daemon>(
         start_daemon,
     )
     .await?;
+    is_starting.store(false, Ordering::SeqCst);
     notify_service_manager(&[NotifyState::Ready]);
 
     let reloaded_service = service.clone();
@@ -268,6 +284,7 @@ async fn start_services<D: Daemon>(
     tokio::spawn(log_summaries(summary_period, move || {
         summarized_service.create_report()
     }));
+    data_directory.flush_writes(START_FLUSH_TIMEOUT);
     let status_server =
         StatusServer::start(data_directory, service.reserve.clone(), move |request| {
             queried_service.clone().handle_request(request)

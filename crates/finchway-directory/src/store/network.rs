@@ -6,7 +6,6 @@ use std::{
         Arc,
         atomic::{AtomicU32, Ordering},
     },
-    time::Duration,
 };
 
 use finchway_protocol::identity::Identity;
@@ -14,7 +13,7 @@ use finchway_storage::{DataDirectory, StorageError};
 use parking_lot::Mutex;
 use tokio::{sync::watch, task::JoinSet};
 
-use super::origin::Origin;
+use super::origin::{self, Origin};
 use crate::{
     AuthorityAddress, DirectoryError, DirectorySettings, Successor,
     successor::{MAX_CHAIN_LENGTH, NetworkVersion},
@@ -89,7 +88,8 @@ impl Network {
         let mut chain = match &data_directory {
             Some(directory) => {
                 // An earlier store in this process may have queued a write.
-                directory.flush_writes(Duration::MAX);
+                directory.flush_file(FILE_NAME);
+                directory.flush_file(origin::FILE_NAME);
                 load_chain(directory.get_path())?
             }
             None => Vec::new(),

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AuthorityAddress, DirectorySettings, Successor};
 
-const FILE_NAME: &str = "network-origin.json";
+pub const FILE_NAME: &str = "network-origin.json";
 const FILE_VERSION: u32 = 1;
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

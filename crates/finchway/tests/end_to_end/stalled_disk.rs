@@ -24,16 +24,21 @@ impl Drop for TracedProcess {
     }
 }
 
-/// Restarts the node so that each `fsync` takes 1,000 s, and waits for the first.
-fn restart_on_stalled_disk(kind: &str, node: &ManifestEntry) -> TracedProcess {
+/// Starts the node so that each `fsync` takes 1,000 s.
+fn start_on_stalled_disk(kind: &str, node: &ManifestEntry) -> TracedProcess {
     let wrapper = "strace -D -f -qq --seccomp-bpf -e trace=fsync \
                    -e inject=fsync:delay_enter=1000000000";
-    // Readiness is awaited separately, so that a failure there also ends the tracer.
-    kill_node(node);
     let mut command = Command::new("env");
     command.args(wrapper.split_whitespace());
     command.args([FINCHWAY, kind, "--config"]).arg(&node.config);
-    let process = TracedProcess(BackgroundProcess::spawn(&mut command));
+    TracedProcess(BackgroundProcess::spawn(&mut command))
+}
+
+/// Restarts the node on a stalled disk, and waits for its first `fsync`.
+fn restart_on_stalled_disk(kind: &str, node: &ManifestEntry) -> TracedProcess {
+    kill_node(node);
+    // Readiness is awaited separately, so that a failure there also ends the tracer.
+    let process = start_on_stalled_disk(kind, node);
     wait_until("the daemon is ready and has started a write", || {
         process.0.assert_running();
         finchway_metrics::is_ready(node.metrics_address) && process.0.read_log().contains("fsync(")
@@ -90,6 +95,48 @@ fn client_with_new_guards_serves_streams_on_a_stalled_disk() {
     );
     let _process = restart_on_stalled_disk("client", client);
     assert_echoes(&testnet.open_stream(start_echo_server()), b"open");
+}
+
+#[test]
+fn start_that_creates_files_does_not_wait_for_a_stalled_disk() {
+    let testnet = Testnet::start_minimal();
+    for (kind, name) in [
+        ("client", "client0"),
+        ("relay", "middle0"),
+        ("directory", "authority0"),
+    ] {
+        let node = testnet.get_node(name);
+        let path = node.config.with_file_name("data/network-origin.json");
+        wait_until("the file is stored", || path.exists());
+        kill_node(node);
+        fs::remove_file(path).unwrap();
+        let process = start_on_stalled_disk(kind, node);
+        wait_until("the daemon reports its status", || {
+            process.0.assert_running();
+            create_status_command(&node.config)
+                .output()
+                .unwrap()
+                .status
+                .success()
+        });
+    }
+}
+
+#[test]
+fn signal_ends_a_start_that_is_blocked_on_the_disk() {
+    let testnet = Testnet::start_minimal();
+    let middle = testnet.get_node("middle0");
+    kill_node(middle);
+    // Opening a FIFO without a writer blocks.
+    let path = middle.config.with_file_name("data/quota.json");
+    create_command("mkfifo").arg(path).read_output();
+    for signal in [Signal::INT, Signal::TERM] {
+        let mut process = BackgroundProcess::start_daemon("relay", &middle.config);
+        wait_until("the start has begun", || {
+            process.read_log().contains("starting finchway")
+        });
+        assert!(process.stop(signal).success());
+    }
 }
 
 #[test]

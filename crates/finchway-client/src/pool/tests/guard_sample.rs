@@ -109,6 +109,7 @@ fn version_1_file_keeps_its_guards_and_loses_its_middles() {
     fs::write(&path, VERSION_1_FILE).unwrap();
     let directory = DataDirectory::open(temporary_directory.path()).unwrap();
     let sample = load_guards(&directory).unwrap();
+    directory.flush_file("guards.json");
     assert!(!fs::read_to_string(&path).unwrap().contains("middles"));
     assert_eq!(load_guards(&directory).unwrap(), sample);
 
