@@ -253,7 +253,7 @@ fn request_that_has_reached_its_server_gets_no_error_response() {
 fn curl_does_not_repeat_a_request_that_fails_on_a_new_stream() {
     let testnet = Testnet::start_minimal();
     let proxy = format!("http://{}", testnet.get_proxy_address());
-    for (is_reset, expected_status) in [(true, 56), (false, 52)] {
+    for is_reset in [true, false] {
         let (address, connections) = start_accepting_server();
         let url = format!("http://{address}/");
         let mut command = create_command("curl");
@@ -277,7 +277,8 @@ fn curl_does_not_repeat_a_request_that_fails_on_a_new_stream() {
             assert!(connections.try_recv().is_err(), "the request runs twice");
             process.try_wait().unwrap().is_some()
         });
-        assert_eq!(process.wait().unwrap().code(), Some(expected_status));
+        // 56 is a reset. Chromium would take an end of file, 52, for a success.
+        assert_eq!(process.wait().unwrap().code(), Some(56));
     }
 }
 

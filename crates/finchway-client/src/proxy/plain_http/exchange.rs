@@ -179,9 +179,11 @@ async fn forward_parsed_response(
         if progress.is_reconnection_hidden && !matches!(result, Ok(Some(_))) {
             // An application repeats a request if a reused connection ends without any answer.
             application.write_all(request.get_response_start()).await?;
+            // Chromium takes an end of file after an interim response for status 200.
+            return Err(io::Error::other("the server has sent no response"));
         }
         let Some(head) = result? else {
-            // The server has closed without a response, and the application gets that end of file.
+            // The server has closed without a response, and the application sees just that.
             return Ok(Reuse::default());
         };
         let response = request
