@@ -41,6 +41,9 @@ An endpoint that admits everyone, and a relay, still cannot tell such links from
 
 **Cost.** An address that opens 128 connections within a client's round trip can evict its exit's new link before the authorization.
 
+**A regression.** An independent model's test resumed a stream at a full endpoint, where a client does not authenticate itself again. Other links then evicted its link (3 of 3 runs), and the stream had to move once more.
+A link is now exempt while it has a resume attempt, which a stranger can keep for only seconds. The script's link then stayed (one run). `link_of_a_stream_that_has_resumed_at_a_full_endpoint_is_not_evicted` fails without the rule.
+
 ## Links between relays: fixed
 
 On real daemons, 140 clients at a guard's address held its 128 connections at a middle. After the guard's restart, 5 of 5 requests over that link failed with `peer_share`. With the fix, 5 of 5 succeeded.

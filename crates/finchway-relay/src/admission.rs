@@ -9,7 +9,10 @@ mod pool;
 mod rules;
 
 use std::{
-    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
     time::Instant,
 };
 
@@ -108,6 +111,8 @@ pub struct LinkLeases {
     _incoming_connection: Option<Lease>,
     /// Whether the link has had an authorized client. The channel closes after the leases are released.
     pub is_used: Option<watch::Sender<bool>>,
+    /// Each of the link's resume attempts holds a clone. Their clients do not authenticate themselves.
+    pub resume_attempts: Arc<()>,
 }
 
 impl From<Lease> for LinkLeases {
@@ -116,6 +121,7 @@ impl From<Lease> for LinkLeases {
             _descriptor: descriptor,
             _incoming_connection: None,
             is_used: None,
+            resume_attempts: Arc::default(),
         }
     }
 }
@@ -422,6 +428,7 @@ impl Admission {
             _descriptor: acquire_from(&self.descriptors, resources.compute_incoming_capacity())?,
             _incoming_connection: Some(acquire_from(&self.incoming_connections, incoming_limit)?),
             is_used: None,
+            resume_attempts: Arc::default(),
         })
     }
 

@@ -3,7 +3,11 @@
 mod authorization;
 mod stream_owners;
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use finchway_directory::DirectoryError;
 use finchway_protocol::{
@@ -111,6 +115,8 @@ struct IncomingLink {
     link: Link,
     source: Holder,
     is_used: watch::Receiver<bool>,
+    /// See [`LinkLeases::resume_attempts`].
+    resume_attempts: Weak<()>,
 }
 
 impl Endpoint {
@@ -242,6 +248,7 @@ impl Hop for EndpointState {
         mut descriptor: LinkLeases,
     ) {
         let is_used = descriptor.is_used.insert(Default::default()).subscribe();
+        let resume_attempts = Arc::downgrade(&descriptor.resume_attempts);
         let peer = Peer {
             identity: connection.peer_identity,
             holder,
@@ -253,15 +260,19 @@ impl Hop for EndpointState {
                 link,
                 source: holder,
                 is_used,
+                resume_attempts,
             });
         }
     }
 
     /// An exit requests a circuit as soon as its link is open, so the oldest link without an authorized
-    /// client is a stranger's.
+    /// client or a resume attempt is a stranger's.
     async fn evict_unused_link(&self, address: Holder) -> bool {
         let is_unused = |entry: &&IncomingLink| {
-            entry.source == address && !*entry.is_used.borrow() && !entry.link.is_closed()
+            entry.source == address
+                && !*entry.is_used.borrow()
+                && entry.resume_attempts.strong_count() <= 1
+                && !entry.link.is_closed()
         };
         let Some(mut entry) = self.links.lock().iter().find(is_unused).cloned() else {
             return false;

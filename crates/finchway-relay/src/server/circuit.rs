@@ -141,7 +141,8 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
         queue.push_back(PendingHandshake {
             request,
             circuit,
-            resume_attempt: leases.resume_attempt,
+            resume_attempt: (leases.resume_attempt)
+                .map(|leases| (leases, self.descriptor.resume_attempts.clone())),
             unauthorized: leases.unauthorized.map(|lease| PendingAuthorization {
                 _lease: lease,
                 is_link_used: self.descriptor.is_used.clone(),
@@ -210,7 +211,7 @@ impl PendingAuthorization {
 pub struct PendingHandshake {
     request: CreateRequest,
     circuit: Circuit,
-    resume_attempt: Option<ResumeLeases>,
+    resume_attempt: Option<(ResumeLeases, Arc<()>)>,
     unauthorized: Option<PendingAuthorization>,
     _backlog_lease: Lease,
 }
@@ -270,7 +271,7 @@ async fn serve_resume_attempt(
     hop: Arc<impl Hop>,
     circuit: Circuit,
     position: u8,
-    leases: ResumeLeases,
+    (leases, _link_reference): (ResumeLeases, Arc<()>),
 ) {
     let deadline = Instant::now() + RESUME_ATTEMPT_TIMEOUT;
     let message = tokio::select! {

@@ -506,6 +506,38 @@ async fn unauthorized_links_at_an_exits_address_do_not_block_its_link() {
     assert_extends_beside_other_links(Fixture::start_with(false).await).await;
 }
 
+#[tokio::test]
+async fn link_of_a_stream_that_has_resumed_at_a_full_endpoint_is_not_evicted() {
+    let mut fixture = Fixture::start_with(false).await;
+    let lost_circuit = fixture
+        .build_authenticated_circuit(&fixture.client_key)
+        .await;
+    let mut stream = fixture.open_stream(&lost_circuit).await.unwrap();
+    let exit = &mut fixture.network.relays[2];
+    exit.stop_daemon().await;
+    run_with_timeout(lost_circuit.wait_closed()).await;
+    exit.start_daemon().await;
+    wait_until(|| exit.get_status().publisher.directory.relay_count == 3).await;
+    fixture.settings.max_circuits = Some(0);
+    fixture.endpoint.reload(fixture.settings.clone()).unwrap();
+    let (mut circuit, record) = (fixture.network.build_circuit(3).await, &fixture.record);
+    let (address, purpose) = (record.addresses[0], CircuitPurpose::Resume);
+    let extend = circuit.extend_to(address, record.identity, &record.onion_key, purpose);
+    extend.await.unwrap();
+    stream.attach_to(&circuit).await.unwrap();
+
+    let (connector, mut idle_connections) = (Connector::new(None), Vec::new());
+    for _ in 0..140 {
+        idle_connections.extend(
+            connector
+                .connect(address, record.identity, Service::Link)
+                .await,
+        );
+    }
+    assert!(circuit.get_teardown().is_none(), "the link was evicted");
+    stream.check_echo(5000).await;
+}
+
 async fn assert_extends_beside_other_links(fixture: Fixture) {
     let mut links = Vec::new();
     for _ in 0..128 {
