@@ -19,10 +19,10 @@ Afterwards the excess was 1.9 and 1.5 MB, and 0.8 MB with servers that read (one
 
 ## Many servers shared that rate, and lost their uploads
 
-**Found by** a model's reading of that fix, and then shown on real daemons. Forty servers each wrote 4 MB before they read a finished upload of 200 kB. That takes 42 minutes at 64 kB/s, so the exit reset all of them after 15, and they got only 89 to 127 kB each.
+**Found by** a model's reading of that fix, and then shown on real daemons. Forty servers each wrote 4 MB before they read a finished upload of 200 kB. That takes about half an hour at 64 kB/s, so the exit reset all of them after 15, and they got only 89 to 127 kB each.
 With quota left, all 40 got it within 91 s. An exit with a slow line had the same flaw, at a quarter of its rate.
 
-**Fix.** The 15 minutes start anew whenever the rate limit leaves a server's output unread. A server that has written 16 MiB without reading still gets no more time.
+**Fix.** The 15 minutes start anew whenever the rate limit leaves a server's output unread. A server that has written 16 MiB without reading still gets no more time. All 40 uploads then arrived, the last after 28 minutes (one run).
 
 **Test.** `drain_does_not_time_out_while_the_discard_rate_blocks_the_server` fails without the fix.
 

@@ -100,3 +100,21 @@ No stream was reset.
 **Open.** Nothing is read ahead before the reader's first step once 60% is used, nor at all above 75%. Bounded memory leaves some such threshold. `a_writer_is_woken_under_memory_pressure_too` is still expected to fail; no run after the repair showed a block of over 44 s.
 
 **Cost.** Slow readers can take 75% of the memory for windows instead of 60%, and other streams then have smaller windows.
+
+## A failed attempt: read ahead before the first step
+
+We let every stalled stream read ahead until 75% is used, which passes the expected failure's condition by construction. On real daemons with 96 MiB, some readers stopped after 30 MB each. Six others fell to 40 kB/s 70 s later.
+Stalled streams are closed above 38.4 MiB. Each figure is one run of 150 or 510 s.
+
+| Stopped readers | Longest blocked write, s: as kept | Attempt | Most memory, MiB: as kept | Attempt |
+|--:|--:|--:|--:|--:|
+| 0 | 37 | 37 | 8.0 | 12.6 |
+| 6 | 40, 39 | 61, 59 | 32.7 | 37.0 |
+| 8 | 37, 60 | 52, 53 | 36.2 | 39.3 |
+| 10 | 54, 50 | 49, 44 | 36.4 | 39.4 |
+| 24 | 41 | 38 | 33.4 | 39.0 |
+| 40 | 47 | 42 | 39.7 | 40.1 |
+
+The stopped readers take the memory that the slow ones would have had. So the waits are no shorter, and eight paused downloads reach the threshold for eviction, instead of 25 to 40. No stream was reset in these runs. We did not keep it.
+
+An exit cannot tell a slow reader from a stopped one before its first step, and each needs up to 1.4 MB to wake its writer. With bounded memory, some number of them must therefore go without.
