@@ -13,6 +13,6 @@ An HTTP/1.0 application gets the start of a status line. Passing the server's cl
 
 **Test.** `curl_does_not_repeat_a_request_that_fails_on_a_new_stream` fails without the fix, and requires the reset. HTTP/1.0 was not tested.
 
-**After.** The POST runs once in 6 of 6 runs, and curl exits with 56. Chromium reports no false success.
+**After.** The POST runs once in 6 of 6 runs, and curl exits with 56. Chromium reports no false success in 161 requests, and repeated one of them. We could not reproduce that in 22 further runs, and suspect a connection that it had opened in advance, which gets no interim response.
 
 **Cost.** A GET is not repeated either. If the server's connection was reused too, the application may still repeat its request, as without a proxy.
