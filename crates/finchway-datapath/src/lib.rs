@@ -43,7 +43,7 @@ pub use ingress::{Downlink, InitialWindow, to_wire_bytes};
 pub use memory::{CIRCUIT_STATE_BYTES, LINK_STATE_BYTES, Permit, Reservation, STREAM_STATE_BYTES};
 pub use settings::EngineSettings;
 pub use shared::{DataPathStatus, Load, Shared};
-pub use socket::{Pacing, Readiness, SegmentCounts, Socket, SocketIo, SocketOption};
+pub use socket::{Pacing, Readiness, Socket, SocketIo, SocketOption};
 pub use statistics::{EvictionReason, Statistics};
 pub use stream::client_end::{StreamEvent, StreamUpdate};
 pub use table::{Address, ChannelKey, LinkKey};

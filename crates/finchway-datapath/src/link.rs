@@ -1,6 +1,5 @@
 //! A link: its TLS session, queued control frames, circuit identifiers and liveness.
 
-mod reset_monitor;
 mod tls_session;
 
 use std::{
@@ -23,7 +22,6 @@ use finchway_protocol::{
 use finchway_scheduler::priority::FlowId;
 use foldhash::HashMap;
 
-use self::reset_monitor::ResetMonitor;
 pub(crate) use self::tls_session::TlsSession;
 use crate::{
     history::ChannelName,
@@ -62,7 +60,6 @@ pub(crate) struct LinkState {
     partial_frame: Vec<u8>,
     heartbeats: HeartbeatSender,
     peer: PeerLiveness,
-    reset_monitor: Option<ResetMonitor>,
     is_overdue: bool,
     is_near_timeout: bool,
     /// When each of the peer's active timeout warnings arrived.
@@ -98,7 +95,6 @@ impl LinkState {
             peak_channel_count: 0,
             next_circuit_id: if session.records.is_initiator() { 1 } else { 2 },
             last_peer_circuit_id: 0,
-            reset_monitor: ResetMonitor::new(&*session.socket, now),
             session,
             control_bytes: VecDeque::new(),
             partial_frame: Vec::new(),
@@ -272,17 +268,6 @@ impl LinkState {
         self.peer.record_heartbeat(elapsed_micros, now);
     }
 
-    pub fn ignore_stateless_resets(&mut self, now: Instant) {
-        let socket = &*self.session.socket;
-        if self.reset_monitor.is_none()
-            && socket
-                .set_option(SocketOption::IgnoreStatelessResets)
-                .is_ok()
-        {
-            self.reset_monitor = ResetMonitor::new(socket, now);
-        }
-    }
-
     pub fn send_pending_ack(&self) {
         // A failure leaves the ACK to its timer.
         let _ = self.session.socket.set_option(SocketOption::QuickAck);
@@ -313,10 +298,7 @@ impl LinkState {
         self.last_used_at = now;
         let is_blocked =
             self.has_control_bytes() && self.has_passed(self.last_written_at + WRITE_TIMEOUT, now);
-        let is_reset = (self.reset_monitor.as_mut()).is_some_and(|monitor| {
-            monitor.detect_reset(&*self.session.socket, self.last_written_at, now)
-        });
-        if self.is_peer_silent(now) || is_blocked || is_reset {
+        if self.is_peer_silent(now) || is_blocked {
             return Err(TeardownReason::LinkTimeout);
         }
         let is_due = now + lead_time >= self.heartbeats.get_due_time();

@@ -41,18 +41,6 @@ pub trait SocketIo: Debug + Send + Sync {
     fn count_unacknowledged_bytes(&self) -> io::Result<usize>;
     /// Returns whether no ACK has followed the latest keepalive or window probe. A reset is no ACK.
     fn has_unanswered_probe(&self) -> bool;
-    /// Returns `None` unless a filter is attached to the socket.
-    fn read_filtered_segment_counts(&self) -> Option<SegmentCounts> {
-        None
-    }
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct SegmentCounts {
-    /// The segments that have passed the filter. It is read before `dropped_count`.
-    pub received_count: u32,
-    /// The segments that the filter or TCP has dropped.
-    pub dropped_count: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -67,8 +55,6 @@ pub enum SocketOption {
     /// Starts keepalive probes after this idle time, and repeats a lost one after a third of it.
     Keepalive(Duration),
     NoKeepalive,
-    /// Attaches a filter that drops the resets of a host that does not have the connection.
-    IgnoreStatelessResets,
     MaxSegmentSize(usize),
     /// `TCP_NOTSENT_LOWAT`.
     UnsentLowWater(usize),

@@ -463,6 +463,14 @@ impl Admission {
             .ok()
     }
 
+    /// Takes a descriptor for a monitor connection, but none that is reserved for links.
+    pub fn admit_monitor_connection(&self) -> Option<Lease> {
+        let (capacity, _) = self.get_resources().compute_stream_capacity();
+        self.descriptors
+            .acquire_lease(None, capacity, capacity)
+            .ok()
+    }
+
     /// Takes a descriptor for a connection to an address that the client of `circuit` chose.
     pub fn admit_destination(&self, circuit: Holder) -> Result<Lease, RefusalReason> {
         let (capacity, reason) = self.get_resources().compute_stream_capacity();

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use finchway_datapath::{SegmentCounts, SocketIo, SocketOption};
+use finchway_datapath::{SocketIo, SocketOption};
 use finchway_scheduler::TcpSample;
 use libc::{IPPROTO_TCP, SOL_SOCKET};
 use socket2::{SockRef, TcpKeepalive};
@@ -60,9 +60,6 @@ impl<T: AsFd + Debug + Send + Sync> SocketIo for LinuxSocket<T> {
         match option {
             SocketOption::NoDelay => socket.set_tcp_nodelay(true),
             SocketOption::UrgentDataInline => socket.set_out_of_band_inline(true),
-            SocketOption::IgnoreStatelessResets => {
-                crate::tcp_socket::ignore_stateless_resets(&self.0)
-            }
             SocketOption::QuickAck => socket.set_tcp_quickack(true),
             SocketOption::ResetOnClose(is_enabled) => {
                 socket.set_linger(is_enabled.then_some(Duration::ZERO))
@@ -109,10 +106,6 @@ impl<T: AsFd + Debug + Send + Sync> SocketIo for LinuxSocket<T> {
 
     fn has_unanswered_probe(&self) -> bool {
         tcp_info::has_unanswered_probe(&self.0)
-    }
-
-    fn read_filtered_segment_counts(&self) -> Option<SegmentCounts> {
-        tcp_info::read_filtered_segment_counts(self.0.as_fd())
     }
 
     fn count_unacknowledged_bytes(&self) -> io::Result<usize> {

@@ -124,7 +124,7 @@ impl<Source: Eq + Hash> PendingHandshake<Source> {
             .lock()
             .entries
             .get_mut(&self.id)?
-            .has_client_hello = true;
+            .has_client_hello = result.is_ok();
         Some(result)
     }
 

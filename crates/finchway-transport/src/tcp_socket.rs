@@ -8,7 +8,7 @@ use std::{
 };
 
 use finchway_datapath::{InitialWindow, SocketIo};
-use socket2::{Domain, SockFilter, SockRef, Socket, Type};
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpSocket, TcpStream};
 
 use crate::{
@@ -73,27 +73,6 @@ pub async fn connect_node(address: SocketAddr, source: Option<IpAddr>) -> io::Re
         }
         result => result.map(|()| stream),
     }
-}
-
-/// Makes an established `socket` ignore the resets of a host that does not have the connection.
-///
-/// Those lack the ACK flag (RFC 9293, section 3.10.7.1). Linux sets it when a process aborts a
-/// connection or is killed (`tcp_send_active_reset`).
-pub fn ignore_stateless_resets(socket: &impl AsFd) -> io::Result<()> {
-    use libc::{BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET};
-
-    // A TCP socket's filter gets each segment from its TCP header on.
-    const FLAGS_OFFSET: u32 = 13;
-    const RST_FLAG: u32 = 0x04;
-    const ACK_FLAG: u32 = 0x10;
-
-    SockRef::from(socket).attach_filter(&[
-        SockFilter::new((BPF_LD | BPF_B | BPF_ABS) as u16, 0, 0, FLAGS_OFFSET),
-        SockFilter::new((BPF_ALU | BPF_AND) as u16, 0, 0, RST_FLAG | ACK_FLAG),
-        SockFilter::new((BPF_JMP | BPF_JEQ) as u16, 0, 1, RST_FLAG),
-        SockFilter::new(BPF_RET as u16, 0, 0, 0),
-        SockFilter::new(BPF_RET as u16, 0, 0, u32::MAX),
-    ])
 }
 
 pub(crate) fn start_connect(

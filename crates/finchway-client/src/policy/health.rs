@@ -89,7 +89,7 @@ pub struct Absence {
     /// The reports have continued for [`CONFIRMATION_TIME`].
     pub is_lasting: bool,
     pub reporter_count: usize,
-    /// The node's own host has closed a link, so the reports do not concern another host.
+    /// The node's own host has closed a monitor connection, so the reports do not concern another host.
     pub has_closed_link: bool,
 }
 
@@ -102,7 +102,7 @@ struct Failure {
     absence: Option<AbsenceSeries>,
     /// Those of them that prove a stopped process. No other cause may confirm or verify them.
     closed_port: Option<AbsenceSeries>,
-    /// The node has closed a link or announced its shutdown since its last handshake.
+    /// The node has closed a monitor connection or announced its shutdown since its last handshake.
     has_closed_link: bool,
     /// The first relay that reported a failed handshake, and whether another one has since.
     build_reporter: Option<(Option<Identity>, bool)>,
@@ -198,8 +198,8 @@ impl Health {
         }
     }
 
-    /// Adds to the failure of `step` that its node has closed the link.
-    pub fn record_closed_link(&mut self, step: Step) {
+    /// Adds to the failure of `step` that its node has closed a monitor connection.
+    fn record_closed_link(&mut self, step: Step) {
         let node = Component::Node(step.position, step.to);
         if let Some(failure) = self.failures.get_mut(&node) {
             failure.has_closed_link = true;

@@ -11,7 +11,7 @@ use finchway_directory::{NetworkView, RelayRecord, Role};
 use finchway_protocol::{
     identity::Identity,
     onion::Report,
-    reason::{ExtendFailure, RefusalReason, TeardownReason},
+    reason::{ExtendFailure, RefusalReason},
 };
 use rand::seq::SliceRandom;
 
@@ -407,9 +407,6 @@ impl Policy {
     pub fn record_teardown(&mut self, route: &Route, report: Report, now: Instant) {
         if let Some((step, cause)) = attribute_teardown(route, report) {
             self.record_route_failure(route, step, cause, now);
-            if report.reason == TeardownReason::LinkClosed {
-                self.health.record_closed_link(step);
-            }
         }
     }
 

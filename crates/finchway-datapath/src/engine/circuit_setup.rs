@@ -51,10 +51,6 @@ impl Engine {
 
     fn send_create(&mut self, link_key: LinkKey, request: CreateRequest) -> Option<ChannelKey> {
         let circuit_id = self.links.get_mut(link_key)?.allocate_circuit_id()?;
-        // A relay can hold streams without being listed as an exit when its link opened.
-        if usize::from(request.position) >= EXIT_POSITION {
-            self.links[link_key].ignore_stateless_resets(self.now);
-        }
         let role = Role::Requested(self.now + self.suspended_duration);
         let key = self.insert_channel(link_key, circuit_id, role);
         self.channels[key].set_purpose(request.purpose);

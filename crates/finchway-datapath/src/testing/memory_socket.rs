@@ -15,7 +15,7 @@ use std::{
 use finchway_scheduler::TcpSample;
 use parking_lot::Mutex;
 
-use crate::socket::{Readiness, SegmentCounts, Socket, SocketIo, SocketOption};
+use crate::socket::{Readiness, Socket, SocketIo, SocketOption};
 
 const SEGMENT_SIZE: usize = 1448;
 
@@ -62,7 +62,6 @@ struct End {
     is_buffer_locked: bool,
     rejects_buffer_locks: bool,
     is_autotuned: bool,
-    filtered_segment_counts: Option<SegmentCounts>,
     queue_delay: Duration,
 }
 
@@ -175,11 +174,6 @@ impl Wire {
         for end in self.0.lock().iter_mut() {
             end.has_unanswered_probe = end.has_keepalive;
         }
-    }
-
-    #[cfg(test)]
-    pub fn set_filtered_segment_counts(&self, side: usize, counts: SegmentCounts) {
-        self.0.lock()[side].filtered_segment_counts = Some(counts);
     }
 
     pub fn reset_both_ends(&self) {
@@ -336,10 +330,6 @@ impl SocketIo for MemorySocket {
 
     fn count_unread_bytes(&self) -> usize {
         self.access_end(|end, _| end.unread.len())
-    }
-
-    fn read_filtered_segment_counts(&self) -> Option<SegmentCounts> {
-        self.access_end(|end, _| end.filtered_segment_counts)
     }
 
     fn has_unanswered_probe(&self) -> bool {

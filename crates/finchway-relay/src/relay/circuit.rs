@@ -149,13 +149,15 @@ impl RelayState {
         request: &CreateRequest,
         circuit: Holder,
     ) -> Result<(Circuit, HandshakeReply), ExtendFailure> {
+        let is_far_end =
+            request.position >= position::EXIT && request.purpose != CircuitPurpose::Detour;
         let open_link = |address| {
             let next_hop = if is_endpoint {
                 NextHop::Endpoint(identity, address)
             } else {
                 NextHop::Relay(identity)
             };
-            self.get_or_open_link(next_hop, address, circuit)
+            self.get_or_open_link(next_hop, address, circuit, is_far_end)
                 .map_err(move |failure| {
                     self.stream_destinations
                         .handle_link_failure(address, failure)
@@ -171,15 +173,7 @@ impl RelayState {
             let link = race_attempts(addresses.clone(), open_link).await;
             let link = link.map_err(|failures| select_failure(&addresses, failures))?;
             match timeout(CREATE_TIMEOUT, link.request_circuit(request.clone())).await {
-                Ok(Ok(created)) => {
-                    if !is_endpoint
-                        && request.position >= position::EXIT
-                        && request.purpose != CircuitPurpose::Detour
-                    {
-                        self.stop_history.record_exit(identity);
-                    }
-                    return Ok(created);
-                }
+                Ok(Ok(created)) => return Ok(created),
                 Ok(Err(BuildError::Failed(failure))) => return Err(failure),
                 Ok(Err(BuildError::Closed(report)))
                     if report.reason == TeardownReason::LinkClosed =>

@@ -28,6 +28,8 @@ pub enum NextHop {
 pub struct Entry {
     created_at: Instant,
     pub link: SetOnce<Result<Link, ExtendFailure>>,
+    /// The address in the first request for a circuit whose exit or endpoint is the link's peer.
+    pub far_end_address: SetOnce<SocketAddr>,
 }
 
 impl Entry {
@@ -35,6 +37,7 @@ impl Entry {
         Arc::new(Self {
             created_at: Instant::now(),
             link: SetOnce::new_with(link.map(Ok)),
+            far_end_address: SetOnce::new(),
         })
     }
 
@@ -72,14 +75,21 @@ impl LinkTable {
     ///
     /// After a simultaneous open, both relays keep the link that the lower identity opened, and
     /// the other link closes once it is idle.
-    pub fn insert_incoming(&self, own_identity: Identity, peer: Identity, link: Link) {
+    pub fn insert_incoming(
+        &self,
+        own_identity: Identity,
+        peer: Identity,
+        link: Link,
+    ) -> Arc<Entry> {
+        let entry = Entry::new(Some(link));
         let mut entries = self.0.lock();
         let is_simultaneous = entries.get(&NextHop::Relay(peer)).is_some_and(|entry| {
             entry.created_at.elapsed() < SIMULTANEOUS_OPEN_WINDOW && entry.is_open_or_opening()
         });
         if !is_simultaneous || peer < own_identity {
-            entries.insert(NextHop::Relay(peer), Entry::new(Some(link)));
+            entries.insert(NextHop::Relay(peer), entry.clone());
         }
+        entry
     }
 
     /// Returns up to `max_count` arbitrary links to listed relays.

@@ -14,7 +14,8 @@ use finchway_protocol::{
 use finchway_transport::{
     Link,
     connection_refusal::ConnectionRefusal,
-    tcp_socket::{connect_node, ignore_stateless_resets},
+    monitor_connection::wait_for_peer_exit,
+    tcp_socket::connect_node,
     tls::{Connector, SECOND_HANDSHAKE_DELAY, Service, TlsStream},
 };
 use tokio::{
@@ -23,7 +24,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{exit::race_attempts, link_table::NextHop, state::RelayState};
+use super::{
+    exit::race_attempts,
+    link_table::{Entry, NextHop},
+    state::RelayState,
+};
 use crate::{
     admission::{Holder, LinkLeases},
     server::{Peer, add_link, charge_outgoing_handshake, lacks_route},
@@ -35,6 +40,11 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const ALTERNATIVE_CONNECT_TIMEOUT: Duration = Duration::from_millis(1300);
 /// A killed process's listener may close after its links.
 const PORT_CHECK_DELAY: Duration = Duration::from_millis(200);
+/// How long a monitor connection outlives its link. Covers several retransmissions of its FIN.
+const MONITOR_GRACE_PERIOD: Duration = Duration::from_secs(5);
+/// The bounds of the delay before a failed monitor connection is replaced.
+const MIN_MONITOR_RETRY_DELAY: Duration = Duration::from_secs(2);
+const MAX_MONITOR_RETRY_DELAY: Duration = Duration::from_mins(1);
 
 impl RelayState {
     pub async fn accept_link(
@@ -60,20 +70,18 @@ impl RelayState {
                         address.is_ipv4() == source.ip().to_canonical().is_ipv4()
                     })
                 });
-        if identity.is_some_and(|identity| self.may_hold_streams(NextHop::Relay(identity))) {
-            ignore_stateless_resets(stream.get_socket()).ok();
-        }
         let Ok(link) = add_link(self, stream, Peer { identity, holder }, descriptor).await else {
             return;
         };
-        if let Some(identity) = identity {
-            self.links
-                .insert_incoming(self.identity, identity, link.clone());
-        }
-        self.watch_link(link, identity.map(NextHop::Relay), listed_address);
+        let next_hop = identity.map(|identity| {
+            let entry = (self.links).insert_incoming(self.identity, identity, link.clone());
+            (NextHop::Relay(identity), entry)
+        });
+        self.watch_link(link, next_hop, listed_address);
     }
 
     /// Returns the link to `next_hop`, and opens one at `address` on behalf of `circuit` if needed.
+    /// `is_far_end` says whether `next_hop` is the exit or endpoint of `circuit`.
     ///
     /// Opening is a task of its own, because other circuits may wait for it after this one closes.
     pub async fn get_or_open_link(
@@ -81,6 +89,7 @@ impl RelayState {
         next_hop: NextHop,
         address: SocketAddr,
         circuit: Holder,
+        is_far_end: bool,
     ) -> Result<Link, ExtendFailure> {
         let entry = self.links.get_or_insert(next_hop, |entry| {
             let state = self.clone();
@@ -88,11 +97,16 @@ impl RelayState {
                 let result = state.open_link(next_hop, address, circuit).await;
                 entry.link.set(result.clone().map(|(link, _)| link)).ok();
                 match result {
-                    Ok((link, address)) => state.watch_link(link, Some(next_hop), Some(address)),
+                    Ok((link, address)) => {
+                        state.watch_link(link, Some((next_hop, entry)), Some(address))
+                    }
                     Err(_) => state.links.remove_closed(next_hop),
                 }
             });
         });
+        if is_far_end {
+            entry.far_end_address.set(address).ok();
+        }
         entry.link.wait().await.clone()
     }
 
@@ -126,20 +140,15 @@ impl RelayState {
         let descriptor = descriptor?.into();
         charge_outgoing_handshake(self.server.data_path.get_uplink());
         let connect = async {
-            let stream = match next_hop {
-                NextHop::Relay(_) => self.connect_relay(identity, address).await?,
+            match next_hop {
+                NextHop::Relay(_) => self.connect_relay(identity, address).await,
                 NextHop::Endpoint(..) => {
                     let socket = self.connect_socket(next_hop, address).await?;
                     connector
                         .connect_over(socket, identity, Service::Link)
-                        .await?
+                        .await
                 }
-            };
-            if self.may_hold_streams(next_hop) {
-                // Recent kernels require `CAP_NET_ADMIN` for it.
-                ignore_stateless_resets(stream.get_socket()).ok();
             }
-            Ok(stream)
         };
         let stream = timeout(CONNECT_TIMEOUT, connect)
             .await
@@ -157,17 +166,6 @@ impl RelayState {
             .map_err(|_| ExtendFailure::Unreachable)?;
         let link = add_link(self, stream, peer, descriptor).await;
         Ok((link.map_err(|_| ExtendFailure::Unreachable)?, address))
-    }
-
-    /// Clients take a closed link and then a closed port as proof that such a node has stopped, so
-    /// no other host may close its link.
-    fn may_hold_streams(&self, next_hop: NextHop) -> bool {
-        let NextHop::Relay(identity) = next_hop else {
-            return true;
-        };
-        let view = self.publisher.get_subscriber().get_view();
-        view.get_relay(&identity)
-            .is_none_or(|relay| relay.roles.exit || self.stop_history.was_exit(&identity))
     }
 
     async fn connect_socket(
@@ -252,12 +250,22 @@ impl RelayState {
     fn watch_link(
         self: &Arc<Self>,
         link: Link,
-        next_hop: Option<NextHop>,
+        next_hop: Option<(NextHop, Arc<Entry>)>,
         address: Option<SocketAddr>,
     ) {
-        if let Some(next_hop) = next_hop {
+        let next_hop = next_hop.map(|(next_hop, entry)| {
             self.stop_history.remove_stop(next_hop);
-        }
+            let (state, link) = (self.clone(), link.clone());
+            self.server.tasks.spawn_control(async move {
+                let requested_address = tokio::select! {
+                    _ = link.wait_closed() => return,
+                    address = entry.far_end_address.wait() => *address,
+                };
+                let address = address.unwrap_or(requested_address);
+                Box::pin(state.monitor_far_end(next_hop, address, link)).await;
+            });
+            next_hop
+        });
         let state = self.clone();
         self.server.tasks.spawn_control(async move {
             tokio::select! {
@@ -269,28 +277,46 @@ impl RelayState {
             }
             if let Some(next_hop) = next_hop {
                 state.links.remove_closed(next_hop);
-                if let Some(address) = address
-                    && link.wait_closed().await == TeardownReason::LinkClosed
-                    && state.may_hold_streams(next_hop)
-                    && state.quota.get_exhaustion_age().is_none()
-                {
-                    Box::pin(state.detect_stop(next_hop, address)).await;
-                }
             }
         });
     }
 
-    /// A running node closes links too, but its port stays open.
-    async fn detect_stop(&self, next_hop: NextHop, address: SocketAddr) {
-        let closed_at = Instant::now();
-        sleep(PORT_CHECK_DELAY).await;
-        if let Some(_descriptor) = self.server.admission.admit_outgoing_link()
-            && let Ok(Err(error)) =
-                timeout(CONNECT_TIMEOUT, self.connect_socket(next_hop, address)).await
-            && error.kind() == ErrorKind::ConnectionRefused
-        {
-            self.stop_history.record_stop(next_hop, address, closed_at);
+    /// Keeps a monitor connection to `next_hop` while `link` is open, and records the node's stop.
+    async fn monitor_far_end(&self, next_hop: NextHop, address: SocketAddr, link: Link) {
+        let wait_for_expiry = async {
+            if link.wait_closed().await != TeardownReason::Finished {
+                sleep(MONITOR_GRACE_PERIOD).await;
+            }
+        };
+        let detect_stops = async {
+            let mut retry_delay = MIN_MONITOR_RETRY_DELAY;
+            while !link.is_closed() {
+                let start_time = Instant::now();
+                self.detect_stop(next_hop, address).await;
+                if start_time.elapsed() > retry_delay {
+                    retry_delay = MIN_MONITOR_RETRY_DELAY;
+                }
+                sleep(retry_delay).await;
+                retry_delay = MAX_MONITOR_RETRY_DELAY.min(2 * retry_delay);
+            }
+        };
+        tokio::select! {
+            () = wait_for_expiry => {}
+            () = detect_stops => {}
         }
+    }
+
+    /// Returns when one monitor connection has ended.
+    async fn detect_stop(&self, next_hop: NextHop, address: SocketAddr) -> Option<()> {
+        let _descriptor = self.server.admission.admit_monitor_connection()?;
+        let connect = || timeout(CONNECT_TIMEOUT, self.connect_socket(next_hop, address));
+        wait_for_peer_exit(connect().await.ok()?.ok()?).await.ok()?;
+        (self.stop_history).record_stop(next_hop, address, Instant::now());
+        sleep(PORT_CHECK_DELAY).await;
+        // A TCP proxy before a running node closes idle connections too, but its port stays open.
+        connect().await.ok()?.ok()?;
+        self.stop_history.remove_stop(next_hop);
+        Some(())
     }
 }
 

@@ -1,40 +1,28 @@
-//! When exits and endpoints stopped, for clients that had no circuit to them at that time.
+//! When exits and endpoints stopped, according to their monitor connections.
 
 use std::{net::SocketAddr, num::NonZero, time::Instant};
 
-use finchway_protocol::{identity::Identity, reason::ExtendFailure};
+use finchway_protocol::reason::ExtendFailure;
 use lru::LruCache;
 use parking_lot::Mutex;
 
 use super::link_table::NextHop;
 
 const MAX_ENTRIES: NonZero<usize> = NonZero::new(1024).unwrap();
-const MAX_EXIT_COUNT: NonZero<usize> = NonZero::new(4096).unwrap();
 
 pub struct StopHistory {
     stops: Mutex<LruCache<NextHop, (SocketAddr, Instant)>>,
-    /// The relays that have admitted a circuit as its exit. Their streams outlast the role.
-    used_exits: Mutex<LruCache<Identity, ()>>,
 }
 
 impl Default for StopHistory {
     fn default() -> Self {
         Self {
             stops: Mutex::new(LruCache::new(MAX_ENTRIES)),
-            used_exits: Mutex::new(LruCache::new(MAX_EXIT_COUNT)),
         }
     }
 }
 
 impl StopHistory {
-    pub fn record_exit(&self, relay: Identity) {
-        self.used_exits.lock().put(relay, ());
-    }
-
-    pub fn was_exit(&self, relay: &Identity) -> bool {
-        self.used_exits.lock().contains(relay)
-    }
-
     /// `address` is the one that carried the link.
     pub fn record_stop(&self, next_hop: NextHop, address: SocketAddr, stopped_at: Instant) {
         self.stops.lock().put(next_hop, (address, stopped_at));

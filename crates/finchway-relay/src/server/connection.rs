@@ -1,7 +1,7 @@
 //! Listens, and takes incoming connections through their TLS handshake.
 
 use std::{
-    future::poll_fn,
+    future::{pending, poll_fn},
     io::{self, ErrorKind},
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     os::fd::AsFd,
@@ -16,6 +16,7 @@ use finchway_transport::{
     connection_refusal::refuse_connection,
     connection_slots::ConnectionSlots,
     listener::{accept_connection, bind_listener},
+    monitor_connection::{hold_connection, read_preamble},
     pending_handshakes::{PendingHandshake, PendingHandshakes, wait_for_client_hello},
     tls::{Accepted, Acceptor, RELAY_PROTOCOL_NAME, Service, is_protocol_offered},
 };
@@ -24,7 +25,7 @@ use rustix::net::sockopt::set_tcp_quickack;
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{Mutex, OwnedSemaphorePermit, Semaphore},
-    time::timeout,
+    time::{Instant, timeout, timeout_at},
 };
 
 use super::{
@@ -214,18 +215,25 @@ impl Handshaker {
         mut handshake: PendingHandshake<Holder>,
     ) {
         let server = hop.get_server();
-        let accept = async {
-            let Some(result) = handshake.receive_client_hello(&socket).await else {
+        let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
+        match timeout_at(deadline, handshake.receive_client_hello(&socket)).await {
+            Ok(Some(Ok(()))) => {}
+            Ok(Some(Err(_))) if read_preamble(&socket) => {
+                hold_connection(socket, handshake.run_until_evicted(pending::<()>())).await;
+                return drop(leases);
+            }
+            Ok(None) => {
                 // A client takes a close without a reason for a failed guard.
                 reject_connection(server, socket, RefusalReason::ConnectionRate);
-                return None;
-            };
-            result.ok()?;
+                return drop(leases);
+            }
+            _ => return drop((socket, leases)),
+        }
+        let accept = async {
             let tls = pin!(self.accept_tls(server, socket, address));
             handshake.run_until_evicted(tls).await?.ok()
         };
-        let (Ok(Some(connection)), hop) = (timeout(HANDSHAKE_TIMEOUT, accept).await, hop.clone())
-        else {
+        let (Ok(Some(connection)), hop) = (timeout_at(deadline, accept).await, hop.clone()) else {
             return drop(leases);
         };
         server.tasks.spawn_control(async move {

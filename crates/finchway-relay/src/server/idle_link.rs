@@ -3,7 +3,7 @@
 use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use finchway_protocol::identity::Identity;
-use finchway_transport::{Link, tls::TlsStream};
+use finchway_transport::{Link, monitor_connection::KEEPALIVE_IDLE_TIME, tls::TlsStream};
 use rustix::net::sockopt::{set_socket_keepalive, set_tcp_keepidle};
 use tokio::time::sleep;
 
@@ -16,9 +16,7 @@ const SCARCITY_TIMEOUTS: Range<Duration> = Duration::from_secs(10)..Duration::fr
 
 const SCARCITY_CHECK_INTERVAL: Duration = Duration::from_mins(1);
 
-/// An idle link has no heartbeats. Probes keep its NAT mapping, and find a peer that has rebooted.
-const KEEPALIVE_IDLE_TIME: Duration = Duration::from_mins(2);
-
+/// An idle link has no heartbeats.
 pub fn enable_keepalive(stream: &TlsStream) -> io::Result<()> {
     let socket = stream.get_socket();
     set_tcp_keepidle(socket, KEEPALIVE_IDLE_TIME)?;

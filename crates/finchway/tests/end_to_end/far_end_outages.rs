@@ -10,7 +10,10 @@ use std::{
 };
 
 use finchway_testnet::up::ManifestEntry;
-use rustix::process::Signal;
+use rustix::{
+    process::{Pid, Signal},
+    thread::{CapabilitySet, capabilities},
+};
 
 use crate::support::*;
 
@@ -50,6 +53,18 @@ fn open_connection(testnet: &Testnet) -> (TcpStream, TcpStream) {
     let (sender, receiver) = mpsc::channel();
     let server = start_tcp_server(move |stream| sender.send(stream).unwrap());
     (testnet.open_stream(server), receiver.recv().unwrap())
+}
+
+#[test]
+fn relays_without_cap_net_admin_reach_a_server_and_an_endpoint() {
+    let server = start_echo_server();
+    let testnet = Testnet::start_with_endpoint(server);
+    for node in testnet.list_nodes() {
+        let sets = capabilities(Pid::from_raw(node.pid as i32)).unwrap();
+        assert!(!sets.permitted.contains(CapabilitySet::NET_ADMIN));
+    }
+    assert_echoes(&testnet.open_stream(server), b"server");
+    assert_echoes(&testnet.open_stream("service.finch:1"), b"endpoint");
 }
 
 #[test]

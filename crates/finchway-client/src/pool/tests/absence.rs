@@ -291,7 +291,6 @@ fn stream_waits_while_another_node_has_the_address_of_its_endpoint() {
 
 #[test]
 fn stream_waits_while_another_host_refuses_connections_at_the_address_of_its_endpoint() {
-    // An exit ignores the resets that another host sends for its link.
     assert_resumes_at_new_address(TeardownReason::LinkTimeout, STOPPED);
 }
 
@@ -422,6 +421,24 @@ fn stream_waits_while_another_host_refuses_connections_at_the_address_of_its_exi
         simulation.streams[index].is_open,
         "the stream has not resumed"
     );
+}
+
+#[test]
+fn reset_link_and_closed_port_reset_no_stream_without_a_closed_monitor_connection() {
+    for far_end in [get_identity(Role::Exit, 0), ENDPOINT] {
+        let mut simulation = Simulation::start([2, 3, 1]);
+        let index = match far_end {
+            ENDPOINT => simulation.request_endpoint_stream(),
+            _ => simulation.request_stream(0, 443),
+        };
+        simulation.advance_time(5.0);
+        simulation.stop_times.clear();
+        simulation.fail_node(far_end, STOPPED);
+        simulation.advance_time(20.0);
+        simulation.faults.clear();
+        simulation.advance_time(5.0);
+        assert!(simulation.streams[index].is_open);
+    }
 }
 
 #[test]

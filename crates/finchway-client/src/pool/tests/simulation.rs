@@ -29,7 +29,7 @@ use crate::{
         },
     },
     proxy::Credentials,
-    route::{ExitTarget, Hop, Route},
+    route::{EXIT_POSITION, ExitTarget, Hop, Route},
     settings::PathSettings,
 };
 
@@ -59,8 +59,11 @@ pub struct Simulation {
     pub admits_resumes_while_draining: bool,
     /// Whether far ends answer opens and moves.
     pub answers_opens: bool,
-    /// What the previous hop reports when a node fails.
+    /// What the previous hop reports when a node fails. With `LinkClosed`, a [`STOPPED`] node also
+    /// closes its monitor connections.
     pub teardown_reason: TeardownReason,
+    /// The links to far ends, and when their monitor connections were closed.
+    pub stop_times: HashMap<(Identity, Identity), Option<Instant>>,
     pub open_failures: HashMap<Identity, ResetReason>,
     pub streams: Vec<ModelStream>,
     pub circuits: BTreeMap<CircuitId, ModelCircuit>,
@@ -128,6 +131,7 @@ impl Simulation {
             admits_resumes_while_draining: false,
             answers_opens: true,
             teardown_reason: TeardownReason::LinkClosed,
+            stop_times: HashMap::new(),
             open_failures: HashMap::new(),
             streams: Vec::new(),
             circuits: BTreeMap::new(),
@@ -442,9 +446,23 @@ impl Simulation {
                 circuit.is_overdue = true;
                 CircuitEvent::HopOverdue { position }
             }
-            (_, Some(&failure)) => CircuitEvent::HopFailed { position, failure },
+            (_, Some(&failure)) => {
+                let stop_time = step
+                    .from
+                    .and_then(|from| *self.stop_times.get(&(from, step.to))?);
+                let failure = match stop_time {
+                    Some(time) if failure == STOPPED => ExtendFailure::Stopped {
+                        elapsed_millis: (self.now - time).as_millis() as u32,
+                    },
+                    _ => failure,
+                };
+                CircuitEvent::HopFailed { position, failure }
+            }
             (_, None) if duration < self.min_handshake_duration => return,
             (_, None) => {
+                if let Some(from) = step.from.filter(|_| position >= EXIT_POSITION) {
+                    self.stop_times.insert((from, step.to), None);
+                }
                 (circuit.hop_count, circuit.hop_start_time) = (position + 1, self.now);
                 CircuitEvent::HopAdded { position, duration }
             }
@@ -484,6 +502,17 @@ impl Simulation {
     }
 
     fn disconnect_node(&mut self, node: Identity) {
+        if self.faults.get(&node) == Some(&STOPPED)
+            && self.teardown_reason == TeardownReason::LinkClosed
+        {
+            for (_, time) in self
+                .stop_times
+                .iter_mut()
+                .filter(|((_, to), _)| *to == node)
+            {
+                time.get_or_insert(self.now);
+            }
+        }
         if self.links.get(&node) == Some(&Some(true)) {
             self.links.remove(&node);
             self.send_event(Event::Guard(node, GuardEvent::Closed { is_failure: true }));

@@ -9,7 +9,10 @@ use std::{
 };
 
 use finchway_testnet::node::EXIT_WITH_PARENT_VARIABLE;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::{
+    process::{Pid, Signal, kill_process},
+    thread::{CapabilitySet, capabilities},
+};
 use tempfile::NamedTempFile;
 
 use super::{TIMEOUT, wait_until};
@@ -27,6 +30,25 @@ pub fn create_command_with_timeout(program: impl AsRef<OsStr>, timeout: Duration
     command
         .env_clear()
         .envs(std::env::vars_os().filter(|(name, _)| name == "PATH"));
+    command
+}
+
+/// Creates a command for `finchway` with only the capability that the package's unit grants.
+pub fn create_unprivileged_command() -> Command {
+    if !capabilities(None)
+        .unwrap()
+        .effective
+        .contains(CapabilitySet::SETPCAP)
+    {
+        return Command::new(FINCHWAY);
+    }
+    let mut command = Command::new("setpriv");
+    command
+        .args(
+            ["--bounding-set", "--inh-caps", "--ambient-caps"]
+                .map(|option| format!("{option}=-all,+net_bind_service")),
+        )
+        .arg(FINCHWAY);
     command
 }
 
@@ -107,7 +129,7 @@ impl BackgroundProcess {
 
     pub fn start_daemon(kind: &str, config_path: &Path) -> Self {
         Self::spawn(
-            Command::new(FINCHWAY)
+            create_unprivileged_command()
                 .args([kind, "--config"])
                 .arg(config_path),
         )

@@ -13,8 +13,8 @@ use finchway_testnet::up::{Manifest, ManifestEntry};
 use tempfile::TempDir;
 
 use super::{
-    BackgroundProcess, CommandExt, FINCHWAY, assert_contains, create_command, read_http_head,
-    set_timeouts, wait_until,
+    BackgroundProcess, CommandExt, FINCHWAY, assert_contains, create_command,
+    create_unprivileged_command, read_http_head, set_timeouts, wait_until,
 };
 
 pub struct Testnet {
@@ -39,7 +39,7 @@ impl Testnet {
 
     pub fn start(arguments: &[&str]) -> Self {
         let directory = TempDir::new().unwrap();
-        let mut command = Command::new(FINCHWAY);
+        let mut command = create_unprivileged_command();
         command
             .args(["testnet", "up", "--output-directory"])
             .arg(directory.path());

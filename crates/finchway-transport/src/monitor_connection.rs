@@ -1,0 +1,88 @@
+//! An idle TCP connection beside a link, whose FIN shows that the peer's process has ended.
+//!
+//! The link itself cannot show that: a killed process resets it, and so does a firewall or another
+//! host at the peer's address. The acceptor of a monitor connection has no unread input, so its
+//! kernel sends a FIN, which neither of those does.
+
+use std::{io, time::Duration};
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+/// All that the initiator sends. No TLS record starts with its first byte.
+const PREAMBLE: [u8; 4] = [0, 0, 0, 3];
+
+/// Probes keep the NAT mapping of an idle connection, and find a peer that has rebooted.
+pub const KEEPALIVE_IDLE_TIME: Duration = Duration::from_mins(2);
+
+/// Makes `socket` a monitor connection. Returns `Ok` at the peer's FIN, and fails on a reset, a
+/// timeout or a refusal.
+pub async fn wait_for_peer_exit(mut socket: TcpStream) -> io::Result<()> {
+    socket.write_all(&PREAMBLE).await?;
+    wait_for_fin(&mut socket).await
+}
+
+/// Consumes the preamble of a monitor connection, if that is the input of `socket`.
+pub fn read_preamble(socket: &TcpStream) -> bool {
+    let mut input = [0; PREAMBLE.len()];
+    socket.try_read(&mut input).ok() == Some(PREAMBLE.len()) && input == PREAMBLE
+}
+
+/// Keeps an accepted monitor connection open until its peer closes it or `eviction` completes.
+pub async fn hold_connection(mut socket: TcpStream, eviction: impl Future) {
+    tokio::select! {
+        _ = wait_for_fin(&mut socket) => {}
+        _ = eviction => {}
+    }
+    // A FIN would report the end of this process.
+    let _ = SockRef::from(&socket).set_linger(Some(Duration::ZERO));
+}
+
+async fn wait_for_fin(socket: &mut TcpStream) -> io::Result<()> {
+    SockRef::from(&*socket)
+        .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME))?;
+    match socket.read(&mut [0]).await? {
+        0 => Ok(()),
+        _ => Err(io::ErrorKind::InvalidData.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use tokio::{net::TcpListener, task::JoinHandle};
+
+    use super::*;
+    use crate::pending_handshakes::wait_for_client_hello;
+
+    /// Returns the acceptor's socket and the initiator's task.
+    async fn accept_monitor_connection() -> (TcpStream, JoinHandle<io::Result<()>>) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let initiator = TcpStream::connect(listener.local_addr().unwrap()).await;
+        let task = tokio::spawn(wait_for_peer_exit(initiator.unwrap()));
+        let (socket, _) = listener.accept().await.unwrap();
+        wait_for_client_hello(&socket).await.unwrap_err();
+        assert!(read_preamble(&socket));
+        (socket, task)
+    }
+
+    #[tokio::test]
+    async fn closed_descriptor_is_reported_as_an_exit() {
+        let (socket, task) = accept_monitor_connection().await;
+        let holder = tokio::spawn(hold_connection(socket, pending::<()>()));
+        tokio::task::yield_now().await;
+        holder.abort();
+        task.await.unwrap().unwrap();
+    }
+
+    #[tokio::test]
+    async fn eviction_is_not_reported_as_an_exit() {
+        let (socket, task) = accept_monitor_connection().await;
+        hold_connection(socket, ready(())).await;
+        task.await.unwrap().unwrap_err();
+    }
+}
