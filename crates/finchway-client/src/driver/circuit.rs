@@ -73,6 +73,7 @@ impl CircuitTask {
             true => None,
             false => self.request_window.acquire_initial_permit().await,
         };
+        let extension_start_time = Instant::now();
         for position in first_position..self.order.route.get_hop_count() {
             let handshake = self.extend_circuit(&mut circuit, position, &mut is_resume_only);
             let extension = self.run_handshake(position, handshake);
@@ -94,6 +95,12 @@ impl CircuitTask {
                     signature: key.sign_message(AUTHENTICATION_CONTEXT, &transcript_hash),
                 });
             }
+        }
+        drop(permit);
+        if !is_exempt && !self.is_uplink_slow() {
+            (self.request_window)
+                .wait_for_held_builds(extension_start_time)
+                .await;
         }
         Ok((scopeguard::ScopeGuard::into_inner(circuit), is_resume_only))
     }

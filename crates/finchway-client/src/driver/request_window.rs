@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, sleep_until, timeout_at},
 };
 
 use super::message::detect_stall;
@@ -78,6 +78,17 @@ impl RequestWindow {
             *start_time.get_or_insert_with(Instant::now) + MEASUREMENT_DURATION
         };
         timeout_at(deadline, self.acquire_permit()).await.ok()?
+    }
+
+    /// Call when a build has finished the extensions that it began at `extension_start_time`. If a measurement
+    /// holds other builds, waits until they can have reached their exits. An exit sizes a stream's first
+    /// window by the circuits that it knows, so streams ahead of their burst would get too much.
+    pub async fn wait_for_held_builds(&self, extension_start_time: Instant) {
+        let end_time =
+            (*self.measurement_start_time.lock()).map(|time| time + MEASUREMENT_DURATION);
+        if let Some(end_time) = end_time.filter(|&time| time > Instant::now()) {
+            sleep_until(end_time + extension_start_time.elapsed().min(MEASUREMENT_DURATION)).await;
+        }
     }
 
     /// Takes the pool's `build_count`, which grows with the round trip and the uplink's assumed rate.
@@ -162,6 +173,28 @@ mod tests {
             }
             permits.clear();
             sleep(MEASUREMENT_INTERVAL).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn build_that_finishes_during_a_measurement_waits_for_the_held_builds() {
+        for (build_count, extension_ms, expected_ms) in
+            [(6, 100, 100), (7, 100, 400), (7, 350, 350)]
+        {
+            let (window, start_time) = (Arc::new(RequestWindow::new()), Instant::now());
+            let mut builds = JoinSet::new();
+            for _ in 0..build_count {
+                let window = window.clone();
+                builds.spawn(async move {
+                    let permit = window.acquire_initial_permit().await;
+                    let extension_start_time = Instant::now();
+                    sleep(Duration::from_millis(extension_ms)).await;
+                    drop(permit);
+                    window.wait_for_held_builds(extension_start_time).await;
+                });
+            }
+            builds.join_next().await;
+            assert_eq!(start_time.elapsed().as_millis(), expected_ms);
         }
     }
 
