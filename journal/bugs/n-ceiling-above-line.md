@@ -15,7 +15,7 @@
 Without the key, the tester had 205 to 267 admitted. With a ceiling at the line's rate, it is 69 as before.
 In virtual time, `cold-burst` with a ceiling of ten times the line had waits of 1.3 s in two of two runs before, and under 1 s in two of two after.
 
-**Test.** `bandwidth_rate_far_above_the_estimate_leaves_the_capacity_to_be_measured`.
+**Test.** `bandwidth_rate_far_above_the_estimate_leaves_the_capacity_to_be_measured` fails if every ceiling counts as proved.
 
 **Cost.** A relay with a ceiling above 5.3 Mbit/s now pads for tests as others do, within that ceiling, and can refuse a burst momentarily.
 

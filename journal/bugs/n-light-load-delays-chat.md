@@ -24,7 +24,7 @@ A smaller multiple only postpones the saturation to a load at which the queue no
 In the idle phase of `symmetric-50`, 15 to 29 exchanges were over 5 ms late before, and 0 to 2 with a rising rate (five runs each). Its added p99 went from -30 to -2 ms to 5 to 7 ms, so the check is as strict as it was.
 
 **Tests.** `ramp_rises_to_its_rate_and_cancels_the_cells_that_are_due_during_an_added_delay` and `padding_ends_after_its_cell_count_although_unlimited_padding_preceded_it` cover the new parts.
-Only `light-load` fails without them. Its margin is too thin for `must_pass`, and similar drafts reached 55 ms, so it stays among the expected failures.
+The second fails if the count is ignored, but only `light-load` shows the delay. One of twelve further runs added 52 ms, so it stays among the expected failures.
 
 **Cost.** The test takes 3 to 8 s instead of up to 5. In 3 of 15 runs of `gradual-chat` it confirmed no capacity, so the next one ran at twice the load.
 
@@ -32,3 +32,7 @@ Only `light-load` fails without them. Its margin is too thin for `must_pass`, an
 
 With f5685c6, [against replies that were cut](f10-early-close-reply.md), three fetches of 14 kB at an idle exit of 1.5 Mbit/s raised chat's p99 from 17-37 to 67-73 ms (3 runs each).
 `light-load:fetches`, at 1 Mbit/s, adds 377 to 394 ms (5 runs) and is an expected failure.
+
+**Why it stays.** A server that closes with unread input discards what its window has not admitted, so the window must admit the whole reply before the exit knows its size. The server then sends it at once, into the downlink's FIFO.
+At 1 Mbit/s, 14 kB take 112 ms, which is beyond P3. We measured the best that any spacing of the requests could reach, with one fetch instead of three: 85 to 91 ms in three of three runs.
+Only a window below the reply meets P3, and that cut 16 of 16 replies before f5685c6. We keep the data. Spacing could still remove up to 0.3 s of the 0.4, but we did not implement it.

@@ -26,4 +26,4 @@ With 30 chats of three clients through such a guard of 2 Mbit/s, it admitted 19 
 `many_clients_whose_downlinks_fill_together_do_not_limit_admission` is expected to fail. The downlink's rule, a witness of at least the same rate, would not help: a guard's links to relays carry little during downloads.
 By reading, two slow relays can mislead a middle in the same way.
 
-The remaining gaps are those of the slow clients' own downloads, beside feeds that fill their lines. The scenario's P4 stays an expected failure.
+The remaining gaps are those of the slow clients' own downloads, beside feeds that fill their lines: over 1 s in 4 of 22 runs, and up to 1.16 s. The scenario's P4 stays an expected failure.

@@ -27,3 +27,5 @@ Halving bulk shows that a queue is this sender's, but not that it is on its upli
 A veto by any undelayed link is untried. It would not help while the slow clients are the only ones.
 
 With four downloads behind 2 Mbit/s, the older code lowered its estimate and refused too (one run). That is [a bug of its own](n-slow-clients-lower-estimate.md).
+
+We did not restore the fix after that bug's. Its check covers at most eight clients, and only the queues that the model finds. Standing queues at more clients, or at two relays, would still replace the estimate.

@@ -40,7 +40,7 @@ pub struct Statistics {
     pub eviction_counts: [u64; EvictionReason::VARIANTS.len()],
     pub interactive_delay: DelayHistogram,
     pub bulk_delay: DelayHistogram,
-    /// Bytes per second of interactive flows, over about a second.
+    /// Bytes per second of interactive flows with packet headers, over about a second.
     pub interactive_rate: f64,
     /// The same if each open channel had the mean rate of the last few seconds.
     pub sustained_interactive_rate: f64,
@@ -54,9 +54,14 @@ impl Statistics {
         if is_bulk {
             self.bulk_delay.record_delay(delay);
         } else {
-            self.unmetered_interactive_bytes += byte_count;
+            self.record_interactive_write(byte_count);
             self.interactive_delay.record_delay(delay);
         }
+    }
+
+    /// The uplink's capacity includes headers, and a low-rate message has a segment and an ACK of its own.
+    pub(crate) fn record_interactive_write(&mut self, byte_count: usize) {
+        self.unmetered_interactive_bytes += byte_count + 2 * crate::PACKET_HEADER_BYTES;
     }
 
     pub fn record_write(&mut self, byte_count: usize) {

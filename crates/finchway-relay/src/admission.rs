@@ -238,11 +238,7 @@ impl Admission {
         request: &CreateRequest,
         peer: Holder,
     ) -> Result<CircuitLeases, RefusalReason> {
-        let mut resources = self.get_resources();
-        if request.purpose != CircuitPurpose::Normal {
-            // Its streams have been admitted, and the backlog of their fault may be what fills the uplink.
-            resources.saturated_rate = None;
-        }
+        let resources = self.get_resources().apply_purpose(request.purpose);
         if let Some(reason) = self.find_overload(&resources) {
             return Err(reason);
         }

@@ -200,8 +200,8 @@ impl Engine {
             limit.min(quantum)
         };
         let byte_count = self.write_stream_data(key, limit.max(MIN_DESTINATION_WRITE));
-        if urgency == Urgency::Interactive && !bypasses_uplink {
-            self.statistics.unmetered_interactive_bytes += byte_count;
+        if urgency == Urgency::Interactive && !bypasses_uplink && byte_count > 0 {
+            self.statistics.record_interactive_write(byte_count);
         }
         let stream = &self.streams[key];
         let flow = stream.connection.as_ref().and_then(Connection::get_flow);

@@ -332,6 +332,22 @@ fn padding_ends_after_its_cell_count_although_unlimited_padding_preceded_it() {
     assert!((20_480..30_000).contains(&sent_bytes), "{sent_bytes}");
 }
 
+#[test]
+fn low_rate_load_includes_headers_and_an_exits_writes_to_servers() {
+    let mut statistics = crate::Statistics::default();
+    statistics.record_relayed_cell(512, false, Duration::ZERO);
+    assert_eq!(statistics.unmetered_interactive_bytes, 644);
+
+    let mut case = Case::new(&mut Choices(&[]));
+    case.client
+        .open_stream(&mut case.network, EXIT, (12_000, 1));
+    let peak_rate = (0..1000).fold(0, |peak_rate, _| {
+        run_rounds(&mut case, 1);
+        peak_rate.max(case.network.nodes[EXIT].shared.get_load().interactive_rate)
+    });
+    assert!(peak_rate > 8000, "{peak_rate}");
+}
+
 /// Returns a case whose guard forwards 3 kB/s, once its first `stream_count` streams are open and silent.
 fn open_uploads_behind_slow_guard(stream_count: usize, byte_count: usize) -> Case {
     let mut case = Case::new(&mut Choices(&[]));

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use finchway_protocol::reason::RefusalReason;
+use finchway_protocol::{frame::CircuitPurpose, reason::RefusalReason};
 use finchway_transport::{CIRCUIT_STATE_BYTES, LINK_STATE_BYTES, Load, STREAM_STATE_BYTES};
 
 /// Seven small cells a second. If every circuit wakes at once, the requests, the ACKs to their
@@ -54,6 +54,13 @@ pub struct Resources {
 }
 
 impl Resources {
+    /// Exempts resumes and standbys from `saturated_rate`. Their streams have been admitted, and the
+    /// backlog of their fault may be what fills the uplink.
+    pub fn apply_purpose(mut self, purpose: CircuitPurpose) -> Self {
+        self.saturated_rate = (self.saturated_rate).filter(|_| purpose == CircuitPurpose::Normal);
+        self
+    }
+
     /// Returns how many circuits may be open, and the reason for refusing the next one.
     pub fn compute_circuit_capacity(&self) -> (usize, RefusalReason) {
         let socket_bytes = self.descriptor_count as u64 * LINK_STATE_BYTES;
@@ -258,6 +265,20 @@ mod tests {
                 assert_eq!(resources.find_overload(), expected);
             }
         }
+    }
+
+    #[test]
+    fn saturated_rate_refuses_no_resume_or_standby() {
+        let mut resources = IDLE;
+        resources.saturated_rate = Some(250_000);
+        resources.load.interactive_rate = 200_000;
+        let is_refused = [
+            CircuitPurpose::Normal,
+            CircuitPurpose::Resume,
+            CircuitPurpose::Standby,
+        ]
+        .map(|purpose| resources.apply_purpose(purpose).find_overload().is_some());
+        assert_eq!(is_refused, [true, false, false]);
     }
 
     #[test]
