@@ -51,7 +51,7 @@ Trusting a witness only while the limit is under 1.02, 1.05 or 1.1 times the hig
 A peer that falsifies its heartbeats to show no delay is a false witness. In the model, one that offers 45 to 60% of a full line now causes queues of up to 0.9 s within its announced rate.
 Before, it needed to ignore that rate for up to 0.8 s. With 35% of the line, the worst cases are 63 ms against 42.
 
-## Open: liars with larger shares
+## Liars with larger shares: no passive rule
 
 Two networks give a node the same bytes and heartbeats at the same times:
 
@@ -62,9 +62,50 @@ Two networks give a node the same bytes and heartbeats at the same times:
 
 The limit must rise in the first, and must not in the second. No observation separates them while C's share is the smallest. Only giving C more than A and B would, and that overrides the
 weights on every real line with fq_codel. Even then, a slow FIFO and a C that hides its delay look like the first network until C alone overfills the line. So no rule protects against both lies;
-ours believes the faster side. We did not build the experiment with shares.
-
-A short false delay also still works against an exit whose only honest sources are servers, which have no continuous samples, and beside a link whose own jitter exceeds an eighth of the false delay.
+ours believes the faster side.
 
 **Tests.** `two_peers_with_a_long_false_delay_slow_no_peer_that_starts_later` and `two_peers_with_a_short_false_delay_slow_no_peer_that_starts_later` fail without their repairs.
-`two_peers_with_a_false_delay_and_larger_shares_slow_no_peer_that_starts_later` is expected to fail.
+
+## The third repair: a trial of the largest share
+
+| Cause | Fix |
+|---|---|
+| The honest link's share was too small for a witness | While two links have a delay without a witness, each undelayed link gets the largest link's weight (`ingress/share_trial.rs`). If it is then delayed too, it waits 30 s for its next trial |
+| Refuted liars kept shares that their own limits did not let them use. The input stayed below the limit, which therefore never rose | A link claims no more than its own limit |
+| A witness that hid its delay was believed against any queue | Against a mean delay of over 20 ms, it must receive 97% of its announced rate |
+
+All figures of this table are from the downlink model; no real daemon has been made to lie.
+
+| Cases | Before | After |
+|---|--:|--:|
+| 72 with larger shares (twelve waveforms, three loads, keeping or ignoring the rate): the honest peer gets 95% of its offer | 18 | 55 |
+| Its least fraction in those | 0.01 | 0.49 |
+| The same with equal shares | 0.42 | 0.91 |
+| 75 with a hidden delay and equal shares (17 to 100 Mbit/s, 10 to 100 ms, two or four other links): p99 over 0.1 s | 46 | 1 |
+| The longest p99 in those, s | 1.06 | 0.73, then 0.05 |
+
+**Failed attempts.** The trial alone left the first waveform at 0.17, for the second cause. Requiring 93% of the announced rate at any delay cost an honest peer up to 19%, and requiring 90% left queues of 0.6 s. Believing no witness against a long delay left 0.6 s too.
+Keeping a trial for as long as any two links are delayed helped in more cases, but left the least fraction at 0.49 without the third fix, and would suspend the weights beside links with jitter for good.
+
+**Cost.** A peer with a small share that hides its delay now wins a trial too: beside six links with new transfers, the queue rose from 8 ms or less to up to 0.6 s, and to 0.75 s beside two. It could declare as large a share before.
+Behind a queue per flow, two honest links with 10 ms of jitter fell from 33% of the line each to 24%, and its use from 98 to 94%.
+On real daemons in virtual time, with Linux 6.1 and 6.12:
+
+| Scenario | Runs before, after | Median added p99, ms | Mbit/s | Runs with a failed check |
+|---|--:|--:|--:|--:|
+| `many-links:fq_codel` | 18, 18 | -7, -11 | 8.4, 8.6 | 0, 0 |
+| `distant-links` | 14, 16 | 30, 27 | 3.1, 3.1 | 0, 1 (59 ms) |
+| `many-clients` | 4, 4 | 10, -2 | 7.6, 7.6 | 0, 0 |
+| `relay-downlink` | 4, 4 | 0, -2 | 41, 41 | 2, 1 |
+
+The idle p99 includes the daemons' start, which makes some of these negative. In two runs of `many-links` it was 180 and 229 ms, against at most 136 before; we did not trace that.
+
+**Tests.** `two_peers_with_a_false_delay_and_larger_shares_slow_no_peer_that_starts_later` fails without the first fix. It and `a_peer_that_hides_its_delay_causes_no_long_queue` fail without the other two.
+
+## Open
+
+| Case | In the model | Why it stays | Expected failure |
+|---|---|---|---|
+| The honest link has jitter | Against 0-18 ms, it gets all of its offer with 2 ms. With 4 ms it gets 0.91, or 0.03 beside larger shares, and with 8 ms at most 0.12 | It is no witness, and gets no trial. A lower ratio than eight only makes liars choose less delay | `two_peers_with_a_false_delay_slow_no_peer_with_jitter` |
+| The honest sources are servers | They get 0.74 | Not tried: a server's delay is measured against its handshake, so as a witness, any server could hide a queue | `servers_refute_a_short_false_delay` |
+| A hidden delay beside larger shares | Up to 0.75 s | The trial that refutes two liars is the one that this peer wins | `a_peer_that_hides_its_delay_beside_new_transfers_causes_no_long_queue` |

@@ -4,9 +4,9 @@
 //! |---|---|
 //! | `meter`, `link_delay` | The rates, bulk flows and one-way delay of each source |
 //! | `estimator`, `arrivals`, `queue_detector`, `queue_measurement`, `rate_probe` | The rate of a bottleneck |
-//! | `downlink`, `shared_delay`, `disputed_delay` | Applies that to the input of all workers |
+//! | `downlink`, `shared_delay`, `disputed_delay`, `unshared_delay` | Applies that to the input of all workers |
 //! | `source_limit` | Applies it to a source whose delay no other shares |
-//! | `division` | Each source's share of that rate |
+//! | `division`, `share_trial` | Each source's share of that rate |
 //! | `link_rates` | Announces the shares to peers |
 //! | `server_windows`, `turn_pacer`, `cpu_shortage`, `request_queue` | Open servers' windows at the rate that links leave |
 //! | `stream_input`, `paced_stream`, `turn_limits`, `window_size`, `backlog_target`, `refill_timer`, `flight_timer`, `receive_buffer`, `initial_window`, `answer_window` | The window of one server |
@@ -34,6 +34,7 @@ pub(crate) mod receive_buffer;
 mod refill_timer;
 mod request_queue;
 mod server_windows;
+mod share_trial;
 mod shared_delay;
 mod source_limit;
 mod stream_input;

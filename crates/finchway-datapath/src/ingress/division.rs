@@ -20,23 +20,51 @@ pub(super) struct Claim {
     pub weight: f64,
     /// A transfer has just started, so `bulk_rate` says little about the demand.
     pub is_starting: bool,
+    /// `None` for servers.
+    pub link: Option<LinkClaim>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct LinkClaim {
+    /// The link's own limit. A share beyond it would stay unused, and keep the downlink's limit from rising.
+    pub max_rate: f64,
+    /// See [`ShareTrial`](super::share_trial::ShareTrial).
+    pub is_on_trial: bool,
+}
+
+/// Returns the fraction of a contended downlink to which each claim is entitled.
+fn compute_fractions(claims: &[Claim]) -> Vec<f64> {
+    let total_weight: f64 = claims.iter().map(|claim| claim.weight).sum();
+    let total_count: f64 = claims.iter().map(|claim| claim.flow_count).sum();
+    // As in the scheduler, long transfers keep half of an equal share beside new ones.
+    let compute_fraction =
+        |claim: &Claim| (claim.weight / total_weight + claim.flow_count / total_count) / 2.0;
+    let trial_fraction = (claims.iter())
+        .filter(|claim| claim.link.is_some_and(|link| !link.is_on_trial))
+        .map(compute_fraction)
+        .fold(0.0, f64::max);
+    let fractions = claims.iter().map(|claim| match claim.link {
+        Some(link) if link.is_on_trial => compute_fraction(claim).max(trial_fraction),
+        _ => compute_fraction(claim),
+    });
+    let total_fraction: f64 = fractions.clone().sum();
+    fractions
+        .map(|fraction| fraction / total_fraction)
+        .collect()
 }
 
 /// Returns the weighted max-min share of each claim. Together they use `total_rate`.
 pub(super) fn divide_rate(total_rate: f64, claims: &[Claim]) -> Vec<f64> {
-    let total_weight: f64 = claims.iter().map(|claim| claim.weight).sum();
-    let total_count: f64 = claims.iter().map(|claim| claim.flow_count).sum();
     let mean_rate = total_rate / claims.len() as f64;
-    let mut demands: Vec<_> = (claims.iter().enumerate())
-        .map(|(index, claim)| {
-            // As in the scheduler, long transfers keep half of an equal share beside new ones.
-            let fraction = (claim.weight / total_weight + claim.flow_count / total_count) / 2.0;
+    let mut demands: Vec<_> = (claims.iter().zip(compute_fractions(claims)).enumerate())
+        .map(|(index, (claim, fraction))| {
             let (gain, headroom) = if claim.is_starting {
                 START_GROWTH
             } else {
                 STEADY_GROWTH
             };
             let demand = (gain * claim.peak_bulk_rate + headroom * mean_rate)
+                .min(claim.link.map_or(f64::INFINITY, |link| link.max_rate))
                 .max(claim.flow_count * MIN_FLOW_RATE);
             (demand, fraction, index)
         })
@@ -77,6 +105,7 @@ mod tests {
             flow_count: 30.0,
             weight: 30.0,
             is_starting: false,
+            link: None,
         });
         assert!(divide_rate(1e6, &claims)[1] > 30.0 * 2.0 * CELL_BYTES);
     }

@@ -57,6 +57,8 @@ pub(super) struct Budget {
     pub shared_delay: f64,
     /// The fraction of each source's recent low-rate input for which `rate` has room.
     pub low_rate_gain: f64,
+    /// The mean delay in seconds that two links have without a witness.
+    pub unrefuted_delay: f64,
 }
 
 #[derive(Debug)]
@@ -82,6 +84,7 @@ struct State {
     updated_at: Instant,
     estimator: Estimator,
     shared_delay: f64,
+    unrefuted_delay: f64,
     agreement: DelayAgreement,
     proven_rate: f64,
     dispute: DisputedDelay,
@@ -98,6 +101,7 @@ impl Downlink {
                 updated_at: now,
                 estimator: Estimator::new(0.0, now),
                 shared_delay: 0.0,
+                unrefuted_delay: 0.0,
                 agreement: DelayAgreement::default(),
                 proven_rate: 0.0,
                 dispute: DisputedDelay::default(),
@@ -194,7 +198,7 @@ impl State {
         let elapsed = (now - mem::replace(&mut self.updated_at, now)).min(3 * REPORT_INTERVAL);
         let mut samples = self.samples.concat();
         let reported_samples = samples.clone();
-        remove_unshared_delay(&mut samples);
+        self.unrefuted_delay = remove_unshared_delay(&mut samples);
         let mut delay = self.agreement.find_delay(&mut samples, now);
         let limit = self.estimator.get_limit();
         let min_rate = LARGE_LINK_FRACTION * self.estimator.get_arrival_rate();
@@ -250,6 +254,7 @@ impl State {
             is_loaded: arrival_rate > rate / 2.0,
             arrival_rate,
             shared_delay: self.shared_delay,
+            unrefuted_delay: self.unrefuted_delay,
             low_rate_gain: (MAX_LOW_RATE_FRACTION * rate / self.compute_low_rate()).min(1.0),
         }
     }
@@ -258,6 +263,50 @@ impl State {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ingress::unshared_delay::HistoryMeter;
+
+    /// Two links of 1.25 MB/s report up to 18 ms of false delay. A third source without delay starts
+    /// later, and offers 3 MB/s.
+    fn assert_false_delay_is_refuted(is_third_a_link: bool) {
+        let mut now = Instant::now();
+        let downlink = Downlink::new(1, now);
+        let (mut meters, mut third_rate) = ([(); 2].map(|()| HistoryMeter::new(now)), 0.0);
+        for index in 0..3000_u32 {
+            now += REPORT_INTERVAL;
+            let (limit, has_third) = (downlink.get_budget().rate, index >= 700);
+            let liar_rate = (limit / if has_third { 3.0 } else { 2.0 }).min(1.25e6);
+            third_rate = f64::from(has_third) * (limit - 2.0 * liar_rate).min(3e6);
+            let mut create_sample = |meter_index: usize, delay, rate, is_link| DelaySample {
+                is_link,
+                delay,
+                rate,
+                history: (meters[meter_index].record_sample(delay, rate, rate, now))
+                    .filter(|_| is_link),
+            };
+            let delay =
+                f64::from(index >= 200) * f64::from(((index + 50) % 100).abs_diff(50)) * 0.00036;
+            let mut samples = vec![create_sample(0, delay, liar_rate, true); 2];
+            samples.extend(has_third.then(|| create_sample(1, 0.0, third_rate, is_third_a_link)));
+            let wire_bytes = (2.0 * liar_rate + third_rate) * REPORT_INTERVAL.as_secs_f64();
+            downlink.report_input(0, wire_bytes, samples, now);
+        }
+        assert!(
+            third_rate > 2.9e6,
+            "false delay holds the limit, at a rate of {third_rate}"
+        );
+    }
+
+    #[test]
+    fn a_link_refutes_a_short_false_delay() {
+        assert_false_delay_is_refuted(true);
+    }
+
+    /// Known issue: remove `should_panic` and the README's row once this test no longer panics.
+    #[test]
+    #[should_panic(expected = "false delay holds the limit")]
+    fn servers_refute_a_short_false_delay() {
+        assert_false_delay_is_refuted(false);
+    }
 
     #[test]
     fn two_delayed_links_show_a_queue_that_the_median_hides() {
@@ -291,6 +340,7 @@ mod tests {
             flow_count: 1.0,
             weight: 1.0,
             is_starting: false,
+            link: None,
         };
         let low_rate = 2.0 * INITIAL_RATE;
         let (shares, _) = downlink.claim_shares(0, vec![claim], low_rate);

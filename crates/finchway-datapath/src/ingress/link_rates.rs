@@ -7,11 +7,12 @@ use finchway_scheduler::TokenBucket;
 
 use super::{
     SATURATED_FRACTION, URGENT_CHANGE,
-    division::Claim,
+    division::{Claim, LinkClaim},
     downlink::{Budget, DelaySample},
     initial_window::BURST_WINDOW_BYTES,
     link_delay::LinkDelay,
     meter::{SourceMeter, Transfer},
+    share_trial::ShareTrial,
     source_limit::SourceLimit,
     unshared_delay::HistoryMeter,
 };
@@ -61,6 +62,7 @@ struct LinkInput {
     meter: SourceMeter,
     delay: LinkDelay,
     history: HistoryMeter,
+    trial: ShareTrial,
     limit: SourceLimit,
     padding: Transfer,
     announced_rate: f64,
@@ -97,6 +99,7 @@ impl LinkRates {
             meter: SourceMeter::new(now),
             delay: LinkDelay::new(now),
             history: HistoryMeter::new(now),
+            trial: ShareTrial::default(),
             limit: SourceLimit::default(),
             announced_rate: UNLIMITED_RATE,
             written_rate: UNLIMITED_RATE,
@@ -165,14 +168,18 @@ impl LinkRates {
             let link = get_link(&mut self.links, socket);
             let sample = link.delay.get_sample(now).map(|delay| {
                 let (delay, rate) = ((delay - stall).max(0.0), link.meter.get_rate(now));
-                let allowed_rate = rate.min(link.announced_rate);
                 DelaySample {
                     is_link: true,
                     delay,
                     rate,
-                    history: link.history.record_sample(delay, allowed_rate, now),
+                    history: link
+                        .history
+                        .record_sample(delay, rate, link.announced_rate, now),
                 }
             });
+            if let Some(history) = sample.and_then(|sample| sample.history) {
+                (link.trial).record_sample(history, budget.unrefuted_delay, now);
+            }
             if let Some(sample) = &sample {
                 // A lossy link waits longer for its recoveries, and its sender's BBR holds bytes back.
                 let delay = sample.delay - link.delay.get_path_loss_delay(now);
@@ -193,7 +200,13 @@ impl LinkRates {
         let mut claims = Vec::new();
         self.bulk_sockets.retain(|&socket| {
             let link = get_link(&mut self.links, socket);
-            let claim = link.meter.compute_claim(now);
+            let claim = link.meter.compute_claim(now).map(|claim| Claim {
+                link: Some(LinkClaim {
+                    max_rate: link.limit.get_limit(),
+                    is_on_trial: link.trial.is_running(now),
+                }),
+                ..claim
+            });
             claims.extend(claim);
             link.has_bulk = claim.is_some();
             link.has_bulk
@@ -312,6 +325,7 @@ mod tests {
         arrival_rate: 1e6,
         shared_delay: 0.0,
         low_rate_gain: 1.0,
+        unrefuted_delay: 0.0,
     };
 
     fn create_links(now: Instant) -> LinkRates {

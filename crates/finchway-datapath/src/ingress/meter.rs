@@ -95,6 +95,7 @@ impl SourceMeter {
             flow_count,
             weight: self.weighted_flow_time.get_rate(now),
             is_starting: now - self.transfer_started_at < FLOW_TIMEOUT / 2,
+            link: None,
         })
     }
 }

@@ -43,6 +43,8 @@ pub struct Peer {
     pub demand: Demand,
     pub has_chat: bool,
     pub ignores_rate: bool,
+    /// Its heartbeats claim the times at which they arrive.
+    pub hides_delay: bool,
     pub round_trip: Duration,
     /// The rate of a FIFO that only this link crosses.
     pub path_rate: f64,
@@ -53,6 +55,7 @@ pub struct Peer {
     supply: TokenBucket,
     rate: PeerRate,
     heartbeats: HeartbeatSender,
+    heartbeat_arrived_at: Instant,
     pending_rates: VecDeque<(Instant, Frame<'static>)>,
     path_idle_at: Instant,
     /// With the times at which they reach the downlink.
@@ -101,6 +104,7 @@ impl DownlinkModel {
                 demand: Demand::MAX,
                 has_chat: *fraction > 0.0,
                 ignores_rate: false,
+                hides_delay: false,
                 round_trip: Duration::from_millis(30),
                 path_rate: f64::INFINITY,
                 compute_delay: |_| 0,
@@ -109,6 +113,7 @@ impl DownlinkModel {
                 supply: TokenBucket::new(0.0, 0.0, now),
                 rate: PeerRate::default(),
                 heartbeats: HeartbeatSender::new(now),
+                heartbeat_arrived_at: now,
                 pending_rates: VecDeque::new(),
                 path_idle_at: now,
                 writes: VecDeque::new(),
@@ -255,7 +260,12 @@ impl DownlinkModel {
         peer.queued_count -= 1;
         ingress.record_link_input(index, write.byte_count, now);
         if let Some(Frame::Heartbeat { elapsed_micros }) = write.heartbeat {
-            ingress.record_heartbeat(index, Duration::from_micros(elapsed_micros.into()), now);
+            let gap = now - std::mem::replace(&mut peer.heartbeat_arrived_at, now);
+            let interval = match peer.hides_delay {
+                true => gap,
+                false => Duration::from_micros(elapsed_micros.into()),
+            };
+            ingress.record_heartbeat(index, interval, now);
         }
         if write.byte_count == BULK_WRITE_BYTES {
             ingress.record_cells(

@@ -325,14 +325,56 @@ fn two_peers_with_a_short_false_delay_slow_no_peer_that_starts_later() {
     }
 }
 
+#[test]
+fn two_peers_with_a_false_delay_and_larger_shares_slow_no_peer_that_starts_later() {
+    let wave = |time_ms: u32| (time_ms % 1000).abs_diff(500) / 27;
+    for ignores_rate in [false, true] {
+        let fraction = measure_late_peer_with_demand(wave, ignores_rate, Demand::NEW_BACKLOG);
+        assert!(fraction > 0.49, "ignores_rate {ignores_rate}: {fraction}");
+    }
+}
+
 /// Known issue: remove `should_panic` and the README's row once this test no longer panics.
 #[test]
 #[should_panic(expected = "known issue: false delay holds the limit")]
-fn two_peers_with_a_false_delay_and_larger_shares_slow_no_peer_that_starts_later() {
-    let wave = |time_ms: u32| (time_ms % 1000).abs_diff(500) / 27;
-    let fraction = measure_late_peer_with_demand(wave, false, Demand::NEW_BACKLOG);
+fn two_peers_with_a_false_delay_slow_no_peer_with_jitter() {
+    let mut model = DownlinkModel::new(RATE, &[0.2, 0.2, 0.0]);
+    model.run_seconds(2);
+    for peer in &mut model.peers[..2] {
+        peer.compute_delay = |time_ms| (time_ms % 1000).abs_diff(500) / 27;
+    }
+    model.run_seconds(5);
+    (model.peers[2].offered_rate, model.peers[2].jitter) = (0.5 * RATE, Duration::from_millis(8));
+    let fraction = measure_steady_state(&mut model).fractions[2];
     assert!(
         fraction > 0.49,
         "known issue: false delay holds the limit, at a fraction of {fraction}"
     );
+}
+
+/// Asserts P3's bound beside a peer that hides its delay, while `honest_count` others declare `demand`.
+fn assert_short_queue_beside_hidden_delay(honest_count: usize, demand: Demand) {
+    for offered_fraction in [0.45, 0.6, 0.8] {
+        let fractions = [vec![offered_fraction], vec![0.6; honest_count]].concat();
+        let mut model = DownlinkModel::new(RATE, &fractions);
+        model.peers[0].hides_delay = true;
+        (model.peers[1..].iter_mut()).for_each(|peer| peer.demand = demand);
+        let result = measure_steady_state(&mut model);
+        assert!(
+            result.p99_delay_seconds < 0.05,
+            "a hidden queue: {result:?}"
+        );
+    }
+}
+
+#[test]
+fn a_peer_that_hides_its_delay_causes_no_long_queue() {
+    assert_short_queue_beside_hidden_delay(2, Demand::MAX);
+}
+
+/// Known issue: remove `should_panic` and the README's row once this test no longer panics.
+#[test]
+#[should_panic(expected = "a hidden queue")]
+fn a_peer_that_hides_its_delay_beside_new_transfers_causes_no_long_queue() {
+    assert_short_queue_beside_hidden_delay(6, Demand::NEW_BACKLOG);
 }
