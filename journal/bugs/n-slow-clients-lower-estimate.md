@@ -1,4 +1,4 @@
-# Two slow clients made an idle guard delay or refuse others
+# Two slow clients made an idle guard refuse others, and still delay them
 
 **Found by** an independent model's test of [a fix that made it worse](n-slowed-relay-keeps-estimate.md). It is older than that fix.
 
@@ -7,23 +7,27 @@
 **Cause.** A queue on two links counted as the uplink's. Its rate then bounded `interactive_load`, and the pacer held the third client's chat among the slow clients' low-rate flows.
 
 **Fix.** A FIFO in the uplink delays writes to relays as much as the adjacent writes to clients. If at most eight clients have 90% of a queue's delay, it counts for admission only once such writes have confirmed it.
-If they refute it, low-rate flows and the floor may use twice the estimate. Bulk is paced as before. Nodes without clients are not affected.
+Pacing is as before. Nodes without clients are not affected.
 
-**First attempt.** It used the existing samples, and chat still gained 74 and 178 ms in two of five runs. Writes are timed every 2 kB, so beside downloads the small ones to relays had too few samples for up to 13 s.
+**First attempt.** It used the existing samples, and found no evidence in two of five runs. Writes are timed every 2 kB, so beside downloads the small ones to relays had too few samples for up to 13 s.
 After such a queue, one is now timed every 50 ms. Comparing departure times also failed: at 2 Mbit/s, the queue is shorter than the gap between samples, so a real FIFO was not confirmed in a simulation.
 
 | `slow-clients`, virtual time | Runs | With failed streams | Chat's added p99, ms | Longest gap, s |
 |---|--:|--:|--:|--:|
 | Before, Linux 6.1 | 5 | 4 | 96-257 | 0.67-1.32 |
-| After, both kernels | 10 | 0 | 1-12 | 0.81-1.01 |
+| With the part that we undid, both kernels | 22 | 0 | 1-18 | 0.78-1.16 |
+| **As kept**, both kernels | 16 | 0 | 6-224 | 0.81-1.71 |
 
-**Tests.** `few_slow_clients_limit_neither_admission_nor_low_rate_flows` fails without the fix, and `few_clients_that_fill_the_uplink_measure_it` guards the other side. The scenario must pass P3 without a failed stream.
+**A part that we undid** (f21692c). Once writes to relays had refuted a FIFO, low-rate flows and the floor could use twice the estimate. But a queue per flow refutes it too.
+An independent model's test filled a guard's 4 Mbit/s behind CAKE with downloads and bursts: chat gained 116 to 213 ms, against 55 to 89 before (once 237). That is plain use. Without this part, it gained 62 to 94 ms (3 runs).
 
-**Cost.** Behind fq_codel, a quiet link has no delay although the uplink is full. A guard with up to eight busy clients may then lack a capacity, as one with a single client did before, and low-rate overload queues in fq_codel.
-With 30 chats of three clients through such a guard of 2 Mbit/s, it admitted 19 to 22 instead of 18 to 20 (five runs each). Chat took seconds with both.
+**Tests.** `few_slow_clients_do_not_limit_admission` fails without the fix, and `few_clients_that_fill_the_uplink_measure_it` guards the other side. The scenario must pass without a failed stream.
+
+**Cost.** Behind fq_codel, a quiet link has no delay although the uplink is full. A guard with up to eight busy clients may then lack a capacity, as one with a single client did before.
+With 30 chats of three clients through such a guard of 2 Mbit/s, the first version admitted 19 to 22 instead of 18 to 20 (five runs each). Chat took seconds with both.
 
 **Open.** More than eight links whose downlinks fill together still count as the uplink, even from one address. Without that bound, every guard behind fq_codel would lose this evidence of its capacity.
 `many_clients_whose_downlinks_fill_together_do_not_limit_admission` is expected to fail. The downlink's rule, a witness of at least the same rate, would not help: a guard's links to relays carry little during downloads.
 By reading, two slow relays can mislead a middle in the same way.
 
-The remaining gaps are those of the slow clients' own downloads, beside feeds that fill their lines: over 1 s in 4 of 22 runs, and up to 1.16 s. The scenario's P4 stays an expected failure.
+The pacer still holds other clients' chat, so the scenario's P3 and P4 stay expected failures. Exempting only the undelayed links from it is untried.

@@ -238,21 +238,20 @@ impl Uplink {
     }
 
     fn update_rates(&self, state: &mut State, now: Instant) {
-        let (pacing_rate, urgent_rate, rate) = if self.kind == SchedulerKind::Paced {
+        let (pacing_rate, rate) = if self.kind == SchedulerKind::Paced {
             let charged_bytes = state.describe_pacer(now).charged_bytes;
             (
                 state
                     .controller
                     .update_pacing_rate(charged_bytes, state.lost_bytes, now),
-                state.controller.get_urgent_rate(),
                 state.controller.get_rate(),
             )
         } else {
             let rate = state.bandwidth_rate.unwrap_or(UNLIMITED_RATE);
-            (rate, rate, rate)
+            (rate, rate)
         };
         state.pacer.set_rate(pacing_rate, now);
-        state.pacer.record_estimate(urgent_rate, now);
+        state.pacer.record_estimate(rate, now);
         state.updated_at = now;
         self.rate.store(rate, Relaxed);
         let delay = state.controller.get_foreign_delay();

@@ -22,18 +22,10 @@ const LIFETIME: f64 = 10.0;
 /// Beside downloads, the writes to relays are too small for sampling by bytes.
 const RELAY_SAMPLE_INTERVAL: f64 = 0.05;
 
-/// Links to relays may have no sample in a queue, so the latest result applies until the next.
-#[derive(Debug, Default, PartialEq)]
-enum FifoEvidence {
-    #[default]
-    Missing,
-    Confirmed,
-    Refuted,
-}
-
 #[derive(Debug, Default)]
 pub(super) struct ClientQueueDetector {
-    evidence: FifoEvidence,
+    /// Links to relays may have no sample in a queue, so the latest result applies until the next.
+    is_fifo_confirmed: bool,
     /// Zero unless the latest queue was that of a few clients.
     expires_at: f64,
     next_sample_at: f64,
@@ -45,10 +37,10 @@ impl ClientQueueDetector {
         let (expected_delay, actual_delay) = sum_relay_delays(samples, base_delay);
         if actual_delay >= MIN_CONFIRMING_SHARE * expected_delay {
             if expected_delay >= MIN_CONFIRMING_DELAY {
-                self.evidence = FifoEvidence::Confirmed;
+                self.is_fifo_confirmed = true;
             }
         } else if expected_delay >= MIN_REFUTING_DELAY {
-            self.evidence = FifoEvidence::Refuted;
+            self.is_fifo_confirmed = false;
         }
         let has_few_clients = is_queue_of_few_clients(samples, base_delay);
         self.expires_at = if has_few_clients {
@@ -56,12 +48,7 @@ impl ClientQueueDetector {
         } else {
             0.0
         };
-        has_few_clients && self.evidence != FifoEvidence::Confirmed
-    }
-
-    /// Returns whether writes to relays have passed a recent queue of a few clients.
-    pub fn is_fifo_refuted(&self, time: f64) -> bool {
-        time < self.expires_at && self.evidence == FifoEvidence::Refuted
+        has_few_clients && !self.is_fifo_confirmed
     }
 
     /// Returns whether a write to a relay at `time` must be timed, however small it is.
