@@ -1,4 +1,4 @@
-# A distant router's reset still stalls sessions for over 1 s (open)
+# A distant router's reset stalled sessions for over 1 s
 
 **Found by** an independent model's test of [the fix for a router's reset](n-endpoint-reset-regressions.md).
 The longest round trip of a chat, at five flushes of the router's table each:
@@ -26,4 +26,4 @@ A blind reset still closes no link that answers. In one run of five flushes each
 A drop that shares its interval with a received segment stays discounted: a duplicate before a short cut has the same counters.
 Links with exits [now have the filter too](n-exit-address-taken.md), so by reading the stall also applies to an exit's router.
 
-**Test.** `first_reset_of_a_router_is_detected_at_the_next_timer`, expected to fail. It asserts the detection, not the length of the stall.
+**Fix.** The filter [is gone](n-unprivileged-relay.md), and with it this detection and its expected failure. The table's last column was measured without the filter; we have not repeated it.

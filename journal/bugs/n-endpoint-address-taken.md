@@ -37,3 +37,5 @@ An idle link that the endpoint's host has forgotten takes 2.75 s to fail, not on
 **Not changed.** A refusal at an exit's address still resets its streams at once. A moved exit must be listed again within 55 s to be of use, and in a public network updates take 30 s to 15 minutes.
 
 Two of the costs above were [reduced later](n-endpoint-reset-regressions.md). The exit's case has [its own entry](n-exit-address-taken.md).
+
+A [monitor connection](n-unprivileged-relay.md) has since replaced the filter and the closed link.

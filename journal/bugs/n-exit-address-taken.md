@@ -41,3 +41,5 @@ The second attempt is the first one, with remedies for both objections.
 - A connection without data for each link that an exit or endpoint closes.
 
 **What remains, by reading.** A firewall whose resets of established connections have the ACK flag still looks like a killed process. So does any, on a link that is older than the relay's exit role.
+
+A [monitor connection](n-unprivileged-relay.md) has since replaced the filter and the closed link.
