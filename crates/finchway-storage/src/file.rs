@@ -1,10 +1,11 @@
 //! Atomic file replacement, and the versioned JSON envelope of state files.
 
 use std::{
-    fs::{self, DirBuilder, File, Metadata, Permissions},
+    fs::{self, DirBuilder, File, Metadata},
     io::{self, ErrorKind, Write},
-    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown},
     path::Path,
+    process,
 };
 
 use serde::{
@@ -94,24 +95,32 @@ pub fn write_file(path: &Path, content: &[u8]) -> Result<(), StorageError> {
     replace_atomically(path, content).map_err(|cause| StorageError::from_io("write", path, cause))
 }
 
-/// Keeps the mode of an existing file, and its owner if this process may set that.
+/// Leaves a relative `path` relative, since the working directory's ancestors may be inaccessible.
 fn replace_atomically(path: &Path, content: &[u8]) -> io::Result<()> {
-    let directory_path = path.with_file_name(".");
-    let directory = File::open(&directory_path)?;
-    let mut file = tempfile::Builder::new()
-        .prefix(".")
-        .suffix(TEMPORARY_SUFFIX)
-        .permissions(Permissions::from_mode(PRIVATE_FILE_MODE))
-        .tempfile_in(directory_path)?;
+    let directory = File::open(path.with_file_name("."))?;
+    let name = path.file_name().unwrap_or_default().display();
+    let temporary_path =
+        path.with_file_name(format!(".{name}.{}{TEMPORARY_SUFFIX}", process::id()));
+    // A killed process may have had the same identifier.
+    let _ = fs::remove_file(&temporary_path);
+    write_replacement(&temporary_path, path, content)
+        .and_then(|()| fs::rename(&temporary_path, path))
+        .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
+    directory.sync_all()
+}
+
+/// Copies the mode of an existing file at `path`, and its owner if this process may set that.
+fn write_replacement(temporary_path: &Path, path: &Path, content: &[u8]) -> io::Result<()> {
+    let mut options = File::options();
+    options.write(true).create_new(true).mode(PRIVATE_FILE_MODE);
+    let mut file = options.open(temporary_path)?;
     if let Some(previous) = fs::symlink_metadata(path).ok().filter(Metadata::is_file) {
         let _ = fchown(&file, Some(previous.uid()), Some(previous.gid()));
-        file.as_file().set_permissions(previous.permissions())?;
+        file.set_permissions(previous.permissions())?;
     }
-    give_to_directory_owner(file.as_file(), path);
-    file.as_file_mut().write_all(content)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    directory.sync_all()
+    give_to_directory_owner(&file, path);
+    file.write_all(content)?;
+    file.sync_all()
 }
 
 /// Writes the state file at `path` without the daemon's lock, and waits for the disk.

@@ -204,3 +204,16 @@ fn assert_quota_survives_restarts(has_initial_quota: bool, has_spare_file: bool)
         !str::from_utf8(&names).unwrap().contains("quota.unsaved")
     });
 }
+
+#[test]
+fn relative_data_directory_needs_no_path_from_the_root() {
+    run_in_namespaces(|| {
+        let root = tempfile::tempdir().unwrap();
+        // The mount hides the working directory, as an ancestor without search permission does.
+        run_script(&format!(
+            "mkdir -p {0}/parent/node; cd {0}/parent/node; mount -t tmpfs disk {0}/parent
+             '{FINCHWAY}' keygen --data-directory data && test -s data/identity.key && umount {0}/parent",
+            root.path().display()
+        ));
+    });
+}
