@@ -12,4 +12,6 @@ Treating them as edits instead would put the dead addresses of every outdated fi
 **Tests.** `new_node_keeps_its_address_beside_that_of_a_successor_before_its_first_download` and a new assertion in `edited_address_loads_from_a_signed_file_but_not_from_a_draft` fail without the fixes.
 The reproduction passes with one authority and with three (one run each).
 
-**Cost.** A node that joins with an outdated unsigned file keeps its dead addresses as a fallback until the next successor, and its `network show` prints an edited file.
+**Cost.** A node that joins with an outdated unsigned file keeps its dead addresses as a fallback until the next successor.
+
+**A side effect.** Another model's test found that `network show` of such a node printed those addresses too, so `reload` rejected its output (2 of 2). `network show` and `network sign` now omit them, which the first test asserts, and the script's reloads succeed.

@@ -67,7 +67,8 @@ fn load_settings_and_origin(
     data_directory: &Path,
 ) -> Result<(DirectorySettings, Origin), StorageError> {
     let (chain, saved_origin) = (load_chain(data_directory)?, Origin::load(data_directory));
-    let origin = Origin::new(&configured_settings, saved_origin.as_ref(), &chain);
+    let origin = Origin::new(&configured_settings, saved_origin.as_ref(), &chain)
+        .without_initial_addresses();
     Ok((origin.apply_chain(configured_settings, &chain), origin))
 }
 

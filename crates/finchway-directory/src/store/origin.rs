@@ -151,6 +151,14 @@ impl Origin {
         }
     }
 
+    /// Initial addresses are this node's fallback, and may be retired, so no other node gets them.
+    pub fn without_initial_addresses(self) -> Self {
+        Self {
+            is_initial: false,
+            ..self
+        }
+    }
+
     pub fn is_edited(&self, identity: &Identity) -> bool {
         self.edited_authorities.contains(identity)
     }

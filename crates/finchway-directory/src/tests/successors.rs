@@ -223,6 +223,8 @@ fn new_node_keeps_its_address_beside_that_of_a_successor_before_its_first_downlo
     store.network.confirm_serial(1);
     let store = open_store(&move_to_port(3), &host);
     assert_eq!(list_ports(&store), [2, 3]);
+    let shown = crate::load_current_settings(move_to_port(3), host.data_directory.get_path());
+    assert_eq!(shown.unwrap().authorities, move_to_port(2).authorities);
     adopt_port(&store, 4);
     assert_eq!(list_ports(&store), [4]);
 }
