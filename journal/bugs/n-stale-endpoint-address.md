@@ -38,8 +38,11 @@ Test: `silent_old_address_delays_the_report_of_a_stop_by_under_two_seconds`, who
 If a stream to a server had cached the name, and the endpoint had never answered at that address, the exit did not ask again, and the old address stayed for minutes.
 
 **Fix.** It asks for these names too, but only a circuit can come of that. A failure is that of the cached addresses, and takes at least 1 s, whatever the lookup and the new addresses do.
-So a client without an endpoint at that name learns neither the lookup's duration nor whether the addresses have changed. An attempt that needs over 1 s leaves its link open for the next request.
+So a client without an endpoint at that name learns neither the lookup's duration nor whether the addresses have changed.
+
+Another model's test showed that a name server that takes 1 s then failed every request (13 of 13). After such a failure the exit now repeats the attempt in the background, and if the endpoint answers, later requests wait for the lookup.
+The script's five opens succeed, the first after 3.2 s. `slow_name_server_does_not_keep_the_old_address_that_a_stream_has_cached` covers it.
 
 **Tests.** `stream_before_the_update_of_a_dns_record_does_not_keep_the_old_address` runs real daemons. With the fix disabled no request succeeded in 30 s, and `padded_failure_is_independent_of_the_query_and_the_new_addresses` failed too.
 
-**Cost.** Such an exit reports an absent endpoint after 1 s instead of at once.
+**Cost.** Such an exit reports an absent endpoint after 1 s instead of at once, and makes a second lookup.

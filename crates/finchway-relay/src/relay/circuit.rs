@@ -18,7 +18,11 @@ use finchway_transport::{BuildError, Circuit, CircuitEvent, Pacing, PendingStrea
 use futures_util::TryFutureExt;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{exit::race_attempts, link_table::NextHop, state::RelayState};
+use super::{
+    exit::{Exit, race_attempts},
+    link_table::NextHop,
+    state::RelayState,
+};
 use crate::{
     admission::Holder,
     position,
@@ -248,7 +252,16 @@ impl RelayState {
             let create_hop =
                 |addresses| self.create_hop_at(addresses, identity, true, request, circuit);
             let result =
-                race_address_lists(addresses, current_addresses, is_padded, create_hop).await;
+                race_address_lists(addresses.clone(), current_addresses, is_padded, create_hop)
+                    .await;
+            if is_padded && matches!(result, Err(failure) if !is_conclusive(failure)) {
+                let (state, exit, host) = (self.clone(), exit.clone(), host.clone());
+                self.server.tasks.spawn_control(async move {
+                    state
+                        .find_moved_endpoint(&exit, (&host, port), identity, &addresses, circuit)
+                        .await;
+                });
+            }
             result.map_err(|failure| (failure, was_reached))
         };
         match exit
@@ -261,6 +274,31 @@ impl RelayState {
             }
             (result, _) => result.map_err(|(failure, _)| failure),
         }
+    }
+
+    /// Follows a padded failure, which may have cut a slow attempt short. If `identity` answers at
+    /// a new address of `host`, later requests for `cached_addresses` wait for such attempts.
+    async fn find_moved_endpoint(
+        self: &Arc<Self>,
+        exit: &Exit,
+        (host, port): (&str, u16),
+        identity: Identity,
+        cached_addresses: &[SocketAddr],
+        circuit: Holder,
+    ) -> Option<()> {
+        let _query_descriptor = self.server.admission.admit_destination(circuit).ok()?;
+        let listed_addresses = self.get_listed_addresses();
+        let mut addresses = exit
+            .query_current_addresses(host, port, &listed_addresses)
+            .await?;
+        addresses.retain(|address| !cached_addresses.contains(address));
+        let open_link = |address| {
+            self.get_or_open_link(NextHop::Endpoint(identity, address), address, circuit, true)
+        };
+        race_attempts(addresses, open_link).await.ok()?;
+        self.endpoint_history
+            .record_link(identity, *cached_addresses.first()?);
+        Some(())
     }
 
     fn open_exit_stream(&self, stream: PendingStream, circuit: Holder) {

@@ -428,6 +428,15 @@ fn report_known_delay(
 
 /// Answers each A query with 127.0.0.`last_octet`, and any other with `response_code`.
 fn serve_only_ipv4_queries(socket: UdpSocket, last_octet: &AtomicU8, response_code: u8) {
+    serve_delayed_ipv4_queries(socket, last_octet, response_code, Duration::ZERO);
+}
+
+fn serve_delayed_ipv4_queries(
+    socket: UdpSocket,
+    last_octet: &AtomicU8,
+    response_code: u8,
+    delay: Duration,
+) {
     let mut buffer = [0; 512];
     while let Ok((length, peer)) = socket.recv_from(&mut buffer) {
         let mut response = buffer[..length].to_vec();
@@ -438,7 +447,15 @@ fn serve_only_ipv4_queries(socket: UdpSocket, last_octet: &AtomicU8, response_co
             response.extend([0xc0, 12, 0, 1, 0, 1, 0, 0, 0, 60, 0, 4, 127, 0, 0]);
             response.push(last_octet.load(Relaxed));
         }
-        let _ = socket.send_to(&response, peer);
+        if delay.is_zero() {
+            let _ = socket.send_to(&response, peer);
+            continue;
+        }
+        let socket = socket.try_clone().unwrap();
+        thread::spawn(move || {
+            thread::sleep(delay);
+            socket.send_to(&response, peer)
+        });
     }
 }
 
@@ -503,20 +520,25 @@ fn session_resumes_before_the_cached_address_of_its_endpoint_expires() {
 
 #[test]
 fn request_before_the_update_of_a_dns_record_does_not_keep_the_old_address() {
-    assert_endpoint_is_reached_after_dns_update(false);
+    assert_endpoint_is_reached_after_dns_update(false, Duration::ZERO);
 }
 
 #[test]
 fn stream_before_the_update_of_a_dns_record_does_not_keep_the_old_address() {
-    assert_endpoint_is_reached_after_dns_update(true);
+    assert_endpoint_is_reached_after_dns_update(true, Duration::ZERO);
 }
 
-fn assert_endpoint_is_reached_after_dns_update(is_cached_by_stream: bool) {
+#[test]
+fn slow_name_server_does_not_keep_the_old_address_that_a_stream_has_cached() {
+    assert_endpoint_is_reached_after_dns_update(true, Duration::from_secs(1));
+}
+
+fn assert_endpoint_is_reached_after_dns_update(is_cached_by_stream: bool, answer_delay: Duration) {
     static LAST_OCTET: AtomicU8 = AtomicU8::new(2);
 
     run_in_namespaces(|| {
         let socket = UdpSocket::bind("127.0.0.1:53").unwrap();
-        thread::spawn(|| serve_only_ipv4_queries(socket, &LAST_OCTET, 0));
+        thread::spawn(move || serve_delayed_ipv4_queries(socket, &LAST_OCTET, 0, answer_delay));
         let testnet = Testnet::start_with_endpoint(start_echo_server());
         let endpoint = &testnet.manifest.endpoints[0];
         let (port, identity) = (endpoint.address.unwrap().port(), endpoint.identity);
