@@ -38,8 +38,17 @@ pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     })
 });
 
-/// An initiator that will authenticate a link offers this ALPN name too. No acceptor selects it.
-pub const RELAY_PROTOCOL_NAME: &[u8] = b"finchway-relay";
+/// An initiator that will authenticate a link also offers an ALPN name of this prefix and its identity.
+/// No acceptor selects it.
+const RELAY_NAME_PREFIX: &[u8] = b"finchway-relay";
+
+/// Returns the identity that an ALPN name claims. Only the handshake proves it.
+pub fn parse_relay_name(name: &[u8]) -> Option<Identity> {
+    name.strip_prefix(RELAY_NAME_PREFIX)?
+        .try_into()
+        .ok()
+        .map(Identity)
+}
 
 /// The protocol that a connection carries, negotiated with ALPN so that a relay needs one port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,7 +67,7 @@ impl Service {
     }
 
     /// The suffix is the version of the service's wire format.
-    pub fn as_protocol_name(self) -> &'static [u8] {
+    fn as_protocol_name(self) -> &'static [u8] {
         match self {
             Self::Link => b"finchway-link/3",
             Self::Directory => b"finchway-directory/2",
@@ -95,7 +104,9 @@ pub(crate) fn create_client_config_with_provider(
     identity: Identity,
     service: Service,
 ) -> ClientConfig {
-    let is_relay_link = service == Service::Link && own_key.has_certs();
+    let relay_name = (own_key.0.as_ref())
+        .filter(|_| service == Service::Link)
+        .map(|key| [RELAY_NAME_PREFIX, &key.cert[0][PUBLIC_KEY_PREFIX.len()..]].concat());
     let mut config = ClientConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has TLS 1.3 cipher suites")
@@ -103,7 +114,7 @@ pub(crate) fn create_client_config_with_provider(
         .with_custom_certificate_verifier(Arc::new(PinnedServerVerifier { identity }))
         .with_client_cert_resolver(own_key);
     config.alpn_protocols = vec![service.as_protocol_name().to_vec()];
-    (config.alpn_protocols).extend(is_relay_link.then(|| RELAY_PROTOCOL_NAME.to_vec()));
+    config.alpn_protocols.extend(relay_name);
     config.resumption = Resumption::disabled();
     config.enable_secret_extraction = true;
     config

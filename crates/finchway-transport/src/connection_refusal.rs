@@ -16,7 +16,7 @@ use tokio::net::TcpStream;
 /// Alert descriptions from here up are unassigned. The reason's index is added.
 const FIRST_DESCRIPTION: u8 = 224;
 
-/// Covers the 1,516 bytes that a node sends.
+/// Covers the 1,548 bytes that a node sends.
 const MAX_CLIENT_HELLO_BYTES: usize = 4096;
 
 #[derive(Debug, thiserror::Error)]

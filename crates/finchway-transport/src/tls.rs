@@ -6,7 +6,7 @@ mod stream;
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
-pub use finchway_datapath::tls_config::{RELAY_PROTOCOL_NAME, Service};
+pub use finchway_datapath::tls_config::{Service, parse_relay_name};
 use finchway_datapath::{
     tls::Handshake,
     tls_config::{OptionalClientKey, create_client_config, create_server_config, parse_identity},
@@ -71,14 +71,17 @@ impl Connector {
     }
 }
 
-/// Returns whether the ClientHello that waits in `socket` offers `protocol_name`, without reading it.
-pub async fn is_protocol_offered(socket: &TcpStream, protocol_name: &[u8]) -> io::Result<bool> {
+/// Returns whether the ClientHello that waits in `socket` offers an ALPN name that `is_accepted`, without reading it.
+pub async fn is_protocol_offered(
+    socket: &TcpStream,
+    is_accepted: impl FnMut(&[u8]) -> bool,
+) -> io::Result<bool> {
     let (mut bytes, mut acceptor) = (vec![0; 4096], rustls::server::Acceptor::default());
     let length = socket.peek(&mut bytes).await?;
     acceptor.read_tls(&mut &bytes[..length])?;
     Ok(acceptor.accept().ok().flatten().is_some_and(|accepted| {
         let mut names = accepted.client_hello().alpn().into_iter().flatten();
-        names.any(|name| name == protocol_name)
+        names.any(is_accepted)
     }))
 }
 

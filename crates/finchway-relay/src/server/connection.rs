@@ -18,7 +18,7 @@ use finchway_transport::{
     listener::{accept_connection, bind_listener},
     monitor_connection::{hold_connection, read_preamble},
     pending_handshakes::{PendingHandshake, PendingHandshakes, wait_for_client_hello},
-    tls::{Accepted, Acceptor, RELAY_PROTOCOL_NAME, Service, is_protocol_offered},
+    tls::{Accepted, Acceptor, Service, is_protocol_offered, parse_relay_name},
 };
 use itertools::Itertools;
 use rustix::net::sockopt::set_tcp_quickack;
@@ -182,11 +182,11 @@ struct ExcessConnection {
     authority_slots: Option<Arc<Semaphore>>,
 }
 
-/// Returns whether a ClientHello that offers `protocol_name` arrives within [`MIN_EVICTION_AGE`].
-async fn wait_for_protocol(socket: &TcpStream, protocol_name: &[u8]) -> bool {
+/// Returns whether a ClientHello with an ALPN name that `is_accepted` arrives within [`MIN_EVICTION_AGE`].
+async fn wait_for_protocol(socket: &TcpStream, is_accepted: impl FnMut(&[u8]) -> bool) -> bool {
     let is_offered = async {
         wait_for_client_hello(socket).await?;
-        is_protocol_offered(socket, protocol_name).await
+        is_protocol_offered(socket, is_accepted).await
     };
     matches!(timeout(MIN_EVICTION_AGE, is_offered).await, Ok(Ok(true)))
 }
@@ -245,7 +245,7 @@ impl Handshaker {
     }
 
     /// Serves only a link of a listed relay, which other programs at its `address` must not lock out.
-    /// A client offers no [`RELAY_PROTOCOL_NAME`], and so gets its refusal before the handshake.
+    /// A refusal must precede the handshake, so it depends on the identity that the ClientHello claims.
     async fn serve_relay(
         self: Arc<Self>,
         hop: Arc<impl Hop>,
@@ -255,9 +255,20 @@ impl Handshaker {
         mut handshake: PendingHandshake<Holder>,
     ) {
         let server = hop.get_server();
+        let admit_relay = |identity| {
+            let admit = || {
+                server
+                    .admission
+                    .admit_connection(Holder::from_identity(&identity))
+                    .ok()
+            };
+            hop.is_listed_relay(&identity).then(admit)?
+        };
+        // An unproven claim keeps none of that relay's leases.
+        let has_room = |name: &[u8]| parse_relay_name(name).and_then(admit_relay).is_some();
         let is_relay = async {
             let result = handshake.receive_client_hello(&excess.socket).await;
-            result.is_some() && wait_for_protocol(&excess.socket, RELAY_PROTOCOL_NAME).await
+            result.is_some() && wait_for_protocol(&excess.socket, has_room).await
         };
         if timeout(MIN_EVICTION_AGE, is_relay).await != Ok(true) {
             drop(leases);
@@ -268,10 +279,7 @@ impl Handshaker {
         drop(leases);
         if let Ok(Some(Ok(connection))) = result
             && connection.service == Service::Link
-            && let Some(identity) = connection.peer_identity
-            && hop.is_listed_relay(&identity)
-            && let Ok(leases) =
-                (server.admission).admit_connection(Holder::from_identity(&identity))
+            && let Some(leases) = connection.peer_identity.and_then(admit_relay)
         {
             (server.tasks).spawn_control(hop.clone().serve_link(connection, address, leases));
         } else {
@@ -298,7 +306,9 @@ impl Handshaker {
         reason: RefusalReason,
         _slot: OwnedSemaphorePermit,
     ) {
-        if !wait_for_protocol(&socket, Service::Directory.as_protocol_name()).await {
+        let is_directory =
+            |name: &[u8]| Service::from_protocol_name(name) == Some(Service::Directory);
+        if !wait_for_protocol(&socket, is_directory).await {
             reject_connection(hop.get_server(), socket, reason);
         } else if let Ok(Ok(connection)) =
             timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket)).await

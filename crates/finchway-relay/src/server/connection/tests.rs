@@ -86,16 +86,16 @@ async fn only_a_listed_relay_opens_links_beyond_the_limit_of_its_address() {
         links.push(open_link(None).await.unwrap());
     }
 
-    let error = open_link(None).await.unwrap_err();
-    let refusal = error.get_ref().and_then(|cause| cause.downcast_ref());
-    assert!(
-        matches!(refusal, Some(ConnectionRefusal(RefusalReason::PeerShare))),
-        "{error}"
-    );
-    open_link(Some(&unlisted_key)).await.unwrap_err();
     for _ in 0..4 {
         let result = open_link(Some(&listed_key)).await;
         links.push(result.expect("the relay's address is locked out"));
     }
-    open_link(Some(&listed_key)).await.unwrap_err();
+    for key in [None, Some(&unlisted_key), Some(&listed_key)] {
+        let error = open_link(key).await.unwrap_err();
+        let refusal = error.get_ref().and_then(|cause| cause.downcast_ref());
+        assert!(
+            matches!(refusal, Some(ConnectionRefusal(RefusalReason::PeerShare))),
+            "{error}"
+        );
+    }
 }
