@@ -77,6 +77,11 @@ pub trait Hop: Send + Sync + 'static {
         false
     }
 
+    /// Returns whether a resume can have a stream here, and so may exceed the node's capacity.
+    fn may_hold_streams(&self) -> bool {
+        true
+    }
+
     fn is_authority_address(&self, _address: IpAddr) -> bool {
         false
     }

@@ -161,6 +161,10 @@ impl Hop for RelayState {
 
     const HAS_RELAY_LIST: bool = true;
 
+    fn may_hold_streams(&self) -> bool {
+        self.settings.read().roles.exit || self.server.has_streams()
+    }
+
     fn is_listed_relay(&self, identity: &Identity) -> bool {
         self.known_relays.get_addresses(identity).is_some()
     }

@@ -111,7 +111,8 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
         let leases = match result {
             Err(reason)
                 if request.purpose == CircuitPurpose::Resume
-                    && request.position >= position::EXIT =>
+                    && request.position >= position::EXIT
+                    && hop.may_hold_streams() =>
             {
                 server
                     .admission

@@ -207,6 +207,30 @@ async fn a_full_exit_admits_circuits_only_for_resuming_its_streams() {
 }
 
 #[tokio::test]
+async fn resumes_stay_within_max_circuits_at_a_relay_that_can_hold_no_stream() {
+    let mut network = Network::start().await;
+    let relay = network.relays[2].get_record();
+    network.relays[2].reload_with(|settings| {
+        (settings.roles.exit, settings.roles.middle) = (false, true);
+        settings.max_circuits = Some(5);
+    });
+    let mut circuits = Vec::new();
+    for _ in 0..10 {
+        let mut circuit = network.build_circuit(2).await;
+        let extend = circuit.extend_to(
+            relay.addresses[0],
+            relay.identity,
+            &relay.onion_key,
+            CircuitPurpose::Resume,
+        );
+        if run_with_timeout(extend).await.is_ok() {
+            circuits.push(circuit);
+        }
+    }
+    assert_eq!(circuits.len(), 5);
+}
+
+#[tokio::test]
 async fn idle_circuits_beyond_the_delivered_rate_cause_a_finite_uplink_test() {
     let network = Network::start().await;
     let (mut link, _) = open_raw_link(&network, 1).await;
