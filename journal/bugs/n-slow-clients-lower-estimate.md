@@ -19,7 +19,8 @@ After such a queue, one is now timed every 50 ms. Comparing departure times also
 | **As kept**, both kernels | 16 | 0 | 6-224 | 0.81-1.71 |
 
 **A part that we undid** (f21692c). Once writes to relays had refuted a FIFO, low-rate flows and the floor could use twice the estimate. But a queue per flow refutes it too.
-An independent model's test filled a guard's 4 Mbit/s behind CAKE with downloads and bursts: chat gained 116 to 213 ms, against 55 to 89 before (once 237). That is plain use. Without this part, it gained 62 to 94 ms (3 runs).
+An independent model's test filled a guard's 4 Mbit/s behind CAKE with downloads and bursts: chat gained 116 to 213 ms, against 55 to 89 before (once 237). That is plain use. Without this part, it gained 62 to 94 ms on three of those seeds.
+That scenario varies widely. Five other seeds gave a median of 148 ms against 71 before. In 15 more, chat's p99 had a median of 164 ms (116-332) against 140 (109-272), and 153 without the added samples. So a smaller cost may remain.
 
 **Tests.** `few_slow_clients_do_not_limit_admission` fails without the fix, and `few_clients_that_fill_the_uplink_measure_it` guards the other side. The scenario must pass without a failed stream.
 

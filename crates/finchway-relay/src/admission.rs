@@ -487,7 +487,7 @@ impl Admission {
     }
 
     pub fn get_status(&self) -> AdmissionStatus {
-        let resources = self.get_resources();
+        let resources = self.get_resources().apply_purpose(CircuitPurpose::Normal);
         let (circuit_capacity, reason) = resources.compute_circuit_capacity();
         let (normal_capacity, _) =
             self.compute_capacity(&resources, CircuitPurpose::Normal, position::GUARD);

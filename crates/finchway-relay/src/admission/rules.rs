@@ -21,6 +21,9 @@ const MIN_ASSUMED_RATE: u64 = 1_250_000;
 /// Priority cannot shorten a queue that low-rate circuits form among themselves.
 const MAX_INTERACTIVE_PERCENT: u64 = 70;
 
+/// A full uplink that carries less than this share of its capacity has slowed. The capacity follows only gradually.
+const OUTDATED_CAPACITY_PERCENT: u64 = 70;
+
 /// A cell waits for about one event loop iteration to be read and for another to be written.
 const MAX_EVENT_LOOP_LAG: Duration = Duration::from_millis(25);
 
@@ -55,9 +58,14 @@ pub struct Resources {
 
 impl Resources {
     /// Exempts resumes and standbys from `saturated_rate`. Their streams have been admitted, and the
-    /// backlog of their fault may be what fills the uplink.
+    /// backlog of their fault may be what fills the uplink. For other circuits, it replaces a capacity far above it.
     pub fn apply_purpose(mut self, purpose: CircuitPurpose) -> Self {
         self.saturated_rate = (self.saturated_rate).filter(|_| purpose == CircuitPurpose::Normal);
+        if let (Some(rate), Some(capacity)) = (self.saturated_rate, &mut self.load.uplink_capacity)
+            && rate < *capacity / 100 * OUTDATED_CAPACITY_PERCENT
+        {
+            *capacity = rate;
+        }
         self
     }
 
@@ -279,6 +287,21 @@ mod tests {
         ]
         .map(|purpose| resources.apply_purpose(purpose).find_overload().is_some());
         assert_eq!(is_refused, [true, false, false]);
+    }
+
+    #[test]
+    fn uplink_that_has_slowed_limits_the_number_of_new_circuits_only() {
+        let mut resources = IDLE;
+        resources.load.uplink_capacity = Some(3_584_000);
+        for (rate, purpose, expected_count) in [
+            (358_400, CircuitPurpose::Normal, 100),
+            (358_400, CircuitPurpose::Resume, 1000),
+            (3_000_000, CircuitPurpose::Normal, 1000),
+        ] {
+            resources.saturated_rate = Some(rate);
+            let (count, _) = resources.apply_purpose(purpose).compute_circuit_capacity();
+            assert_eq!(count, expected_count);
+        }
     }
 
     #[test]
