@@ -17,12 +17,26 @@ const PREAMBLE: [u8; 4] = [0, 0, 0, 3];
 
 /// Probes keep the NAT mapping of an idle connection, and find a peer that has rebooted.
 pub const KEEPALIVE_IDLE_TIME: Duration = Duration::from_mins(2);
+/// The initiator's, for routers that expire a mapping after 30 s.
+const PROBE_INTERVAL: Duration = Duration::from_secs(20);
+/// The lowest `TCP_KEEPIDLE`. A connection that has been idle for longer sends a probe at once.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Makes `socket` a monitor connection. Returns `Ok` at the peer's FIN, and fails on a reset, a
 /// timeout or a refusal.
-pub async fn wait_for_peer_exit(mut socket: TcpStream) -> io::Result<()> {
+///
+/// A probe follows `link_closure`. It restores a lost NAT mapping for the FIN's retransmission. And
+/// a firewall answers it with a reset, so that the FIN of a TCP proxy's idle timeout is not read.
+pub async fn wait_for_peer_exit(
+    mut socket: TcpStream,
+    link_closure: impl Future,
+) -> io::Result<()> {
     socket.write_all(&PREAMBLE).await?;
-    wait_for_fin(&mut socket).await
+    tokio::select! {
+        biased;
+        result = wait_for_fin(&mut socket, PROBE_INTERVAL) => result,
+        _ = link_closure => wait_for_fin(&mut socket, MIN_PROBE_INTERVAL).await,
+    }
 }
 
 /// Consumes the preamble of a monitor connection, if that is the input of `socket`.
@@ -34,16 +48,18 @@ pub fn read_preamble(socket: &TcpStream) -> bool {
 /// Keeps an accepted monitor connection open until its peer closes it or `eviction` completes.
 pub async fn hold_connection(mut socket: TcpStream, eviction: impl Future) {
     tokio::select! {
-        _ = wait_for_fin(&mut socket) => {}
+        _ = wait_for_fin(&mut socket, KEEPALIVE_IDLE_TIME) => {}
         _ = eviction => {}
     }
     // A FIN would report the end of this process.
     let _ = SockRef::from(&socket).set_linger(Some(Duration::ZERO));
 }
 
-async fn wait_for_fin(socket: &mut TcpStream) -> io::Result<()> {
-    SockRef::from(&*socket)
-        .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME))?;
+async fn wait_for_fin(socket: &mut TcpStream, probe_interval: Duration) -> io::Result<()> {
+    let keepalive = TcpKeepalive::new()
+        .with_time(probe_interval)
+        .with_interval(probe_interval);
+    SockRef::from(&*socket).set_tcp_keepalive(&keepalive)?;
     match socket.read(&mut [0]).await? {
         0 => Ok(()),
         _ => Err(io::ErrorKind::InvalidData.into()),
@@ -63,7 +79,7 @@ mod tests {
     async fn accept_monitor_connection() -> (TcpStream, JoinHandle<io::Result<()>>) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let initiator = TcpStream::connect(listener.local_addr().unwrap()).await;
-        let task = tokio::spawn(wait_for_peer_exit(initiator.unwrap()));
+        let task = tokio::spawn(wait_for_peer_exit(initiator.unwrap(), pending::<()>()));
         let (socket, _) = listener.accept().await.unwrap();
         wait_for_client_hello(&socket).await.unwrap_err();
         assert!(read_preamble(&socket));

@@ -292,7 +292,7 @@ impl RelayState {
             let mut retry_delay = MIN_MONITOR_RETRY_DELAY;
             while !link.is_closed() {
                 let start_time = Instant::now();
-                self.detect_stop(next_hop, address).await;
+                self.detect_stop(next_hop, address, &link).await;
                 if start_time.elapsed() > retry_delay {
                     retry_delay = MIN_MONITOR_RETRY_DELAY;
                 }
@@ -307,10 +307,11 @@ impl RelayState {
     }
 
     /// Returns when one monitor connection has ended.
-    async fn detect_stop(&self, next_hop: NextHop, address: SocketAddr) -> Option<()> {
+    async fn detect_stop(&self, next_hop: NextHop, address: SocketAddr, link: &Link) -> Option<()> {
         let _descriptor = self.server.admission.admit_monitor_connection()?;
         let connect = || timeout(CONNECT_TIMEOUT, self.connect_socket(next_hop, address));
-        wait_for_peer_exit(connect().await.ok()?.ok()?).await.ok()?;
+        let socket = connect().await.ok()?.ok()?;
+        wait_for_peer_exit(socket, link.wait_closed()).await.ok()?;
         (self.stop_history).record_stop(next_hop, address, Instant::now());
         sleep(PORT_CHECK_DELAY).await;
         // A TCP proxy before a running node closes idle connections too, but its port stays open.

@@ -2,8 +2,8 @@
 
 use std::{
     fs,
-    io::{ErrorKind, Read, Write},
-    net::TcpStream,
+    io::{self, ErrorKind, Read, Write},
+    net::{Shutdown, TcpStream},
     sync::mpsc,
     thread,
     time::{Duration, Instant},
@@ -164,6 +164,83 @@ fn stream_survives_while_another_host_refuses_connections_at_the_address_of_its_
 #[test]
 fn stream_survives_while_another_host_refuses_connections_at_the_address_of_its_former_exit() {
     assert_survives_refusals_at_exit(true);
+}
+
+/// Runs `inject_fault` with the port of a TCP proxy before the endpoint, and a function that closes
+/// the proxy's connections. The fault must make that port refuse connections by the table `fault`.
+fn survives_fault_of_tcp_proxy(inject_fault: impl FnOnce(&Testnet, u16, &dyn Fn())) -> bool {
+    let testnet = Testnet::start_with_endpoint(start_echo_server());
+    let endpoint = &testnet.manifest.endpoints[0];
+    let (address, identity) = (endpoint.address.unwrap(), endpoint.identity);
+    let (sender, receiver) = mpsc::channel();
+    let proxy = start_tcp_server(move |incoming| {
+        let outgoing = TcpStream::connect(address).unwrap();
+        let _ = sender.send(incoming.try_clone().unwrap());
+        thread::scope(|scope| {
+            scope.spawn(|| io::copy(&mut &incoming, &mut &outgoing));
+            let _ = io::copy(&mut &outgoing, &mut &incoming);
+        });
+    });
+    let entry = format!("hostname = 'a.finch', address = '{proxy}', identity = '{identity}'");
+    reload_config(
+        &testnet.manifest.clients[0],
+        &format!("endpoints = [{{ {entry} }}]"),
+        0,
+    );
+    let mut stream = testnet.open_stream("a.finch:1");
+    assert_echoes(&stream, b"open");
+    inject_fault(&testnet, proxy.port(), &|| {
+        for socket in receiver.try_iter() {
+            let _ = socket.shutdown(Shutdown::Write);
+        }
+    });
+    // Twice the time after which the only exit's refusals count.
+    thread::sleep(Duration::from_secs(4));
+    run_script("nft delete table ip fault");
+    stream.write_all(b"?").is_ok() && stream.read_exact(&mut [0]).is_ok()
+}
+
+fn reject_with_resets(condition: &str) {
+    run_script(&format!(
+        "nft 'table ip fault {{ chain input {{ type filter hook input priority 0; \
+         {condition} reject with tcp reset; }}; }}'"
+    ));
+}
+
+#[test]
+fn session_survives_the_idle_timeout_of_a_tcp_proxy_behind_a_rejecting_firewall() {
+    run_in_namespaces(|| {
+        assert!(survives_fault_of_tcp_proxy(
+            |testnet, port, close_connections| {
+                reject_with_resets(&format!("tcp dport {port}"));
+                wait_for_teardown(testnet);
+                // A monitor connection without a probe would stay open for 5 s.
+                thread::sleep(Duration::from_secs(3));
+                close_connections();
+            }
+        ));
+    });
+}
+
+/// A known issue. See `journal/bugs/n-monitor-connection-regressions.md`.
+#[test]
+#[ignore = "slow: run by .ci/run"]
+fn session_survives_a_restart_of_the_tcp_proxy_before_its_endpoint() {
+    run_in_namespaces(|| {
+        let has_survived = survives_fault_of_tcp_proxy(|testnet, port, close_connections| {
+            reject_with_resets(&format!("tcp dport {port} tcp flags syn"));
+            close_connections();
+            // A busy host may need longer for the reset.
+            let deadline = Instant::now() + TIMEOUT / 3;
+            while Instant::now() < deadline && testnet.fetch_client_status().latest_error.is_none()
+            {
+                thread::sleep(Duration::from_millis(100));
+            }
+        });
+        // `should_panic` cannot mark a test that runs in a child process.
+        let result = std::panic::catch_unwind(|| assert!(has_survived, "the session was reset"));
+        result.expect_err("the known bug is gone; make this an ordinary test");
+    });
 }
 
 fn remove_exit_role(exit: &ManifestEntry, middle: &ManifestEntry) {
