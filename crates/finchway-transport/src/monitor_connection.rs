@@ -48,11 +48,13 @@ pub fn read_preamble(socket: &TcpStream) -> bool {
 /// Keeps an accepted monitor connection open until its peer closes it or `eviction` completes.
 pub async fn hold_connection(mut socket: TcpStream, eviction: impl Future) {
     tokio::select! {
+        // A read also fails when the runtime shuts down, and then the peer must get the FIN.
         _ = wait_for_fin(&mut socket, KEEPALIVE_IDLE_TIME) => {}
-        _ = eviction => {}
+        _ = eviction => {
+            // A FIN would report the end of this process.
+            let _ = SockRef::from(&socket).set_linger(Some(Duration::ZERO));
+        }
     }
-    // A FIN would report the end of this process.
-    let _ = SockRef::from(&socket).set_linger(Some(Duration::ZERO));
 }
 
 async fn wait_for_fin(socket: &mut TcpStream, probe_interval: Duration) -> io::Result<()> {
@@ -93,6 +95,18 @@ mod tests {
         tokio::task::yield_now().await;
         holder.abort();
         task.await.unwrap().unwrap();
+    }
+
+    #[test]
+    fn shutdown_of_the_runtime_that_owns_the_socket_sends_a_fin() {
+        let create_runtime = || tokio::runtime::Runtime::new().unwrap();
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut initiator = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (socket, _) = listener.accept().unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let socket = create_runtime().block_on(async { TcpStream::from_std(socket).unwrap() });
+        create_runtime().block_on(hold_connection(socket, pending::<()>()));
+        assert_eq!(io::Read::read(&mut initiator, &mut [0]).unwrap(), 0);
     }
 
     #[tokio::test]
