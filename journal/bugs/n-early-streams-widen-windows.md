@@ -15,8 +15,11 @@ We had swept only the client's scenarios for that commit, although the same had 
 | Finished builds wait for the held ones | 1 of 12 | 3 of 12 | |
 | **The same, unless the uplink is slow** | 0 of 10, and 1 of 10 on Linux 6.1 | 2 of 36 | Kept |
 
+That version always waited for the measurement's end. An independent model's test showed that six requests on an idle, fast network then took 0.3 s instead of 30 ms.
+A build now waits only while others are held, and then for its own duration. That script's slowest request took 46 ms; `wake-all:symmetric-4` failed 0 of 16 runs, and `slow-client-uplink` 1 of 16 (both kernels).
+
 **Test.** `build_that_finishes_during_a_measurement_waits_for_the_held_builds` uses the new function, so it could not run before. Only the scenario, which is still an expected failure, covers its caller.
 
-**Cost.** In a burst of over six builds, the first streams open up to 0.6 s later, at most once in 10 s. Resumes are exempt.
+**Cost.** In a burst of over six builds on a long path, the first streams open up to 0.6 s later, at most once in 10 s. Resumes are exempt.
 
 **Open.** Users who arrive one by one still get those windows.

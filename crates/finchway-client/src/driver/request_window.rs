@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
-    time::{Instant, sleep, sleep_until, timeout_at},
+    time::{Instant, sleep, timeout_at},
 };
 
 use super::message::detect_stall;
@@ -86,8 +86,13 @@ impl RequestWindow {
     pub async fn wait_for_held_builds(&self, extension_start_time: Instant) {
         let end_time =
             (*self.measurement_start_time.lock()).map(|time| time + MEASUREMENT_DURATION);
-        if let Some(end_time) = end_time.filter(|&time| time > Instant::now()) {
-            sleep_until(end_time + extension_start_time.elapsed().min(MEASUREMENT_DURATION)).await;
+        if let Some(end_time) = end_time.filter(|&time| time > Instant::now())
+            && self.extension_queue.available_permits() == 0
+        {
+            let duration = extension_start_time.elapsed().min(MEASUREMENT_DURATION);
+            // The queue is fair, so every held build has started by then.
+            drop(timeout_at(end_time, self.extension_queue.acquire()).await);
+            sleep(duration).await;
         }
     }
 
@@ -179,7 +184,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn build_that_finishes_during_a_measurement_waits_for_the_held_builds() {
         for (build_count, extension_ms, expected_ms) in
-            [(6, 100, 100), (7, 100, 400), (7, 350, 350)]
+            [(6, 100, 100), (7, 5, 10), (30, 200, 400), (7, 350, 350)]
         {
             let (window, start_time) = (Arc::new(RequestWindow::new()), Instant::now());
             let mut builds = JoinSet::new();
