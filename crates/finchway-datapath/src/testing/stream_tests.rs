@@ -444,6 +444,23 @@ fn endpoint_keeps_a_complete_reply_for_an_absent_client() {
 }
 
 #[test]
+fn far_end_keeps_a_confirmed_silent_stream_for_an_absent_client() {
+    let mut case = Case::new(&mut Choices(&[]));
+    let exit = case.network.nodes[EXIT].shared.clone();
+    exit.set_resume_timeout(DEFAULT_RESUME_TIMEOUT);
+    case.client.open_stream(&mut case.network, EXIT, (100, 100));
+    (
+        case.network.server_write_limit,
+        get_application(&mut case).write_limit,
+    ) = (0, 0);
+    case.run_until(|case| !case.network.servers.is_empty());
+    run_in_steps(&mut case, SECOND / 10);
+    case.network.nodes[CLIENT].is_paused = true;
+    run_for(&mut case, 70 * SECOND);
+    assert_eq!(exit.get_load().stream_count, 1);
+}
+
+#[test]
 fn idle_client_wakes_only_for_the_heartbeats_of_its_two_guards() {
     let mut case = open_idle_stream(EXIT, 2, (200, 200));
     run_in_steps(&mut case, 20 * SECOND);

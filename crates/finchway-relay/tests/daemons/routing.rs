@@ -1,16 +1,18 @@
 //! Who may use a relay in which position, and where a circuit or stream may go from there.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use finchway_directory::{ExitPolicy, RelayRecord, Roles};
 use finchway_protocol::{
     frame::{CircuitPurpose, CreateRequest},
     handshake::Initiator,
-    identity::IdentityKey,
+    identity::{Identity, IdentityKey},
     reason::{ExtendFailure, RefusalReason, ResetReason},
 };
-use finchway_storage::load_or_create_identity_key;
+use finchway_relay::{Relay, RelaySettings};
+use finchway_storage::{DataDirectory, load_or_create_identity_key};
 use finchway_transport::{BuildError, connection_refusal::refuse_connection, tls::Acceptor};
+use serde::Serialize;
 use tokio::{
     io::copy_bidirectional,
     net::{TcpListener, TcpStream},
@@ -419,4 +421,71 @@ async fn a_middle_serves_as_a_detour_to_a_listed_exit_and_to_nothing_else() {
         .unwrap();
     let stream = network.client.open_stream(&circuit, network.echo_address);
     stream.await.unwrap().check_echo(100_000).await;
+}
+
+#[tokio::test]
+async fn a_detour_extends_to_an_exit_whose_grace_period_has_ended() {
+    /// An entry of a relay's `delisted-relays.json`.
+    #[derive(Serialize)]
+    struct SavedRelay {
+        identity: Identity,
+        addresses: [std::net::SocketAddr; 1],
+        expires_at: SystemTime,
+        is_former: bool,
+    }
+
+    let mut network = Network::start().await;
+    // The authority does not list this exit, because nothing listens at its advertised address.
+    let [(_listen_socket, listen), (_advertised_socket, advertised)] =
+        [(); 2].map(|()| reserve_address());
+    let settings = RelaySettings {
+        listen: vec![listen],
+        advertised_addresses: vec![advertised],
+        ..network.relays[2].settings.clone()
+    };
+    let data_directory = DataDirectory::open(network.directory.path().join("former")).unwrap();
+    let key = data_directory.load_or_create_identity_key().unwrap();
+    let exit = Relay::start(settings, data_directory.into(), &mut Default::default())
+        .await
+        .unwrap();
+
+    let detour = &mut network.relays[0];
+    detour.stop_daemon().await;
+    let saved_relays = [SavedRelay {
+        identity: key.get_identity(),
+        addresses: [listen],
+        expires_at: SystemTime::now() + Duration::from_hours(24),
+        is_former: true,
+    }];
+    (detour.data_directory)
+        .save_state("delisted-relays.json", 1, &saved_relays)
+        .unwrap();
+    detour.settings.roles.middle = true;
+    detour.start_daemon().await;
+    let has_full_view = |relay: &Relay| relay.get_status().publisher.directory.relay_count == 3;
+    wait_until(|| has_full_view(detour.get_daemon()) && has_full_view(&exit)).await;
+
+    let record = detour.get_record();
+    let exit_key = exit.get_publisher().get_onion_keys()[0].get_public_key();
+    let mut circuit = network.build_circuit(2).await;
+    for (address, identity, onion_key, purpose) in [
+        (
+            record.addresses[0],
+            record.identity,
+            &record.onion_key,
+            CircuitPurpose::Detour,
+        ),
+        (
+            listen,
+            key.get_identity(),
+            &exit_key,
+            CircuitPurpose::Resume,
+        ),
+    ] {
+        run_with_timeout(circuit.extend_to(address, identity, onion_key, purpose))
+            .await
+            .unwrap();
+    }
+    let stream = network.client.open_stream(&circuit, network.echo_address);
+    stream.await.unwrap().check_echo(5000).await;
 }
