@@ -102,10 +102,70 @@ The idle p99 includes the daemons' start, which makes some of these negative. In
 
 **Tests.** `two_peers_with_a_false_delay_and_larger_shares_slow_no_peer_that_starts_later` fails without the first fix. It and `a_peer_that_hides_its_delay_causes_no_long_queue` fail without the other two.
 
+## Attempts with servers as witnesses
+
+A server's delay is measured against its handshake, so a server can hide a queue. In the best attempt, servers refuted a link's delay only while its present and its mean delay were both under 20 ms.
+Their rate as a witness was that of their mean bulk stream, because a queue per flow delays each stream by its own rate.
+
+The model has no servers. For these figures, we merged some of its peers into one sample per worker, with their total rate and the lower quartile of their delays, as for servers.
+That favours the attempt: real servers give a sample only after two refills in 30 ms, which a single distant server never does. No real daemon has been made to lie.
+
+| The fraction of their offer that servers get | Before | After |
+|---|--:|--:|
+| One server, against 0-18 ms, 0-6 ms, and 18 ms for 0.15 s | 0.20, 0.63, 0.80 | 1.00, 1.00, 1.00 |
+| The same, if the liars have larger shares | 0.58, 0.15, 0.77 | 1.00, 0.15, 1.00 |
+| One server with 2 ms of jitter | 0.46, 0.54, 0.82 | 1.00, 0.54, 0.82 |
+| Two servers, if the liars have larger shares | 0.28, 0.24, 0.42 | 0.99, 0.24, 0.42 |
+| Eight servers | 1.00, 1.00, 1.00 | The same |
+| Eight servers, if the liars have larger shares | 0.93, 0.53, 0.82 | The same |
+
+**Three looser rules** let servers that hide their delay and offer 80% of a full line cause a long queue, where the p99 had been 4 ms:
+a bound on the mean delay alone (0.8 s), the same with three or more servers together (0.49 s), and subtracting at most 20 ms (1.05 s).
+
+**Cost.** With the best attempt, such servers caused a p99 of 20 ms. If they offer 1.5 times the line, it was 0.5 to 1 s, before and after. With honest servers it stayed at 4 ms or less, behind a FIFO and a queue per flow.
+On real daemons in virtual time with Linux 6.12, before and after. The full line carries servers' input only in `distant-links` and `symmetric-uploads`.
+
+| Scenario | Seeds | Median added p99, ms | Mbit/s | Runs with a failed check |
+|---|--:|--:|--:|--:|
+| `many-links:fq_codel` | 5 | 17, 17 | 8.3, 8.4 | 0, 1 (P5) |
+| `distant-links` | 5 | 26, 31 | 3.0, 3.1 | 0, 0 |
+| `relay-downlink` | 2 | 4.2, 4.2 | 40, 41 | 0, 0 |
+| `symmetric-relay` | 2 | 15, 14 | 6.7, 6.7 | 0, 0 |
+| `client-downlink` | 2 | 2.3, 2.2 | 17, 17 | 0, 0 |
+| `symmetric-uploads` | 2 | 9.4, 11 | 9.2, 9.3 | 0, 0 |
+
+We did not keep it, although `servers_refute_a_short_false_delay` passed once its servers' sample had a history. In `distant-links`, the added p99 was 23 to 45 ms before, and 27, 30, 31, 63 and 72 ms after.
+Five seeds do not show that the attempt caused the two long ones, and we ran no more. It is the most promising start for a fix.
+
+## Attempts for a witness with jitter
+
+The liars report 0-18 ms. The last column counts honest networks with a p99 over 25 ms and over 50 ms, of 48 with a queue per flow: 10 or 50 Mbit/s, three or six links, up to 10 or 20 ms of jitter, and six seeds.
+
+| The witness is judged by | Fraction of its offer with 4 ms of jitter: equal, larger shares | With 8 ms | Honest networks |
+|---|--:|--:|--:|
+| Its mean delay, as now | 0.91, 0.03 | 0.12, 0.03 | 1, 1 |
+| Its mean delay, with a ratio of 2 instead of 8 | 1.00, 0.25 | 0.84, 0.03 | Not run |
+| Its minimum in 0.1 s | 1.00, 0.93 | 0.29, 0.03 | Not run |
+| Its minimum in 0.3 s, which fails `a_peer_that_hides_its_delay_causes_no_long_queue` | 0.98, 0.88 | 0.45, 0.10 | Not run |
+| The regression of its delay on the second longest delay, over 2 s | 1.00, 1.00 | 1.00, 1.00 | 10, 4 |
+| The same, without a trial share | 1.00, 0.03 | 1.00, 0.03 | 9, 5 |
+| The same, without a trial, if the other delay has four times its variance instead of twice | 1.00, 0.03 | 1.00, 0.03 | 5, 2 |
+| The regression with a trial, at 98% of the delayed link's rate instead of 80% | 1.00, 0.42 | 0.99, 1.00 | 9, 4 |
+| The same at 100% | 1.00, 1.00 | 0.08, 0.08 | 4, 4 |
+| The same at 110% | 1.00, 1.00 | 0.08, 0.08 | 2, 2 |
+
+The regression passed the expected-failure test and all other ingress tests, and cost nothing behind a FIFO. We did not keep it. Every setting that helped at 8 ms lengthened honest queues per flow, to as much as 0.24 s.
+Presumably a slightly slower link does not follow such a queue, although it is real. Liars could also choose 0-6 ms, against which the link with 8 ms got 0.39, or 0.15 beside larger shares.
+
 ## Open
+
+We have not shown that any of these has no fix. The two networks above are alike only until the node lets C send more: the input then rises in the first and cannot in the second.
+The same probe separates the false delays below from a real queue, if the honest source has more to send. But on an honest line it builds the queue that the limit must prevent, and we found no rule that pays little enough for it.
 
 | Case | In the model | Why it stays | Expected failure |
 |---|---|---|---|
-| The honest link has jitter | Against 0-18 ms, it gets all of its offer with 2 ms. With 4 ms it gets 0.91, or 0.03 beside larger shares, and with 8 ms at most 0.12 | It is no witness, and gets no trial. A lower ratio than eight only makes liars choose less delay | `two_peers_with_a_false_delay_slow_no_peer_with_jitter` |
-| The honest sources are servers | They get 0.74 | Not tried: a server's delay is measured against its handshake, so as a witness, any server could hide a queue | `servers_refute_a_short_false_delay` |
+| The honest source has jitter | Against 0-18 ms, a link gets all of its offer with 2 ms. With 4 ms it gets 0.91, or 0.03 beside larger shares, and with 8 ms at most 0.12. Against 0-6 ms and larger shares, 2 ms leave it 0.14 | It is no witness, and gets no trial. The attempts above failed | `two_peers_with_a_false_delay_slow_no_peer_with_jitter` |
+| The honest sources are servers | They get 0.74 in the test, and as little as 0.14 above | They are no witness. The attempt above may lengthen honest queues, and helps little beside larger shares. A trial share for servers has not been tried | `servers_refute_a_short_false_delay` |
 | A hidden delay beside larger shares | Up to 0.75 s | The trial that refutes two liars is the one that this peer wins | `a_peer_that_hides_its_delay_beside_new_transfers_causes_no_long_queue` |
+
+We also saw a link with 2 to 8 ms of jitter get 0.29 of its offer without any false delay, beside two peers that kept declaring new transfers but sent only 20% of the line each. We did not trace that.

@@ -20,6 +20,6 @@ An exit can stay at 99% of its quota for the rest of a month. After the week, a 
 | Middles forgot the address | They keep it for 35 days | `an_exit_that_drains_for_the_rest_of_a_month_stays_reachable` was the expected failure |
 | The exit dropped its last listed key after 7 to 14 days | It accepts six previous keys. They derive from its identity key, so dropping one protected nothing | `onion_key_rotates_weekly_with_overlap_and_needs_no_state` had asserted the old limit, and now asserts the new one |
 | For an unlisted exit, a client used the key from the time when its stream opened. A session of two weeks thus could not resume even in the first hour | Each new list updates that record | `resume_at_an_unlisted_exit_uses_its_last_listed_key` fails without it |
-| A detour extended only to a listed exit | It uses the kept address too | None |
+| A detour extended only to a listed exit | It uses the kept address too | `a_detour_extends_to_an_exit_whose_grace_period_has_ended` fails without it |
 
 We did not repeat this on real processes, where it takes weeks. An exit that stays unlisted for over 35 days is still forgotten.

@@ -54,7 +54,7 @@ The link then counts against that identity, which may have four, so no other rel
 **Test.** `only_a_listed_relay_opens_links_beyond_the_limit_of_its_address` fails without the fix.
 
 **A regression.** An independent model's test found that a relay which its peer did not list yet got a close after the handshake, and no refusal. Its client waited up to 30 s (3 of 3).
-The name now carries the identity, so such a relay, and a fifth link, get `peer_share` before the handshake. The script then gave that cause after 0.6 s (one run), and the test now requires it.
+The name now carries the identity, so such a relay, and a fifth link, get `peer_share` before the handshake. The script then gave that cause after 0.6 s (one run), and the test now requires it and fails without this.
 
 **Cost.** An observer of a link learns which relay has opened it, also among several at one address. 47 bytes per handshake, and up to 128 more descriptors per address for unfinished handshakes. A silent connection beyond the limit gets its refusal after 0.5 s.
 The name proves nothing. By calculation, a flood of over 256 stalled handshakes a second still competes with the relay's, as it does within the limit.

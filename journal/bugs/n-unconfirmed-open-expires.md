@@ -53,7 +53,7 @@ That test also removed the exit role during the outage: 11 and 17 of 24 streams 
 On real processes, with a one-way cut of 70 s and the role removed, 0 of 8 requests were answered before, and 8 of 8 after (one run each).
 
 **Cost, which is open.** F42's abandoned open again holds an empty connection for `resume_timeout`, or for 60 s at a full far end. A server that closes idle connections during the outage now ends this stream like any other.
-`far_end_keeps_a_silent_stream_for_long_only_if_the_client_saw_it_open` asserted the release for a paused client, which is the loss itself.
+`far_end_keeps_a_silent_stream_for_long_only_if_the_client_saw_it_open` asserted the release for a paused client, which is the loss itself. Its confirmed case is now `far_end_keeps_a_confirmed_silent_stream_for_an_absent_client`.
 `open_that_its_client_has_repeated_at_another_far_end_is_released` replaces it, and is expected to fail.
 
 | Rejected on paper | Why |
