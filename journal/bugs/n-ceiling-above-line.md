@@ -19,4 +19,17 @@ In virtual time, `cold-burst` with a ceiling of ten times the line had waits of 
 
 **Cost.** A relay with a ceiling above 5.3 Mbit/s now pads for tests as others do, within that ceiling, and can refuse a burst momentarily.
 
-**Unchanged.** The ceiling is the claimed weight, and paces TLS handshakes, until a test or load has measured the line. An endpoint runs no such test, with or without a ceiling.
+**Unchanged.** The ceiling is the claimed weight until a test or load has measured the line. An endpoint runs no such test, with or without a ceiling.
+
+## TLS handshakes
+
+An independent model's test ran `connection-flood` with a ceiling of 50 or 100 Mbit/s on its line of 10. Chat gained 9.4 to 12.3 s (4 runs).
+Handshakes were paced at 40% of the ceiling, so they filled the line, and built no backlog that would have started a test.
+
+**Fix.** While a node has circuits, an unproven ceiling only bounds the estimate, which paces the handshakes as it does without a ceiling.
+
+**After.** Chat gains 5 to 10 ms (4 runs), 8 to 10 ms without a ceiling (2), and 0.1 ms with a ceiling at the line's rate (2).
+
+**Test.** `unproven_bandwidth_rate_is_no_capacity_for_handshakes`.
+
+**Cost.** By reading, a correct ceiling above 5.3 Mbit/s no longer spares an unmeasured node [the late refusals](f54-refusals.md) of a flood. An endpoint, which runs no test, starts with 100 handshakes a second, as without a ceiling.

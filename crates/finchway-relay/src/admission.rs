@@ -21,7 +21,7 @@ use finchway_protocol::{
     reason::{RefusalReason, ResetReason},
 };
 use finchway_transport::{
-    DataPath,
+    DataPath, Uplink,
     listener::{count_reserved_descriptors, read_descriptor_limit},
 };
 use parking_lot::Mutex;
@@ -230,6 +230,15 @@ impl Admission {
             }
             (None, UplinkBound::AtLeast(rate)) => UplinkBound::AtLeast(rate.max(uplink.get_rate())),
         }
+    }
+
+    /// Returns the bound that paces TLS handshakes. An unproven `bandwidth_rate` may exceed the
+    /// line's rate, so it applies only while there are no circuits to delay.
+    pub fn get_handshake_bound(&self) -> UplinkBound {
+        let tested_bound = *self.tested_bound.lock();
+        find_unproven_bound(self.data_path.get_uplink(), tested_bound)
+            .filter(|_| self.get_circuit_count() > 0)
+            .unwrap_or_else(|| self.get_uplink_bound())
     }
 
     /// `peer` is the other end of the link on which `request` has arrived.
@@ -569,6 +578,14 @@ impl Admission {
     }
 }
 
+/// Returns the estimate of `uplink` if it has a `bandwidth_rate` that no load or test has proven.
+fn find_unproven_bound(uplink: &Uplink, tested_bound: UplinkBound) -> Option<UplinkBound> {
+    let is_unproven = uplink.get_ceiling().is_some()
+        && uplink.can_measure_capacity()
+        && matches!(tested_bound, UplinkBound::AtLeast(_));
+    is_unproven.then(|| UplinkBound::AtLeast(uplink.get_rate()))
+}
+
 fn compute_reserve(capacity: usize, percent: usize) -> usize {
     (capacity * percent).div_ceil(100)
 }
@@ -600,7 +617,23 @@ fn select_stream_answer(recent_count: usize, slow_count: usize) -> ResetReason {
 
 #[cfg(test)]
 mod tests {
+    use finchway_scheduler::SchedulerKind;
+
     use super::*;
+
+    #[test]
+    fn unproven_bandwidth_rate_is_no_capacity_for_handshakes() {
+        let find_bound = |ceiling, tested_bound| {
+            let uplink = Uplink::new(SchedulerKind::Paced, ceiling, Instant::now());
+            find_unproven_bound(&uplink, tested_bound)
+        };
+        let (untested, tested) = (UplinkBound::AtLeast(0), UplinkBound::Capacity(1_250_000));
+        let expected = Some(UplinkBound::AtLeast(500_000));
+        assert_eq!(find_bound(Some(6_250_000), untested), expected);
+        assert_eq!(find_bound(Some(6_250_000), tested), None);
+        assert_eq!(find_bound(Some(600_000), untested), None);
+        assert_eq!(find_bound(None, untested), None);
+    }
 
     #[test]
     fn a_burst_beside_slow_connects_waits_but_a_steady_flow_of_them_is_refused() {

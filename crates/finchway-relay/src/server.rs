@@ -176,7 +176,7 @@ impl Server {
 
     /// Waits until the TLS handshake of a connection from `address` may start.
     async fn wait_for_tls_turn(&self, address: Holder) -> Result<(), RefusalReason> {
-        let get_bound = || self.admission.get_uplink_bound();
+        let get_bound = || self.admission.get_handshake_bound();
         // Without circuits there is nobody to delay, and maybe no link for testing the uplink.
         if self.admission.get_circuit_count() == 0 && matches!(get_bound(), UplinkBound::AtLeast(_))
         {
