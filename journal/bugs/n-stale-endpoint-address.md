@@ -46,3 +46,20 @@ The script's five opens succeed, the first after 3.2 s. `slow_name_server_does_n
 **Tests.** `stream_before_the_update_of_a_dns_record_does_not_keep_the_old_address` runs real daemons. With the fix disabled no request succeeded in 30 s, and `padded_failure_is_independent_of_the_query_and_the_new_addresses` failed too.
 
 **Cost.** Such an exit reports an absent endpoint after 1 s instead of at once, and makes a second lookup.
+
+## A restart at a new address
+
+An independent model's test killed an endpoint and started it at another address, with a name server that took 0.9 or 1.2 s. For a minute, 30 of 30 opens reported that it was not running.
+The stop at the old address cancelled each lookup after 1 s, and the cache stayed unchanged.
+
+**Fix.** The exit reports the stop as early as before, and repeats the attempt in the background. If the requested identity answers at a new address, it evicts the name.
+That takes an endpoint's key at an address of that name, so a client cannot evict arbitrary names.
+
+**Test.** `slow_name_server_does_not_keep_the_old_address_of_a_restarted_endpoint` failed without the fix.
+
+**After.** With a lookup of 1.2 s, one of the script's seven opens fails, and the next takes 1.2 s (one run).
+
+**Cost.** A second lookup after such a stop.
+
+**Open.** Requests that end before the background attempt still report the stop. Waiting for the lookup would delay the resets of a killed endpoint by up to 2 s more.
+`first_request_reaches_a_restarted_endpoint_after_a_slow_lookup` is expected to fail.

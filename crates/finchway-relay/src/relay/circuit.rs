@@ -251,15 +251,27 @@ impl RelayState {
             };
             let create_hop =
                 |addresses| self.create_hop_at(addresses, identity, true, request, circuit);
+            let started_at = Instant::now();
             let result =
                 race_address_lists(addresses.clone(), current_addresses, is_padded, create_hop)
                     .await;
-            if is_padded && matches!(result, Err(failure) if !is_conclusive(failure)) {
+            let may_have_restarted = is_name
+                && !is_padded
+                && matches!(result, Err(ExtendFailure::Stopped { .. }))
+                && started_at.elapsed() >= RESTARTED_ENDPOINT_TIMEOUT;
+            if may_have_restarted
+                || (is_padded && matches!(result, Err(failure) if !is_conclusive(failure)))
+            {
                 let (state, exit, host) = (self.clone(), exit.clone(), host.clone());
                 self.server.tasks.spawn_control(async move {
-                    state
+                    let has_moved = state
                         .find_moved_endpoint(&exit, (&host, port), identity, &addresses, circuit)
-                        .await;
+                        .await
+                        .is_some();
+                    // The stop at the cached address would cancel the lookups of later requests too.
+                    if has_moved && may_have_restarted {
+                        exit.evict_host(&host);
+                    }
                 });
             }
             result.map_err(|failure| (failure, was_reached))
@@ -276,7 +288,7 @@ impl RelayState {
         }
     }
 
-    /// Follows a padded failure, which may have cut a slow attempt short. If `identity` answers at
+    /// Follows a failure that may have cancelled a slow attempt. If `identity` answers at
     /// a new address of `host`, later requests for `cached_addresses` wait for such attempts.
     async fn find_moved_endpoint(
         self: &Arc<Self>,
@@ -471,6 +483,24 @@ mod tests {
             assert_eq!(result, Err(ExtendFailure::NotListening));
             assert_eq!(started_at.elapsed(), MIN_PADDED_FAILURE_DELAY);
         }
+    }
+
+    /// A known issue. See `journal/bugs/n-stale-endpoint-address.md`.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a running endpoint was reported as stopped")]
+    async fn first_request_reaches_a_restarted_endpoint_after_a_slow_lookup() {
+        let [old, new] = [1, 2].map(|octet| SocketAddr::from(([127, 0, 0, octet], 1)));
+        let current_addresses = async {
+            sleep(Duration::from_millis(1200)).await;
+            Some(vec![new])
+        };
+        let create_hop = |addresses: Vec<_>| async move {
+            (addresses == [new])
+                .then_some(())
+                .ok_or(ExtendFailure::Stopped { elapsed_millis: 0 })
+        };
+        let result = race_address_lists(vec![old], current_addresses, false, create_hop).await;
+        assert!(result.is_ok(), "a running endpoint was reported as stopped");
     }
 
     #[tokio::test(start_paused = true)]

@@ -142,6 +142,12 @@ impl Exit {
             .ok()
     }
 
+    /// Requires proof that the cached addresses of `host` are outdated. A client that could evict
+    /// any name could watch for its next use.
+    pub fn evict_host(&self, host: &str) {
+        self.host.get_resolver().evict_host(host);
+    }
+
     /// Returns the `addresses` of `host` that the policy allows, alternating between the families.
     fn select_allowed_addresses(
         &self,

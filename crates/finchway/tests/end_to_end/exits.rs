@@ -533,6 +533,47 @@ fn slow_name_server_does_not_keep_the_old_address_that_a_stream_has_cached() {
     assert_endpoint_is_reached_after_dns_update(true, Duration::from_secs(1));
 }
 
+#[test]
+fn slow_name_server_does_not_keep_the_old_address_of_a_restarted_endpoint() {
+    static LAST_OCTET: AtomicU8 = AtomicU8::new(1);
+
+    run_in_namespaces(|| {
+        let socket = UdpSocket::bind("127.0.0.1:53").unwrap();
+        let answer_delay = Duration::from_millis(900);
+        thread::spawn(move || serve_delayed_ipv4_queries(socket, &LAST_OCTET, 0, answer_delay));
+        let testnet = Testnet::start_with_endpoint(start_echo_server());
+        let endpoint = &testnet.manifest.endpoints[0];
+        let (port, identity) = (endpoint.address.unwrap().port(), endpoint.identity);
+        let changes = format!(
+            "endpoints = [{{ hostname = 'a.finch', address = 'a.test:{port}', identity = '{identity}' }}]"
+        );
+        reload_config(&testnet.manifest.clients[0], &changes, 0);
+        let mut stream = testnet.open_stream("a.finch:1");
+        assert_echoes(&stream, b"before the kill");
+        kill_node(endpoint);
+        assert_eq!(
+            stream.read(&mut [0]).unwrap_err().kind(),
+            ErrorKind::ConnectionReset
+        );
+        edit_config(endpoint, &format!("listen = '127.0.0.2:{port}'"));
+        let _endpoint = start_under(&[], "endpoint", endpoint);
+        LAST_OCTET.store(2, Relaxed);
+        wait_for_endpoint_request(&testnet);
+    });
+}
+
+fn wait_for_endpoint_request(testnet: &Testnet) {
+    // The cache keeps an answer for at least 60 s.
+    wait_until_within(Duration::from_secs(30), "a request succeeds", || {
+        testnet
+            .create_connect_command("a.finch", 1)
+            .output()
+            .unwrap()
+            .status
+            .success()
+    });
+}
+
 fn assert_endpoint_is_reached_after_dns_update(is_cached_by_stream: bool, answer_delay: Duration) {
     static LAST_OCTET: AtomicU8 = AtomicU8::new(2);
 
@@ -551,15 +592,7 @@ fn assert_endpoint_is_reached_after_dns_update(is_cached_by_stream: bool, answer
         reload_config(&testnet.manifest.clients[0], &changes, 0);
         testnet.create_connect_command("a.finch", 1).read_error(1);
         LAST_OCTET.store(1, Relaxed);
-        // The cache keeps an answer for at least 60 s.
-        wait_until_within(Duration::from_secs(30), "a request succeeds", || {
-            testnet
-                .create_connect_command("a.finch", 1)
-                .output()
-                .unwrap()
-                .status
-                .success()
-        });
+        wait_for_endpoint_request(&testnet);
     });
 }
 

@@ -186,6 +186,14 @@ impl Resolver {
         Some(Resolution::try_from(answer).ok()?.addresses)
     }
 
+    pub fn evict_host(&self, host: &str) {
+        if let Some(name) = parse_name(&normalize_host(host)) {
+            for record_type in [RecordType::A, RecordType::AAAA] {
+                self.cache.remove_answer(&(name.clone(), record_type));
+            }
+        }
+    }
+
     pub async fn resolve_address(&self, address: IpAddr) -> Result<String, LookupError> {
         if let Some(name) = self.get_config().names_by_address.get(&address) {
             return Ok(name.clone());

@@ -68,6 +68,10 @@ impl Cache {
             .is_some_and(|(slot, _)| slot.initialized())
     }
 
+    pub fn remove_answer(&self, key: &Key) {
+        self.0.lock().pop(key);
+    }
+
     /// Returns whether this request for an endpoint, or an earlier one, has created the slot of `key`.
     pub fn claim_for_endpoint(&self, key: Key) -> bool {
         self.get_slot(key, true).1
