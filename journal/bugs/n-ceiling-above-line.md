@@ -32,4 +32,13 @@ Handshakes were paced at 40% of the ceiling, so they filled the line, and built 
 
 **Test.** `unproven_bandwidth_rate_is_no_capacity_for_handshakes`.
 
-**Cost.** By reading, a correct ceiling above 5.3 Mbit/s no longer spares an unmeasured node [the late refusals](f54-refusals.md) of a flood. An endpoint, which runs no test, starts with 100 handshakes a second, as without a ceiling.
+**Cost.** By reading, a correct ceiling above 5.3 Mbit/s no longer spares an unmeasured node [the late refusals](f54-refusals.md) of a flood.
+
+### The same rule throttled endpoints
+
+An endpoint runs no uplink test, so handshakes never raised its estimate. Another model's test sent 400 connections to one with a correct ceiling of 100 Mbit/s: 166 to 252 were refused after 1.5 s, in six of six bursts.
+The rule now applies only at a node that runs the test, and all 400 were accepted within 0.7 s in three bursts.
+
+**Test.** `bandwidth_rate_paces_the_handshakes_of_a_node_without_an_uplink_test` needs the new parameter, so it could not run before.
+
+**Open.** By reading, a flood of handshakes can still fill the line of an endpoint whose ceiling is too high. No test shows that.

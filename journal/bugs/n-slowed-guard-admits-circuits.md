@@ -17,4 +17,8 @@
 
 **Cost.** By reading, a relay also refuses earlier while another program takes its line, or while [many slow clients](n-slow-clients-lower-estimate.md) mislead it.
 
+**A regression.** Another model's test restored the line after 50 s. The idle guard refused 40 of 40 opens for another 49 s. Its retest compared its output with the old capacity, so it had taken the full, slow line for an idle one, padded it in vain, and backed off.
+The retest now uses the rate by which circuits are admitted. That script then had no refusal in 70 opens (one run). In four virtual runs, refusals ended 2 to 3 s after the restoration, instead of 7 to 8.
+Only those scripts cover this repair. If the line stays slow while the guard is idle, the retest still backs off, so by reading refusals can outlast a recovery by up to 60 s.
+
 **Open.** With many clients behind fq_codel, the relay often refuses late or never. We suspect that it does not find its uplink saturated, but did not trace it. A relay that is idle when its line falls has no evidence either.

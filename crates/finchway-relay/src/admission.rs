@@ -232,11 +232,17 @@ impl Admission {
         }
     }
 
+    /// Returns the uplink rate by which new circuits are admitted.
+    pub fn get_admission_rate(&self) -> u64 {
+        let (UplinkBound::AtLeast(rate) | UplinkBound::Capacity(rate)) = self.get_uplink_bound();
+        self.get_resources().find_slowed_rate().unwrap_or(rate)
+    }
+
     /// Returns the bound that paces TLS handshakes. An unproven `bandwidth_rate` may exceed the
-    /// line's rate, so it applies only while there are no circuits to delay.
-    pub fn get_handshake_bound(&self) -> UplinkBound {
+    /// line's rate, so at a node that `tests_uplink` it applies only while there are no circuits to delay.
+    pub fn get_handshake_bound(&self, tests_uplink: bool) -> UplinkBound {
         let tested_bound = *self.tested_bound.lock();
-        find_unproven_bound(self.data_path.get_uplink(), tested_bound)
+        find_unproven_bound(self.data_path.get_uplink(), tested_bound, tests_uplink)
             .filter(|_| self.get_circuit_count() > 0)
             .unwrap_or_else(|| self.get_uplink_bound())
     }
@@ -579,8 +585,14 @@ impl Admission {
 }
 
 /// Returns the estimate of `uplink` if it has a `bandwidth_rate` that no load or test has proven.
-fn find_unproven_bound(uplink: &Uplink, tested_bound: UplinkBound) -> Option<UplinkBound> {
-    let is_unproven = uplink.get_ceiling().is_some()
+/// Unless the node `tests_uplink`, handshakes could never raise that estimate.
+fn find_unproven_bound(
+    uplink: &Uplink,
+    tested_bound: UplinkBound,
+    tests_uplink: bool,
+) -> Option<UplinkBound> {
+    let is_unproven = tests_uplink
+        && uplink.get_ceiling().is_some()
         && uplink.can_measure_capacity()
         && matches!(tested_bound, UplinkBound::AtLeast(_));
     is_unproven.then(|| UplinkBound::AtLeast(uplink.get_rate()))
@@ -625,7 +637,7 @@ mod tests {
     fn unproven_bandwidth_rate_is_no_capacity_for_handshakes() {
         let find_bound = |ceiling, tested_bound| {
             let uplink = Uplink::new(SchedulerKind::Paced, ceiling, Instant::now());
-            find_unproven_bound(&uplink, tested_bound)
+            find_unproven_bound(&uplink, tested_bound, true)
         };
         let (untested, tested) = (UplinkBound::AtLeast(0), UplinkBound::Capacity(1_250_000));
         let expected = Some(UplinkBound::AtLeast(500_000));
@@ -633,6 +645,13 @@ mod tests {
         assert_eq!(find_bound(Some(6_250_000), tested), None);
         assert_eq!(find_bound(Some(600_000), untested), None);
         assert_eq!(find_bound(None, untested), None);
+    }
+
+    #[test]
+    fn bandwidth_rate_paces_the_handshakes_of_a_node_without_an_uplink_test() {
+        let uplink = Uplink::new(SchedulerKind::Paced, Some(6_250_000), Instant::now());
+        let bound = find_unproven_bound(&uplink, UplinkBound::AtLeast(0), false);
+        assert_eq!(bound, None);
     }
 
     #[test]

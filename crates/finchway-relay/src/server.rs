@@ -131,6 +131,8 @@ pub struct Server {
     pub tasks: Tasks,
     /// Notified when [`Self::compute_required_rate`] may have risen.
     pub demand_increased: Notify,
+    /// Whether a task tests the uplink at those notifications.
+    pub tests_uplink: AtomicBool,
     /// Notified when a circuit or stream is refused for the uplink's capacity.
     pub uplink_exhausted: Notify,
     descriptors_scarce: Notify,
@@ -153,6 +155,7 @@ impl Server {
             admission: Admission::new(data_path.clone(), max_circuits, testing_network)?,
             tasks: Tasks::start(settings.worker_threads).map_err(DaemonError::Workers)?,
             demand_increased: Notify::new(),
+            tests_uplink: AtomicBool::new(false),
             uplink_exhausted: Notify::new(),
             descriptors_scarce: Notify::new(),
             stream_sweeps: Throttle::new(STREAM_SWEEP_INTERVAL),
@@ -176,7 +179,10 @@ impl Server {
 
     /// Waits until the TLS handshake of a connection from `address` may start.
     async fn wait_for_tls_turn(&self, address: Holder) -> Result<(), RefusalReason> {
-        let get_bound = || self.admission.get_handshake_bound();
+        let get_bound = || {
+            self.admission
+                .get_handshake_bound(self.tests_uplink.load(Ordering::Relaxed))
+        };
         // Without circuits there is nobody to delay, and maybe no link for testing the uplink.
         if self.admission.get_circuit_count() == 0 && matches!(get_bound(), UplinkBound::AtLeast(_))
         {

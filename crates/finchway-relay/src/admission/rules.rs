@@ -61,12 +61,14 @@ impl Resources {
     /// backlog of their fault may be what fills the uplink. For other circuits, it replaces a capacity far above it.
     pub fn apply_purpose(mut self, purpose: CircuitPurpose) -> Self {
         self.saturated_rate = (self.saturated_rate).filter(|_| purpose == CircuitPurpose::Normal);
-        if let (Some(rate), Some(capacity)) = (self.saturated_rate, &mut self.load.uplink_capacity)
-            && rate < *capacity / 100 * OUTDATED_CAPACITY_PERCENT
-        {
-            *capacity = rate;
-        }
+        self.load.uplink_capacity = self.find_slowed_rate().or(self.load.uplink_capacity);
         self
+    }
+
+    /// Returns `saturated_rate` if it is so far below the capacity that the line has slowed.
+    pub fn find_slowed_rate(&self) -> Option<u64> {
+        let max_rate = self.load.uplink_capacity? / 100 * OUTDATED_CAPACITY_PERCENT;
+        self.saturated_rate.filter(|&rate| rate < max_rate)
     }
 
     /// Returns how many circuits may be open, and the reason for refusing the next one.
@@ -301,6 +303,7 @@ mod tests {
             resources.saturated_rate = Some(rate);
             let (count, _) = resources.apply_purpose(purpose).compute_circuit_capacity();
             assert_eq!(count, expected_count);
+            assert_eq!(resources.find_slowed_rate().is_some(), rate == 358_400);
         }
     }
 

@@ -5,7 +5,10 @@
 
 mod padding_ramp;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use tokio::time::{Instant, timeout};
 
@@ -40,6 +43,7 @@ const MAX_RAMP_DURATION: Duration = Duration::from_secs(8);
 
 impl RelayState {
     pub async fn test_uplink_on_demand(self: Arc<Self>) {
+        self.server.tests_uplink.store(true, Relaxed);
         let (mut tested_rate, mut tested_at) = (0, Instant::now());
         let (mut tested_load, mut load_tested_at) = (0, Instant::now());
         loop {

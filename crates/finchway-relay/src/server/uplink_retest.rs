@@ -5,7 +5,6 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
 use super::Hop;
-use crate::admission::UplinkBound;
 
 /// As long as a measured capacity lasts.
 pub const RESULT_LIFETIME: Duration = Duration::from_secs(3600);
@@ -23,9 +22,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A capacity that is too low would otherwise last, since refusals keep away the load that corrects it.
 pub async fn retest_full_uplink(hop: Arc<impl Hop>) {
     let server = hop.get_server();
-    let get_capacity = || match server.admission.get_uplink_bound() {
-        UplinkBound::AtLeast(rate) | UplinkBound::Capacity(rate) => rate,
-    };
+    let get_capacity = || server.admission.get_admission_rate();
     let get_sent_bytes = || server.data_path.get_status().sent_bytes;
     let mut delay = MIN_RETEST_DELAY;
     loop {
