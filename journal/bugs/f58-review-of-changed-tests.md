@@ -62,3 +62,13 @@ A model that wrote none of these checked them.
 | Scenario checks and limits (1810c43) | Restored | Stricter |
 | `pause_node` | Waits until every thread has stopped | As strict |
 | `a_malformed_frame_closes_only_its_link` (e438065) | Tolerated any three frames, without a timeout | **Less strict**: a relay that only destroyed the circuit would have passed once the idle link closed. [Since repaired](f57-flaky-tests.md) |
+| `far_end_keeps_a_silent_stream_for_long_only_if_the_client_saw_it_open` | An expected failure replaces it | **Less strict**, and the old test was not wrong: [keeping the data](n-unconfirmed-open-expires.md) reopened part of F42. Its case of a confirmed stream was dropped, and has been restored |
+| `request_after_an_unconfirmed_open_arrives_once_on_the_first_connection` | Expects the first connection | Stricter |
+| `onion_key_rotates_weekly_with_overlap_and_needs_no_state` | A key expires after 49 days instead of 14 | As strict, for the longer lifetime |
+| `sigkill_resets_a_shared_tcp_output` | Kills `connect` | The old test killed only its wrapper, and remains as an expected failure |
+| `open_removes_temporary_files_only` | The new suffix | Stricter on backups. **It drops earlier releases' temporary files**, which now stay, because that rule deleted backups |
+| The test of version 1 of `guards.json` | Flushes before it reads | Slightly weaker |
+| `a_malformed_frame_closes_only_its_link` (81b8c53), and the checker during a drain (62c8901) | Only heartbeats may precede the close; a drain excuses nothing | Stricter |
+| The tests of the reset filter | Removed with it | They covered only that code |
+| The pool's simulation (d028e72) | Relays that had a link to a killed node report `Stopped` | The old one no longer matched the relays. The tests caught six of seven mutations of the client; never clearing `has_closed_link` at a success passes |
+| Two tests that came with fixes (c14f3cc, 0a2531d) | A bound of 2 s instead of 1; P3 of `slow-clients` is an expected failure again | **Weaker** than their first versions. The second follows an undone change |

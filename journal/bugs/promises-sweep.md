@@ -44,3 +44,24 @@ CI runs the three scenarios that failed only in real time in virtual time, where
 
 They are first bytes. In 38 of 40 runs, the 315 simultaneous requests overflow the guard's downlink FIFO, and we infer that the slow runs wait for a retransmission timeout.
 We limited an idle link to 250 kB/s plus twice its input while the downlink is unmeasured. Four of six runs still had drops, one had a gap of 1.34 s, and two tests of the downlink failed, so we discarded that.
+
+## A later sweep of `scripts/promises.toml`
+
+The build was `07643c0`, with seeds 91001 to 91003 on both kernels, so six runs a scenario. Every required check passed in all 264 runs. These expected failures showed:
+
+| Scenario | Runs | Worst figure |
+|---|--:|---|
+| `bloated-client-line` | 6 | 32 s added, behind other programs' queue |
+| `degraded-relay` | 6 | 18 false teardowns; in three runs, write waits of up to 3.6 s |
+| `light-load:fetches` | 6 | 407 ms added |
+| `shared-transfers:downloads:slow-downlink` | 6 | A gap of 1.4 s |
+| `cold-burst` | 5 | Refusals of 19 ms, against 5 of 40 runs above. We did not trace that rise |
+| `fault-random-moves` | 5 for refusals, 4 for P3 | Refusals of 48 ms; 1.1 s added |
+| `slow-clients` | 4 for P3, 4 for P4 | 204 ms added; a gap of 2.0 s |
+| `fault-short-cuts` | 3 | 204 ms added |
+| `many-clients` | 2 | 227 ms added |
+| `shared-transfers:many-uploads` | 2 | A gap of 2.3 s |
+| `fault-full-exit` | 2 | Refusals of 11.5 ms |
+| `staggered-wake`, `wake-all:symmetric-4` | 1 each | 51 ms added; a gap of 1.02 s |
+
+Six runs cannot show that the others are gone. An independent model ran `shared-cold-start`: 5 of 14 runs had an exchange of 1.07 to 1.21 s, and 7 of 18 on `bae81ff`. So the 2 of 40 above no longer holds, and we do not know which commit changed that.
