@@ -79,7 +79,12 @@ impl LinkDelay {
             self.sample = self.sample.min(delay);
             self.extend_batch(delay, now);
         } else {
-            self.batch_start = Some((delay, self.sample));
+            // A late heartbeat that has started no batch needs a lost packet of its own, or a queue.
+            if let Some((previous_delay, _)) = self.batch_start.replace((delay, self.sample))
+                && previous_delay.min(delay) >= self.get_recovery_delay(now) / 2.0
+            {
+                self.try_charge_recovery(now);
+            }
             // A retransmission crosses any queue twice, so a heartbeat with half of its delay needed none.
             if delay < self.get_recovery_delay(now) / 2.0 {
                 self.sample = min_delay.min(2.0 * self.sample + MAX_SAMPLE_STEP);
@@ -109,6 +114,15 @@ impl LinkDelay {
         }
     }
 
+    /// Returns whether random loss can explain one more recovery. If not, `recovery` expires.
+    fn try_charge_recovery(&mut self, now: Instant) -> bool {
+        self.recovery_credit = (self.recovery_credit - 1.0).max(-1.0);
+        if self.recovery_credit < 0.0 {
+            self.recovery.1 = now;
+        }
+        self.recovery_credit >= 0.0
+    }
+
     fn extend_batch(&mut self, delay: f64, now: Instant) {
         // A radio link forwards packets in short batches, however long its queue.
         let start = self
@@ -117,9 +131,7 @@ impl LinkDelay {
         let Some((first_delay, previous_sample)) = start else {
             return;
         };
-        self.recovery_credit = (self.recovery_credit - 1.0).max(-1.0);
-        if self.recovery_credit < 0.0 {
-            self.recovery.1 = now;
+        if !self.try_charge_recovery(now) {
             return;
         }
         if previous_sample < MIN_DROP_DELAY {
@@ -171,6 +183,17 @@ mod tests {
             let queue_count = samples.iter().filter(|&&sample| sample >= Some(40)).count();
             assert!(queue_count > samples.len() * 6 / 10, "{samples:?}");
         }
+    }
+
+    #[test]
+    fn a_queue_that_grows_after_one_recovery_is_visible() {
+        let samples = collect_samples(1500.0, |index| match index {
+            20 => 120,
+            0..40 => 0,
+            _ => 2 * index,
+        });
+        let missing_count = samples.iter().filter(|sample| sample.is_none()).count();
+        assert!(missing_count < 10, "{samples:?}");
     }
 
     #[test]
