@@ -159,11 +159,12 @@ fn copy_stream(
         return Ok(set_socket_linger(&socket, None)?);
     }
     let needs_shutdown = match &upload_result {
-        None => true,
+        // The upload thread may not have read an end of file that has arrived.
+        None if !has_input_ended() => true,
         // The end of file has to precede the reset below.
         Some(Err(_)) if is_input_tcp_output => true,
         // A script may have more output.
-        Some(_) => !is_shared_with_parent(&fstat(io::stdout())?),
+        _ => !is_shared_with_parent(&fstat(io::stdout())?),
     };
     if needs_shutdown {
         shut_down_bidirectional_socket()?;
@@ -379,13 +380,21 @@ fn discard_input(source: impl AsFd) {
 }
 
 /// Returns whether the other end of a pipe or socket is closed.
+fn has_input_ended() -> bool {
+    !poll_events(io::stdin(), PollFlags::RDHUP).is_empty()
+}
+
 fn has_hung_up(descriptor: impl AsFd) -> bool {
     !get_hangup_events(descriptor).is_empty()
 }
 
 /// The result includes `ERR` until an operation on `descriptor` has reported the error.
 fn get_hangup_events(descriptor: impl AsFd) -> PollFlags {
-    let mut descriptors = [PollFd::new(&descriptor, PollFlags::empty())];
+    poll_events(descriptor, PollFlags::empty())
+}
+
+fn poll_events(descriptor: impl AsFd, events: PollFlags) -> PollFlags {
+    let mut descriptors = [PollFd::new(&descriptor, events)];
     // A failure leaves the events empty.
     let _ = poll(&mut descriptors, Some(&Timespec::default()));
     descriptors[0].revents()
