@@ -85,7 +85,7 @@ fn firewall_that_rejects_with_icmp_resets_no_stream() {
             run_script("nft delete table ip fault");
         });
         assert_echoes(&stream, b"still open");
-        kill_node(exit);
+        kill_monitored_node(exit);
         assert_is_reset(&stream);
         let error = testnet.fetch_client_status().latest_error.unwrap();
         assert_contains(&error.message, "exit has stopped");
@@ -129,7 +129,7 @@ fn endpoint_that_listens_on_one_address_of_its_name_survives_a_pause() {
             thread::sleep(Duration::from_secs(8));
         });
         assert_echoes(&stream, b"still open");
-        kill_node(endpoint);
+        kill_monitored_node(endpoint);
         assert_is_reset(&stream);
     });
 }
@@ -151,7 +151,7 @@ fn session_survives_while_another_host_refuses_connections_at_the_address_of_its
         thread::sleep(Duration::from_secs(4));
         run_script("nft delete table ip fault");
         assert_echoes(&stream, b"still open");
-        kill_node(endpoint);
+        kill_monitored_node(endpoint);
         assert_is_reset(&stream);
     });
 }
@@ -278,7 +278,7 @@ fn assert_survives_refusals_at_exit(is_role_removed: bool) {
         thread::sleep(Duration::from_secs(4));
         run_script("nft delete table ip fault");
         assert_echoes(&stream, b"still open");
-        kill_node(exit);
+        kill_monitored_node(exit);
         assert_is_reset(&stream);
         let error = testnet.fetch_client_status().latest_error.unwrap();
         assert_contains(&error.message, "exit has stopped");

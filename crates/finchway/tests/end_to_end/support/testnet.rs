@@ -194,3 +194,29 @@ pub fn kill_node(node: &ManifestEntry) {
     super::send_signal(node.pid, rustix::process::Signal::KILL);
     wait_until("the node exits", || !super::is_running(node.pid));
 }
+
+/// Kills `far_end` once it has read the preamble of a monitor connection whose initiator is still there.
+/// An earlier kill is a known issue. See `journal/bugs/n-kill-before-monitor-connection.md`.
+pub fn kill_monitored_node(far_end: &ManifestEntry) {
+    let owner = format!("pid={},", far_end.pid);
+    wait_until("the far end has a monitor connection", || {
+        let mut command = super::create_command("ss");
+        let text = command
+            .args(["-HtnpiO", "state", "established"])
+            .read_text();
+        // The columns start with Recv-Q, Send-Q, the local address and the peer's.
+        let rows = Vec::from_iter(
+            text.lines()
+                .map(|line| Vec::from_iter(line.split_whitespace())),
+        );
+        rows.iter().any(|row| {
+            row[0] == "0"
+                && row.contains(&"bytes_received:4")
+                && row.iter().any(|column| column.contains(&owner))
+                && rows
+                    .iter()
+                    .any(|peer| (peer[2], peer[3]) == (row[3], row[2]))
+        })
+    });
+    kill_node(far_end);
+}
