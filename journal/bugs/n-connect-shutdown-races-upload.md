@@ -7,6 +7,11 @@ Starting the [watchdog](n-connect-skipped-resets.md) first lets the whole downlo
 
 **Fix.** It also asks the kernel whether the input's end of file has arrived (`POLLRDHUP`).
 
+An independent model's test confirmed it on a busy core: 600 of 601 runs over TCP lost the output before (release build), and none of 882 over TCP and Unix sockets after (debug build).
+
 **Test.** That test, which shows the race only by chance. We have no deterministic one.
 
 **Cost.** An application that has finished sending gets the end of file when the script closes the socket, even if its upload is still blocked.
+
+**A regression, which is open and has no test.** If that blocked upload then fails, the complete reply ends in a reset without the end of file before it (4 of 4 runs). The exit status is still 1.
+The new branch skips the shutdown that precedes that reset, and should make it when the upload fails. We keep the change, because the old bug lost output in plain use.

@@ -9,3 +9,4 @@ and a process that has not yet accepted it and read its preamble ends it with a 
 
 **Tests.** The README's row for kills that no relay sees includes this case, and `stream_of_a_killed_exit_is_reset_promptly_although_its_link_timed_out` models what the client then observes.
 Six kills in end-to-end tests now wait until the monitor connection exists (`kill_monitored_node`). Their assertions are the same, but they are **less strict**, since they no longer cover that window.
+A second model agrees, and adds that they would tolerate a monitor connection that is up to 90 s late.
