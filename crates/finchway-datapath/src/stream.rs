@@ -3,6 +3,8 @@
 pub(crate) mod attachment;
 pub(crate) mod client_end;
 pub(crate) mod connection;
+mod drain;
+pub(crate) mod ending;
 pub(crate) mod far_end;
 pub(crate) mod registry;
 pub(crate) mod state;

@@ -22,6 +22,7 @@ use crate::{
     stream::{
         client_end::{ClientEnd, StreamEvent},
         connection::Connection,
+        ending::EndingEvent,
         state::{Side, StreamState},
         traffic::BURST_BYTES,
     },
@@ -95,12 +96,14 @@ impl Engine {
 
     /// Resets the stream once its application has taken what was received, and its far end at once.
     pub(super) fn abandon_stream(&mut self, key: StreamKey) {
-        self.streams[key].record_abort(ResetReason::ConnectionReset, self.now);
+        let event = EndingEvent::Aborted(ResetReason::ConnectionReset);
+        self.streams[key].handle_ending_event(event, self.now);
         self.deliver_stream_data(key);
     }
 
     pub(super) fn stop_receiving(&mut self, key: StreamKey, is_orderly: bool) {
-        self.streams[key].stop_receiving(is_orderly);
+        self.streams[key]
+            .handle_ending_event(EndingEvent::ApplicationLeft { is_orderly }, self.now);
         self.update_stream(key);
     }
 
@@ -150,9 +153,8 @@ impl Engine {
         };
         let channel = &mut self.channels[attachment.channel];
         // No move avoids a wait for the client's own uplink, and each one restarts that wait.
-        let is_move_unsent = stream.epoch > 0
-            && attachment.first_message.is_some()
-            && channel.get_backlog() == Backlog::Ready;
+        let is_move_unsent =
+            stream.epoch > 0 && attachment.is_opening() && channel.get_backlog() == Backlog::Ready;
         let link_delay = (self.egress.get_sample(channel.socket_index)).compute_queue_delay();
         let has_credit = channel.get_backlog() != Backlog::Blocked;
         let Some(prober) = channel.get_multiplexer().map(|end| &end.monitor.prober) else {
@@ -245,7 +247,7 @@ impl Engine {
     pub(super) fn send_open(&mut self, key: StreamKey, channel: ChannelKey) {
         let stream = &mut *self.streams[key];
         let has_failed = stream.has_failed();
-        stream.postpone_reset();
+        stream.handle_ending_event(EndingEvent::Rewound, self.now);
         let Side::Client(client) = &mut stream.side else {
             return;
         };

@@ -18,6 +18,7 @@ use crate::{
     statistics::EvictionReason,
     stream::{
         connection::Connection,
+        ending::EndingEvent,
         far_end::FarEnd,
         state::{Side, StreamState},
     },
@@ -210,7 +211,7 @@ impl Engine {
             stream.sender.skip_to(offset);
         }
         stream.record_confirmation();
-        stream.postpone_reset();
+        stream.handle_ending_event(EndingEvent::Rewound, self.now);
         let confirmation = StreamMessage::Opened(stream.receiver.take_resume_point());
         self.attach_stream(key, channel, id, confirmation, request.send_offset);
         for message in early_input.iter_messages() {
@@ -228,7 +229,7 @@ impl Engine {
         let stream = &mut *self.streams[key];
         if let (Side::Far(_), Some(attachment)) = (&stream.side, &mut stream.attachment)
             && attachment.confirmation_probe.is_none()
-            && attachment.first_message.is_none()
+            && !attachment.is_opening()
             && let Some(multiplexer) = self.channels[attachment.channel].get_multiplexer()
         {
             attachment.confirmation_probe = Some(multiplexer.monitor.prober.require_probe());

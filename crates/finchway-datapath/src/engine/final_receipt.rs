@@ -16,7 +16,7 @@ impl Engine {
     /// does not wait for it.
     pub(super) fn poll_final_receipt(&mut self, key: StreamKey) -> bool {
         let stream = &mut *self.streams[key];
-        if stream.record_final_acknowledgement()
+        if stream.record_final_acknowledgement(self.now)
             && let Side::Client(client) = &stream.side
         {
             self.effects

@@ -22,7 +22,8 @@ use crate::{
         attachment::Attachment,
         client_end::StreamEvent,
         connection::Connection,
-        state::{Side, StreamState},
+        ending::EndingEvent,
+        state::{EndingAction, Side, StreamState},
     },
     table::{Address, ChannelKey, StreamKey},
 };
@@ -33,7 +34,7 @@ impl Engine {
         if self.streams[key].needs_final_receipt() {
             return self.complete_stream(key);
         }
-        self.streams[key].record_lost_peer(reason, self.now);
+        self.streams[key].handle_ending_event(EndingEvent::PeerLost(reason), self.now);
         if let Some(attachment) = self.detach_stream(key) {
             self.send_reset(attachment.channel, attachment.id, reason);
         }
@@ -43,7 +44,8 @@ impl Engine {
 
     /// Takes a stream whose peer has finished off its circuit. Its application may read much later.
     fn complete_stream(&mut self, key: StreamKey) {
-        if self.streams[key].record_completion() {
+        if self.streams[key].needs_circuit() {
+            self.streams[key].handle_ending_event(EndingEvent::PeerCompleted, self.now);
             self.detach_stream(key);
             self.deliver_stream_data(key);
             self.report_draining(key, Ok(()));
@@ -66,7 +68,7 @@ impl Engine {
         if matches!(stream.side, Side::Far(_)) || !stream.needs_reset_confirmation() {
             return self.close_stream(key, Err(reason));
         }
-        stream.record_abort(reason, self.now);
+        stream.handle_ending_event(EndingEvent::Aborted(reason), self.now);
         self.release_application(key);
         self.update_stream(key);
     }
@@ -314,7 +316,9 @@ impl Engine {
                 return Err(ProtocolError::Unexpected("an open from the far end"));
             }
             StreamMessage::Opened(resume_point) => self.handle_opened(key, resume_point)?,
-            StreamMessage::StopSending => stream.stop_sending(self.now),
+            StreamMessage::StopSending => {
+                stream.handle_ending_event(EndingEvent::StopRequested, self.now)
+            }
             StreamMessage::Reset(reason) => self.handle_reset(key, reason),
         }
         self.record_stream_input(key, byte_count, demand);
@@ -363,23 +367,11 @@ impl Engine {
         if self.poll_final_receipt(key) {
             return self.complete_stream(key);
         }
-        let stream = &mut *self.streams[key];
-        let needs_receipt = stream.needs_final_receipt();
-        if stream.is_finished() && !needs_receipt {
-            return self.close_stream(key, Ok(()));
-        }
-        if stream.is_acknowledged() && stream.needs_circuit() && !needs_receipt {
-            return self.complete_stream(key);
-        }
-        if let Some(reason) = stream.find_due_reset() {
-            if stream.needs_reset_confirmation() {
-                stream.request_reset(reason);
-                if stream.get_failure_reason().is_some() && stream.is_output_flushed() {
-                    self.release_application(key);
-                }
-            } else if stream.is_output_flushed() {
-                return self.close_stream(key, Err(reason));
-            }
+        match self.streams[key].poll_ending_action(self.now) {
+            EndingAction::Continue => {}
+            EndingAction::ReleaseApplication => self.release_application(key),
+            EndingAction::Complete => return self.complete_stream(key),
+            EndingAction::Close(result) => return self.close_stream(key, result),
         }
         let stream = &mut *self.streams[key];
         stream.update_charge(&mut self.memory, self.now);
@@ -435,16 +427,20 @@ impl Engine {
     }
 
     fn handle_reset(&mut self, key: StreamKey, reason: ResetReason) {
-        self.streams[key].record_peer_reset(reason);
         if let Some(attachment) = &mut self.streams[key].attachment {
             attachment.is_reset_by_peer = true;
         }
+        let is_abort = reason == ResetReason::ConnectionReset;
+        // A reset that follows this end's own is only its echo.
         if let Some(attachment) = self.detach_stream(key)
-            && !attachment.is_reset
-            && (reason == ResetReason::ConnectionReset
-                || matches!(self.streams[key].side, Side::Far(_)))
+            && !attachment.has_sent_reset()
         {
-            self.send_reset(attachment.channel, attachment.id, reason);
+            if is_abort || matches!(self.streams[key].side, Side::Far(_)) {
+                self.send_reset(attachment.channel, attachment.id, reason);
+            }
+            if is_abort {
+                self.streams[key].handle_ending_event(EndingEvent::InputLost, self.now);
+            }
         }
         let stream = &mut *self.streams[key];
         let is_completion = stream.accepts_completion();

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use finchway_protocol::{
-    message::{StreamId, StreamMessage},
+    message::{Message, PayloadWriter, StreamId, StreamMessage},
+    reason::ResetReason,
     stream::StreamReceiver,
 };
 
@@ -12,19 +13,26 @@ use crate::table::ChannelKey;
 /// With more probes in flight, a move resends some data that has arrived.
 const MAX_UNANSWERED_MARKS: usize = 4;
 
+/// What this end has sent on the circuit.
+pub(crate) enum AttachmentPhase {
+    /// Nothing. This open, or its confirmation, comes first.
+    Opening(StreamMessage<'static>),
+    Open,
+    /// `StopSending`. Data may still follow it.
+    StopSent,
+    /// `Reset`, which nothing follows.
+    ResetSent,
+}
+
 pub(crate) struct Attachment {
     pub channel: ChannelKey,
     pub id: StreamId,
-    /// The open or its confirmation, until it is sent.
-    pub first_message: Option<StreamMessage<'static>>,
-    /// The number of the probe that follows a far end's `first_message`, or a client's final acknowledgement.
+    pub phase: AttachmentPhase,
+    /// The number of the probe that follows a far end's confirmation, or a client's final acknowledgement.
     pub confirmation_probe: Option<u64>,
     /// The offset of the next data that this circuit delivers.
     pub input_offset: u64,
     pub initial_input_offset: u64,
-    /// This end has sent its reset on this circuit.
-    pub is_reset: bool,
-    pub has_sent_stop: bool,
     /// The final acknowledgement precedes this end's `End`, whose own acknowledgement thus confirms it.
     pub has_acknowledged_before_end: bool,
     /// No data may follow on this circuit.
@@ -45,12 +53,10 @@ impl Attachment {
         Self {
             channel,
             id,
-            first_message: Some(first_message),
+            phase: AttachmentPhase::Opening(first_message),
             confirmation_probe: None,
             input_offset,
             initial_input_offset: input_offset,
-            is_reset: false,
-            has_sent_stop: false,
             has_acknowledged_before_end: false,
             is_reset_by_peer: false,
             is_ready: false,
@@ -58,9 +64,52 @@ impl Attachment {
         }
     }
 
-    /// Returns whether messages other than `first_message` may be sent.
-    pub fn is_open(&self) -> bool {
-        self.first_message.is_none() && !self.is_reset
+    /// Returns whether the open, or its confirmation, has not been sent yet.
+    pub fn is_opening(&self) -> bool {
+        matches!(self.phase, AttachmentPhase::Opening(_))
+    }
+
+    pub fn has_sent_reset(&self) -> bool {
+        matches!(self.phase, AttachmentPhase::ResetSent)
+    }
+
+    /// Appends the open or its confirmation if that is due. Returns whether other messages may follow.
+    pub fn write_first_message(&mut self, writer: &mut PayloadWriter<'_>) -> bool {
+        if let AttachmentPhase::Opening(message) = &self.phase {
+            self.write_transition(message.clone(), AttachmentPhase::Open, writer);
+        }
+        !self.is_opening() && !self.has_sent_reset()
+    }
+
+    /// Appends `StopSending`, once.
+    pub fn write_stop(&mut self, writer: &mut PayloadWriter<'_>) {
+        if let AttachmentPhase::Open = self.phase {
+            self.write_transition(
+                StreamMessage::StopSending,
+                AttachmentPhase::StopSent,
+                writer,
+            );
+        }
+    }
+
+    pub fn write_reset(&mut self, reason: ResetReason, writer: &mut PayloadWriter<'_>) {
+        self.write_transition(
+            StreamMessage::Reset(reason),
+            AttachmentPhase::ResetSent,
+            writer,
+        );
+    }
+
+    /// Enters `next_phase` if `message` fits `writer`.
+    fn write_transition(
+        &mut self,
+        message: StreamMessage<'_>,
+        next_phase: AttachmentPhase,
+        writer: &mut PayloadWriter<'_>,
+    ) {
+        if writer.append_message(&Message::Stream(self.id, message)) {
+            self.phase = next_phase;
+        }
     }
 
     /// Returns the bytes that the peer may still send on this circuit, unless it has ended or reset the stream.

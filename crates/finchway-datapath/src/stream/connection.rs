@@ -16,6 +16,20 @@ use crate::{
 /// Below the 60 s after which some firewalls forget an idle connection.
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
 
+/// The direction toward the application or server.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum OutputState {
+    Open,
+    EndSent,
+    /// The connection takes no more data. Its unread bytes, and an end of file behind them, are
+    /// still valid.
+    Failed,
+    /// As `Failed`, after this end's end of file.
+    FailedAfterEnd,
+    /// As `Failed`, but a write has consumed the error, so reads return a false end of file.
+    FailedWithTruncatedInput,
+}
+
 pub(crate) struct Connection {
     pub socket: Socket,
     pub pacing: Pacing,
@@ -28,11 +42,7 @@ pub(crate) struct Connection {
     is_read_finished: bool,
     has_keepalive: bool,
     resets_on_close: bool,
-    has_sent_end: bool,
-    /// The socket takes no more data. Its unread bytes, and a FIN behind them, are still valid.
-    has_failed: bool,
-    /// A write has consumed the socket's error, so an end of file is an artefact of the failure.
-    is_input_truncated: bool,
+    output_state: OutputState,
     pub input: StreamInput,
 }
 
@@ -49,14 +59,12 @@ impl Connection {
             is_read_finished: false,
             has_keepalive: false,
             resets_on_close: true,
-            has_sent_end: false,
-            has_failed: false,
-            is_input_truncated: false,
+            output_state: OutputState::Open,
         }
     }
 
     pub fn has_failed(&self) -> bool {
-        self.has_failed
+        !matches!(self.output_state, OutputState::Open | OutputState::EndSent)
     }
 
     pub fn get_flow(&self) -> Option<FlowId> {
@@ -118,15 +126,18 @@ impl Connection {
     }
 
     pub fn write_end(&mut self) {
-        self.has_sent_end = self.socket.shut_down_writes().is_ok();
-        if !self.has_sent_end {
-            self.record_failure();
+        match self.socket.shut_down_writes() {
+            Ok(()) => self.output_state = OutputState::EndSent,
+            Err(_) => self.record_failure(),
         }
     }
 
     /// Returns whether the peer's TCP has acknowledged all data, and at most the FIN behind it remains.
     pub fn has_delivered_all_data(&self) -> bool {
-        self.has_sent_end && self.read_unconfirmed_bytes() <= 1
+        matches!(
+            self.output_state,
+            OutputState::EndSent | OutputState::FailedAfterEnd
+        ) && self.read_unconfirmed_bytes() <= 1
     }
 
     pub fn close_gracefully(mut self) {
@@ -177,12 +188,12 @@ impl Connection {
     }
 
     pub fn accepts_data(&self) -> bool {
-        self.is_writable && !self.has_failed && !self.input.is_request_held()
+        self.is_writable && !self.has_failed() && !self.input.is_request_held()
     }
 
     /// Writes up to `limit` bytes of `front` and then `back`, and returns their count.
     pub fn write_data(&mut self, (front, back): (&[u8], &[u8]), limit: usize) -> usize {
-        if self.has_failed {
+        if self.has_failed() {
             return 0;
         }
         let front = &front[..front.len().min(limit)];
@@ -199,7 +210,9 @@ impl Connection {
             }
             Err(error) => {
                 // Before this end's FIN, Linux reports a reset as EPIPE exactly if the peer's came first.
-                self.is_input_truncated = error.kind() != io::ErrorKind::BrokenPipe;
+                if error.kind() != io::ErrorKind::BrokenPipe {
+                    self.output_state = OutputState::FailedWithTruncatedInput;
+                }
                 self.record_failure();
                 0
             }
@@ -207,7 +220,12 @@ impl Connection {
     }
 
     pub fn record_failure(&mut self) {
-        (self.has_failed, self.is_readable, self.is_read_closed) = (true, true, true);
+        (self.is_readable, self.is_read_closed) = (true, true);
+        self.output_state = match self.output_state {
+            OutputState::Open => OutputState::Failed,
+            OutputState::EndSent => OutputState::FailedAfterEnd,
+            state => state,
+        };
     }
 
     /// Reads or peeks once, through `buffer` into `sender`. Returns whether the socket had data.
@@ -218,10 +236,10 @@ impl Connection {
         is_peek: bool,
     ) -> bool {
         match allow_would_block(self.input.read_bytes(&*self.socket, buffer, is_peek)) {
-            Ok(None) => self.is_read_finished = self.has_failed,
+            Ok(None) => self.is_read_finished = self.has_failed(),
             Ok(Some(None)) => {
                 self.is_read_finished = true;
-                if !self.is_input_truncated {
+                if self.output_state != OutputState::FailedWithTruncatedInput {
                     sender.push_end();
                 }
             }

@@ -1,6 +1,6 @@
 //! What a stream consists of, and which messages it has to send.
 
-mod ending;
+mod closing;
 mod timers;
 
 use std::{mem, time::Instant};
@@ -8,17 +8,21 @@ use std::{mem, time::Instant};
 use finchway_protocol::{
     ProtocolError,
     cell::CellSize,
-    message::{Message, PayloadWriter, StreamMessage, StreamToken},
+    message::{PayloadWriter, StreamToken},
     reason::ResetReason,
     stream::{DOWNLOAD_WINDOW, MAX_UNCONFIRMED_BYTES, StreamReceiver, StreamSender, UPLOAD_WINDOW},
 };
 
-use self::timers::Drain;
+pub(crate) use self::closing::EndingAction;
 use crate::{
     history::{Event, History, StreamChange, StreamOffsets, derive_stream_name},
     memory::{BufferAge, Charge, MemoryAccount},
     stream::{
-        attachment::Attachment, client_end::ClientEnd, connection::Connection, far_end::FarEnd,
+        attachment::{Attachment, AttachmentPhase},
+        client_end::ClientEnd,
+        connection::Connection,
+        ending::{Ending, PeerState},
+        far_end::FarEnd,
         traffic::StreamTraffic,
     },
     table::ChannelKey,
@@ -37,25 +41,8 @@ pub(crate) struct StreamState {
     pub attachment: Option<Attachment>,
     /// Since when the stream has been without a confirmed attachment.
     detached_since: Option<Instant>,
-    /// The other end has received everything and has finished. Only local delivery may remain.
-    is_complete: bool,
-    /// A client has written its final acknowledgement on some circuit.
-    has_sent_final_acknowledgement: bool,
-    /// The other end has reset the stream, or cannot be reached any more.
-    lost_peer_reason: Option<ResetReason>,
-    /// This end has given the stream up, and its reset waits for no data.
-    abort_reason: Option<ResetReason>,
-    /// Present once the other end takes no more data.
-    drain: Option<Drain>,
+    ending: Ending,
     shutdown_deadline: Option<Instant>,
-    /// A failure of the socket comes from this node's shutdown or an application's close, not from an abort.
-    is_close_orderly: bool,
-    /// The socket's peer must learn that its input was lost, or that the other application has aborted.
-    needs_socket_reset: bool,
-    /// The application has gone, although the socket still works.
-    has_stopped_receiving: bool,
-    /// Sent on each attachment until the peer answers it.
-    pending_reset: Option<ResetReason>,
     /// When a byte last left one of the buffers.
     last_progress_at: Instant,
     last_acknowledged_at: Instant,
@@ -91,16 +78,8 @@ impl StreamState {
             connection: None,
             attachment: None,
             detached_since: Some(now),
-            is_complete: false,
-            has_sent_final_acknowledgement: false,
-            lost_peer_reason: None,
-            abort_reason: None,
-            drain: None,
+            ending: Ending::OPEN,
             shutdown_deadline: None,
-            is_close_orderly: false,
-            needs_socket_reset: false,
-            has_stopped_receiving: false,
-            pending_reset: None,
             last_progress_at: now,
             progress_age: BufferAge::default(),
             last_acknowledged_at: now,
@@ -135,7 +114,7 @@ impl StreamState {
 
     /// Returns the data that the next cell could carry.
     pub fn get_sendable_bytes(&self) -> usize {
-        match self.pending_reset {
+        match self.get_pending_reset() {
             Some(_) => 0,
             None => self.sender.get_sendable_bytes(),
         }
@@ -151,12 +130,14 @@ impl StreamState {
                 || (self.is_acknowledgement_awaited()
                     && !self.traffic.is_transfer()
                     && self.receiver.has_unreported_progress()));
-        attachment.first_message.is_some()
-            || (attachment.is_open()
-                && (has_acknowledgement
-                    || self.sender.has_messages()
-                    || (self.needs_stop() && !attachment.has_sent_stop)
-                    || self.pending_reset.is_some()))
+        let has_data_or_reset =
+            has_acknowledgement || self.sender.has_messages() || self.get_pending_reset().is_some();
+        match attachment.phase {
+            AttachmentPhase::Opening(_) => true,
+            AttachmentPhase::Open => has_data_or_reset || self.needs_stop(),
+            AttachmentPhase::StopSent => has_data_or_reset,
+            AttachmentPhase::ResetSent => false,
+        }
     }
 
     fn is_connecting(&self) -> bool {
@@ -166,7 +147,7 @@ impl StreamState {
     /// Neither end acknowledges what it can no longer deliver.
     fn may_acknowledge(&self) -> bool {
         self.is_confirmed()
-            && !self.has_stopped_receiving
+            && !self.ending.get_receive_state().has_application_left()
             && (!self.has_socket_failed() || self.has_server_finished())
     }
 
@@ -177,7 +158,7 @@ impl StreamState {
         let is_partial =
             matches!(self.side, Side::Far(_)) && self.receiver.get_undelivered_bytes() > 0;
         !is_partial
-            && (self.sender.is_ended() || self.drain.is_some())
+            && (self.sender.is_ended() || self.is_draining())
             && self.receiver.get_unacknowledged_bytes() > 0
     }
 
@@ -187,7 +168,8 @@ impl StreamState {
 
     pub fn write_messages(&mut self, writer: &mut PayloadWriter<'_>, now: Instant) {
         let (is_connecting, needs_stop) = (self.is_connecting(), self.needs_stop());
-        let needs_final_acknowledgement = self.pending_reset == Some(ResetReason::Completed)
+        let pending_reset = self.get_pending_reset();
+        let needs_final_acknowledgement = pending_reset == Some(ResetReason::Completed)
             && self.is_confirmed()
             && self.receiver.get_delivered_offset() == self.receiver.get_received_offset();
         let Some(attachment) = self.attachment.as_mut().filter(|_| !is_connecting) else {
@@ -195,29 +177,24 @@ impl StreamState {
         };
         attachment.is_ready = false;
         let id = attachment.id;
-        attachment
-            .first_message
-            .take_if(|message| writer.append_message(&Message::Stream(id, message.clone())));
-        if !attachment.is_open() {
+        if !attachment.write_first_message(writer) {
             return;
         }
-        if let Some(reason) = self.pending_reset {
+        if let Some(reason) = pending_reset {
             if needs_final_acknowledgement {
                 self.receiver.write_acknowledgement(id, 0, writer);
                 if self.receiver.get_unacknowledged_bytes() > 0 {
                     return;
                 }
             }
-            attachment.is_reset =
-                writer.append_message(&Message::Stream(id, StreamMessage::Reset(reason)));
-            return;
+            return attachment.write_reset(reason, writer);
         }
-        if needs_stop && !attachment.has_sent_stop {
-            attachment.has_sent_stop =
-                writer.append_message(&Message::Stream(id, StreamMessage::StopSending));
+        if needs_stop {
+            attachment.write_stop(writer);
         }
         if self.may_acknowledge()
-            && (self.connection.is_some() || self.has_sent_final_acknowledgement)
+            && (self.connection.is_some()
+                || self.ending.get_peer_state() == PeerState::AwaitingReceipt)
             && (mem::take(&mut self.is_acknowledgement_due)
                 || self.receiver.has_unreported_progress()
                 || self.is_acknowledgement_awaited())

@@ -8,6 +8,7 @@ use finchway_protocol::{
 };
 
 use super::{Side, StreamState};
+use crate::stream::ending::{EndingEvent, PeerState};
 
 /// Less does not keep a stream from being closed when memory is short.
 const MIN_PROGRESS_BYTES: usize = 32 * 1024;
@@ -15,39 +16,11 @@ const MIN_PROGRESS_BYTES: usize = 32 * 1024;
 /// A client looks for its application's socket once the stream has not moved for this long.
 const BLOCKED_STREAM_DELAY: Duration = Duration::from_secs(20);
 
-/// How long received data waits without any progress once the application that sent it is gone.
-const DRAIN_TIMEOUT: Duration = Duration::from_mins(15);
-
-/// An application that writes this much to a broken stream without reading a byte has not merely paused.
-const ENDLESS_WRITER_BYTES: usize = 16 << 20;
-
-/// Bounds the CPU time that such a writer takes.
+/// Bounds the CPU time for the input that a broken stream discards.
 const MAX_DISCARDED_BYTES_PER_VISIT: usize = 4 << 20;
 
 /// How long a client that shuts down passes data on before it discards the rest. This outlasts a teardown.
 const SHUTDOWN_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// The progress of a stream whose other end takes no more data.
-pub(super) struct Drain {
-    /// The socket's peer has acknowledged everything below this offset.
-    confirmed_offset: u64,
-    last_progress_at: Instant,
-    /// The input since `last_progress_at`.
-    discarded_bytes: usize,
-    /// The latest time since then at which the rate limit has left input unread.
-    throttled_at: Instant,
-}
-
-impl Drain {
-    pub fn new(now: Instant) -> Self {
-        Self {
-            confirmed_offset: 0,
-            last_progress_at: now,
-            discarded_bytes: 0,
-            throttled_at: now,
-        }
-    }
-}
 
 impl StreamState {
     pub fn run_timers(&mut self, now: Instant) {
@@ -81,74 +54,57 @@ impl StreamState {
 
     /// A client's control plane times its own streams, since only it knows whether it is online.
     pub fn has_expired(&self, get_resume_timeout: impl FnOnce() -> Duration, now: Instant) -> bool {
-        let (Side::Far(_), Some(since), None) =
-            (&self.side, self.detached_since, self.lost_peer_reason)
+        let (Side::Far(_), Some(since), true) =
+            (&self.side, self.detached_since, self.needs_circuit())
         else {
             return false;
         };
         // A client that resumes too late gets a reset, which is all that this stream has left for it.
-        let has_only_reset = self.pending_reset.is_some() && self.is_input_acknowledged();
+        let has_only_reset = self.get_pending_reset().is_some() && self.is_input_acknowledged();
         now - since >= get_resume_timeout() || (has_only_reset && self.is_expendable(now))
     }
 
     /// Returns the answer to a client that resumes after the stream's expiry.
     pub fn get_expiry_reason(&self) -> ResetReason {
-        let lost_reset = self.pending_reset.filter(|reason| {
+        let lost_reset = self.get_pending_reset().filter(|reason| {
             *reason == ResetReason::ConnectionReset && self.is_input_acknowledged()
         });
         lost_reset.unwrap_or(ResetReason::ResumeTimeout)
     }
 
-    pub fn is_draining(&self) -> bool {
-        self.drain.is_some()
-    }
-
     /// Discards the input of a stream whose other end takes none, and records its output's progress.
     /// Returns the byte count, which is at most `paced_limit` if the input crosses the downlink.
     pub fn update_drain(&mut self, buffer: &mut [u8], paced_limit: usize, now: Instant) -> usize {
-        let (Some(drain), Some(connection)) = (&mut self.drain, &mut self.connection) else {
+        let (Some(drain), Some(connection)) = (self.ending.get_drain(), &mut self.connection)
+        else {
             return 0;
         };
         let limit = if connection.get_flow().is_none() || connection.socket.has_loopback_peer() {
             MAX_DISCARDED_BYTES_PER_VISIT
         } else {
-            paced_limit.min(ENDLESS_WRITER_BYTES.saturating_sub(drain.discarded_bytes))
+            paced_limit.min(drain.get_remaining_discard_bytes())
         };
         let byte_count = connection.discard_input(buffer, limit);
-        drain.discarded_bytes += byte_count;
-        if byte_count == limit {
-            drain.throttled_at = now;
-        }
-        self.needs_socket_reset |= byte_count > 0;
+        drain.record_discarded_input(byte_count, byte_count == limit, now);
         let confirmed_offset = (self.receiver.get_delivered_offset())
             .saturating_sub(connection.read_unconfirmed_bytes());
-        if confirmed_offset > drain.confirmed_offset
-            || confirmed_offset == self.receiver.get_received_offset()
-        {
-            *drain = Drain {
-                confirmed_offset,
-                ..Drain::new(now)
-            };
+        drain.record_output(confirmed_offset, self.receiver.get_received_offset(), now);
+        if byte_count > 0 {
+            self.ending.handle_event(EndingEvent::InputLost, now);
         }
         byte_count
     }
 
-    /// Returns whether received data has waited for too long. An application may pause for any time,
-    /// and closing its socket releases the stream. Nobody is left to release a server's, whose
-    /// timeout does not run while this node's rate limit blocks it in a write.
-    pub fn has_drain_timed_out(&self, now: Instant) -> bool {
-        self.drain.as_ref().is_some_and(|drain| {
-            now - drain.last_progress_at >= DRAIN_TIMEOUT
-                && self.connection.is_some()
-                && (drain.discarded_bytes >= ENDLESS_WRITER_BYTES
-                    || (matches!(self.side, Side::Far(_))
-                        && now - drain.throttled_at >= DRAIN_TIMEOUT))
-        })
+    pub fn has_drain_timed_out(&mut self, now: Instant) -> bool {
+        let is_server = matches!(self.side, Side::Far(_));
+        self.connection.is_some()
+            && (self.ending.get_drain()).is_some_and(|drain| drain.has_timed_out(is_server, now))
     }
 
     /// Returns whether received data has waited without progress for as long as a full exit allows.
-    pub fn is_drain_expendable(&self, now: Instant) -> bool {
-        (self.drain.as_ref()).is_some_and(|drain| now - drain.last_progress_at >= RESUME_WINDOW)
+    pub fn is_drain_expendable(&mut self, now: Instant) -> bool {
+        (self.ending.get_drain())
+            .is_some_and(|drain| drain.compute_stall_duration(now) >= RESUME_WINDOW)
     }
 
     /// Ends the stream of a client that shuts down once its socket holds no data, so that the reset
@@ -158,7 +114,7 @@ impl StreamState {
             return false;
         }
         let waits_for_circuit =
-            self.detached_since.is_some() && self.needs_circuit() && self.drain.is_none();
+            self.detached_since.is_some() && self.needs_circuit() && !self.is_draining();
         if self.shutdown_deadline.is_none() || waits_for_circuit {
             self.shutdown_deadline = Some(now + SHUTDOWN_FLUSH_TIMEOUT);
         }
@@ -168,12 +124,14 @@ impl StreamState {
             && self.sender.get_buffered_bytes() > 0;
         if self.is_output_flushed()
             && !awaits_acknowledgement
-            && !self.is_complete
+            && self.ending.get_peer_state() != PeerState::Complete
             && let Some(connection) = &mut self.connection
             && (connection.is_read_finished()
                 || (!connection.is_read_closed() && connection.socket.count_unread_bytes() == 0))
         {
-            self.is_close_orderly |= !connection.has_failed();
+            if !connection.has_failed() {
+                self.ending.handle_event(EndingEvent::ShutDown, now);
+            }
             connection.finish_reads();
             connection.record_failure();
         }
@@ -189,7 +147,7 @@ impl StreamState {
     fn update_keepalive(&mut self, now: Instant) {
         // A proxy has probed its application already, so its end of file is final. Once both directions
         // have ended, its socket could not send a reset either.
-        if self.has_stopped_receiving
+        if self.ending.get_receive_state().has_application_left()
             && self.sender.is_ended()
             && let Some(connection) = &mut self.connection
         {

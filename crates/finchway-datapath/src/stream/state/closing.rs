@@ -1,17 +1,72 @@
-//! How a stream ends.
+//! Decides from a stream's [`Ending`](crate::stream::ending::Ending), buffers and local connection
+//! when it resets or closes.
 //!
-//! Each direction ends by itself. A failed socket ends the output, and its unread input still
-//! precedes the reset. A lost peer ends the input, and the received data still precedes the reset
-//! of the socket.
+//! A failed connection ends the output, and its unread input still precedes the reset. A lost peer
+//! ends the input, and the received data still precedes the reset of the connection.
 
 use std::time::Instant;
 
 use finchway_protocol::reason::ResetReason;
 
-use super::{Drain, Side, StreamState};
-use crate::stream::connection::Connection;
+use super::{Side, StreamState};
+use crate::stream::{
+    connection::Connection,
+    ending::{EndingEvent, PeerState, SendState},
+};
+
+/// What the owner of a stream has to do after a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum EndingAction {
+    /// Send the stream's messages, if it has any.
+    Continue,
+    /// As `Continue`, but close the local connection. The stream remains to carry its reset.
+    ReleaseApplication,
+    /// Take the stream off its circuit. Only local delivery remains.
+    Complete,
+    Close(Result<(), ResetReason>),
+}
 
 impl StreamState {
+    /// Applies `event` to the states, and to the send buffer and the local connection.
+    pub fn handle_ending_event(&mut self, event: EndingEvent, now: Instant) {
+        self.ending.handle_event(event, now);
+        if self.is_draining() {
+            if self.sender.get_buffered_bytes() > 0 {
+                self.ending.handle_event(EndingEvent::InputLost, now);
+            }
+            if let Some(connection) = &mut self.connection {
+                connection.finish_reads();
+            }
+        }
+        if self.is_draining() || self.ending.get_peer_state() == PeerState::Complete {
+            self.sender.discard_data();
+        }
+    }
+
+    /// Returns what follows from the present state, and queues a reset that has become due.
+    pub fn poll_ending_action(&mut self, now: Instant) -> EndingAction {
+        match self.ending.get_peer_state() {
+            PeerState::AwaitingReceipt => {}
+            _ if self.is_finished() => return EndingAction::Close(Ok(())),
+            PeerState::Open | PeerState::Resetting(_) if self.is_acknowledged() => {
+                return EndingAction::Complete;
+            }
+            _ => {}
+        }
+        let Some(reason) = self.find_due_reset() else {
+            return EndingAction::Continue;
+        };
+        if self.needs_reset_confirmation() {
+            self.ending.handle_event(EndingEvent::ResetDue(reason), now);
+            if self.get_failure_reason().is_some() && self.is_output_flushed() {
+                return EndingAction::ReleaseApplication;
+            }
+        } else if self.is_output_flushed() {
+            return EndingAction::Close(Err(reason));
+        }
+        EndingAction::Continue
+    }
+
     /// Returns whether each end has acknowledged the other's end of file.
     pub fn is_acknowledged(&self) -> bool {
         self.sender.is_finished() && self.has_acknowledged_end()
@@ -23,31 +78,49 @@ impl StreamState {
 
     /// Returns whether a client has just finished with an acknowledgement that needs a receipt. A far
     /// end needs none, since it answers a resume with `Completed`.
-    pub fn record_final_acknowledgement(&mut self) -> bool {
-        matches!(self.side, Side::Client(_))
+    pub fn record_final_acknowledgement(&mut self, now: Instant) -> bool {
+        let needs_receipt = matches!(self.side, Side::Client(_))
+            && self.ending.get_peer_state() == PeerState::Open
             && self.is_acknowledged()
             && !self.has_failed()
             && (self.attachment.as_ref())
-                .is_some_and(|attachment| !attachment.has_acknowledged_before_end)
-            && !std::mem::replace(&mut self.has_sent_final_acknowledgement, true)
+                .is_some_and(|attachment| !attachment.has_acknowledged_before_end);
+        if needs_receipt {
+            self.handle_ending_event(EndingEvent::FinalAcknowledgementSent, now);
+        }
+        needs_receipt
     }
 
     pub fn needs_final_receipt(&self) -> bool {
-        self.has_sent_final_acknowledgement && self.needs_circuit()
-    }
-
-    /// Returns whether this is news.
-    pub fn record_completion(&mut self) -> bool {
-        self.sender.discard_data();
-        !std::mem::replace(&mut self.is_complete, true)
+        self.ending.get_peer_state() == PeerState::AwaitingReceipt
     }
 
     pub fn is_finished(&self) -> bool {
-        (self.is_complete || self.is_acknowledged()) && self.receiver.is_end_delivered()
+        (self.ending.get_peer_state() == PeerState::Complete || self.is_acknowledged())
+            && self.receiver.is_end_delivered()
     }
 
     pub fn needs_circuit(&self) -> bool {
-        !self.is_complete && self.lost_peer_reason.is_none()
+        !matches!(
+            self.ending.get_peer_state(),
+            PeerState::Complete | PeerState::Lost
+        )
+    }
+
+    /// Returns whether the other end takes no more data.
+    pub fn is_draining(&self) -> bool {
+        self.ending.get_send_state() != SendState::Open
+    }
+
+    fn needs_socket_reset(&self) -> bool {
+        matches!(self.ending.get_send_state(), SendState::Aborted(_))
+    }
+
+    pub(super) fn get_pending_reset(&self) -> Option<ResetReason> {
+        match self.ending.get_peer_state() {
+            PeerState::Resetting(reason) => Some(reason),
+            _ => None,
+        }
     }
 
     pub fn has_socket_failed(&self) -> bool {
@@ -68,38 +141,14 @@ impl StreamState {
 
     /// Returns the reason once this end has nothing more to send before the reset.
     pub fn get_failure_reason(&self) -> Option<ResetReason> {
-        self.abort_reason.or(self.lost_peer_reason)
-    }
-
-    /// Discards the input, which the other end can no longer deliver.
-    pub fn stop_sending(&mut self, now: Instant) {
-        self.needs_socket_reset |= self.sender.get_buffered_bytes() > 0;
-        self.sender.discard_data();
-        self.drain.get_or_insert(Drain::new(now));
-        if let Some(connection) = &mut self.connection {
-            connection.finish_reads();
-        }
-    }
-
-    pub fn stop_receiving(&mut self, is_orderly: bool) {
-        self.is_close_orderly |= is_orderly;
-        self.has_stopped_receiving = true;
-    }
-
-    pub fn record_lost_peer(&mut self, reason: ResetReason, now: Instant) {
-        self.lost_peer_reason.get_or_insert(reason);
-        self.stop_sending(now);
-    }
-
-    pub fn record_peer_reset(&mut self, reason: ResetReason) {
-        let is_echo = (self.attachment.as_ref()).is_some_and(|attachment| attachment.is_reset);
-        self.needs_socket_reset |= reason == ResetReason::ConnectionReset && !is_echo;
+        self.ending.get_failure_reason()
     }
 
     /// Returns whether a `Completed` from the far end shows that it has delivered everything. Once
     /// the socket has failed, it may only be the echo of this end's reset.
     pub fn accepts_completion(&self) -> bool {
-        let has_undelivered_input = self.sender.get_buffered_bytes() > 0 || self.needs_socket_reset;
+        let has_undelivered_input =
+            self.sender.get_buffered_bytes() > 0 || self.needs_socket_reset();
         self.receiver.is_end_acknowledgeable()
             && !(self.has_socket_failed() && has_undelivered_input)
     }
@@ -116,20 +165,16 @@ impl StreamState {
     /// A reset would make some programs drop what they have not read, and their next write draws one anyway.
     pub fn may_close_gracefully(&self) -> bool {
         self.receiver.is_end_delivered()
-            && !self.needs_socket_reset
+            && !self.needs_socket_reset()
             && self.sender.get_buffered_bytes() == 0
             && (matches!(self.side, Side::Client(_)) || self.is_output_flushed())
     }
 
-    /// Gives the stream up, although the other end may still have it.
-    pub fn record_abort(&mut self, reason: ResetReason, now: Instant) {
-        self.abort_reason = self.get_failure_reason().or(Some(reason));
-        self.stop_sending(now);
-    }
-
     /// Releases received data that no socket will take.
     pub fn discard_undeliverable_data(&mut self) {
-        if self.has_socket_failed() || (self.connection.is_none() && self.abort_reason.is_some()) {
+        if self.has_socket_failed()
+            || (self.connection.is_none() && self.get_failure_reason().is_some())
+        {
             self.receiver.discard_data();
         }
     }
@@ -147,7 +192,7 @@ impl StreamState {
     }
 
     /// Returns the reason if the stream has failed, and has sent the data that preceded the failure.
-    pub fn find_due_reset(&self) -> Option<ResetReason> {
+    fn find_due_reset(&self) -> Option<ResetReason> {
         if let Some(reason) = self.get_failure_reason() {
             return Some(reason);
         }
@@ -170,7 +215,8 @@ impl StreamState {
             == self.receiver.get_received_offset()
             && connection.read_unconfirmed_bytes() == 0;
         // The expired socket of an application that has closed answers a keepalive probe with a reset.
-        let is_orderly = self.is_close_orderly || connection.socket.has_unanswered_probe();
+        let is_orderly = self.ending.get_receive_state().is_close_orderly()
+            || connection.socket.has_unanswered_probe();
         let is_closed = is_orderly && self.sender.is_ended() && has_refused_nothing;
         Some(match self.side {
             Side::Client(_) if is_closed => ResetReason::Completed,
@@ -198,15 +244,6 @@ impl StreamState {
         let has_peer =
             !matches!(&self.side, Side::Client(client) if client.get_far_end().is_none());
         has_peer && self.needs_circuit() && !has_ended
-    }
-
-    pub fn request_reset(&mut self, reason: ResetReason) {
-        self.pending_reset = Some(reason);
-    }
-
-    /// After a rewind, the data that preceded a failure goes before the reset again.
-    pub fn postpone_reset(&mut self) {
-        self.pending_reset = None;
     }
 
     /// An end of file before the success reply may come from an application that was killed before
