@@ -11,6 +11,8 @@ mod client;
 #[cfg(test)]
 mod ending_tests;
 #[cfg(test)]
+mod event_order_tests;
+#[cfg(test)]
 mod flood_tests;
 #[cfg(test)]
 mod input_filter_tests;

@@ -119,6 +119,11 @@ impl Client {
         }
     }
 
+    #[cfg(test)]
+    pub fn has_built_all_circuits(&self) -> bool {
+        self.circuits.iter().all(ClientCircuit::is_complete)
+    }
+
     /// Pairs the two circuits, if both are complete and lead to one far end.
     pub fn set_standby(&self, network: &mut Network, index: usize, standby_index: usize) {
         if let (Some(circuit), Some(standby)) =
