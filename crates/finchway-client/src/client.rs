@@ -21,7 +21,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    destination::Destination,
+    destination::{Destination, NameAccess},
     driver::Driver,
     error::StreamError,
     guard_file::load_guards,
@@ -77,6 +77,9 @@ struct Proxy {
 struct Routing {
     paths: PathSettings,
     endpoints: HashMap<String, Arc<Hop>>,
+    /// The entries with `allow_any_program`. A request with [`NameAccess::Public`] consults only
+    /// these, so neither its reply nor its duration can depend on the others.
+    public_endpoints: HashMap<String, Arc<Hop>>,
     /// Earlier entries whose identity `endpoints` lacks. They may still have open streams.
     removed_endpoints: Vec<(String, Arc<Hop>)>,
 }
@@ -261,9 +264,11 @@ impl Drop for Client {
 
 impl Routing {
     fn new(settings: &ClientSettings) -> Result<Self, EndpointError> {
+        let public_entries = (settings.endpoints.iter()).filter(|entry| entry.allow_any_program);
         Ok(Self {
             paths: settings.paths.clone(),
             endpoints: index_endpoints(&settings.endpoints)?,
+            public_endpoints: index_endpoints(public_entries)?,
             removed_endpoints: Vec::new(),
         })
     }
@@ -288,7 +293,7 @@ impl Routing {
             .collect()
     }
 
-    /// Returns `None` if `request` names an endpoint that is not configured.
+    /// Returns `None` if `request` names an endpoint that is not configured, or not for its access.
     fn route_request(&self, request: &Request) -> Option<(IsolationKey, Destination)> {
         let Request {
             credentials,
@@ -300,7 +305,11 @@ impl Routing {
             destination: (self.paths.isolation == Isolation::Destination)
                 .then(|| (target.host.clone(), target.port)),
         };
-        Some((key, Destination::from_target(target, &self.endpoints)?))
+        let endpoints = match request.name_access {
+            NameAccess::Public => &self.public_endpoints,
+            NameAccess::Private => &self.endpoints,
+        };
+        Some((key, Destination::from_target(target, endpoints)?))
     }
 }
 

@@ -47,7 +47,10 @@ pub enum StreamError {
     ResolverFailed,
     #[error("no exit that was tried can reach the destination's network or port")]
     EgressFailed,
-    #[error("host not found: the name ends in .finch and is not listed in `endpoints`")]
+    #[error(
+        "host not found: the name ends in .finch and is not listed in `endpoints`, or the request \
+         needs a SOCKS5 password that ends in +private"
+    )]
     UnknownEndpoint,
     #[error("connection refused at the endpoint's address; the endpoint is not running")]
     EndpointStopped,

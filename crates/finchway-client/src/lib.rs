@@ -21,6 +21,7 @@ mod status;
 mod tasks;
 
 pub use client::{Client, ClientError};
+pub use destination::NameAccess;
 pub use services::ClientServices;
 pub use settings::{ClientSettings, EndpointAddress, EndpointError, Isolation, PathSettings};
 pub use status::{

@@ -20,9 +20,18 @@ use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader
 
 pub use self::outcomes::{OUTCOME_COMMAND, UNKNOWN_STREAM_CAUSE};
 pub(crate) use self::server::serve_proxy;
+use crate::NameAccess;
 
 /// The SOCKS5 username that selects [`Protocol::Socks5WithCause`].
 pub const CONNECT_USERNAME: &str = "finchway-connect";
+
+/// A SOCKS5 password with this suffix gives its request [`NameAccess::Private`]. The suffix is
+/// removed first, so it does not affect isolation.
+///
+/// It is no secret. A web page cannot add it, because a page can neither set a SOCKS5 password nor
+/// make its browser write SOCKS5 to this port. That is not true of a username, which some browsers
+/// derive from the site, or of HTTP credentials, for which a server can prompt.
+pub const PRIVATE_PASSWORD_SUFFIX: &str = "+private";
 
 /// How long an application may take to send a request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -76,6 +85,7 @@ pub type Departure = std::sync::Arc<tokio::sync::SetOnce<bool>>;
 pub struct Request {
     pub protocol: Protocol,
     pub credentials: Credentials,
+    pub name_access: NameAccess,
     pub target: Target,
     /// Stream bytes that the application sent without waiting for the reply.
     pub early_data: Vec<u8>,
@@ -139,13 +149,19 @@ pub async fn read_request(
     socket: impl AsyncRead + AsyncWrite + Unpin,
 ) -> Result<Request, RequestError> {
     let mut socket = BufReader::with_capacity(1024, socket);
+    let mut name_access = NameAccess::Public;
     let (mut protocol, (credentials, target)) = match socket.fill_buf().await?.first() {
         Some(byte) if byte.is_ascii_alphabetic() => (
             Protocol::HttpConnect,
             http::read_request(&mut socket).await?,
         ),
         Some(4) => (Protocol::Socks4, socks4::read_request(&mut socket).await?),
-        _ => (Protocol::Socks5, socks5::read_request(&mut socket).await?),
+        _ => {
+            let credentials;
+            (credentials, name_access) = socks5::read_credentials(&mut socket).await?;
+            let target = socks5::read_target(&mut socket, &credentials).await?;
+            (Protocol::Socks5, (credentials, target))
+        }
     };
     if credentials.get_connect_password().is_some() {
         protocol = Protocol::Socks5WithCause;
@@ -153,6 +169,7 @@ pub async fn read_request(
     Ok(Request {
         protocol,
         credentials,
+        name_access,
         target,
         early_data: socket.buffer().to_vec(),
         departure: None,

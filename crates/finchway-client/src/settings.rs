@@ -54,6 +54,8 @@ pub struct EndpointAddress {
     /// The exit resolves a host name.
     pub address: HopAddress,
     pub identity: Identity,
+    /// Requests with [`NameAccess::Public`](crate::NameAccess::Public) reach the endpoint too.
+    pub allow_any_program: bool,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -76,14 +78,15 @@ impl EndpointAddress {
 }
 
 /// Returns the last hop for each endpoint, by normalized hostname.
-pub(crate) fn index_endpoints(
-    endpoints: &[EndpointAddress],
+pub(crate) fn index_endpoints<'a>(
+    endpoints: impl IntoIterator<Item = &'a EndpointAddress>,
 ) -> Result<HashMap<String, Arc<Hop>>, EndpointError> {
     let mut hops = HashMap::new();
     for &EndpointAddress {
         ref hostname,
         ref address,
         identity,
+        ..
     } in endpoints
     {
         if let HopAddress::Name { host, .. } = address
@@ -119,6 +122,7 @@ mod tests {
             hostname: hostname.to_owned(),
             address: HopAddress::Socket(([192, 0, 2, 9], 9443).into()),
             identity: IdentityKey::generate().get_identity(),
+            allow_any_program: false,
         }
     }
 

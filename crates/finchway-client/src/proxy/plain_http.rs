@@ -24,6 +24,7 @@ use super::{
     http::{MAX_HEAD_BYTES, encode_error},
     router::{InternalDescriptor, Router},
 };
+use crate::NameAccess;
 
 /// The stream of a request, which the next one reuses if its route is the same.
 struct Upstream {
@@ -197,6 +198,7 @@ impl Session {
         let request = Request {
             protocol: Protocol::PlainHttp,
             credentials,
+            name_access: NameAccess::Public,
             target,
             early_data: Vec::new(),
             departure: Some(departure.clone()),

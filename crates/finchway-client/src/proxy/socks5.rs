@@ -5,7 +5,11 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use finchway_protocol::message::{Target, TargetKind};
 use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use super::{Credentials, OUTCOME_COMMAND, OpenError, RequestError, target::parse_target};
+use super::{
+    Credentials, OUTCOME_COMMAND, OpenError, PRIVATE_PASSWORD_SUFFIX, RequestError,
+    target::parse_target,
+};
+use crate::NameAccess;
 
 const VERSION: u8 = 5;
 const PASSWORD_VERSION: u8 = 1;
@@ -31,10 +35,11 @@ pub enum Reply {
 
 pub const UNSPECIFIED_HOST: &str = "0.0.0.0";
 
-pub async fn read_request(
-    socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
-) -> Result<(Credentials, Target), RequestError> {
-    let credentials = read_credentials(socket).await?;
+/// Reads the request that follows [`read_credentials`].
+pub async fn read_target(
+    socket: &mut (impl AsyncRead + Unpin),
+    credentials: &Credentials,
+) -> Result<Target, RequestError> {
     let reject_with = |reply| RequestError::Rejected {
         reply: encode_reply(reply, UNSPECIFIED_HOST),
     };
@@ -53,10 +58,7 @@ pub async fn read_request(
         _ => return Err(reject_with(Reply::AddressTypeNotSupported)),
     };
     let target = parse_target(&host, socket.read_u16().await?, kind);
-    Ok((
-        credentials,
-        target.ok_or_else(|| reject_with(Reply::HostUnreachable))?,
-    ))
+    target.ok_or_else(|| reject_with(Reply::HostUnreachable))
 }
 
 /// SOCKS4 has the same codes.
@@ -70,9 +72,9 @@ pub fn parse_command(code: u8) -> Option<TargetKind> {
 }
 
 /// Prefers a password to no authentication: applications offer both when they have credentials.
-async fn read_credentials(
+pub async fn read_credentials(
     socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
-) -> Result<Credentials, RequestError> {
+) -> Result<(Credentials, NameAccess), RequestError> {
     expect_version(socket, VERSION).await?;
     let methods = read_field(socket).await?;
     let Some(method) = [METHOD_PASSWORD, METHOD_NONE]
@@ -85,14 +87,18 @@ async fn read_credentials(
     };
     socket.write_all(&[VERSION, method]).await?;
     if method == METHOD_NONE {
-        return Ok(Credentials::None);
+        return Ok((Credentials::None, NameAccess::Public));
     }
     expect_version(socket, PASSWORD_VERSION).await?;
     let (username, password) = (read_field(socket).await?, read_field(socket).await?);
     socket
         .write_all(&[PASSWORD_VERSION, Reply::Succeeded as u8])
         .await?;
-    Ok(Credentials::Socks5 { username, password })
+    let (password, name_access) = match password.strip_suffix(PRIVATE_PASSWORD_SUFFIX.as_bytes()) {
+        Some(prefix) => (prefix.to_vec(), NameAccess::Private),
+        None => (password, NameAccess::Public),
+    };
+    Ok((Credentials::Socks5 { username, password }, name_access))
 }
 
 async fn expect_version(socket: &mut (impl AsyncRead + Unpin), version: u8) -> io::Result<()> {

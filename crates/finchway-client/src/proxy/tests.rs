@@ -46,6 +46,32 @@ async fn socks_prefers_credentials_and_accepts_empty_or_binary_ones() {
 }
 
 #[tokio::test]
+async fn only_the_suffix_of_a_socks5_password_gives_private_access_and_it_leaves_isolation_alone() {
+    let read_socks5 = async |username: &str, password: &str| {
+        let [username, password] =
+            [username, password].map(|field| [&[field.len() as u8], field.as_bytes()].concat());
+        let target = b"\x05\x01\x00\x03\x01a\x00\x50";
+        let input = [&[5, 1, 2, 1], &username[..], &password, target].concat();
+        submit_request(&input).await.0.unwrap()
+    };
+    for password in ["", "x"] {
+        let plain = read_socks5("work", password).await;
+        let private = read_socks5("work", &format!("{password}+private")).await;
+        assert_eq!(plain.name_access, NameAccess::Public);
+        assert_eq!(private.name_access, NameAccess::Private);
+        assert!(plain.credentials == private.credentials);
+    }
+    for (username, password) in [
+        ("a+private", "x"),
+        (CONNECT_USERNAME, "x"),
+        ("a", "+private!"),
+    ] {
+        let request = read_socks5(username, password).await;
+        assert_eq!(request.name_access, NameAccess::Public);
+    }
+}
+
+#[tokio::test]
 async fn socks_rejects_unsupported_requests_with_their_reply_code() {
     let cases: [(&[u8], &[u8]); 6] = [
         (&[5, 1, 1], &[5, 0xff]),

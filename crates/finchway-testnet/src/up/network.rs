@@ -165,7 +165,14 @@ impl Network {
             .map(|entry| json!({ "address": entry.address, "identity": entry.identity }))
             .collect();
         let endpoints: Vec<_> = (manifest.endpoints.iter())
-            .map(|entry| json!({ "hostname": entry.hostname, "address": entry.address, "identity": entry.identity }))
+            .map(|entry| {
+                json!({
+                    "hostname": entry.hostname,
+                    "address": entry.address,
+                    "identity": entry.identity,
+                    "allow_any_program": true,
+                })
+            })
             .collect();
         let clients: Vec<_> = manifest
             .clients

@@ -117,6 +117,8 @@ struct EndpointEntry {
     hostname: String,
     address: RemoteAddress,
     identity: Identity,
+    #[serde(default)]
+    allow_any_program: bool,
 }
 
 impl KindConfig for ClientConfig {
@@ -132,6 +134,7 @@ impl KindConfig for ClientConfig {
                 RemoteAddress::Name { host, port } => HopAddress::Name { host, port },
             },
             identity: entry.identity,
+            allow_any_program: entry.allow_any_program,
         };
         let ports = client.endpoints.iter().map(|entry| match &entry.address {
             RemoteAddress::Socket(address) => address.port(),

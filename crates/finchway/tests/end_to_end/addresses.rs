@@ -144,7 +144,7 @@ fn session_resumes_at_the_address_of_an_endpoint_that_was_removed_and_added() {
     let (address, identity) = (endpoint.address.unwrap(), endpoint.identity);
     let set_address = |address: Option<SocketAddr>| {
         let entry = address.map(|address| {
-            format!("{{ hostname = 'a.finch', address = '{address}', identity = '{identity}' }}")
+            format!("{{ hostname = 'a.finch', allow_any_program = true, address = '{address}', identity = '{identity}' }}")
         });
         let changes = format!("endpoints = [{}]", entry.unwrap_or_default());
         reload_config(&testnet.manifest.clients[0], &changes, 0);

@@ -85,11 +85,9 @@ fn ssh_scp_rsync_and_git_run_over_connect() {
     ));
 }
 
-#[test]
-#[ignore = "needs Chromium; .ci/run installs it and runs this test"]
-fn chromium_loads_a_page() {
-    let testnet = Testnet::start_with_endpoint(start_http_server("127.0.0.1"));
-    let profile_directory = testnet.directory.path().join("profile");
+/// Returns the document after Chromium has loaded `url` through the proxy.
+pub fn load_page(testnet: &Testnet, proxy_scheme: &str, url: &str) -> String {
+    let profile_directory = tempfile::tempdir_in(&testnet.directory).unwrap().keep();
     let mut command = create_command("chromium");
     command.env("HOME", &profile_directory);
     command.args([
@@ -104,17 +102,18 @@ fn chromium_loads_a_page() {
             .then_some("--no-sandbox"),
     );
     command.arg(format!("--user-data-dir={}", profile_directory.display()));
-    command.arg(format!(
-        "--proxy-server=socks5://{}",
-        testnet.get_proxy_address()
-    ));
+    let proxy = testnet.get_proxy_address();
+    command.arg(format!("--proxy-server={proxy_scheme}://{proxy}"));
     command.arg("--host-resolver-rules=MAP * ^NOTFOUND, EXCLUDE 127.0.0.1");
-    assert_contains(
-        &command
-            .args(["--dump-dom", "http://service.finch/"])
-            .read_text(),
-        "result 42",
-    );
+    command.args(["--dump-dom", url]).read_text()
+}
+
+#[test]
+#[ignore = "needs Chromium; .ci/run installs it and runs this test"]
+fn chromium_loads_a_page() {
+    let testnet = Testnet::start_with_endpoint(start_http_server("127.0.0.1"));
+    let document = load_page(&testnet, "socks5", "http://service.finch/");
+    assert_contains(&document, "result 42");
 }
 
 #[test]

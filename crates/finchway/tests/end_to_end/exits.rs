@@ -469,7 +469,7 @@ fn killed_endpoint_resets_its_sessions_although_aaaa_queries_fail() {
         let endpoint = &testnet.manifest.endpoints[0];
         let (port, identity) = (endpoint.address.unwrap().port(), endpoint.identity);
         let changes = format!(
-            "endpoints = [{{ hostname = 'a.finch', address = 'a.test:{port}', identity = '{identity}' }}]"
+            "endpoints = [{{ hostname = 'a.finch', allow_any_program = true, address = 'a.test:{port}', identity = '{identity}' }}]"
         );
         reload_config(&testnet.manifest.clients[0], &changes, 0);
         let mut stream = testnet.open_stream("a.finch:1");
@@ -495,7 +495,7 @@ fn session_resumes_before_the_cached_address_of_its_endpoint_expires() {
         edit_config(endpoint, &format!("listen = '0.0.0.0:{port}'"));
         let _endpoint = restart_under(&[], "endpoint", endpoint);
         let changes = format!(
-            "endpoints = [{{ hostname = 'a.finch', address = 'a.test:{port}', identity = '{identity}' }}]"
+            "endpoints = [{{ hostname = 'a.finch', allow_any_program = true, address = 'a.test:{port}', identity = '{identity}' }}]"
         );
         reload_config(&testnet.manifest.clients[0], &changes, 0);
         let stream = testnet.open_stream("a.finch:1");
@@ -545,7 +545,7 @@ fn slow_name_server_does_not_keep_the_old_address_of_a_restarted_endpoint() {
         let endpoint = &testnet.manifest.endpoints[0];
         let (port, identity) = (endpoint.address.unwrap().port(), endpoint.identity);
         let changes = format!(
-            "endpoints = [{{ hostname = 'a.finch', address = 'a.test:{port}', identity = '{identity}' }}]"
+            "endpoints = [{{ hostname = 'a.finch', allow_any_program = true, address = 'a.test:{port}', identity = '{identity}' }}]"
         );
         reload_config(&testnet.manifest.clients[0], &changes, 0);
         let mut stream = testnet.open_stream("a.finch:1");
@@ -587,7 +587,7 @@ fn assert_endpoint_is_reached_after_dns_update(is_cached_by_stream: bool, answer
             testnet.create_connect_command("a.test", port).read_error(1);
         }
         let changes = format!(
-            "endpoints = [{{ hostname = 'a.finch', address = 'a.test:{port}', identity = '{identity}' }}]"
+            "endpoints = [{{ hostname = 'a.finch', allow_any_program = true, address = 'a.test:{port}', identity = '{identity}' }}]"
         );
         reload_config(&testnet.manifest.clients[0], &changes, 0);
         testnet.create_connect_command("a.finch", 1).read_error(1);

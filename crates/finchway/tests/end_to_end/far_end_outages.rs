@@ -115,8 +115,9 @@ fn endpoint_that_listens_on_one_address_of_its_name_survives_a_pause() {
         }
         let endpoint = &testnet.manifest.endpoints[0];
         let (port, identity) = (endpoint.address.unwrap().port(), endpoint.identity);
-        let entry =
-            format!("hostname = 'a.finch', address = 'home.test:{port}', identity = '{identity}'");
+        let entry = format!(
+            "hostname = 'a.finch', allow_any_program = true, address = 'home.test:{port}', identity = '{identity}'"
+        );
         reload_config(
             &testnet.manifest.clients[0],
             &format!("endpoints = [{{ {entry} }}]"),
@@ -181,7 +182,9 @@ fn survives_fault_of_tcp_proxy(inject_fault: impl FnOnce(&Testnet, u16, &dyn Fn(
             let _ = io::copy(&mut &outgoing, &mut &incoming);
         });
     });
-    let entry = format!("hostname = 'a.finch', address = '{proxy}', identity = '{identity}'");
+    let entry = format!(
+        "hostname = 'a.finch', allow_any_program = true, address = '{proxy}', identity = '{identity}'"
+    );
     reload_config(
         &testnet.manifest.clients[0],
         &format!("endpoints = [{{ {entry} }}]"),

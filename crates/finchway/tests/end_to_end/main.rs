@@ -17,6 +17,7 @@ mod membership;
 mod observability;
 mod operation;
 mod plain_http;
+mod private_endpoints;
 mod proxies;
 mod real_transfers;
 mod recipes;

@@ -3,7 +3,7 @@
 use std::{
     fs,
     io::{BufRead, BufReader, Read, Write},
-    net::{SocketAddr, TcpStream},
+    net::SocketAddr,
     process::Command,
     time::Duration,
 };
@@ -18,9 +18,9 @@ fn create_plain_request(testnet: &Testnet, url: &str) -> Command {
     command
 }
 
-fn exchange_bytes(testnet: &Testnet, request: &[u8]) -> Vec<u8> {
-    let mut socket = TcpStream::connect(testnet.get_proxy_address()).unwrap();
-    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+/// Sends `request` to the proxy, and returns all bytes until it closes the connection.
+pub fn exchange_bytes(testnet: &Testnet, request: &[u8]) -> Vec<u8> {
+    let mut socket = testnet.connect_to_proxy();
     socket.write_all(request).unwrap();
     let mut reply = Vec::new();
     socket.read_to_end(&mut reply).unwrap();
