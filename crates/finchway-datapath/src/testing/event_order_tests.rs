@@ -2,16 +2,14 @@
 
 use std::{thread, time::Duration};
 
-use finchway_protocol::reason::TeardownReason;
-
 use super::{
     application::{Application, Outcome},
     case::Case,
     choices::Choices,
-    network::{CLIENT, ENDPOINT, EXIT},
+    memory_socket::Wire,
+    network::{ENDPOINT, EXIT},
     stream_tests::{get_application, get_server},
 };
-use crate::CircuitCommand;
 
 const MESSAGE_SIZE: usize = 3000;
 
@@ -38,8 +36,8 @@ enum Event {
     Step(usize, Step),
     /// The client moves the stream, and the old circuit still delivers its cells.
     Move,
-    /// The circuit closes, and its cells are lost.
-    Teardown,
+    /// All links are reset, and the cells on them are lost.
+    LinkFailure,
 }
 
 /// Returns every sequence that keeps the order within each script.
@@ -113,12 +111,11 @@ fn check_order(far_end: usize, order: &[Event], round_count: usize) {
                 end.exchange_bytes(usize::MAX);
             }
             Event::Move => case.client.streams[0].needs_circuit = true,
-            Event::Teardown => {
-                let circuit = case.client.streams[0].circuit.unwrap();
-                let command = CircuitCommand::Close(TeardownReason::Finished);
-                case.network.nodes[CLIENT].post_to_circuit(circuit, command);
-                case.network.link_wires[1].reset_both_ends();
-            }
+            Event::LinkFailure => case
+                .network
+                .link_wires
+                .iter()
+                .for_each(Wire::reset_both_ends),
         }
         for _ in 0..round_count {
             case.run_round(usize::MAX, Duration::from_millis(1));
@@ -174,6 +171,6 @@ fn every_order_of_endings_survives_a_move_at_any_index() {
 }
 
 #[test]
-fn every_order_of_endings_survives_a_teardown_at_any_index() {
-    check_orders(Some(Event::Teardown));
+fn every_order_of_endings_survives_a_link_failure_at_any_index() {
+    check_orders(Some(Event::LinkFailure));
 }
