@@ -41,6 +41,26 @@ pub trait SocketIo: Debug + Send + Sync {
     fn count_unacknowledged_bytes(&self) -> io::Result<usize>;
     /// Returns whether no ACK has followed the latest keepalive or window probe. A reset is no ACK.
     fn has_unanswered_probe(&self) -> bool;
+    /// Returns whether [`Self::start_window_withdrawal`] would succeed now.
+    fn can_withdraw_window(&self) -> bool {
+        false
+    }
+    /// Starts to lower the advertised window to `window_bytes` after the latest ACK, and returns
+    /// whether it has started. The peer accepts that window only from a segment that follows new data.
+    ///
+    /// The driver reports the socket's readiness when the operation ends, successfully or not.
+    fn start_window_withdrawal(&self, _window_bytes: usize) -> bool {
+        false
+    }
+    /// While this is true, `read`, `peek` and `write` fail with `WouldBlock` even if there are unread
+    /// bytes, the socket counts as connected, and a close is deferred.
+    fn is_withdrawing_window(&self) -> bool {
+        false
+    }
+    /// Returns whether the latest withdrawal has ended, and is known to have succeeded.
+    fn has_withdrawn_window(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -20,7 +20,9 @@ use std::sync::Arc;
 use finchway_directory::{Publisher, PublisherStatus, Roles};
 use finchway_protocol::reason::RefusalReason;
 use finchway_storage::DataDirectory;
-use finchway_transport::{DataPathSettings, DataPathStatus, tls::Connector};
+use finchway_transport::{
+    DataPathSettings, DataPathStatus, tls::Connector, window_withdrawal::WithdrawalStatus,
+};
 use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
@@ -53,6 +55,8 @@ pub struct RelayStatus {
     pub quota: Option<QuotaStatus>,
     /// Present if the relay has the exit role.
     pub exit: Option<ExitStatus>,
+    /// Present if the relay has, or has had, the exit role.
+    pub window_withdrawal: Option<WithdrawalStatus>,
     pub publisher: PublisherStatus,
     pub data_path: DataPathStatus,
 }
@@ -85,6 +89,7 @@ impl Relay {
             registry,
         )?;
         server.admission.set_serves_streams(settings.roles.exit);
+        enable_window_withdrawal(&server, &settings)?;
         let uplink = Arc::new(SharedUplink::new(server.data_path.clone()));
         let publisher = Publisher::start(
             settings.directory.clone(),
@@ -146,6 +151,7 @@ impl Relay {
             admission,
             quota: state.quota.get_status(),
             exit: state.get_exit_status(),
+            window_withdrawal: state.server.data_path.get_withdrawal_status(),
             publisher: state.publisher.get_status(),
             data_path: state.server.data_path.get_status(),
             roles: state.settings.read().roles,
@@ -159,6 +165,7 @@ impl Relay {
         let state = &self.0;
         settings.check_new_source_addresses(&state.settings.read())?;
         let exit = Exit::from_settings(&settings, &state.exit_host)?;
+        enable_window_withdrawal(&state.server, &settings)?;
         state.publisher.reload(settings.to_descriptor_settings())?;
         state
             .server
@@ -181,6 +188,14 @@ impl Relay {
         let state = &self.0;
         let get_timeout = || state.settings.read().shutdown_timeout;
         state.server.drain_circuits(get_timeout).await;
+    }
+}
+
+/// Other relays never connect to the helper, so systemd does not start it for them.
+fn enable_window_withdrawal(server: &Server, settings: &RelaySettings) -> Result<(), DaemonError> {
+    match settings.roles.exit {
+        true => (server.data_path.enable_window_withdrawal()).map_err(DaemonError::Workers),
+        false => Ok(()),
     }
 }
 

@@ -1,6 +1,11 @@
 //! The queues between the handles and the worker threads.
 
-use std::{collections::HashMap, io, mem, sync::Arc};
+use std::{
+    collections::HashMap,
+    io, mem,
+    os::fd::RawFd,
+    sync::{Arc, OnceLock},
+};
 
 use finchway_datapath::{
     Command, LinkKey, Shared, Socket, StreamCommand, StreamEvent, StreamUpdate, tls::RecordLayer,
@@ -10,7 +15,7 @@ use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{Circuit, CircuitAcceptor, Link};
+use crate::{Circuit, CircuitAcceptor, Link, window_withdrawal::WindowWithdrawer};
 
 const WAKER_TOKEN: Token = Token(usize::MAX);
 
@@ -30,11 +35,15 @@ pub(crate) enum Request {
         request: CreateRequest,
         reply: oneshot::Sender<Circuit>,
     },
+    /// Reports the present readiness of the socket with this descriptor, if the worker has it.
+    RearmSocket(RawFd),
     Stop,
 }
 
 pub(crate) struct Inboxes {
     pub shared: Arc<Shared>,
+    /// Set once the node is an exit.
+    pub window_withdrawer: OnceLock<WindowWithdrawer>,
     workers: Vec<(Mutex<Vec<Request>>, Waker)>,
     stream_listeners: Mutex<HashMap<StreamToken, StreamListener>>,
 }
@@ -46,6 +55,7 @@ impl Inboxes {
             .map(|poll| Ok((Mutex::default(), Waker::new(poll.registry(), WAKER_TOKEN)?)));
         Ok(Self {
             shared,
+            window_withdrawer: OnceLock::new(),
             workers: workers.collect::<io::Result<_>>()?,
             stream_listeners: Mutex::default(),
         })

@@ -31,6 +31,7 @@ use crate::{
     daemon::{run_client_group, run_daemon},
     network::{format_network_file, sign_network_file},
     status::{DaemonSelector, format_relays, format_status, request_reload, run_top},
+    window_helper::run_window_helper,
 };
 
 /// An onion relay network that keeps interactive traffic fast under load
@@ -69,6 +70,11 @@ pub enum Command {
     Directory(ConfigArgument),
     /// Terminate streams beside a service, so that they survive the loss of any relay
     Endpoint(ConfigArgument),
+    /// Withdraw the TCP windows of the sockets that an exit passes to it
+    ///
+    /// Needs CAP_NET_ADMIN, and a listening Unix socket as standard input. The package's
+    /// finchway-window-helper.socket starts it when an exit connects.
+    WindowHelper,
     /// Create a data directory and its key if absent, and print the public identity
     Keygen {
         /// The node's data_directory
@@ -189,6 +195,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Client(config) => run_daemon::<Client>(&config.path)?,
         Command::Directory(config) => run_daemon::<Authority>(&config.path)?,
         Command::Endpoint(config) => run_daemon::<Endpoint>(&config.path)?,
+        Command::WindowHelper => run_window_helper()?,
         Command::Keygen { data_directory } => {
             let identity = load_or_create_identity_key(&data_directory)?.get_identity();
             print_result(&identity.to_string())?;

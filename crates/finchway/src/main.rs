@@ -9,6 +9,7 @@ mod logging;
 mod network;
 mod process;
 mod status;
+mod window_helper;
 
 use std::{io, process::ExitCode};
 

@@ -25,6 +25,7 @@ use crate::{
     linux_socket::LinuxSocket,
     metrics::MetricsCollector,
     tls::TlsStream,
+    window_withdrawal::{WindowPrivilege, WindowWithdrawer, WithdrawalStatus},
     worker::Worker,
 };
 
@@ -143,6 +144,29 @@ impl DataPath {
             early_data,
             success_reply,
         ))
+    }
+
+    /// Lets the workers withdraw the windows of destinations that connect from now on. A process without
+    /// `CAP_NET_ADMIN` asks the helper. Later calls have no effect.
+    pub fn enable_window_withdrawal(&self) -> io::Result<()> {
+        let inboxes = &self.0.inboxes;
+        if inboxes.window_withdrawer.get().is_none() {
+            let weak_inboxes = Arc::downgrade(inboxes);
+            // The stream may have moved to another worker in the meantime.
+            let rearm_socket = move |descriptor| {
+                if let Some(inboxes) = weak_inboxes.upgrade() {
+                    inboxes.post_to_all_workers(|| Request::RearmSocket(descriptor));
+                }
+            };
+            let privilege = WindowPrivilege::select_source();
+            _ = (inboxes.window_withdrawer).set(WindowWithdrawer::start(privilege, rearm_socket)?);
+        }
+        Ok(())
+    }
+
+    /// Returns `None` before [`Self::enable_window_withdrawal`].
+    pub fn get_withdrawal_status(&self) -> Option<WithdrawalStatus> {
+        Some(self.0.inboxes.window_withdrawer.get()?.get_status())
     }
 
     /// Tells the client of every accepted circuit that this node is about to shut down.

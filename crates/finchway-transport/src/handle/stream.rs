@@ -202,7 +202,11 @@ impl PendingStream {
         pacing: Pacing,
         permit: Permit,
     ) -> io::Result<()> {
-        let socket = Arc::new(LinuxSocket(socket.into_std()?));
+        let socket = socket.into_std()?;
+        let socket = match self.inboxes.window_withdrawer.get() {
+            Some(withdrawer) => withdrawer.wrap_socket(socket),
+            None => Arc::new(LinuxSocket(socket)),
+        };
         self.rejection = None;
         self.inboxes.post_to_stream(
             self.token,

@@ -3,6 +3,7 @@
 mod connection_traffic;
 mod quota_traffic;
 mod reloads;
+mod window_helper;
 
 use std::{
     fs,

@@ -1,0 +1,154 @@
+//! A destination's socket, which the worker can lend for the withdrawal of its window.
+
+use std::{
+    io::{self, ErrorKind, IoSlice},
+    net::{SocketAddr, TcpStream},
+    os::fd::{AsFd, BorrowedFd, RawFd},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Instant,
+};
+
+use finchway_datapath::{SocketIo, SocketOption};
+use finchway_scheduler::TcpSample;
+
+use super::{WindowWithdrawer, repair::UNCHANGED_WINDOW};
+use crate::linux_socket::LinuxSocket;
+
+#[derive(Debug)]
+pub(super) struct LendableSocket {
+    shared: Arc<SharedSocket>,
+    withdrawer: WindowWithdrawer,
+}
+
+#[derive(Debug)]
+struct SharedSocket {
+    socket: LinuxSocket,
+    is_lent: AtomicBool,
+    /// The result of the latest withdrawal.
+    has_succeeded: AtomicBool,
+}
+
+/// A lent socket. It stays open until it is returned, even if its stream closes.
+pub(super) struct Withdrawal {
+    shared: Arc<SharedSocket>,
+    pub window_bytes: u32,
+    pub requested_at: Instant,
+}
+
+impl Withdrawal {
+    pub fn get_socket(&self) -> BorrowedFd<'_> {
+        self.shared.socket.0.as_fd()
+    }
+
+    /// Returns the socket's descriptor, which is closed if the stream is.
+    pub fn return_socket(self, has_succeeded: bool) -> RawFd {
+        (self.shared.has_succeeded).store(has_succeeded, Ordering::Relaxed);
+        self.shared.is_lent.store(false, Ordering::Release);
+        self.shared.socket.get_descriptor()
+    }
+}
+
+impl LendableSocket {
+    pub fn new(socket: TcpStream, withdrawer: WindowWithdrawer) -> Self {
+        let shared = Arc::new(SharedSocket {
+            socket: LinuxSocket(socket),
+            is_lent: AtomicBool::new(false),
+            has_succeeded: AtomicBool::new(false),
+        });
+        Self { shared, withdrawer }
+    }
+
+    fn get_unlent_socket(&self) -> io::Result<&LinuxSocket> {
+        match self.is_withdrawing_window() {
+            true => Err(ErrorKind::WouldBlock.into()),
+            false => Ok(&self.shared.socket),
+        }
+    }
+}
+
+impl SocketIo for LendableSocket {
+    fn can_withdraw_window(&self) -> bool {
+        self.withdrawer.is_available() && !self.is_withdrawing_window()
+    }
+
+    fn start_window_withdrawal(&self, window_bytes: usize) -> bool {
+        if !self.can_withdraw_window() || !self.is_connected() {
+            return false;
+        }
+        self.shared.is_lent.store(true, Ordering::Release);
+        let withdrawal = Withdrawal {
+            shared: self.shared.clone(),
+            window_bytes: window_bytes.try_into().unwrap_or(UNCHANGED_WINDOW),
+            requested_at: Instant::now(),
+        };
+        (self.withdrawer.withdrawals.send(withdrawal)).expect("the thread outlives its senders");
+        true
+    }
+
+    fn is_withdrawing_window(&self) -> bool {
+        self.shared.is_lent.load(Ordering::Acquire)
+    }
+
+    fn has_withdrawn_window(&self) -> bool {
+        !self.is_withdrawing_window() && self.shared.has_succeeded.load(Ordering::Relaxed)
+    }
+
+    /// The engine takes `WouldBlock` from a failed socket for the end of its input. So it must not
+    /// learn of a reset before it can read the data that preceded it.
+    fn is_connected(&self) -> bool {
+        self.is_withdrawing_window() || self.shared.socket.is_connected()
+    }
+
+    fn read(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.get_unlent_socket()?.read(buffer)
+    }
+
+    fn peek(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.get_unlent_socket()?.peek(buffer)
+    }
+
+    fn write(&self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        self.get_unlent_socket()?.write(slices)
+    }
+
+    // Repair mode affects none of the remaining operations.
+
+    fn shut_down_writes(&self) -> io::Result<()> {
+        self.shared.socket.shut_down_writes()
+    }
+
+    fn get_descriptor(&self) -> i32 {
+        self.shared.socket.get_descriptor()
+    }
+
+    fn get_peer_address(&self) -> Option<SocketAddr> {
+        self.shared.socket.get_peer_address()
+    }
+
+    fn set_option(&self, option: SocketOption) -> io::Result<()> {
+        self.shared.socket.set_option(option)
+    }
+
+    fn read_tcp_info(&self) -> io::Result<TcpSample> {
+        self.shared.socket.read_tcp_info()
+    }
+
+    fn read_receive_buffer_size(&self) -> io::Result<usize> {
+        self.shared.socket.read_receive_buffer_size()
+    }
+
+    fn count_unread_bytes(&self) -> usize {
+        self.shared.socket.count_unread_bytes()
+    }
+
+    fn count_unacknowledged_bytes(&self) -> io::Result<usize> {
+        self.shared.socket.count_unacknowledged_bytes()
+    }
+
+    fn has_unanswered_probe(&self) -> bool {
+        self.shared.socket.has_unanswered_probe()
+    }
+}
