@@ -8,7 +8,16 @@
 
 **Tests.** `errors_name_file_line_key_and_cause` and `sizes_and_durations_parse` each have a new row that fails without the fix. There is no cost.
 
-## Not changed: "1.000 GB" is 1 GB
+## "1.000 GB" was 1 GB
 
-The same test noted that some locales write 1,000 that way. A point is a decimal mark in every number of a TOML file, and 0.2.0 accepts "1.500 TB" as 1.5 TB, so rejecting three decimals would stop
-relays at their upgrade. The misreading can only lower a limit, and `check-config` prints the value in effect. A comma is rejected. The manual now states the rule.
+The same test noted that some locales write 1,000 that way, so a quota could be a thousandth of what its operator meant.
+
+**First decision: no change.** A point is a decimal mark in every number of a TOML file, 0.2.0 accepts "1.500 TB" as 1.5 TB, and the misreading can only lower a limit.
+But a relay that stops after 1 GB gives no hint of the cause, and "1,000 GB" was already an error for the same ambiguity.
+
+**Fix.** A number that is also a valid integer with points as thousands separators is an error: one to three digits without a leading zero, then groups of exactly three.
+"0.048 Gbit/s", "1.50 TB" and "1000.125 kB" have only one reading and stay valid. A warning was the alternative; it would have kept the wrong limit in effect.
+
+**Test.** `point_that_can_be_a_thousands_separator_is_rejected`.
+
+**Cost.** A file with such a value must be edited at the upgrade. The changelog has the step.

@@ -125,11 +125,28 @@ fn split_number(text: &str) -> Result<(f64, &str), &'static str> {
     if number.contains(',') {
         return Err("has a comma, which can be a decimal mark or a thousands separator");
     }
+    if has_ambiguous_point(number.trim()) {
+        return Err(
+            "has a point before exactly three digits, which can be a decimal mark or a thousands \
+             separator; remove the point or write another number of decimals",
+        );
+    }
     match number.trim().replace('_', "").parse::<f64>() {
         Ok(number) if number.is_sign_positive() => Ok((number, unit)),
         Ok(_) => Err("is negative"),
         Err(_) => Err("does not start with a number"),
     }
+}
+
+/// Returns whether `number` is also a valid integer in locales that write one thousand as "1.000".
+fn has_ambiguous_point(number: &str) -> bool {
+    let is_numeric = |digits: &str| digits.bytes().all(|byte| byte.is_ascii_digit());
+    let mut groups = number.trim_start_matches('+').split('.');
+    number.contains('.')
+        && groups.next().is_some_and(|first| {
+            (1..=3).contains(&first.len()) && !first.starts_with('0') && is_numeric(first)
+        })
+        && groups.all(|group| group.len() == 3 && is_numeric(group))
 }
 
 /// With `is_lowercase_byte`, "mb" is a megabyte: nobody states a size in bits that way.
@@ -284,6 +301,29 @@ mod tests {
         }
         assert!("512".parse::<Size>().is_err());
         assert!("1,500 s".parse::<TimeSpan>().is_err());
+    }
+
+    #[test]
+    fn point_that_can_be_a_thousands_separator_is_rejected() {
+        let errors = [
+            "1.000 GB".parse::<Size>().err(),
+            "250.500MB".parse::<Size>().err(),
+            "1.000.000 B".parse::<Size>().err(),
+            "1.500 kbit/s".parse::<Rate>().err(),
+            "3.600 s".parse::<TimeSpan>().err(),
+        ];
+        for error in errors {
+            let message = error.expect("the value is ambiguous").to_string();
+            assert!(message.contains("thousands separator"), "{message}");
+        }
+        for (text, expected_bytes) in [
+            ("0.500 kB", 500),
+            ("1.50 kB", 1500),
+            ("1.1250 kB", 1125),
+            ("1000.125 kB", 1_000_125),
+        ] {
+            assert_eq!(text.parse::<Size>().unwrap(), Size(expected_bytes));
+        }
     }
 
     #[test]
