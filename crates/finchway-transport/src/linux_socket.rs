@@ -121,7 +121,9 @@ pub(crate) fn restore_host_congestion_control(socket: &impl AsFd) -> io::Result<
         .tcp_congestion()?
         .starts_with(INITIAL_CONGESTION_CONTROL)
     {
-        socket.set_tcp_congestion(&SockRef::from(&TcpSocket::new_v4()?).tcp_congestion()?)?;
+        let host_default = SockRef::from(&TcpSocket::new_v4()?).tcp_congestion()?;
+        // `tcp_allowed_congestion_control` may omit even the default. The socket then keeps Reno.
+        let _ = socket.set_tcp_congestion(&host_default);
     }
     Ok(())
 }

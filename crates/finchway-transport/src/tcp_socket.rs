@@ -4,6 +4,7 @@ use std::{
     io,
     net::{IpAddr, SocketAddr},
     os::fd::AsFd,
+    sync::Once,
     time::Duration,
 };
 
@@ -16,7 +17,8 @@ use crate::{
     tcp_info::{count_received_segments, read_tcp_info, set_integer_option},
 };
 
-/// Creates a socket for the family of `address` that uses Reno, as do the connections it accepts.
+/// Creates a socket for the family of `address` that uses Reno if the host allows it, as do the
+/// connections it accepts.
 ///
 /// The selection must precede the TCP handshake. A connection that is established under BBR keeps
 /// the kernel's pacing timer under every later algorithm (`sk_pacing_status`, set by `bbr_init`).
@@ -32,7 +34,15 @@ fn create_raw_socket(address: SocketAddr) -> io::Result<Socket> {
         Type::STREAM.nonblocking(),
         None,
     )?;
-    socket.set_tcp_congestion(INITIAL_CONGESTION_CONTROL)?;
+    if let Err(error) = socket.set_tcp_congestion(INITIAL_CONGESTION_CONTROL) {
+        static WARNING: Once = Once::new();
+        WARNING.call_once(|| {
+            tracing::warn!(
+                "cannot select the TCP congestion control reno: {error}; links use the host's \
+                 default, which may add delay; add reno to net.ipv4.tcp_allowed_congestion_control"
+            );
+        });
+    }
     Ok(socket)
 }
 

@@ -25,12 +25,14 @@ pub(super) struct GatedSocket {
     pub path_delay: PathDelay,
     timeout_recovery: TimeoutRecovery,
     pub selector: CongestionControlSelector,
+    /// Reno is selected, and the host allows it.
+    uses_reno: bool,
     pub is_to_client: bool,
 }
 
 impl GatedSocket {
     pub fn new(stream: Socket, kind: SchedulerKind, now: Instant) -> io::Result<Self> {
-        let socket = Self {
+        let mut socket = Self {
             window: SocketWindow::new(stream.read_tcp_info()?, now),
             stream,
             acks: AckPredictor::default(),
@@ -38,6 +40,7 @@ impl GatedSocket {
             path_delay: PathDelay::new(now),
             timeout_recovery: TimeoutRecovery::default(),
             selector: CongestionControlSelector::default(),
+            uses_reno: true,
             is_to_client: false,
         };
         if kind == SchedulerKind::Paced {
@@ -105,17 +108,18 @@ impl GatedSocket {
     /// Returns whether the unsent bytes are already in the uplink's queue. Reno does not pace, so
     /// bytes that the host holds back wait for a shaper or a slow interface there.
     pub fn is_queued_on_host(&self) -> bool {
-        self.window.get_sample().is_held_by_host()
-            && self.selector.get_selection() == CongestionControl::Reno
+        self.window.get_sample().is_held_by_host() && self.uses_reno
     }
 
-    fn set_congestion_control(&self, selection: CongestionControl) {
+    fn set_congestion_control(&mut self, selection: CongestionControl) {
         let mut names = selection.get_kernel_names().iter();
-        if !names.any(|name| {
+        let is_accepted = names.any(|name| {
             self.stream
                 .set_option(SocketOption::CongestionControl(name))
                 .is_ok()
-        }) {
+        });
+        self.uses_reno = is_accepted && selection == CongestionControl::Reno;
+        if !is_accepted {
             tracing::debug!(?selection, "the kernel refuses this TCP_CONGESTION");
         }
     }

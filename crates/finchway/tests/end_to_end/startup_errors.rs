@@ -175,3 +175,28 @@ fn linked_config_creates_no_second_identity_and_selects_the_daemon() {
         &key.get_identity().to_string(),
     );
 }
+
+#[test]
+fn daemon_starts_with_a_warning_if_the_host_does_not_allow_reno() {
+    let files = RelayFiles::create();
+    // `tcp_allowed_congestion_control` is global, so the test injects its error. Without a metrics
+    // listener, the first option that the relay sets is the congestion control.
+    let config = fs::read_to_string(&files.config_path).unwrap();
+    fs::write(&files.config_path, config.replace("metrics_listen", "#")).unwrap();
+    let mut command = Command::new("strace");
+    command
+        .args([
+            "-Dfqqetrace=setsockopt",
+            "-einject=setsockopt:error=EPERM:when=1",
+        ])
+        .args([FINCHWAY, "relay", "--config"])
+        .arg(&files.config_path);
+    let process = BackgroundProcess::spawn(&mut command);
+    wait_until("the relay listens", || {
+        process.assert_running();
+        std::net::TcpStream::connect(files.listen_port.address).is_ok()
+    });
+    wait_until("the relay warns", || {
+        (process.read_log()).contains("add reno to net.ipv4.tcp_allowed_congestion_control")
+    });
+}
