@@ -283,7 +283,7 @@ impl Admission {
             self.handshakes
                 .acquire_lease(holder, MAX_HANDSHAKE_BACKLOG, usize::MAX)
         };
-        Ok(CircuitLeases {
+        let leases = CircuitLeases {
             circuit: circuit.map_err(|shortage| shortage.to_reason(reason))?,
             // The backlog drains within a second, so a client at its share is refused only momentarily.
             handshake: acquire_handshake().map_err(|_| RefusalReason::HandshakeBacklog)?,
@@ -291,7 +291,11 @@ impl Admission {
             unauthorized: is_endpoint
                 .then(|| self.admit_unauthorized_circuit(peer, capacity))
                 .transpose()?,
-        })
+        };
+        if request.purpose == CircuitPurpose::Resume && request.position < position::EXIT {
+            self.ceiling.lock().record_move();
+        }
+        Ok(leases)
     }
 
     /// Gives `peer` only a share of the circuits that `capacity` leaves free. An authorized client's
@@ -333,7 +337,11 @@ impl Admission {
         };
         lease
             .grow_to_unit(capacity + reserve)
-            .map_err(|shortage| shortage.to_reason(reason))
+            .map_err(|shortage| shortage.to_reason(reason))?;
+        if position < position::EXIT {
+            ceiling.record_move();
+        }
+        Ok(())
     }
 
     /// Keeps the slot of a circuit whose link has failed for a move.
@@ -632,6 +640,32 @@ mod tests {
     use finchway_scheduler::SchedulerKind;
 
     use super::*;
+
+    #[test]
+    fn refused_move_does_not_release_the_slot_of_a_lost_circuit() {
+        let data_path = DataPath::start(&Default::default()).unwrap();
+        let admission = Admission::new(data_path, Some(10), true).unwrap();
+        let admit_circuit = |purpose, peer| {
+            let request = CreateRequest {
+                position: position::GUARD,
+                purpose,
+                handshake: Default::default(),
+            };
+            admission.admit_circuit(&request, peer)
+        };
+        // All handshakes that one client may have waiting refuse its move after the ceiling admits it.
+        let client = Holder::create_unique();
+        let acquire_handshake = || {
+            (admission.handshakes).acquire_lease(Some(client), MAX_HANDSHAKE_BACKLOG, usize::MAX)
+        };
+        let _handshakes = Vec::from_iter(std::iter::from_fn(|| acquire_handshake().ok()));
+        (0..10).for_each(|_| admission.record_lost_circuit());
+        let reason = admit_circuit(CircuitPurpose::Resume, client).err();
+        assert_eq!(reason, Some(RefusalReason::HandshakeBacklog));
+
+        let reason = admit_circuit(CircuitPurpose::Normal, Holder::create_unique()).err();
+        assert_eq!(reason, Some(RefusalReason::MaxCircuits));
+    }
 
     #[test]
     fn unproven_bandwidth_rate_is_no_capacity_for_handshakes() {

@@ -22,7 +22,8 @@ pub struct Ceiling {
 }
 
 impl Ceiling {
-    /// Decides on one more circuit beside `active_count` that are no standbys.
+    /// Decides on one more circuit beside `active_count` that are no standbys. A move that passes all
+    /// other limits too must be reported to [`Self::record_move`].
     pub fn admit_circuit(
         &mut self,
         active_count: usize,
@@ -33,7 +34,6 @@ impl Ceiling {
         let is_admitted = if !is_move {
             has_free_slot
         } else if active_count < self.max_circuits.unwrap_or(usize::MAX) {
-            self.lost_slot_expiries.pop_front();
             true
         } else {
             self.move_priority_until = Some(now + MOVE_PRIORITY_DURATION);
@@ -51,6 +51,11 @@ impl Ceiling {
         {}
         active_count + self.lost_slot_expiries.len() < self.max_circuits.unwrap_or(usize::MAX)
             && Some(now) >= self.move_priority_until
+    }
+
+    /// Hands the oldest slot that is kept for a move to one that has been admitted.
+    pub fn record_move(&mut self) {
+        self.lost_slot_expiries.pop_front();
     }
 
     pub fn record_lost_circuit(&mut self, now: Instant) {
@@ -71,6 +76,7 @@ mod tests {
         (0..2).for_each(|_| ceiling.record_lost_circuit(now));
         assert!(ceiling.admit_circuit(8, false, now).is_err());
         assert!(ceiling.admit_circuit(8, true, now).is_ok());
+        ceiling.record_move();
         assert!(ceiling.admit_circuit(8, false, now).is_ok());
         assert!(ceiling.admit_circuit(9, false, now).is_err());
         assert!(
