@@ -61,5 +61,11 @@ That takes an endpoint's key at an address of that name, so a client cannot evic
 
 **Cost.** A second lookup after such a stop.
 
-**Open.** Requests that end before the background attempt still report the stop. Waiting for the lookup would delay the resets of a killed endpoint by up to 2 s more.
-`first_request_reaches_a_restarted_endpoint_after_a_slow_lookup` is expected to fail.
+**The first request** still reported the stop, because its 1 s for the new address included the lookup. We had left that, since waiting for the lookup delays the resets of a killed endpoint.
+A wrong answer is worse than a late one, so the second now starts when the lookup ends. The resets come up to 3 s later, the lookup's timeout, and only behind a slow name server.
+The background attempt stays for a new address that takes over 1 s to answer. `first_request_reaches_a_restarted_endpoint_after_a_slow_lookup` was an expected failure, and passes.
+
+## Behind NAT
+
+A router without a forwarded port answers with a TCP reset, and the client said "the endpoint is not running" while the endpoint's `status` said `ready`. An exit cannot tell the two apart,
+so the message now gives the observation and both causes. Test: `closed_port_of_an_endpoint_is_not_reported_as_proof_that_it_has_stopped`, which failed with the old text.

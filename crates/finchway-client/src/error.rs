@@ -52,7 +52,10 @@ pub enum StreamError {
          needs a SOCKS5 password that ends in +private"
     )]
     UnknownEndpoint,
-    #[error("connection refused at the endpoint's address; the endpoint is not running")]
+    #[error(
+        "connection refused at the endpoint's address; either the endpoint is not running, or a \
+         NAT router or firewall does not forward its port"
+    )]
     EndpointStopped,
     #[error("the node at the endpoint's address does not have the `identity` in `endpoints`")]
     EndpointIdentity,
