@@ -17,6 +17,7 @@ pub const LABEL_WIDTH: usize = 19;
 /// The bound that the network promises for the p99 queueing delay of low-rate circuits.
 pub const MAX_INTERACTIVE_DELAY_SECONDS: f64 = 0.05;
 
+const RECEIVED_BYTES: &str = "finchway_received_bytes_total";
 const REFUSALS: &str = "finchway_circuits_refused_total";
 
 pub struct Row {
@@ -271,7 +272,8 @@ fn list_data_path_rows(metrics: &Metrics, interval: &Interval) -> [Row; 10] {
     let is_delay_excessive =
         interval.find_delay("interactive", 0.99) > Some(MAX_INTERACTIVE_DELAY_SECONDS);
     let is_refusing = interval.get_increment(REFUSALS) > 0.0;
-    let relayed_bytes = Size(metrics.sum_samples(RELAYED_BYTES) as u64);
+    let [sent_bytes, received_bytes] =
+        [RELAYED_BYTES, RECEIVED_BYTES].map(|name| Size(metrics.sum_samples(name) as u64));
     [
         Row::new(
             "Sending",
@@ -284,7 +286,7 @@ fn list_data_path_rows(metrics: &Metrics, interval: &Interval) -> [Row; 10] {
         Row::new(
             "Receiving",
             format_throughput(
-                interval.compute_rate("finchway_received_bytes_total"),
+                interval.compute_rate(RECEIVED_BYTES),
                 "downlink",
                 Rate::from_bytes_per_second(get_value("downlink_estimate_bytes_per_second")),
             ),
@@ -306,7 +308,10 @@ fn list_data_path_rows(metrics: &Metrics, interval: &Interval) -> [Row; 10] {
             format_reasons(metrics, "finchway_circuit_teardowns_total"),
         ),
         Row::new("Stream resumes", get_value("stream_resumes_total")),
-        Row::new("Relayed", format!("{relayed_bytes:.1}")),
+        Row::new(
+            "Relayed",
+            format!("{sent_bytes:.1} sent, {received_bytes:.1} received"),
+        ),
     ]
 }
 

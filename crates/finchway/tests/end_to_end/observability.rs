@@ -1,6 +1,6 @@
 //! Status, metrics and logs show what an operator needs, and nothing about users.
 
-use std::fs;
+use std::{fs, io::Write, thread};
 
 use crate::support::*;
 
@@ -32,6 +32,31 @@ fn status_describes_every_kind_of_daemon() {
             relay.identity.to_string()
         );
     }
+}
+
+#[test]
+fn status_of_a_client_counts_its_downloads_as_relayed() {
+    let (server, connections) = start_accepting_server();
+    let testnet = Testnet::start_minimal();
+    let stream = testnet.open_stream(server);
+    let mut connection = connections.recv().unwrap();
+    thread::spawn(move || connection.write_all(&vec![0; 4 << 20]));
+    assert_eq!(read_until_end(stream).0.len(), 4 << 20);
+
+    wait_until("the download is counted", || {
+        let text = create_status_command(&testnet.get_node("client0").config).read_text();
+        let row = text.lines().find(|line| line.contains("Relayed")).unwrap();
+        row.contains("KiB sent") && row.contains("MiB received")
+    });
+}
+
+#[test]
+fn closed_port_of_an_endpoint_is_not_reported_as_proof_that_it_has_stopped() {
+    let testnet = Testnet::start_with_endpoint(start_echo_server());
+    // To an exit, this looks like a NAT router that does not forward the port.
+    kill_node(testnet.get_node("service"));
+    let message = (testnet.create_connect_command("service.finch", 22)).read_error(1);
+    assert_contains(&message, "NAT router or firewall");
 }
 
 #[test]
