@@ -4,6 +4,7 @@ working_directory=$1 output_directory=$2
 shift 2
 mount -t proc proc /proc
 mount -t sysfs sysfs /sys
+mount -t cgroup2 cgroup2 /sys/fs/cgroup
 ulimit -n 1000000
 # All emulated hosts share tcp_mem, in pages. By default, 250 MB of buffers shrink every window.
 echo 524288 524288 524288 >/proc/sys/net/ipv4/tcp_mem
