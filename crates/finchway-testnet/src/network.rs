@@ -9,6 +9,7 @@ mod delay_queue;
 mod fault;
 mod frame;
 mod host;
+mod impairment;
 mod namespace;
 mod regions;
 mod shaping;
@@ -27,8 +28,6 @@ use crate::timeline::Clock;
 use delay_line::{DelayLine, Routes};
 pub use host::{Attachment, Host, Port};
 pub use namespace::Namespace;
-use regions::RegionDelays;
-use shaping::Impairment;
 pub use shaping::{DOWNLINK_DEVICE, UPLINK_DEVICE};
 pub use tunnel::Tunnel;
 
@@ -41,7 +40,7 @@ pub struct Network {
     pub hosts: Vec<Arc<Host>>,
     /// Joins the routers. `None` on a loopback network.
     pub core: Option<Namespace>,
-    /// Present if the kernel lacks netem, or a packet's destination affects its delay or machine.
+    /// Present if the kernel lacks netem, or the network needs more than netem on each uplink.
     delay_line: Option<DelayLine>,
     tunnel: Option<Arc<Tunnel>>,
 }
@@ -88,8 +87,11 @@ impl Network {
                 attachment,
             }));
         }
-        let has_netem = has_qdisc("netem")?;
-        let delay_line = (!has_netem || tunnel.is_some() || !scenario.region_delays.is_empty())
+        let needs_delay_line = tunnel.is_some()
+            || !scenario.region_delays.is_empty()
+            || scenario.has_delay_line_impairment()
+            || !has_qdisc("netem")?;
+        let delay_line = needs_delay_line
             .then(|| start_delay_line(&core, &hosts, scenario, seed, tunnel.clone()))
             .transpose()?;
         let network = Self {
@@ -144,6 +146,9 @@ impl Network {
     }
 
     pub fn apply_change(&self, change: &Change) -> Result<()> {
+        if let Some(delay_line) = &self.delay_line {
+            delay_line.apply_change(change);
+        }
         let mut changed_devices = HashSet::new();
         for link in self
             .select_hosts(&change.node)
@@ -189,9 +194,6 @@ impl Network {
             return Ok(());
         };
         let shaping = *link.shaping.lock();
-        if let Some(delay_line) = &self.delay_line {
-            delay_line.set_impairment(host.address, shaping.impairment);
-        }
         if host.node.group.share_link_with.is_none() {
             namespace.run_batch("tc", &shaping.format_host_commands())?;
             let commands = shaping.format_router_commands(self.delay_line.is_none());
@@ -213,12 +215,15 @@ fn start_delay_line(
     seed: u64,
     tunnel: Option<Arc<Tunnel>>,
 ) -> Result<DelayLine> {
+    // Loss toward one host concerns the packets of all others.
+    let is_every_link_impaired = scenario.has_delay_line_impairment();
     let impaired_links: Vec<_> = hosts
         .iter()
         .filter_map(|host| {
             let link = host.get_link()?;
             let mut changes = scenario.changes.iter();
-            let is_impaired = link.shaping.lock().impairment != Impairment::default()
+            let is_impaired = is_every_link_impaired
+                || link.shaping.lock().impairment.affects_sent_packets()
                 || changes.any(|change| host.node.matches(&change.node));
             is_impaired.then_some(link)
         })
@@ -226,26 +231,26 @@ fn start_delay_line(
     if let [link] = impaired_links[..]
         && scenario.nodes.iter().any(|group| group.peers.is_some())
     {
-        return start_delay_line_before_router(&link.router, hosts.len(), seed);
+        return start_delay_line_before_router(&link.router, scenario, seed);
     }
     let impaired_devices = impaired_links.iter().map(|link| link.core_device.as_str());
     core.run_batch("ip", &wiring::format_delay_line_commands(impaired_devices))?;
     let devices = hosts.iter().map(|host| Some(&host.get_link()?.core_device));
     let routes = core.enter(|| Routes::resolve(devices, tunnel))?;
-    core.enter(|| DelayLine::start(seed, RegionDelays::new(scenario), routes))
+    core.enter(|| DelayLine::start(scenario, seed, routes))
 }
 
 /// A veth pair delivers a packet inside the sender's system call. With the delay first, the CPU time
 /// of the relay under test includes neither its router nor tbf's timer interrupt for each packet.
 fn start_delay_line_before_router(
     router: &Namespace,
-    node_count: usize,
+    scenario: &Scenario,
     seed: u64,
 ) -> Result<DelayLine> {
-    let device = "delayed0".to_owned();
+    let (device, node_count) = ("delayed0".to_owned(), scenario.list_nodes().len());
     router.run_batch("ip", &wiring::format_router_delay_commands(&device))?;
     router.enter(|| {
         let routes = Routes::resolve(std::iter::repeat_n(Some(&device), node_count), None)?;
-        DelayLine::start(seed, RegionDelays::default(), routes)
+        DelayLine::start(scenario, seed, routes)
     })
 }

@@ -44,8 +44,8 @@ pub struct Node {
     pub config: toml::Table,
     /// The program and arguments that `start` runs. A peer system replaces them.
     pub command: Vec<OsString>,
-    /// Lowers the CPU priority of the process.
-    pub niceness: u8,
+    /// A command line, such as `nice -n 10`, that prepares the process and then executes `command`.
+    pub launcher: Vec<OsString>,
     process: Option<Child>,
 }
 
@@ -82,7 +82,7 @@ impl Node {
                 data_directory = "data"
                 testing_network = true
             },
-            niceness: 0,
+            launcher: Vec::new(),
             process: None,
         })
     }
@@ -114,13 +114,7 @@ impl Node {
             .create(true)
             .append(true)
             .open(self.directory.join("log"))?;
-        let mut command = self.command.clone();
-        if self.niceness > 0 {
-            command.splice(
-                ..0,
-                ["nice", "-n", &self.niceness.to_string()].map(Into::into),
-            );
-        }
+        let command = [&self.launcher[..], &self.command].concat();
         let process = Command::new(&command[0])
             .args(&command[1..])
             .env(EXIT_WITH_PARENT_VARIABLE, "1")

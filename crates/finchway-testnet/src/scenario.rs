@@ -92,6 +92,15 @@ impl Scenario {
                 || spans_groups(&|node| node.matches(&workload.to)))
     }
 
+    /// Returns whether a link ever has an impairment that netem on its uplink cannot emulate.
+    pub fn has_delay_line_impairment(&self) -> bool {
+        self.nodes.iter().any(NodeGroup::needs_delay_line)
+            || self.changes.iter().any(|change| {
+                let percent = change.inbound_loss_percent.or(change.burst_loss_percent);
+                percent.or(change.reorder_percent).is_some()
+            })
+    }
+
     /// Expands every node group, in file order.
     pub fn list_nodes(&self) -> Vec<Node> {
         node::expand_groups(&self.nodes)
@@ -161,6 +170,9 @@ pub struct Change {
     pub downlink: Option<Rate>,
     pub delay: Option<TimeSpan>,
     pub loss_percent: Option<f64>,
+    pub inbound_loss_percent: Option<f64>,
+    pub burst_loss_percent: Option<f64>,
+    pub reorder_percent: Option<f64>,
 }
 
 /// Inclusive bounds on one report value.

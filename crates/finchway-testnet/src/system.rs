@@ -1,5 +1,6 @@
 //! Starts the relay implementation under test on an emulated network.
 
+mod cpu_quota;
 mod daemon;
 mod finchway;
 mod tor;
@@ -14,6 +15,7 @@ use crate::experiment::{Experiment, System};
 use crate::network::{Host, Network};
 use crate::node::Node;
 use crate::scenario::NodeKind;
+use cpu_quota::CpuQuota;
 pub use daemon::Daemon;
 
 /// Starts a daemon for every node except servers, and waits until all clients are ready.
@@ -45,11 +47,23 @@ pub fn start_daemons<'a>(
         );
         let key = experiment.derive_identity_key(&host.node.name);
         let mut node = Node::create_with_key(directory, &host.node.name, kind, key)?;
-        node.niceness = compute_niceness(host, network);
+        let cpu_quota = host.node.group.cpu_quota.map(CpuQuota::new).transpose()?;
+        node.launcher
+            .extend(cpu_quota.iter().flat_map(CpuQuota::format_launcher));
+        let niceness = compute_niceness(host, network);
+        if niceness > 0 {
+            let launcher = ["nice", "-n", &niceness.to_string()];
+            node.launcher.extend(launcher.map(Into::into));
+        }
+        if !host.node.group.window_privilege {
+            let launcher = ["setpriv", "--bounding-set=-net_admin"];
+            node.launcher.extend(launcher.map(Into::into));
+        }
         daemons.push(Daemon {
             host,
             node,
             ready_time: None,
+            _cpu_quota: cpu_quota,
         });
     }
     match system {

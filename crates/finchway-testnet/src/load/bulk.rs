@@ -14,9 +14,10 @@ pub async fn run_download(mut flow: Flow, start_time: Duration) -> Result<()> {
         response_bytes: ENDLESS,
         ..flow.generate_request()
     };
-    let clock = flow.recorder.clock;
-    let mut meter = flow.recorder.start_transfer(flow.index);
-    let mut stream = flow.connect(0).await?;
+    let recorder = flow.recorder.clone();
+    let clock = recorder.clock;
+    let mut meter = recorder.start_transfer(flow.index);
+    let mut stream = flow.open_stream().await?;
     let (mut reader, mut writer) = stream.split();
     clock.sleep_until(start_time).await;
     writer.send_request(&request).await?;
@@ -33,7 +34,7 @@ pub async fn run_upload(mut flow: Flow, start_time: Duration) -> Result<()> {
         request_bytes: ENDLESS,
         ..flow.generate_request()
     };
-    let mut stream = flow.connect(0).await?;
+    let mut stream = flow.open_stream().await?;
     flow.recorder.clock.sleep_until(start_time).await;
     stream.split().1.send_request(&request).await
 }

@@ -75,6 +75,29 @@ impl Flow {
         }
     }
 
+    /// Opens the flow's only stream at its time within `open_spread`, and makes the exchange of
+    /// `prior_response_size` on it.
+    pub async fn open_stream(&mut self) -> Result<Stream> {
+        let workload = &self.recorder.workload;
+        let open_delay =
+            workload.open_spread.as_duration() * self.index as u32 / workload.count as u32;
+        let prior_response_size = workload.prior_response_size;
+        if !open_delay.is_zero() {
+            tokio::time::sleep(open_delay).await;
+        }
+        let mut stream = self.connect(0).await?;
+        if let Some(response_size) = prior_response_size {
+            let request = Request {
+                response_bytes: response_size.as_bytes(),
+                ..self.generate_request()
+            };
+            let (mut reader, mut writer) = stream.split();
+            writer.send_request(&request).await?;
+            reader.receive_response(&request, |_| {}).await?;
+        }
+        Ok(stream)
+    }
+
     /// Opens a stream. Streams of one flow share a circuit if their `circuit_index` is equal.
     pub async fn connect(&self, circuit_index: usize) -> Result<Stream> {
         loop {

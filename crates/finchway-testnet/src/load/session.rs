@@ -17,7 +17,7 @@ use super::request::Request;
 pub async fn run_query_flow(mut flow: Flow, period: Range<Duration>) -> Result<()> {
     let schedule = flow.schedule_exchanges(period);
     let clock = flow.recorder.clock;
-    let mut stream = flow.connect(0).await?;
+    let mut stream = flow.open_stream().await?;
     let (mut reader, mut writer) = stream.split();
     for exchange in schedule {
         clock.sleep_until(exchange.time).await;

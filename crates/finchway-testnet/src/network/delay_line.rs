@@ -1,4 +1,4 @@
-//! Delay, jitter and loss in user space, for kernels without netem.
+//! Delay, jitter, loss and reordering in user space, where netem is absent or insufficient.
 //!
 //! A packet socket in the core reads the frames that the core's IP stack ignores, and writes each
 //! to its destination's access link when it is due. The due time derives from the kernel's receive
@@ -6,7 +6,6 @@
 
 use std::collections::HashMap;
 use std::io::IoSliceMut;
-use std::net::Ipv4Addr;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::{Arc, Weak};
 use std::thread;
@@ -22,14 +21,16 @@ use nix::sys::socket::{
 use nix::sys::time::TimeSpec;
 use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
 use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
 use socket2::{SockFilter, SockRef};
 
 use super::delay_queue::DelayQueue;
 use super::frame::{MAX_FRAME_BYTES, SOCKET_BUFFER_BYTES, get_node_index, read_addresses};
-use super::regions::RegionDelays;
-use super::shaping::Impairment;
+use super::impairment::LinkImpairments;
 use super::tunnel::{DELIVERY_THREAD_COUNT, Tunnel};
 use crate::records::DelayLineRecords;
+use crate::scenario::{Change, Scenario};
 
 /// The longest sleep while frames are queued, which is also the shortest accurate delay.
 const MAX_SLEEP: Duration = Duration::from_micros(400);
@@ -78,24 +79,34 @@ pub struct Routes {
 
 /// A handle to the delay line's threads, which end when the handle is dropped.
 pub struct DelayLine {
-    queues: Vec<Arc<Mutex<DelayQueue>>>,
+    shards: Vec<Arc<Mutex<Shard>>>,
+}
+
+/// The state of one thread, which handles a part of the TCP connections.
+struct Shard {
+    links: LinkImpairments,
+    rng: Xoshiro256PlusPlus,
+    queue: DelayQueue,
 }
 
 impl DelayLine {
     /// Attaches to all interfaces of the calling thread's network namespace.
-    pub fn start(seed: u64, regions: RegionDelays, routes: Routes) -> Result<Self> {
-        let (regions, routes) = (Arc::new(regions), Arc::new(routes));
+    pub fn start(scenario: &Scenario, seed: u64, routes: Routes) -> Result<Self> {
+        let (links, routes) = (LinkImpairments::new(scenario, seed), Arc::new(routes));
         let thread_count = match routes.tunnel {
             // A second reader of the tunnel would reorder frames.
             Some(_) => 1,
             None => thread::available_parallelism()?.get().div_ceil(2),
         };
-        let mut queues = Vec::new();
+        let mut shards = Vec::new();
         for index in 0..thread_count.min(MAX_THREAD_COUNT) as u64 {
             let socket = open_packet_socket().context("cannot open the delay line's socket")?;
-            let queue = DelayQueue::new(seed ^ (index << 32), Arc::clone(&regions));
-            let queue = Arc::new(Mutex::new(queue));
-            queues.push(Arc::clone(&queue));
+            let shard = Arc::new(Mutex::new(Shard {
+                links: links.clone(),
+                rng: Xoshiro256PlusPlus::seed_from_u64(seed ^ (index << 32)),
+                queue: DelayQueue::default(),
+            }));
+            shards.push(Arc::clone(&shard));
             for queue_index in routes.tunnel.iter().flat_map(|_| 0..DELIVERY_THREAD_COUNT) {
                 let (socket, routes) = (socket.try_clone()?, Arc::downgrade(&routes));
                 spawn_thread("tunnel", move || {
@@ -104,27 +115,23 @@ impl DelayLine {
             }
             let routes = Arc::clone(&routes);
             spawn_thread("delay-line", move || {
-                forward_frames(&socket, &queue, &routes)
+                forward_frames(&socket, &shard, &routes)
             })?;
         }
-        Ok(Self { queues })
+        Ok(Self { shards })
     }
 
-    pub fn set_impairment(&self, source: Ipv4Addr, impairment: Impairment) {
-        for queue in &self.queues {
-            queue.lock().set_impairment(source, impairment);
+    pub fn apply_change(&self, change: &Change) {
+        for shard in &self.shards {
+            shard.lock().links.apply_change(change);
         }
     }
 
     /// Returns the statistics accumulated since the previous call.
     pub fn take_records(&self) -> DelayLineRecords {
         let mut total = DelayLineRecords::default();
-        for queue in &self.queues {
-            let records = std::mem::take(&mut queue.lock().records);
-            total.drop_count += records.drop_count;
-            for (lateness, count) in records.lateness.counts {
-                *total.lateness.counts.entry(lateness).or_default() += count;
-            }
+        for shard in &self.shards {
+            total.add_records(std::mem::take(&mut shard.lock().queue.records));
         }
         total
     }
@@ -154,10 +161,11 @@ impl Routes {
         Ok(())
     }
 
-    /// A frame for another machine waits there, and any other in `queue`.
-    fn delay_frame(&self, queue: &mut DelayQueue, frame: &[u8], arrival_time: Duration) {
+    /// A frame for another machine waits there, and any other in the queue of `shard`.
+    fn delay_frame(&self, shard: &mut Shard, frame: &[u8], arrival_time: Duration) {
+        let Shard { links, rng, queue } = shard;
         if let Some(addresses) = read_addresses(frame)
-            && let Some(due_time) = queue.draw_due_time(addresses, arrival_time)
+            && let Some(due_time) = links.draw_due_time(addresses, arrival_time, rng)
         {
             let node_index = get_node_index(addresses[1]);
             match &self.tunnel {
@@ -236,20 +244,21 @@ fn create_frame_filter() -> [SockFilter; 4] {
 
 fn forward_frames(
     socket: &OwnedFd,
-    shared_queue: &Arc<Mutex<DelayQueue>>,
+    shared_shard: &Arc<Mutex<Shard>>,
     routes: &Routes,
 ) -> Result<()> {
     let mut frame_buffer = vec![0; MAX_FRAME_BYTES];
     let mut control_buffer = nix::cmsg_space!(TimeSpec);
-    while Arc::strong_count(shared_queue) > 1 {
-        let mut queue = shared_queue.lock();
+    while Arc::strong_count(shared_shard) > 1 {
+        let mut shard = shared_shard.lock();
         let read_result = (0..MAX_READS_PER_ITERATION).try_for_each(|_| {
             read_frame(socket, &mut frame_buffer, &mut control_buffer)
-                .map(|(frame, arrival_time)| routes.delay_frame(&mut queue, frame, arrival_time))
+                .map(|(frame, arrival_time)| routes.delay_frame(&mut shard, frame, arrival_time))
         });
         if let Some(tunnel) = &routes.tunnel {
             tunnel.send_due_batches();
         }
+        let queue = &mut shard.queue;
         // The socket can have overflowed only if it holds more frames than one iteration reads.
         if read_result.is_ok() {
             queue.records.drop_count += u64::from(getsockopt(socket, PacketStatistics)?.tp_drops);
@@ -258,7 +267,7 @@ fn forward_frames(
             queue.records.drop_count += u64::from(routes.send_frame(socket, &frame).is_err());
         }
         let next_due_time = queue.get_next_due_time();
-        drop(queue);
+        drop(shard);
         match read_result {
             Err(Errno::EAGAIN) if routes.tunnel.is_some() => thread::sleep(TUNNEL_BATCH_INTERVAL),
             Err(Errno::EAGAIN) => wait_for_frame(socket, next_due_time)?,

@@ -64,9 +64,6 @@ impl Network {
         } = get_attachment(host)?;
         let [old_address, new_address] =
             [generation - 1, generation].map(|generation| derive_address(host.address, generation));
-        if let Some(delay_line) = &self.delay_line {
-            delay_line.set_impairment(new_address, link.shaping.lock().impairment);
-        }
         let format_address_rules = |verb, address| {
             ["from", "to"]
                 .map(|side| format_drop_rule(verb, &format!("{side} {address}")))

@@ -6,7 +6,6 @@ use std::time::Duration;
 use super::frame::get_node_index;
 use crate::scenario::Scenario;
 
-#[derive(Default)]
 pub struct RegionDelays {
     /// By node index. `None` unless `region_delays` names the node's region.
     region_indices: Vec<Option<usize>>,

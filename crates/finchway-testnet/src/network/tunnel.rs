@@ -59,7 +59,7 @@ impl Tunnel {
                 senders: vec![Arrivals::default(); addresses.len()],
                 buffer: vec![0; MAX_FRAME_BYTES],
             }),
-            queues: std::array::from_fn(|_| DelayQueue::new(0, Default::default()).into()),
+            queues: Default::default(),
             batches: Mutex::new(vec![Batch::default(); addresses.len()]),
             addresses,
             own_index,

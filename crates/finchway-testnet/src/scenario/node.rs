@@ -32,13 +32,27 @@ pub struct NodeGroup {
     pub delay: TimeSpan,
     /// The upper bound of a uniformly distributed additional delay. Packets stay in order.
     pub jitter: TimeSpan,
+    /// The share of the packets from the host that are lost, each independently.
     pub loss_percent: f64,
+    /// The same for packets toward the host.
+    pub inbound_loss_percent: f64,
+    /// The share of the time in which the link loses all packets in both directions, as Wi-Fi does.
+    pub burst_loss_percent: f64,
+    /// The mean length of such a period. The lengths and the gaps are exponentially distributed.
+    pub burst_loss_duration: TimeSpan,
+    /// The share of the packets from the host that take `reorder_delay` longer, so that others pass them.
+    pub reorder_percent: f64,
+    pub reorder_delay: TimeSpan,
+    /// The CPU time of the host's daemon, in cores, enforced by a cgroup as in a container.
+    pub cpu_quota: Option<f64>,
     /// Selects the scenario's `region_delays` that apply to the host.
     pub region: Option<String>,
     /// Names an earlier node whose access link, with all its properties, these hosts also use.
     pub share_link_with: Option<String>,
     /// For a relay: the positions that it serves.
     pub roles: Vec<Role>,
+    /// For an exit: whether it keeps `CAP_NET_ADMIN`, with which it can withdraw servers' windows.
+    pub window_privilege: bool,
     /// For a client: selectors of the relays allowed in each position. Empty means any.
     pub guards: Vec<String>,
     pub middles: Vec<String>,
@@ -99,9 +113,16 @@ impl Default for NodeGroup {
             delay: TimeSpan::default(),
             jitter: TimeSpan::default(),
             loss_percent: 0.0,
+            inbound_loss_percent: 0.0,
+            burst_loss_percent: 0.0,
+            burst_loss_duration: TimeSpan(Duration::from_millis(20)),
+            reorder_percent: 0.0,
+            reorder_delay: TimeSpan(Duration::from_millis(3)),
+            cpu_quota: None,
             region: None,
             share_link_with: None,
             roles: Vec::new(),
+            window_privilege: true,
             guards: Vec::new(),
             middles: Vec::new(),
             exits: Vec::new(),
@@ -113,6 +134,11 @@ impl Default for NodeGroup {
 }
 
 impl NodeGroup {
+    /// Returns whether the link has an impairment that netem on its uplink cannot emulate.
+    pub fn needs_delay_line(&self) -> bool {
+        self.inbound_loss_percent + self.burst_loss_percent + self.reorder_percent > 0.0
+    }
+
     /// Returns the selectors that restrict this client's choice for `role`.
     pub fn get_relay_selectors(&self, role: Role) -> &[String] {
         match role {

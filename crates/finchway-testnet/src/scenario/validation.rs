@@ -23,7 +23,10 @@ const FLOW_COUNT_RANGE: RangeInclusive<usize> = 1..=1_000_000;
 const PEER_COUNT_RANGE: RangeInclusive<usize> = 1..=10_000;
 const RATE_RANGE: RangeInclusive<Rate> =
     Rate::from_bits_per_second(8_000)..=Rate::from_bits_per_second(100_000_000_000);
-const LOSS_PERCENT_RANGE: RangeInclusive<f64> = 0.0..=100.0;
+const BURST_LOSS_DURATION_RANGE: RangeInclusive<TimeSpan> =
+    MIN_INTERVAL..=TimeSpan(Duration::from_secs(60));
+/// The kernel's smallest quota is 1 ms, and the period is 100 ms.
+const CPU_QUOTA_RANGE: RangeInclusive<f64> = 0.01..=1024.0;
 const MIN_INTERVAL: TimeSpan = TimeSpan(Duration::from_millis(1));
 
 pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), Rejection> {
@@ -106,7 +109,23 @@ fn validate_group(group: &NodeGroup) -> Result<(), Rejection> {
     )?;
     require_range("uplink", group.uplink, RATE_RANGE)?;
     require_range("downlink", group.downlink, RATE_RANGE)?;
-    require_range("loss_percent", Some(group.loss_percent), LOSS_PERCENT_RANGE)?;
+    validate_percentages([
+        ("loss_percent", Some(group.loss_percent)),
+        ("inbound_loss_percent", Some(group.inbound_loss_percent)),
+        ("burst_loss_percent", Some(group.burst_loss_percent)),
+        ("reorder_percent", Some(group.reorder_percent)),
+    ])?;
+    require_range(
+        "burst_loss_duration",
+        Some(group.burst_loss_duration),
+        BURST_LOSS_DURATION_RANGE,
+    )?;
+    require_range("cpu_quota", group.cpu_quota, CPU_QUOTA_RANGE)?;
+    require(
+        group.cpu_quota.is_none() || group.kind != NodeKind::Server,
+        "cpu_quota",
+        "a server has no process of its own",
+    )?;
     require(
         (group.kind == NodeKind::Relay) != group.roles.is_empty(),
         "roles",
@@ -151,7 +170,8 @@ fn validate_shared_link(group: &NodeGroup, nodes: &[Node]) -> Result<(), Rejecti
     require(
         group.uplink.or(group.downlink).is_none()
             && group.delay.max(group.jitter) == TimeSpan::default()
-            && group.loss_percent == 0.0,
+            && group.loss_percent == 0.0
+            && !group.needs_delay_line(),
         "share_link_with",
         "a node on another node's link cannot set link properties",
     )
@@ -259,6 +279,7 @@ fn validate_workload(
     require_bounds("request_size", workload.request_size, Size(0))?;
     require_bounds("response_size", workload.response_size, Size(1))?;
     require_bounds("interval", workload.interval, MIN_INTERVAL)?;
+    validate_stream_opening(workload)?;
     let destination = find_node("to", &workload.to, nodes)?;
     let source = find_node("from", &workload.from, nodes)?;
     validate_peer_workload(workload, source, destination)?;
@@ -300,6 +321,28 @@ fn validate_workload(
     })
 }
 
+fn validate_stream_opening(workload: &Workload) -> Result<(), Rejection> {
+    use WorkloadKind::{Download, Query, Upload};
+    for (key, is_set) in [
+        ("open_spread", workload.open_spread != TimeSpan::default()),
+        (
+            "prior_response_size",
+            workload.prior_response_size.is_some(),
+        ),
+    ] {
+        require(
+            !is_set || matches!(workload.kind, Download | Upload | Query),
+            key,
+            "expected the kind download, upload or query",
+        )?;
+    }
+    require(
+        workload.prior_response_size != Some(Size(0)),
+        "prior_response_size",
+        "expected at least 1 B",
+    )
+}
+
 fn validate_change(change: &Change, nodes: &[Node]) -> Result<(), Rejection> {
     let group = &find_node("node", &change.node, nodes)?.group;
     require(
@@ -318,7 +361,18 @@ fn validate_change(change: &Change, nodes: &[Node]) -> Result<(), Rejection> {
             format_args!("{:?} has no initial {key} rate", change.node),
         )?;
     }
-    require_range("loss_percent", change.loss_percent, LOSS_PERCENT_RANGE)
+    validate_percentages([
+        ("loss_percent", change.loss_percent),
+        ("inbound_loss_percent", change.inbound_loss_percent),
+        ("burst_loss_percent", change.burst_loss_percent),
+        ("reorder_percent", change.reorder_percent),
+    ])
+}
+
+fn validate_percentages(values: [(&str, Option<f64>); 4]) -> Result<(), Rejection> {
+    values
+        .into_iter()
+        .try_for_each(|(key, percent)| require_range(key, percent, 0.0..=100.0))
 }
 
 fn validate_fault(fault: &Fault, scenario: &Scenario, nodes: &[Node]) -> Result<(), Rejection> {

@@ -29,6 +29,11 @@ pub struct Workload {
     pub stop: Option<TimeSpan>,
     /// The time from the start of the warm-up until a bulk flow opens its stream.
     pub open_delay: TimeSpan,
+    /// The time over which download, upload and query flows open their streams, one by one.
+    pub open_spread: TimeSpan,
+    /// Such a flow makes one unmeasured exchange with a response of this size as soon as its stream
+    /// is open. Its later traffic then meets the TCP windows of a used connection.
+    pub prior_response_size: Option<Size>,
     /// The time after a bulk workload starts in which it is not measured.
     pub warm_up: TimeSpan,
     /// Schedules no exchange in the warm-up phase.
@@ -71,6 +76,8 @@ impl Default for Workload {
             start: None,
             stop: None,
             open_delay: TimeSpan::default(),
+            open_spread: TimeSpan::default(),
+            prior_response_size: None,
             warm_up: TimeSpan::default(),
             skip_warm_up: false,
             retry_refusals: false,

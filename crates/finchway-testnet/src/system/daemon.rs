@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
+use super::cpu_quota::CpuQuota;
 use crate::network::Host;
 use crate::node::Node;
 use crate::scenario::{NodeKind, Role};
@@ -18,6 +19,8 @@ pub struct Daemon<'a> {
     pub node: Node,
     /// Measured in a cold start.
     pub(super) ready_time: Option<Duration>,
+    /// Declared after `node`, because only a cgroup without a process can be removed.
+    pub(super) _cpu_quota: Option<CpuQuota>,
 }
 
 impl Daemon<'_> {
