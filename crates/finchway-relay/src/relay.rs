@@ -127,7 +127,7 @@ impl Relay {
         tasks.spawn_control(state.clone().enforce_quota());
         tasks.spawn_control(state.clone().test_uplink_on_demand());
         tasks.spawn_control(retest_full_uplink(state.clone()));
-        tasks.spawn_control(state.exit_host.clone().check_resolver());
+        tasks.spawn_control(state.exit_host.clone().purge_resolver_cache());
         start_accepting(&state, listeners, &identity_key);
         Ok(Self(HopOwner(state)))
     }

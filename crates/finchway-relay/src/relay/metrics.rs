@@ -38,7 +38,7 @@ impl Collector for RelayCollector {
             gauges.extend([
                 (
                     "exit_resolver_up",
-                    "0 while no DNS server answers, else 1",
+                    "0 while all recent DNS lookups have failed, else 1",
                     exit.resolver_error.is_none().into(),
                 ),
                 (

@@ -143,10 +143,9 @@ fn requests_avoid_exits_with_a_broken_resolver_or_a_blocked_port_whose_operators
             assert_contains(&status, &expected);
             assert_contains(&status, "with exit warnings");
         }
-        assert_eq!(
-            get_exit_status(2),
-            serde_json::json!({"resolver_error": null, "blocked_ports": []})
-        );
+        assert!(get_exit_status(0)["recent_lookups"]["unanswered"].as_u64() > Some(0));
+        assert!(get_exit_status(2)["resolver_error"].is_null());
+        assert_eq!(get_exit_status(2)["blocked_ports"], serde_json::json!([]));
     });
 }
 

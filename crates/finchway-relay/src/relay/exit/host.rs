@@ -22,8 +22,11 @@ use serde::{Deserialize, Serialize};
 use tokio::{net::TcpStream, time::timeout};
 
 use super::{
-    own_networks::read_interface_networks, pending_handshakes::PendingHandshakes,
-    port_health::PortHealth, resolver::Resolver, window_queue::WindowQueue,
+    own_networks::read_interface_networks,
+    pending_handshakes::PendingHandshakes,
+    port_health::PortHealth,
+    resolver::{LookupCounts, Resolver},
+    window_queue::WindowQueue,
 };
 use crate::{
     admission::Holder, destination_pacer::DestinationPacer, server::connect_destination,
@@ -49,7 +52,8 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(600);
 /// An exit's own failures, which its operator can fix.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExitStatus {
-    /// Present while no name server answers.
+    pub recent_lookups: LookupCounts,
+    /// Present while all of `recent_lookups` have failed.
     pub resolver_error: Option<String>,
     /// Ports that the policy allows, and on which recent connections to several hosts have all failed.
     pub blocked_ports: Vec<u16>,
@@ -61,7 +65,7 @@ pub struct ExitHost {
     windows: WindowQueue,
     handshakes: PendingHandshakes,
     pacer: DestinationPacer,
-    resolver: Resolver,
+    resolver: Arc<Resolver>,
     interface_networks: Mutex<Vec<IpNet>>,
     port_health: Mutex<PortHealth>,
     /// When a circuit's attempt to reach a destination ended after [`EGRESS_TIMEOUT`].
@@ -105,7 +109,7 @@ impl ExitHost {
         Ok(())
     }
 
-    pub fn get_resolver(&self) -> &Resolver {
+    pub fn get_resolver(&self) -> &Arc<Resolver> {
         self.refresh_system_state();
         &self.resolver
     }
@@ -116,8 +120,11 @@ impl ExitHost {
     }
 
     pub fn get_status(&self) -> ExitStatus {
+        // The operator of an exit without streams may have corrected `/etc/resolv.conf`.
+        let resolver = self.get_resolver();
         ExitStatus {
-            resolver_error: self.resolver.get_outage(),
+            recent_lookups: resolver.count_lookups(),
+            resolver_error: resolver.describe_failures(),
             blocked_ports: self.port_health.lock().list_blocked_ports(Instant::now()),
         }
     }
@@ -128,8 +135,8 @@ impl ExitHost {
             .inc();
     }
 
-    pub async fn check_resolver(self: Arc<Self>) {
-        self.resolver.check_health().await;
+    pub async fn purge_resolver_cache(self: Arc<Self>) {
+        self.resolver.purge_cache().await;
     }
 
     /// The error satisfies [`ResetReason::is_exit_failure`] if this host's firewall may be the cause.

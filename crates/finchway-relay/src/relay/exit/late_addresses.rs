@@ -1,6 +1,6 @@
 //! Adds the addresses of a late AAAA answer to a connection attempt (RFC 8305, section 6).
 
-use std::net::IpAddr;
+use std::{net::IpAddr, sync::Arc};
 
 use futures_util::TryFutureExt;
 
@@ -9,7 +9,7 @@ use super::resolver::{LookupError, Resolver};
 /// Calls `connect` with the addresses of `host`, and again if more arrive before it succeeds.
 /// Also returns whether the name server has answered for both address families.
 pub async fn connect_resolved<T, E, F: Future<Output = Result<T, E>>>(
-    resolver: &Resolver,
+    resolver: &Arc<Resolver>,
     host: &str,
     connect: impl Fn(Result<Vec<IpAddr>, LookupError>) -> F,
 ) -> (Result<T, E>, bool) {

@@ -3,6 +3,7 @@
 mod cache;
 mod denial_check;
 mod exchange;
+mod history;
 mod name;
 mod negative_answers;
 mod system;
@@ -20,31 +21,26 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{
-    FutureExt, TryFutureExt,
-    future::{FusedFuture, select_ok},
-};
-use hickory_proto::{
-    op::ResponseCode,
-    rr::{Name, RData, RecordType},
-};
+use futures_util::{FutureExt, future::FusedFuture};
+use hickory_proto::rr::{Name, RData, RecordType};
 use parking_lot::Mutex;
 use tokio::{
-    sync::Notify,
     task::yield_now,
     time::{Instant, sleep, timeout, timeout_at},
 };
 
+pub use self::history::LookupCounts;
 use self::{
     cache::Cache,
     denial_check::DenialCheck,
     exchange::{Answer, query_server},
+    history::{History, LookupFailure},
     name::{parse_address, parse_name},
     negative_answers::NegativeAnswers,
     system::SystemConfig,
 };
 use super::racing::{MAX_ADDRESSES, race_limited_attempts};
-use crate::destination_pacer::DestinationPacer;
+use crate::{destination_pacer::DestinationPacer, throttle::Throttle};
 
 /// How long a name server that has answered in place of a silent one is asked first.
 const FAILOVER_DURATION: Duration = Duration::from_secs(30);
@@ -55,19 +51,16 @@ const LIVENESS_CHECK_DELAY: Duration = Duration::from_millis(150);
 /// How long a lookup that has another server's answer waits for that check.
 const LIVENESS_CHECK_TIMEOUT: Duration = Duration::from_millis(150);
 
-/// While no name server works, a client learns this soon that it needs another exit.
-const OUTAGE_TIMEOUT: Duration = Duration::from_secs(1);
+/// While no name server responds, a client learns this soon that it needs another exit.
+const SILENT_SERVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Bounds the delay of an endpoint's failure at its cached address.
 const CACHED_HOST_TIMEOUT: Duration = Duration::from_secs(3);
 
-const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a name can stay in memory after its cache entry has expired.
+const CACHE_PURGE_INTERVAL: Duration = Duration::from_secs(60);
 
-/// The health check asks for a random name in each. Neither has signed denials, from which a cache
-/// could derive the answer (RFC 8198).
-const HEALTH_CHECK_DOMAINS: [&str; 2] = ["root-servers.net", "gtld-servers.net"];
-
-type Question = (Name, &'static [RecordType]);
+const WARNING_INTERVAL: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LookupError {
@@ -85,7 +78,6 @@ pub struct Resolution {
 }
 
 /// Ignores the search domains, which would let clients probe the operator's internal names.
-#[derive(Default)]
 pub struct Resolver {
     config: Mutex<Arc<SystemConfig>>,
     pacer: DestinationPacer,
@@ -93,24 +85,24 @@ pub struct Resolver {
     denial_check: DenialCheck,
     /// The name server to ask first, and until when.
     failover: Mutex<Option<(SocketAddr, Instant)>>,
-    health_check_due: Notify,
-    /// The latest failed or slow lookup, which the next health check repeats.
-    unanswered_question: Mutex<Option<Question>>,
-    /// The latest lookup that gave records.
-    resolved_question: Mutex<Option<Question>>,
-    /// The present name servers have been asked for a random name after a lookup that gave records.
-    has_probed_servers: AtomicBool,
-    /// One of the present name servers has answered for a random name, so it has no allowlist.
-    has_unrestricted_server: AtomicBool,
-    outage: Mutex<Option<String>>,
+    history: Mutex<History>,
+    /// Held by the one query that continues after [`SILENT_SERVER_TIMEOUT`] has ended its lookup.
+    late_query_lock: Arc<tokio::sync::Mutex<()>>,
+    warnings: Throttle,
 }
 
 impl Resolver {
-    pub fn new(pacer: DestinationPacer) -> Self {
-        Self {
+    pub fn new(pacer: DestinationPacer) -> Arc<Self> {
+        Arc::new(Self {
+            config: Mutex::default(),
             pacer,
-            ..Self::default()
-        }
+            cache: Cache::default(),
+            denial_check: DenialCheck::default(),
+            failover: Mutex::default(),
+            history: Mutex::default(),
+            late_query_lock: Arc::default(),
+            warnings: Throttle::new(WARNING_INTERVAL),
+        })
     }
 
     /// Applies `/etc/resolv.conf` and `/etc/hosts` if either has changed.
@@ -118,20 +110,19 @@ impl Resolver {
         let current = self.get_config();
         if let Some(config) = current.read_if_changed() {
             if config.name_servers != current.name_servers {
-                self.has_probed_servers.store(false, Relaxed);
-                self.has_unrestricted_server.store(false, Relaxed);
+                *self.history.lock() = History::default();
             }
             *self.config.lock() = Arc::new(config);
         }
     }
 
     /// Returns the addresses of [`Self::look_up_host`].
-    pub async fn resolve_host(&self, host: &str) -> Result<Vec<IpAddr>, LookupError> {
+    pub async fn resolve_host(self: &Arc<Self>, host: &str) -> Result<Vec<IpAddr>, LookupError> {
         Ok(self.look_up_host(host).await?.addresses)
     }
 
     /// `host` is a name or an IP address.
-    pub async fn look_up_host(&self, host: &str) -> Result<Resolution, LookupError> {
+    pub async fn look_up_host(self: &Arc<Self>, host: &str) -> Result<Resolution, LookupError> {
         let to_resolution = |addresses| Resolution {
             addresses,
             is_complete: true,
@@ -161,7 +152,10 @@ impl Resolver {
 
     /// Returns the IPv6 addresses of the name `host`, which an incomplete resolution may lack. Waits
     /// for as long as the C library waits for one response.
-    pub async fn look_up_ipv6_addresses(&self, host: &str) -> Result<Resolution, LookupError> {
+    pub async fn look_up_ipv6_addresses(
+        self: &Arc<Self>,
+        host: &str,
+    ) -> Result<Resolution, LookupError> {
         let name = parse_name(&normalize_host(host)).ok_or(LookupError::NotFound)?;
         let lookup = self.look_up_records(name, &[RecordType::AAAA]);
         let result = timeout(self.get_config().denial_delay, lookup).await;
@@ -194,7 +188,7 @@ impl Resolver {
         }
     }
 
-    pub async fn resolve_address(&self, address: IpAddr) -> Result<String, LookupError> {
+    pub async fn resolve_address(self: &Arc<Self>, address: IpAddr) -> Result<String, LookupError> {
         if let Some(name) = self.get_config().names_by_address.get(&address) {
             return Ok(name.clone());
         }
@@ -209,103 +203,21 @@ impl Resolver {
         }
     }
 
-    /// Returns the cause, while no name server answers.
-    pub fn get_outage(&self) -> Option<String> {
-        self.outage.lock().clone()
+    pub fn count_lookups(&self) -> LookupCounts {
+        self.history.lock().count_lookups(Instant::now())
     }
 
-    /// After a failed or slow lookup, tells a broken domain from a broken name server.
-    ///
-    /// That lookup must fail again, and so must those of names that no cache has; their denial is an
-    /// answer. They have no [`OUTAGE_TIMEOUT`], and so let a slow server end an outage.
-    pub async fn check_health(&self) {
+    /// Returns the counts and the latest cause, while all recent lookups have failed.
+    pub fn describe_failures(&self) -> Option<String> {
+        self.history.lock().describe_failures(Instant::now())
+    }
+
+    /// Removes expired names, which the cache would otherwise keep until it is full. Never returns.
+    pub async fn purge_cache(&self) {
         loop {
-            let question = self.unanswered_question.lock().take();
-            if question.is_none() && self.get_outage().is_none() {
-                let mut is_probing = false;
-                let probe = async {
-                    if self.resolved_question.lock().is_some()
-                        && !self.has_probed_servers.swap(true, Relaxed)
-                    {
-                        is_probing = true;
-                        self.probe_servers().await;
-                        is_probing = false;
-                    }
-                    std::future::pending().await
-                };
-                tokio::select! {
-                    biased;
-                    () = self.health_check_due.notified() => {}
-                    () = probe => {}
-                }
-                if is_probing {
-                    self.has_probed_servers.store(false, Relaxed);
-                }
-                continue;
-            }
-            // The operator of an exit without streams may have corrected the files.
-            if self.get_config().is_from_files() {
-                self.refresh_config();
-            }
-            let repetition = question
-                .iter()
-                .map(|(name, types)| self.query_servers(name, types).map_ok(drop).boxed());
-            let queries = Vec::from_iter(
-                [self.query_random_names().boxed()]
-                    .into_iter()
-                    .chain(repetition),
-            );
-            let mut result = select_ok(queries).await.map(drop);
-            // A server with a list of allowed names or zones refuses all others, and still works.
-            // Only its earlier answers tell it from a cache that has lost its upstream server.
-            let resolved_question = self.resolved_question.lock().clone();
-            if let (Err(cause), Some((name, types))) = (&result, resolved_question)
-                && cause.contains(ResponseCode::Refused.to_str())
-                && !self.has_unrestricted_server.load(Relaxed)
-            {
-                result = self.query_servers(&name, types).await.map(drop);
-            }
-            if let Err(cause) = result
-                && self.outage.lock().replace(cause.clone()).is_none()
-            {
-                tracing::warn!(
-                    "the exit cannot resolve host names, so clients use other exits; check the DNS \
-                     servers in /etc/resolv.conf: {cause}"
-                );
-            }
-            sleep(HEALTH_CHECK_INTERVAL).await;
+            sleep(CACHE_PURGE_INTERVAL).await;
+            self.cache.remove_expired_entries();
         }
-    }
-
-    /// Returns once a name server has answered for a random name. Retries with exponential backoff.
-    async fn probe_servers(&self) {
-        let mut retry_delay = HEALTH_CHECK_INTERVAL;
-        while !self.has_unrestricted_server.load(Relaxed)
-            && self.query_random_names().await.is_err()
-        {
-            sleep(retry_delay).await;
-            retry_delay *= 2;
-        }
-    }
-
-    /// Succeeds if a name server answers for a name that no cache has. Causes no failover.
-    async fn query_random_names(&self) -> Result<(), String> {
-        let names = HEALTH_CHECK_DOMAINS.map(|domain| {
-            let label = format!("{:016x}", rand::random::<u64>());
-            parse_name(domain)?.prepend_label(label).ok()
-        });
-        let queries = names
-            .iter()
-            .flatten()
-            .map(|name| Box::pin(self.race_servers(name, &[RecordType::A])));
-        select_ok(Vec::from_iter(queries)).await?;
-        self.has_unrestricted_server.store(true, Relaxed);
-        Ok(())
-    }
-
-    fn request_health_check(&self, name: &Name, types: &'static [RecordType]) {
-        *self.unanswered_question.lock() = Some((name.clone(), types));
-        self.health_check_due.notify_one();
     }
 
     fn get_config(&self) -> Arc<SystemConfig> {
@@ -313,43 +225,72 @@ impl Resolver {
     }
 
     async fn look_up_records(
-        &self,
+        self: &Arc<Self>,
         name: Name,
         types: &'static [RecordType],
     ) -> Result<Answer, LookupError> {
-        // Boxed, so that the task of a stream to an address stays small.
-        let query = Box::pin(async {
-            let mut query = pin!(self.query_servers(&name, types));
-            match timeout(OUTAGE_TIMEOUT, &mut query).await {
-                Ok(result) => result.ok(),
-                Err(_) if self.get_outage().is_some() => None,
-                Err(_) => {
-                    self.request_health_check(&name, types);
-                    query.await.ok()
+        let key = (name.clone(), types[0]);
+        let query = async {
+            match self.query_unless_silent(name, types).await {
+                Ok(answer) => {
+                    self.history.lock().record_lookup(Ok(()), Instant::now());
+                    Some(answer)
+                }
+                Err(failure) => {
+                    self.record_failure(failure);
+                    None
                 }
             }
-        });
-        let answer = self
-            .cache
-            .get_or_query((name.clone(), types[0]), query)
-            .await;
-        if answer
-            .as_ref()
-            .is_some_and(|answer| !answer.records.is_empty())
+        };
+        let answer = self.cache.get_or_query(key, query).await;
+        answer.ok_or(LookupError::NoAnswer)
+    }
+
+    fn record_failure(&self, failure: LookupFailure) {
+        self.history
+            .lock()
+            .record_lookup(Err(failure), Instant::now());
+        if let Some(description) = self.describe_failures()
+            && self.warnings.try_acquire()
         {
-            *self.resolved_question.lock() = Some((name.clone(), types));
-            if !self.has_probed_servers.load(Relaxed) {
-                self.health_check_due.notify_one();
-            }
+            tracing::warn!(
+                "DNS lookups are failing, so clients use other exits; if that continues, check the \
+                 servers in /etc/resolv.conf; {description}"
+            );
         }
-        answer.ok_or_else(|| {
-            self.request_health_check(&name, types);
-            LookupError::NoAnswer
+    }
+
+    /// Like [`Self::query_servers`], but fails after [`SILENT_SERVER_TIMEOUT`] while all are silent.
+    async fn query_unless_silent(
+        self: &Arc<Self>,
+        name: Name,
+        types: &'static [RecordType],
+    ) -> Result<Answer, LookupFailure> {
+        let resolver = self.clone();
+        // Boxed, so that the task of a stream to an address stays small.
+        let mut query = Box::pin(async move { resolver.query_servers(&name, types).await });
+        if let Ok(result) = timeout(SILENT_SERVER_TIMEOUT, &mut query).await {
+            return result;
+        }
+        if !self.history.lock().is_silent() {
+            return query.await;
+        }
+        // Without a query that outlasts the timeout, a slow server could never end the silence.
+        if let Ok(lock) = self.late_query_lock.clone().try_lock_owned() {
+            tokio::spawn(query.map(|_| drop(lock)));
+        }
+        Err(LookupFailure {
+            is_refused: false,
+            cause: format!("no server has responded within {SILENT_SERVER_TIMEOUT:?}"),
         })
     }
 
-    /// Returns the first answer, or else each server's failure as text.
-    async fn query_servers(&self, name: &Name, types: &[RecordType]) -> Result<Answer, String> {
+    /// Returns the first answer.
+    async fn query_servers(
+        &self,
+        name: &Name,
+        types: &[RecordType],
+    ) -> Result<Answer, LookupFailure> {
         let (answer, failover_server) = self.race_servers(name, types).await?;
         if let Some(server) = failover_server {
             *self.failover.lock() = Some((server, Instant::now() + FAILOVER_DURATION));
@@ -363,7 +304,7 @@ impl Resolver {
         &self,
         name: &Name,
         types: &[RecordType],
-    ) -> Result<(Answer, Option<SocketAddr>), String> {
+    ) -> Result<(Answer, Option<SocketAddr>), LookupFailure> {
         let config = self.get_config();
         let mut servers = config.name_servers.clone();
         if let Some((preferred_server, expires_at)) = *self.failover.lock()
@@ -373,14 +314,15 @@ impl Resolver {
         }
         let (first_server, config) = (servers.first().copied(), &*config);
         let negative_answers = &NegativeAnswers::new(&config.name_servers);
-        let has_first_responded = &AtomicBool::new(false);
+        let (has_first_responded, is_refused) = (&AtomicBool::new(false), &AtomicBool::new(false));
         let query = |server| async move {
             match self.query_checked_server(server, config, name, types).await {
                 Ok(answer) if !answer.records.is_empty() => return Ok((server, answer)),
                 Ok(_) => negative_answers.record_answer(server),
                 Err(cause) => {
-                    if Some(server) == first_server && is_error_response(&cause) {
-                        has_first_responded.store(true, Relaxed);
+                    if is_error_response(&cause) {
+                        is_refused.store(true, Relaxed);
+                        has_first_responded.fetch_or(Some(server) == first_server, Relaxed);
                     }
                     negative_answers.record_failure(server);
                     return Err(format!("{}: {cause}", server.ip()));
@@ -401,7 +343,7 @@ impl Resolver {
                     self.pacer.reserve_queries(server, 1, 1).await;
                     let result =
                         query_server(server, config, &Name::root(), &[RecordType::NS]).await;
-                    if result.err().is_none_or(|error| is_error_response(&error)) {
+                    if self.record_response(&result) {
                         has_first_responded.store(true, Relaxed);
                     }
                 }
@@ -415,13 +357,13 @@ impl Resolver {
             server = wait_for_late_denial => (server, Answer::default()),
             // An attempt that made room for a later one would lose its claim to `denial_delay`.
             result = race_limited_attempts(servers, MAX_ADDRESSES, query) => result.or_else(|causes| {
-                let server = negative_answers.find_server(true).ok_or_else(|| causes.join("; "))?;
-                Ok::<_, String>((server, Answer::default()))
+                let server = negative_answers.find_server(true).ok_or_else(|| LookupFailure {
+                    is_refused: is_refused.load(Relaxed),
+                    cause: causes.join("; "),
+                })?;
+                Ok((server, Answer::default()))
             })?,
         };
-        if self.outage.lock().take().is_some() {
-            tracing::info!("the exit resolves host names again");
-        }
         let is_failover = || Some(server) != first_server && !has_first_responded.load(Relaxed);
         if is_failover() && !first_server_check.is_terminated() {
             let _ = timeout(LIVENESS_CHECK_TIMEOUT, first_server_check).await;
@@ -441,6 +383,7 @@ impl Resolver {
         reserve_queries().await;
         let deadline = Instant::now() + config.server_timeout;
         let mut result = query_server(server, config, name, types).await;
+        self.record_response(&result);
         for _ in 1..config.attempt_count {
             if result.as_ref().is_err_and(is_error_response) {
                 let retry = reserve_queries().then(|()| query_server(server, config, name, types));
@@ -448,15 +391,23 @@ impl Resolver {
             }
         }
         let answer = result?;
-        if let Some(record) = answer.records.first() {
-            self.denial_check
-                .record_resolution(server, name, record.record_type());
+        if !answer.records.is_empty() {
+            self.denial_check.discard_verdict(server);
         } else if self.denial_check.denies_everything(server, config).await {
             return Err(io::Error::other(
                 "the server answers every query with NXDOMAIN or no records",
             ));
         }
         Ok(answer)
+    }
+
+    /// Returns whether `result` is a server's response.
+    fn record_response(&self, result: &io::Result<Answer>) -> bool {
+        let is_response = result.as_ref().err().is_none_or(is_error_response);
+        if is_response {
+            self.history.lock().record_response(Instant::now());
+        }
+        is_response
     }
 }
 

@@ -72,6 +72,18 @@ impl Cache {
         self.0.lock().pop(key);
     }
 
+    /// Also removes the names of cancelled lookups.
+    pub fn remove_expired_entries(&self) {
+        let (mut entries, now) = (self.0.lock(), Instant::now());
+        let expired_entries = entries.iter().filter(|(_, (slot, _))| match slot.get() {
+            Some(entry) => entry.expires_at <= now,
+            None => Arc::strong_count(slot) == 1,
+        });
+        for key in Vec::from_iter(expired_entries.map(|(key, _)| key.clone())) {
+            entries.pop(&key);
+        }
+    }
+
     /// Returns whether this request for an endpoint, or an earlier one, has created the slot of `key`.
     pub fn claim_for_endpoint(&self, key: Key) -> bool {
         self.get_slot(key, true).1
@@ -97,6 +109,9 @@ fn draw_lifetime(ttl_seconds: u32) -> Duration {
 
 #[cfg(test)]
 mod tests {
+    use std::future::{pending, ready};
+
+    use futures_util::FutureExt;
     use itertools::Itertools;
     use tokio::time::advance;
 
@@ -121,6 +136,29 @@ mod tests {
             advance(Duration::from_secs(1)).await;
         }
         started_at.elapsed().as_secs()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn expired_failed_and_cancelled_lookups_leave_no_name() {
+        let (cache, create_key) = (Cache::default(), |record_type| (Name::root(), record_type));
+        let answer = Answer {
+            ttl_seconds: Some(0),
+            ..Answer::default()
+        };
+        cache
+            .get_or_query(create_key(RecordType::A), ready(Some(answer)))
+            .await;
+        cache
+            .get_or_query(create_key(RecordType::AAAA), ready(None))
+            .await;
+        let mut lookup = Box::pin(cache.get_or_query(create_key(RecordType::PTR), pending()));
+        assert!((&mut lookup).now_or_never().is_none());
+        cache.remove_expired_entries();
+        assert_eq!(cache.0.lock().len(), 2);
+        drop(lookup);
+        advance(Duration::from_secs(540)).await;
+        cache.remove_expired_entries();
+        assert_eq!(cache.0.lock().len(), 0);
     }
 
     #[tokio::test(start_paused = true)]

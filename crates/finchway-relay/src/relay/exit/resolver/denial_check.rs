@@ -18,53 +18,42 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 const EXISTING_HOST: &str = "a.root-servers.net";
 
-#[derive(Default)]
-pub struct DenialCheck(Mutex<HashMap<SocketAddr, ServerState>>);
+/// When it expires, and the verdict, which concurrent lookups share.
+type Verdict = (Instant, Arc<OnceCell<bool>>);
 
 #[derive(Default)]
-struct ServerState {
-    /// The latest question to which the server had records.
-    resolved_question: Option<(Name, RecordType)>,
-    /// When it expires, and the verdict, which concurrent lookups share.
-    verdict: Option<(Instant, Arc<OnceCell<bool>>)>,
-}
+pub struct DenialCheck(Mutex<HashMap<SocketAddr, Verdict>>);
 
 impl DenialCheck {
-    pub fn record_resolution(&self, server: SocketAddr, name: &Name, record_type: RecordType) {
-        let state = ServerState {
-            resolved_question: Some((name.clone(), record_type)),
-            verdict: None,
-        };
-        self.0.lock().insert(server, state);
+    /// Called when `server` has sent records.
+    pub fn discard_verdict(&self, server: SocketAddr) {
+        self.0.lock().remove(&server);
     }
 
-    /// Returns whether `server` denies the root, which always exists. Some servers with a fixed
-    /// list of names do that too, so it must also deny the last name that it has resolved. An
-    /// empty answer counts only if `EXISTING_HOST` has no address either.
+    /// Returns whether `server` denies the root and [`EXISTING_HOST`], which always exist.
     pub async fn denies_everything(&self, server: SocketAddr, config: &SystemConfig) -> bool {
-        let (resolved_question, verdict) = {
-            let (mut states, now) = (self.0.lock(), Instant::now());
-            let state = states.entry(server).or_default();
-            state.verdict.take_if(|(expires_at, _)| *expires_at <= now);
-            let (_, verdict) =
-                (state.verdict).get_or_insert_with(|| (now + VERDICT_LIFETIME, Arc::default()));
-            (state.resolved_question.clone(), verdict.clone())
+        let verdict = {
+            let (mut verdicts, now) = (self.0.lock(), Instant::now());
+            verdicts.retain(|_, (expires_at, _)| now < *expires_at);
+            let create_verdict = || (now + VERDICT_LIFETIME, Arc::default());
+            verdicts
+                .entry(server)
+                .or_insert_with(create_verdict)
+                .1
+                .clone()
+        };
+        let fetch_denial = async |name, record_type| {
+            let answer = query_server(server, config, &name, &[record_type]).await;
+            answer.ok().filter(|answer| answer.records.is_empty())
         };
         let check_questions = async {
-            let questions = [Some((Name::root(), RecordType::NS)), resolved_question];
-            let mut has_empty_answer = false;
-            for (name, record_type) in questions.into_iter().flatten() {
-                match query_server(server, config, &name, &[record_type]).await {
-                    Ok(answer) if answer.records.is_empty() => {
-                        has_empty_answer |= !answer.is_name_denied
-                    }
-                    _ => return false,
-                }
-            }
+            let Some(root) = fetch_denial(Name::root(), RecordType::NS).await else {
+                return false;
+            };
             let name = parse_name(EXISTING_HOST).expect("EXISTING_HOST is a valid name");
-            !has_empty_answer
-                || (query_server(server, config, &name, &[RecordType::A]).await)
-                    .is_ok_and(|answer| answer.records.is_empty() && !answer.is_name_denied)
+            // A server that answers the two differently does look at the question.
+            (fetch_denial(name, RecordType::A).await)
+                .is_some_and(|host| host.is_name_denied == root.is_name_denied)
         };
         let compute_verdict =
             || async { timeout(CHECK_TIMEOUT, check_questions).await == Ok(true) };

@@ -53,10 +53,6 @@ impl SystemConfig {
         })
     }
 
-    pub fn is_from_files(&self) -> bool {
-        self.versions.is_some()
-    }
-
     /// Skips invalid lines, as the C library does.
     pub fn parse(resolv_conf: &str, hosts: &str) -> Self {
         let [resolv_conf, hosts] =

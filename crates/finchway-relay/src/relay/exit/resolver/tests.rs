@@ -25,18 +25,14 @@ enum Mode {
     Failing(ResponseCode),
     /// Denies `filtered.test`.
     Filtering,
-    /// Denies the root and `missing.test`, like a server with a fixed list of names.
+    /// Denies the root and `missing.test`.
     Rootless,
-    /// Refuses queries for the root.
-    RefusingRoot,
     /// Answers 0.0.0.0 for `filtered.test`.
     FilteringByAddress,
     /// Answers for the root and the zone `a.test` only, like a cache whose upstream server has failed.
     CacheOnly,
     /// Refuses every name but `a.test`.
     SingleName,
-    /// Drops the queries for every name but `a.test`.
-    SilentForOtherNames,
     /// Drops the queries for `other.test`.
     SilentForOneName,
     /// Answers its first two queries with SERVFAIL.
@@ -59,6 +55,7 @@ struct NameServer {
     mode: Mutex<Mode>,
     udp_delay: Mutex<Duration>,
     query_count: AtomicUsize,
+    queried_names: Mutex<Vec<String>>,
 }
 
 impl NameServer {
@@ -74,6 +71,7 @@ impl NameServer {
             mode: Mutex::new(mode),
             udp_delay: Mutex::default(),
             query_count: AtomicUsize::new(0),
+            queried_names: Mutex::default(),
         });
         tokio::spawn(server.clone().serve_queries(listener, socket));
         server
@@ -114,6 +112,7 @@ impl NameServer {
             response.queries[0].clone(),
             parse_name("alias.test").unwrap(),
         );
+        self.queried_names.lock().push(query.name.to_ascii());
         let max_payload = Message::from_vec(bytes).unwrap().max_payload();
         let metadata = &mut response.metadata;
         metadata.recursion_available = true;
@@ -122,13 +121,11 @@ impl NameServer {
             | (Mode::SilentForIpv6 | Mode::TruncatingAndSilentForIpv6, _, RecordType::AAAA) => {
                 return None;
             }
-            (Mode::SilentForOtherNames, name, _) if name != "a.test." => return None,
             (Mode::SilentForOneName, "other.test.", _) => return None,
             (Mode::FailingAtFirst, ..) if query_index < 2 => {
                 metadata.response_code = ResponseCode::ServFail
             }
             (Mode::Failing(code), ..) => metadata.response_code = code,
-            (Mode::RefusingRoot, ".", _) => metadata.response_code = ResponseCode::Refused,
             (Mode::LargeWithoutTcp, ..) if max_payload < 1000 => metadata.truncation = true,
             (Mode::NotRecursive, ..) => metadata.recursion_available = false,
             (Mode::Truncating | Mode::TruncatingAndSilentForIpv6, ..) if is_udp => {
@@ -158,9 +155,7 @@ impl NameServer {
                     .answers
                     .push(Record::from_rdata(query.name, 1, data));
             }
-            (Mode::RefusingRoot, "unstable.test.", _) | (_, "broken.test.", _) => {
-                metadata.response_code = ResponseCode::ServFail
-            }
+            (_, "broken.test.", _) => metadata.response_code = ResponseCode::ServFail,
             (.., RecordType::A) => response.answers.extend([
                 Record::from_rdata(query.name, 1, RData::CNAME(CNAME(alias.clone()))),
                 Record::from_rdata(alias, 1, RData::A(ADDRESS.into())),
@@ -181,28 +176,17 @@ impl NameServer {
     }
 }
 
-fn create_resolver(servers: &[&NameServer]) -> Resolver {
-    let mut config = SystemConfig::parse(
-        "",
-        "\u{feff}127.0.0.9 Local_Name alias # comment\r\nbad line\n",
-    );
-    config.name_servers = servers.iter().map(|server| server.address).collect();
-    Resolver {
-        config: Mutex::new(Arc::new(config)),
-        ..Resolver::default()
-    }
+fn create_resolver(servers: &[&NameServer]) -> Arc<Resolver> {
+    create_resolver_with_options("", servers)
 }
 
-async fn wait_for_outage(resolver: &Resolver) {
-    let poll_outage = async {
-        while resolver.get_outage().is_none() {
-            sleep(Duration::from_millis(10)).await;
-        }
-    };
-    tokio::select! {
-        () = resolver.check_health() => {}
-        result = timeout(Duration::from_secs(60), poll_outage) => result.unwrap(),
-    }
+fn create_resolver_with_options(resolv_conf: &str, servers: &[&NameServer]) -> Arc<Resolver> {
+    let hosts = "\u{feff}127.0.0.9 Local_Name alias # comment\r\nbad line\n";
+    let mut config = SystemConfig::parse(resolv_conf, hosts);
+    config.name_servers = servers.iter().map(|server| server.address).collect();
+    let resolver = Resolver::new(DestinationPacer::default());
+    *resolver.config.lock() = Arc::new(config);
+    resolver
 }
 
 #[tokio::test]
@@ -331,25 +315,48 @@ async fn truncation_and_a_lost_ipv6_answer_fail_no_lookup() {
 }
 
 #[tokio::test]
-async fn only_a_broken_server_is_an_outage() {
-    for (mode, is_outage) in [
-        (Mode::Answering, false),
-        (Mode::RefusingRoot, false),
-        (Mode::Failing(ResponseCode::Refused), true),
+async fn lookups_are_counted_by_their_result() {
+    let server = NameServer::start(Mode::SilentForOneName).await;
+    let resolver = create_resolver_with_options("options timeout:1 attempts:1", &[&server]);
+    resolver.resolve_host("broken.test").await.unwrap_err();
+    assert_eq!(
+        resolver.describe_failures().unwrap(),
+        "recent lookups: 0 answered, 1 refused, 0 unanswered; latest error: 127.0.0.1: Server Failure"
+    );
+    // The second lookup of `a.test` needs no server.
+    for host in ["a.test", "a.test", "missing.test", "other.test"] {
+        let _ = resolver.resolve_host(host).await;
+    }
+    let expected = LookupCounts {
+        answered: 2,
+        refused: 1,
+        unanswered: 1,
+    };
+    assert_eq!(resolver.count_lookups(), expected);
+    assert_eq!(resolver.describe_failures(), None);
+}
+
+#[tokio::test]
+async fn no_failure_repeats_the_query_of_an_earlier_lookup() {
+    for mode in [
+        Mode::Failing(ResponseCode::NXDomain),
+        Mode::Failing(ResponseCode::NoError),
+        Mode::Failing(ResponseCode::Refused),
+        Mode::Silent,
     ] {
-        let server = NameServer::start(mode).await;
-        let resolver = create_resolver(&[&server]);
-        assert_eq!(
-            resolver.resolve_host("broken.test").await,
-            Err(LookupError::NoAnswer)
+        let server = NameServer::start(Mode::Answering).await;
+        let resolver = create_resolver_with_options("options timeout:1 attempts:1", &[&server]);
+        resolver.resolve_host("earlier.test").await.unwrap();
+        *server.mode.lock() = mode;
+        server.queried_names.lock().clear();
+        resolver.resolve_host("later.test").await.unwrap_err();
+        let names = server.queried_names.lock();
+        let is_expected =
+            |name: &String| ["later.test.", ".", "a.root-servers.net."].contains(&&**name);
+        assert!(
+            !names.is_empty() && names.iter().all(is_expected),
+            "{mode:?}: {names:?}"
         );
-        timeout(Duration::from_secs(1), resolver.check_health())
-            .await
-            .unwrap_err();
-        assert_eq!(resolver.get_outage().is_some(), is_outage);
-        *server.mode.lock() = Mode::Answering;
-        resolver.resolve_host("a.test").await.unwrap();
-        assert_eq!(resolver.get_outage(), None);
     }
 }
 
@@ -398,7 +405,7 @@ async fn the_first_servers_denial_is_final() {
 }
 
 #[tokio::test]
-async fn a_server_that_denies_every_name_is_an_outage() {
+async fn a_server_that_denies_every_name_has_failed() {
     let server = NameServer::start(Mode::Rootless).await;
     let resolver = create_resolver(&[&server]);
     resolver.resolve_host("a.test").await.unwrap();
@@ -413,8 +420,7 @@ async fn a_server_that_denies_every_name_is_an_outage() {
         resolver.resolve_host("c.test").await,
         Err(LookupError::NoAnswer)
     );
-    wait_for_outage(&resolver).await;
-    assert!(resolver.get_outage().unwrap().contains("NXDOMAIN"));
+    assert_eq!(resolver.count_lookups().refused, 1);
 
     let resolver = create_resolver(&[&server, &*NameServer::start(Mode::Answering).await]);
     assert_eq!(
@@ -432,22 +438,21 @@ async fn an_answer_after_six_seconds_is_accepted() {
 }
 
 #[tokio::test]
-async fn slow_server_that_refuses_the_root_is_no_outage_and_ends_one() {
-    let server = NameServer::start(Mode::RefusingRoot).await;
-    *server.udp_delay.lock() = Duration::from_millis(1500);
-    let resolver = create_resolver(&[&server]);
-    let look_up_names = async {
-        for host in ["a.test", "b.test", "c.test"] {
-            assert!(resolver.resolve_host(host).await.is_ok(), "{host}");
-            assert_eq!(resolver.get_outage(), None, "{host}");
-        }
-        *resolver.outage.lock() = Some("an earlier failure".into());
-        while resolver.resolve_host("d.test").await.is_err() {}
-    };
-    tokio::select! {
-        () = resolver.check_health() => {}
-        result = timeout(Duration::from_secs(60), look_up_names) => result.unwrap(),
-    }
+async fn silence_shortens_lookups_until_a_slow_server_responds() {
+    let server = NameServer::start(Mode::Silent).await;
+    let resolver = create_resolver_with_options("options timeout:3 attempts:1", &[&server]);
+    resolver.resolve_host("a.test").await.unwrap_err();
+    *server.mode.lock() = Mode::Answering;
+    *server.udp_delay.lock() = Duration::from_millis(2000);
+    assert_eq!(
+        resolver.resolve_host("b.test").await,
+        Err(LookupError::NoAnswer)
+    );
+    drop(resolver.late_query_lock.lock().await);
+    assert_eq!(
+        resolver.resolve_host("c.test").await,
+        Ok(vec![ADDRESS.into()])
+    );
 }
 
 #[tokio::test]
@@ -457,14 +462,8 @@ async fn first_of_three_servers_keeps_its_whole_timeout() {
     let check_lookup = async |second_mode| {
         let second_server = NameServer::start(second_mode).await;
         let third_server = NameServer::start(Mode::Filtering).await;
-        let mut config = SystemConfig::parse("options timeout:15", "");
-        config.name_servers = vec![
-            first_server.address,
-            second_server.address,
-            third_server.address,
-        ];
-        let resolver = Resolver::default();
-        *resolver.config.lock() = Arc::new(config);
+        let servers = [&*first_server, &second_server, &third_server];
+        let resolver = create_resolver_with_options("options timeout:15", &servers);
         let result = resolver.resolve_host("filtered.test").await;
         assert_eq!(result, Ok(vec![ADDRESS.into()]), "{second_mode:?}");
     };
@@ -504,27 +503,6 @@ async fn a_later_servers_unspecified_address_is_a_denial() {
 }
 
 #[tokio::test]
-async fn cached_names_hide_no_outage() {
-    let resolver = create_resolver(&[&*NameServer::start(Mode::CacheOnly).await]);
-    resolver.resolve_host("a.test").await.unwrap();
-    resolver.resolve_host("b.test").await.unwrap_err();
-    wait_for_outage(&resolver).await;
-}
-
-#[tokio::test]
-async fn failure_of_the_last_resolved_domain_is_no_outage() {
-    let server = NameServer::start(Mode::Answering).await;
-    let resolver = create_resolver(&[&server]);
-    resolver.resolve_host("unstable.test").await.unwrap();
-    *server.mode.lock() = Mode::RefusingRoot;
-    resolver.resolve_host("broken.test").await.unwrap_err();
-    timeout(Duration::from_secs(1), resolver.check_health())
-        .await
-        .unwrap_err();
-    assert_eq!(resolver.get_outage(), None);
-}
-
-#[tokio::test]
 async fn late_ipv6_address_is_tried_if_the_ipv4_address_refuses_or_is_silent() {
     for is_ipv4_silent in [false, true] {
         let resolver = create_resolver(&[&*NameServer::start(Mode::LateForIpv6).await]);
@@ -552,25 +530,14 @@ async fn refusal_covers_all_addresses_only_if_both_queries_are_answered() {
 }
 
 #[tokio::test]
-async fn a_server_without_any_records_is_an_outage() {
+async fn a_server_without_any_records_has_failed() {
     let server = NameServer::start(Mode::Failing(ResponseCode::NoError)).await;
     let resolver = create_resolver(&[&server]);
     assert_eq!(
         resolver.resolve_host("a.test").await,
         Err(LookupError::NoAnswer)
     );
-    wait_for_outage(&resolver).await;
-}
-
-#[tokio::test]
-async fn refusal_of_other_names_is_no_outage() {
-    let resolver = create_resolver(&[&*NameServer::start(Mode::SingleName).await]);
-    resolver.resolve_host("a.test").await.unwrap();
-    resolver.resolve_host("a.example").await.unwrap_err();
-    timeout(Duration::from_secs(1), resolver.check_health())
-        .await
-        .unwrap_err();
-    assert_eq!(resolver.get_outage(), None);
+    assert!(resolver.describe_failures().unwrap().contains("no records"));
 }
 
 #[tokio::test]
@@ -599,75 +566,6 @@ async fn one_error_response_or_an_invalid_additional_record_fails_no_lookup() {
     }
 }
 
-/// Returns a resolver whose server has answered for every name, and has now refused one.
-async fn start_refusing_other_names() -> Resolver {
-    let server = NameServer::start(Mode::Answering).await;
-    let resolver = create_resolver(&[&server]);
-    let break_server = async {
-        resolver.resolve_host("a.test").await.unwrap();
-        while !resolver.has_unrestricted_server.load(Relaxed) {
-            sleep(Duration::from_millis(10)).await;
-        }
-        *server.mode.lock() = Mode::SingleName;
-    };
-    tokio::select! {
-        () = resolver.check_health() => {}
-        result = timeout(Duration::from_secs(60), break_server) => result.unwrap(),
-    }
-    resolver.resolve_host("b.test").await.unwrap_err();
-    resolver
-}
-
-#[tokio::test]
-async fn server_that_starts_to_refuse_uncached_names_is_an_outage() {
-    wait_for_outage(&start_refusing_other_names().await).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "false outage")]
-async fn allowlist_that_is_introduced_later_is_no_outage() {
-    let resolver = start_refusing_other_names().await;
-    let outage = timeout(Duration::from_secs(30), wait_for_outage(&resolver)).await;
-    assert!(outage.is_err(), "false outage");
-}
-
-/// Returns whether a server in `mode` has an outage after one successful and one failed lookup.
-async fn detect_outage(mode: Mode, check_duration: Duration) -> bool {
-    let mut config = SystemConfig::parse("options timeout:2 attempts:1", "");
-    let server = NameServer::start(mode).await;
-    let resolver = create_resolver(&[&server]);
-    resolver.resolve_host("a.test").await.unwrap();
-    config.name_servers = vec![server.address];
-    *resolver.config.lock() = Arc::new(config);
-    resolver.resolve_host("b.test").await.unwrap_err();
-    timeout(check_duration, wait_for_outage(&resolver))
-        .await
-        .is_ok()
-}
-
-#[tokio::test]
-#[should_panic(expected = "false outage")]
-async fn allowlist_that_drops_other_queries_is_no_outage() {
-    let has_outage = detect_outage(Mode::SilentForOtherNames, Duration::from_secs(30)).await;
-    assert!(!has_outage, "false outage");
-}
-
-#[tokio::test]
-#[should_panic(expected = "hidden outage")]
-async fn cache_that_refuses_other_names_from_the_start_is_an_outage() {
-    let has_outage = detect_outage(Mode::SingleName, Duration::from_millis(500)).await;
-    assert!(has_outage, "hidden outage");
-}
-
-#[tokio::test]
-async fn probe_that_the_first_server_refuses_causes_no_failover() {
-    let first = NameServer::start(Mode::SingleName).await;
-    let second = NameServer::start(Mode::Answering).await;
-    let resolver = create_resolver(&[&first, &second]);
-    resolver.query_random_names().await.unwrap();
-    assert_eq!(*resolver.failover.lock(), None);
-}
-
 #[tokio::test]
 async fn failure_for_one_name_sends_no_other_lookup_to_a_later_server() {
     'modes: for mode in [Mode::SingleName, Mode::CacheOnly, Mode::SilentForOneName] {
@@ -688,36 +586,4 @@ async fn failure_for_one_name_sends_no_other_lookup_to_a_later_server() {
         }
         panic!("the second server has answered for the zone of the first: {mode:?}");
     }
-}
-
-#[tokio::test]
-async fn failed_or_cancelled_probe_is_repeated() {
-    let check_repetition = async |mode| {
-        let server = NameServer::start(mode).await;
-        let resolver = create_resolver(&[&server]);
-        resolver.resolve_host("a.test").await.unwrap();
-        // Two names, and two attempts for each if it is refused.
-        let probe_query_count = if mode == Mode::SingleName { 4 } else { 2 };
-        server.query_count.store(0, Relaxed);
-        let repair_server = async {
-            while server.query_count.load(Relaxed) < probe_query_count {
-                sleep(Duration::from_millis(10)).await;
-            }
-            *server.mode.lock() = Mode::Answering;
-            if mode == Mode::SilentForOtherNames {
-                resolver.health_check_due.notify_one();
-            }
-            while !resolver.has_unrestricted_server.load(Relaxed) {
-                sleep(Duration::from_millis(10)).await;
-            }
-        };
-        tokio::select! {
-            () = resolver.check_health() => {}
-            result = timeout(Duration::from_secs(60), repair_server) => result.unwrap(),
-        }
-    };
-    tokio::join!(
-        check_repetition(Mode::SingleName),
-        check_repetition(Mode::SilentForOtherNames)
-    );
 }
