@@ -18,7 +18,7 @@ use std::{fmt::Display, io, net::Ipv4Addr, time::Duration};
 use finchway_protocol::message::Target;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 
-pub use self::outcomes::{OUTCOME_COMMAND, UNKNOWN_STREAM_CAUSE};
+pub use self::outcomes::{OUTCOME_COMMAND, UNKNOWN_STREAM_REPLY};
 pub(crate) use self::server::serve_proxy;
 use crate::NameAccess;
 

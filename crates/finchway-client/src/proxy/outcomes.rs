@@ -17,8 +17,8 @@ use super::socks5::{Reply, UNSPECIFIED_HOST, encode_reply};
 /// Unassigned in RFC 1928, and not one of Tor's.
 pub const OUTCOME_COMMAND: u8 = 0xfc;
 
-/// Follows the failure reply for a stream whose outcome is unknown.
-pub const UNKNOWN_STREAM_CAUSE: &str = "the client no longer has the stream";
+/// The reply code for a stream whose outcome is unknown.
+pub const UNKNOWN_STREAM_REPLY: u8 = Reply::UnknownStream as u8;
 
 /// Outcomes are kept for a command that is still writing its output, up to this many.
 const MAX_ENDED_COUNT: usize = 16_384;
@@ -68,9 +68,10 @@ impl Outcomes {
             let result = receiver.wait_for(Option::is_some).await;
             outcome = result.ok().and_then(|outcome| outcome.clone());
         }
-        match outcome.unwrap_or(Err(UNKNOWN_STREAM_CAUSE.into())) {
-            Ok(()) => encode_reply(Reply::Succeeded, UNSPECIFIED_HOST),
-            Err(cause) => {
+        match outcome {
+            None => encode_reply(Reply::UnknownStream, UNSPECIFIED_HOST),
+            Some(Ok(())) => encode_reply(Reply::Succeeded, UNSPECIFIED_HOST),
+            Some(Err(cause)) => {
                 let reply = encode_reply(Reply::GeneralFailure, UNSPECIFIED_HOST);
                 [reply, cause.into()].concat()
             }
@@ -101,7 +102,12 @@ mod tests {
                 .await
                 .ends_with(b"cause")
         );
-        for (password, expected) in [("open", 6), ("reset", 1), ("done", 0), ("unknown", 1)] {
+        for (password, expected) in [
+            ("open", 6),
+            ("reset", 1),
+            ("done", 0),
+            ("unknown", UNKNOWN_STREAM_REPLY),
+        ] {
             assert_eq!(
                 fetch_code(password.as_bytes()).await,
                 expected,
@@ -116,7 +122,7 @@ mod tests {
         assert_eq!(outcomes.0.lock().streams.len(), MAX_ENDED_COUNT + 1);
         assert_eq!(
             [fetch_code(b"open").await, fetch_code(b"done").await],
-            [6, 1]
+            [6, UNKNOWN_STREAM_REPLY]
         );
     }
 }

@@ -31,6 +31,8 @@ pub enum Reply {
     TtlExpired = 6,
     CommandNotSupported = 7,
     AddressTypeNotSupported = 8,
+    /// Unassigned in RFC 1928. It answers only [`OUTCOME_COMMAND`].
+    UnknownStream = 0xfc,
 }
 
 pub const UNSPECIFIED_HOST: &str = "0.0.0.0";

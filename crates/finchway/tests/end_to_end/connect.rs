@@ -6,7 +6,7 @@ use std::{
     os::fd::OwnedFd,
     process::{Child, Command, Stdio},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use socket2::{Domain, Socket, Type};
@@ -719,4 +719,35 @@ fn complete_download_ends_cleanly_before_the_reset_for_a_lost_upload() {
     assert!(received.ends_with(b"reply"));
     assert_eq!(end, Ok(()));
     assert_eq!(process.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+fn complete_download_ends_cleanly_although_a_blocked_upload_that_has_ended_is_lost() {
+    let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
+    let mut application = std::net::TcpStream::connect(server).unwrap();
+    application.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let standard_io = connections.recv_timeout(TIMEOUT).unwrap();
+    let clone_descriptor = || OwnedFd::from(standard_io.try_clone().unwrap());
+    let mut command = testnet.create_connect_command("127.0.0.1", server.port());
+    command.stdin(clone_descriptor()).stdout(clone_descriptor());
+    let mut process = command.stderr(Stdio::null()).spawn().unwrap();
+    let mut destination = connections.recv_timeout(TIMEOUT).unwrap();
+    // Blocks the command's upload, and leaves room in its standard input for the end of file.
+    let mut read_at = Instant::now();
+    while read_at.elapsed() < Duration::from_secs(1) {
+        if rustix::io::ioctl_fionread(&standard_io).unwrap() == 0 {
+            application.write_all(&PAYLOAD[..16_000]).unwrap();
+            read_at = Instant::now();
+        }
+        thread::sleep(Duration::from_micros(200));
+    }
+    application.shutdown(Shutdown::Write).unwrap();
+    destination.write_all(b"reply").unwrap();
+    destination.shutdown(Shutdown::Write).unwrap();
+    application.read_exact(&mut [0; 5]).unwrap();
+    // Only gives the command time to read the end of the download before the reset.
+    thread::sleep(Duration::from_millis(500));
+    drop(destination);
+    assert_eq!(process.wait().unwrap().code(), Some(1));
+    assert_eq!(read_until_end(&application), (Vec::new(), Ok(())));
 }

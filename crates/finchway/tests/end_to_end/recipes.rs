@@ -61,6 +61,43 @@ fn ssh_advice_disables_the_gssapi_key_exchange_of_later_settings() {
 }
 
 #[test]
+#[ignore = "needs mosh; .ci/run installs it and runs this test"]
+fn ssh_recipe_stops_mosh_before_it_sends_a_datagram() {
+    let server = SshServer::start();
+    let testnet = Testnet::start_with_endpoint(server.address);
+    let recipe = read_recipe("ssh, scp and rsync")
+        .replace("127.0.0.1:9050", &testnet.get_proxy_address().to_string())
+        .replace("finchway connect", &format!("'{FINCHWAY}' connect"));
+    let config_path = server.write_client_config(testnet.get_proxy_address());
+    let login_settings = fs::read_to_string(&config_path).unwrap();
+    let recipe = recipe.replace("home.finch", "service.finch");
+    fs::write(&config_path, format!("{recipe}\nHost *\n{login_settings}")).unwrap();
+    let ssh_command = format!("ssh -F {}", config_path.display());
+    assert_eq!(
+        run_script(&format!("{ssh_command} service.finch echo 42")),
+        b"42\n"
+    );
+    for (mode, expected_cause) in [
+        ("proxy", "Could not connect to 255.255.255.255"),
+        ("remote", "mosh would send"),
+    ] {
+        // `echo` replaces both programs that send datagrams, and succeeds if mosh gets that far.
+        let output = create_command("mosh")
+            .args([
+                "--client=echo",
+                "--server=echo MOSH CONNECT 60001 AAAAAAAAAAAAAAAAAAAAAA; :",
+            ])
+            .arg(format!("--experimental-remote-ip={mode}"))
+            .args(["--no-ssh-pty", "--ssh", &ssh_command, "service.finch"])
+            .output()
+            .unwrap();
+        let text = String::from_utf8(output.stdout).unwrap();
+        assert!(!output.status.success(), "{mode}: {text}");
+        assert_contains(&text, expected_cause);
+    }
+}
+
+#[test]
 #[ignore = "needs Chromium; .ci/run installs it and runs this test"]
 fn chromium_recipe_lets_no_page_send_multicast_dns() {
     // The image keeps the page loading until Chromium's timeout, since the proxy never answers.
