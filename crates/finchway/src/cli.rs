@@ -27,7 +27,7 @@ use tracing::level_filters::LevelFilter;
 
 use crate::{
     config::format_effective_config,
-    connect::{ConnectArguments, run_connect, run_watchdog},
+    connect::{ConnectArguments, run_connect},
     daemon::{run_client_group, run_daemon},
     network::{format_network_file, sign_network_file},
     status::{DaemonSelector, format_relays, format_status, request_reload, run_top},
@@ -93,9 +93,6 @@ pub enum Command {
     /// The stream has a circuit of its own. The end of standard input closes only the sending
     /// direction. The exit status is 0 once both directions have ended, and 1 after a reset.
     Connect(ConnectArguments),
-    /// Internal to `connect`
-    #[command(hide = true)]
-    ConnectWatchdog { thread_id: i32 },
     /// Print the state of a running daemon
     Status {
         #[command(flatten)]
@@ -204,7 +201,6 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
             print_result(&format_effective_config(kind, &file)?)?
         }
         Command::Connect(arguments) => run_connect(&arguments)?,
-        Command::ConnectWatchdog { thread_id } => run_watchdog(thread_id)?,
         Command::Status { daemon, json } => {
             print_result(&format_status(&daemon.find_data_directory()?, json)?)?
         }

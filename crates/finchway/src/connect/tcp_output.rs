@@ -23,16 +23,13 @@ use signal_hook::{
 };
 use tokio::runtime::Runtime;
 
-use super::{WriteError, is_same_file, watchdog::Watchdog};
+use super::{WriteError, is_same_file};
 
 /// Tells the other threads that the main thread has a [`TcpOutput`].
 static IS_ACQUIRED: AtomicBool = AtomicBool::new(false);
 
 /// Standard output while its close sends a reset, even if a signal ends this process.
-#[derive(Default)]
-pub struct TcpOutput {
-    watchdog: Option<Watchdog>,
-}
+pub struct TcpOutput(());
 
 impl TcpOutput {
     /// Returns `None` if standard output is not a TCP socket.
@@ -47,17 +44,11 @@ impl TcpOutput {
         }
         set_socket_linger(io::stdout(), Some(Duration::ZERO))?;
         IS_ACQUIRED.store(true, SeqCst);
-        Ok(Some(Self::default()))
-    }
-
-    /// Makes SIGKILL reset the socket at once. If that fails, its last close still does.
-    pub fn start_watchdog(&mut self) {
-        self.watchdog = Watchdog::start().ok();
+        Ok(Some(Self(())))
     }
 
     /// Waits until the peer has all output. The close is then an end of file.
     pub async fn prepare_close(self) {
-        drop(self.watchdog);
         IS_ACQUIRED.store(false, SeqCst);
         // This fails only for a descriptor that is not a socket.
         let _ = set_socket_linger(io::stdout(), None);
@@ -87,7 +78,7 @@ pub fn abort_download(runtime: &Runtime, output_error: &WriteError) {
     if IS_ACQUIRED.load(SeqCst) {
         // Blocks further writes, which would prolong the wait.
         let _lock = output_error.lock();
-        runtime.block_on(TcpOutput::default().reset_connection());
+        runtime.block_on(TcpOutput(()).reset_connection());
     }
 }
 

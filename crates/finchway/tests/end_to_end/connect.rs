@@ -521,11 +521,8 @@ fn request_that_is_pending_at_a_shutdown_names_that_cause() {
 }
 
 /// Returns how a TCP output ends whose parent shuts it down, after `signal` or else a reset of
-/// standard input has ended the command during a download. If `has_wrapper`, `timeout` gets `signal`.
-fn interrupt_shared_download(
-    signal: Option<rustix::process::Signal>,
-    has_wrapper: bool,
-) -> Result<(), io::ErrorKind> {
+/// standard input has ended the command during a download.
+fn interrupt_shared_download(signal: Option<rustix::process::Signal>) -> Result<(), io::ErrorKind> {
     let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
     let [(sender, input), (mut application, output)] = [(); 2].map(|()| {
         let peer = std::net::TcpStream::connect(server).unwrap();
@@ -533,10 +530,6 @@ fn interrupt_shared_download(
     });
     application.set_read_timeout(Some(TIMEOUT)).unwrap();
     let mut command = testnet.create_connect_command("127.0.0.1", server.port());
-    if !has_wrapper {
-        let wrapper = std::mem::replace(&mut command, Command::new(FINCHWAY));
-        command.args(wrapper.get_args().skip(2));
-    }
     command
         .stdin(OwnedFd::from(input))
         .stdout(OwnedFd::from(output.try_clone().unwrap()));
@@ -557,7 +550,7 @@ fn interrupt_shared_download(
 #[test]
 fn signal_or_input_error_resets_a_shared_tcp_output() {
     for signal in [Some(rustix::process::Signal::TERM), None] {
-        let end = interrupt_shared_download(signal, true);
+        let end = interrupt_shared_download(signal);
         assert_eq!(end, Err(io::ErrorKind::ConnectionReset), "{signal:?}");
     }
 }
@@ -633,32 +626,32 @@ fn end_of_the_download_does_not_wait_for_the_delivery_of_a_finished_upload() {
 }
 
 #[test]
-fn sigkill_resets_a_shared_tcp_output() {
-    let end = interrupt_shared_download(Some(rustix::process::Signal::KILL), false);
-    assert_eq!(end, Err(io::ErrorKind::ConnectionReset));
-}
-
-#[test]
-#[should_panic(expected = "false end of file")]
-fn sigkill_of_a_wrapper_resets_a_shared_tcp_output() {
-    let end = interrupt_shared_download(Some(rustix::process::Signal::KILL), true);
-    assert!(end.is_err(), "false end of file");
-}
-
-#[test]
-#[should_panic(expected = "false end of file")]
-fn failed_open_resets_a_shared_tcp_output() {
+fn sigkill_resets_a_tcp_output_at_its_last_close() {
     let ((server, connections), testnet) = (start_accepting_server(), Testnet::start_minimal());
-    let closed_port = ReservedPort::reserve().unwrap();
-    let application = std::net::TcpStream::connect(server).unwrap();
-    application.set_read_timeout(Some(TIMEOUT)).unwrap();
-    let mut command = testnet.create_connect_command("127.0.0.1", closed_port.address.port());
-    command.stdout(OwnedFd::from(connections.recv_timeout(TIMEOUT).unwrap()));
-    command.stdin(Stdio::null()).stderr(Stdio::null());
-    assert_eq!(command.status().unwrap().code(), Some(1));
-    // Closes the parent's copy of the socket.
-    drop(command);
-    assert!(read_until_end(&application).1.is_err(), "false end of file");
+    let mut application = set_timeouts(std::net::TcpStream::connect(server).unwrap());
+    let (proxy, port) = (testnet.get_proxy_address(), server.port());
+    // No wrapper may take the signal.
+    let mut process = Command::new(FINCHWAY)
+        .args([
+            "connect",
+            "--socks",
+            &proxy.to_string(),
+            "127.0.0.1",
+            &port.to_string(),
+        ])
+        .stdin(Stdio::null())
+        .stdout(OwnedFd::from(connections.recv_timeout(TIMEOUT).unwrap()))
+        .spawn()
+        .unwrap();
+    let mut destination = connections.recv_timeout(TIMEOUT).unwrap();
+    destination.write_all(b"part").unwrap();
+    application.read_exact(&mut [0; 4]).unwrap();
+    process.kill().unwrap();
+    process.wait().unwrap();
+    assert_eq!(
+        read_until_end(&application).1,
+        Err(io::ErrorKind::ConnectionReset)
+    );
 }
 
 #[test]
