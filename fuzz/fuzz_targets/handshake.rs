@@ -2,6 +2,7 @@
 #![no_main]
 
 use finchway_protocol::{
+    extension::ExtensionSet,
     handshake::{
         HandshakeReply, HandshakeRequest, Initiator, OnionKey, OnionPublicKey, answer_handshake,
     },
@@ -17,7 +18,8 @@ libfuzzer_sys::fuzz_target!(|input: ([u8; 32], Vec<u8>, Vec<u8>)| {
         return;
     };
     let identity = Identity(public_key);
-    assert!(answer_handshake(&identity, [&OnionKey::from_bytes(&[1; 32])], 0, &request).is_err());
+    let own_key = OnionKey::from_bytes(&[1; 32]);
+    assert!(answer_handshake(&identity, [&own_key], 0, ExtensionSet::all(), &request).is_err());
     for onion_key in OnionPublicKey::from_identity(&identity)
         .into_iter()
         .chain([OnionPublicKey(public_key)])

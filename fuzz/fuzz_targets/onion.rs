@@ -12,6 +12,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         forward: [1; 32],
         backward: [2; 32],
         transcript_hash: [0; 32],
+        extensions: Default::default(),
     };
     let report = SealedReport(input.to_vec());
     let mut client = Onion::default();

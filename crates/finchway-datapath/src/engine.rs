@@ -47,7 +47,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_protocol::message::StreamToken;
+use finchway_protocol::{extension::ExtensionSet, message::StreamToken};
 use finchway_scheduler::{
     SchedulerKind,
     priority::{Scheduler, Shard},
@@ -111,6 +111,7 @@ pub struct Engine {
     egress: Egress,
     scheduler: Scheduler<FlowOwner>,
     is_relay: bool,
+    extensions: ExtensionSet,
     padding_resumes_at: Instant,
     ingress: Ingress,
 
@@ -168,6 +169,7 @@ impl Engine {
             egress: Egress::new(shared.uplink.clone(), shard, now),
             scheduler: Scheduler::new(settings.scheduler, now),
             is_relay: settings.is_relay,
+            extensions: ExtensionSet::all(),
             padding_resumes_at: now,
             ingress: Ingress::new(index, shared.downlink.clone(), settings.scheduler, now),
             effects: VecDeque::new(),

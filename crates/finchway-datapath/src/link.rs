@@ -11,6 +11,7 @@ use std::{
 
 use finchway_protocol::{
     ProtocolError,
+    extension::ExtensionSet,
     frame::{CircuitId, Frame},
     handshake::MAX_HANDSHAKE_SIZE,
     liveness::{
@@ -34,9 +35,16 @@ use crate::{
 const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Queued control frames may take the first limit plus the second for each circuit. A peer that
-/// causes more is not reading our answers.
+/// causes more is not reading our answers. The second limit covers `Created`, `Draining` and `Destroy`.
 const MAX_CONTROL_BYTES: usize = 32 * 1024;
-const MAX_CONTROL_BYTES_PER_CIRCUIT: usize = 256;
+const MAX_CONTROL_BYTES_PER_CIRCUIT: usize = 320;
+
+/// Queued `Create` frames may take this much, plus the largest frame for each circuit. Clients choose
+/// their number and size, so an excess refuses a circuit instead of closing the link.
+const MAX_REQUEST_BYTES: usize = 16 * 1024;
+
+/// The capacity that an idle link's control queue keeps, for heartbeats and credit.
+const IDLE_CONTROL_CAPACITY: usize = 128;
 
 /// Closes the link to a peer that sends heartbeats and does not read. `TCP_USER_TIMEOUT` would also
 /// close a working link that stays in loss recovery behind a long queue.
@@ -57,6 +65,10 @@ pub(crate) struct LinkState {
     last_peer_circuit_id: u32,
     /// Encoded frames. They precede any cell, so a write may end in the middle of one.
     control_bytes: VecDeque<u8>,
+    /// At least the bytes of the `Create` frames in `control_bytes`.
+    request_byte_count: usize,
+    /// The extensions of both nodes. `None` until the peer's `Hello` arrives.
+    extensions: Option<ExtensionSet>,
     partial_frame: Vec<u8>,
     heartbeats: HeartbeatSender,
     peer: PeerLiveness,
@@ -64,6 +76,7 @@ pub(crate) struct LinkState {
     is_near_timeout: bool,
     /// When each of the peer's active timeout warnings arrived.
     warning_times: HashMap<CircuitId, Instant>,
+    has_written: bool,
     last_written_at: Instant,
     last_used_at: Instant,
     /// The link is in the engine's list of readable links.
@@ -97,12 +110,15 @@ impl LinkState {
             last_peer_circuit_id: 0,
             session,
             control_bytes: VecDeque::new(),
+            request_byte_count: 0,
+            extensions: None,
             partial_frame: Vec::new(),
             heartbeats: HeartbeatSender::new(now),
             peer: PeerLiveness::new(now),
             is_overdue: false,
             is_near_timeout: false,
             warning_times: HashMap::default(),
+            has_written: false,
             last_written_at: now,
             last_used_at: now,
             is_readable: false,
@@ -166,11 +182,30 @@ impl LinkState {
         }
     }
 
+    pub fn set_extensions(&mut self, extensions: ExtensionSet) -> Result<(), ProtocolError> {
+        match self.extensions.replace(extensions) {
+            None => Ok(()),
+            Some(_) => Err(ProtocolError::Unexpected("a second Hello")),
+        }
+    }
+
+    pub fn get_extensions(&self) -> ExtensionSet {
+        self.extensions.unwrap_or_default()
+    }
+
+    /// Returns whether so many `Create` frames wait for a write that no further one may be queued.
+    pub fn has_request_backlog(&self) -> bool {
+        self.request_byte_count > MAX_REQUEST_BYTES + MAX_CONTROL_FRAME_SIZE * self.channels.len()
+    }
+
     /// Returns the encoded length of `frame`.
     pub fn queue_control_frame(&mut self, frame: &Frame<'_>) -> usize {
         let mut buffer = [0; MAX_CONTROL_FRAME_SIZE];
         let length = frame.encode(&mut buffer);
         self.control_bytes.extend(&buffer[..length]);
+        if let Frame::Create { .. } = frame {
+            self.request_byte_count += length;
+        }
         length
     }
 
@@ -196,6 +231,7 @@ impl LinkState {
         self.control_bytes
             .read_exact(&mut output[..length])
             .expect("length is within the queue");
+        self.request_byte_count = self.request_byte_count.min(self.control_bytes.len());
         length
     }
 
@@ -206,7 +242,7 @@ impl LinkState {
         buffer: &mut Vec<u8>,
         now: Instant,
     ) -> io::Result<usize> {
-        self.last_written_at = now;
+        (self.has_written, self.last_written_at) = (true, now);
         self.session.write_plaintext(plaintext, buffer)
     }
 
@@ -255,7 +291,7 @@ impl LinkState {
     pub fn finish_input(&mut self, partial_frame: &[u8]) -> Result<(), ProtocolError> {
         self.partial_frame.extend_from_slice(partial_frame);
         let limit = MAX_CONTROL_BYTES + MAX_CONTROL_BYTES_PER_CIRCUIT * self.peak_channel_count;
-        if self.control_bytes.len() > limit {
+        if self.control_bytes.len() - self.request_byte_count > limit {
             return Err(ProtocolError::LimitExceeded {
                 name: "unread control bytes",
                 limit,
@@ -279,7 +315,7 @@ impl LinkState {
         (!self.channels.is_empty()).then(|| heartbeat_at.min(self.peer.get_deadline()))
     }
 
-    /// Returns whether a heartbeat now needs a write, or why the link must close.
+    /// Returns whether a heartbeat or the first frame now needs a write, or why the link must close.
     pub fn run_timers(
         &mut self,
         lead_time: Duration,
@@ -293,7 +329,7 @@ impl LinkState {
                 // Across a one-way cut the reset still arrives, and the peer's own timeout may be far off.
                 return Err(TeardownReason::LinkTimeout);
             }
-            return Ok(false);
+            return Ok(!self.has_written);
         }
         self.last_used_at = now;
         let is_blocked =
@@ -304,7 +340,7 @@ impl LinkState {
         let is_due = now + lead_time >= self.heartbeats.get_due_time();
         // Queued frames may be deferred, and their write includes the heartbeat.
         if is_due && self.control_bytes.is_empty() {
-            self.control_bytes.shrink_to(MAX_CONTROL_FRAME_SIZE);
+            self.control_bytes.shrink_to(IDLE_CONTROL_CAPACITY);
             self.partial_frame.shrink_to_fit();
             self.queue_heartbeat(now);
         }

@@ -21,6 +21,13 @@ pub enum EvictionReason {
     DrainTimeout,
 }
 
+/// Increments the element of `counts` whose index `reason` has among the variants.
+pub(crate) fn count_reason<Reason: VariantArray + PartialEq>(counts: &mut [u64], reason: Reason) {
+    if let Some(index) = Reason::VARIANTS.iter().position(|known| *known == reason) {
+        counts[index] += 1;
+    }
+}
+
 #[derive(Clone, Default)]
 pub struct Statistics {
     pub link_count: u64,

@@ -13,6 +13,8 @@ mod ending_tests;
 #[cfg(test)]
 mod event_order_tests;
 #[cfg(test)]
+mod extension_tests;
+#[cfg(test)]
 mod flood_tests;
 #[cfg(test)]
 mod input_filter_tests;

@@ -69,7 +69,7 @@ impl Service {
     /// The suffix is the version of the service's wire format.
     fn as_protocol_name(self) -> &'static [u8] {
         match self {
-            Self::Link => b"finchway-link/3",
+            Self::Link => b"finchway-link/4",
             Self::Directory => b"finchway-directory/2",
         }
     }

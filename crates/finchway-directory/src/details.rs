@@ -10,10 +10,10 @@ use crate::{
 const MAX_NICKNAME_LENGTH: usize = 32;
 const MAX_CONTACT_LENGTH: usize = 200;
 const MAX_CAPABILITIES: usize = 64;
-/// Version 3 of the link and circuit protocols. `docs/directory.md` assigns the numbers.
-const LINK_CAPABILITY: u16 = 2;
-/// Version 2, of release 0.2.0.
-const OUTDATED_LINK_CAPABILITY: u16 = 1;
+/// Version 4 of the link and circuit protocols. `docs/directory.md` assigns the numbers.
+const LINK_CAPABILITY: u16 = 3;
+/// Versions 2 and 3, of the releases 0.2.0 and 0.3.0.
+const OUTDATED_LINK_CAPABILITIES: [u16; 2] = [1, 2];
 
 /// The default has no text, and the capabilities of this release.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -51,7 +51,8 @@ impl RelayDetails {
 
     /// Returns whether the relay has an earlier link protocol instead of this release's.
     pub(crate) fn is_outdated(&self) -> bool {
-        !self.is_compatible() && self.capabilities.contains(&OUTDATED_LINK_CAPABILITY)
+        let has_capability = |capability| self.capabilities.contains(capability);
+        !self.is_compatible() && OUTDATED_LINK_CAPABILITIES.iter().any(has_capability)
     }
 
     pub(crate) fn validate(&self) -> Result<(), DirectoryError> {

@@ -48,7 +48,7 @@ impl NetworkView {
         settings: &DirectorySettings,
     ) -> Self {
         let mut entries = combine_lists(lists, majority);
-        // Lists that release 0.2.0 has saved still locate the relays after their upgrade.
+        // Lists that an earlier release has saved still locate the relays after their upgrade.
         let predates_upgrade = entries
             .iter()
             .all(|entry| entry.record.details.is_outdated());

@@ -1,3 +1,5 @@
+use crate::extension::Extension;
+
 /// A peer's violation of the protocol. It closes the circuit or link on which it occurred.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProtocolError {
@@ -7,9 +9,11 @@ pub enum ProtocolError {
     MalformedMessage,
     #[error("{0} is not valid in this state")]
     Unexpected(&'static str),
+    #[error("the extension {0:?} has not been negotiated")]
+    UnnegotiatedExtension(Extension),
     #[error("cell length {0} is neither 512 nor 2048")]
     CellLength(usize),
-    #[error("report length {0} is not 65")]
+    #[error("report length {0} is not {size}", size = crate::onion::REPORT_SIZE)]
     ReportLength(usize),
     #[error("cell failed authentication")]
     Authentication,

@@ -2,6 +2,9 @@
 //!
 //! The client calls [`Initiator::start`] and sends the request. The hop answers with
 //! [`answer_handshake`], and the client passes the reply to [`Initiator::finish`].
+//!
+//! Each Noise payload is an [`ExtensionList`]: the client's offer, and the part that the hop accepts.
+//! Noise encrypts and authenticates both, so the relays that carry them can neither read nor alter them.
 
 mod x25519;
 
@@ -10,15 +13,21 @@ use snow::{Builder, HandshakeState};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
 pub use self::x25519::{OnionKey, OnionPublicKey};
-use crate::{ProtocolError, identity::Identity};
+use crate::{
+    ProtocolError,
+    extension::{ExtensionList, ExtensionScope, ExtensionSet},
+    identity::Identity,
+    wire::implement_wire_with_postcard,
+};
 
 const NOISE_PROTOCOL_NAME: &str = "Noise_NK_25519_AESGCM_SHA256";
-const PROLOGUE_PREFIX: &[u8] = b"finchway circuit handshake 2\0";
+const PROLOGUE_PREFIX: &[u8] = b"finchway circuit handshake 4\0";
 const KEY_ID_SIZE: usize = 4;
 const NOISE_NK_TYPE: u8 = 0;
 
-/// Relays pass on a handshake of any type up to this size.
-pub const MAX_HANDSHAKE_SIZE: usize = 128;
+/// Relays pass on a handshake of any type up to this size. An ML-KEM-768 key adds 1,184 bytes to
+/// Noise's 53, and an `Extend` with the longest host name still fits a large cell.
+pub const MAX_HANDSHAKE_SIZE: usize = 1400;
 
 /// The context in which a client signs [`HopKeys::transcript_hash`] for an endpoint.
 pub const AUTHENTICATION_CONTEXT: &str = "client authentication";
@@ -31,6 +40,8 @@ pub type HandshakeReply = HandshakeMessage;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<u8>")]
 pub struct HandshakeMessage(Vec<u8>);
+
+implement_wire_with_postcard!(HandshakeMessage);
 
 impl TryFrom<Vec<u8>> for HandshakeMessage {
     type Error = ProtocolError;
@@ -62,12 +73,17 @@ pub struct HopKeys {
     pub backward: [u8; 32],
     /// Identifies this handshake. A client signs it to prove its identity to an endpoint.
     pub transcript_hash: [u8; 32],
+    /// The circuit extensions that both sides support.
+    #[zeroize(skip)]
+    pub extensions: ExtensionSet,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum HandshakeError {
     #[error("the handshake request has an unknown type")]
     UnknownType,
+    #[error("the handshake message has a malformed extension list")]
+    MalformedExtensions,
     #[error("the handshake reply accepts an extension that was not offered")]
     UnofferedExtension,
     #[error("the handshake request names an onion key that this hop does not have")]
@@ -77,10 +93,13 @@ pub enum HandshakeError {
 }
 
 /// A client's handshake that awaits the hop's reply.
-pub struct Initiator(Box<HandshakeState>);
+pub struct Initiator {
+    state: Box<HandshakeState>,
+    offer: ExtensionList,
+}
 
 impl Initiator {
-    /// Starts a handshake with the hop at `hop_position` (0 is the guard, 3 an endpoint).
+    /// Starts a handshake with the hop at `hop_position` (0 is the guard), and offers every extension.
     ///
     /// Fails only if `onion_key` is a point of low order.
     pub fn start(
@@ -88,34 +107,43 @@ impl Initiator {
         onion_key: &OnionPublicKey,
         hop_position: u8,
     ) -> Result<(Self, HandshakeRequest), HandshakeError> {
-        Self::start_with_extensions(identity, onion_key, hop_position, &[])
+        let offer = ExtensionSet::all().to_list(ExtensionScope::Circuit);
+        Self::start_with_offer(identity, onion_key, hop_position, offer)
     }
 
-    /// Each Noise payload is a sequence of extensions, of which this version defines none.
-    fn start_with_extensions(
+    /// Like [`Self::start`], and also fails if the request would exceed [`MAX_HANDSHAKE_SIZE`].
+    pub fn start_with_offer(
         identity: &Identity,
         onion_key: &OnionPublicKey,
         hop_position: u8,
-        extensions: &[u8],
+        offer: ExtensionList,
     ) -> Result<(Self, HandshakeRequest), HandshakeError> {
         let mut state = create_builder(None)
             .prologue(&encode_prologue(identity, hop_position))?
             .remote_public_key(&onion_key.0)?
             .build_initiator()?;
         let header = [&[NOISE_NK_TYPE], &onion_key.0[..KEY_ID_SIZE]].concat();
-        let request = write_message(&mut state, header, extensions)?;
-        Ok((Self(Box::new(state)), request))
+        let request = write_message(&mut state, header, &offer)?;
+        let state = Box::new(state);
+        Ok((Self { state, offer }, request))
     }
 
     pub fn finish(mut self, reply: &HandshakeReply) -> Result<HopKeys, HandshakeError> {
-        if self.0.read_message(reply, &mut [0; MAX_HANDSHAKE_SIZE])? > 0 {
+        let answer = read_message(&mut self.state, reply)?;
+        if !answer
+            .0
+            .keys()
+            .all(|number| self.offer.0.contains_key(number))
+        {
             return Err(HandshakeError::UnofferedExtension);
         }
-        Ok(derive_hop_keys(&mut self.0))
+        let extensions = ExtensionSet::all().negotiate_with(&answer, ExtensionScope::Circuit);
+        Ok(derive_hop_keys(&mut self.state, extensions))
     }
 }
 
-/// Answers `request` with the one of `onion_keys` that it names.
+/// Answers `request` with the one of `onion_keys` that it names, and accepts those of
+/// `extensions` that it offers.
 ///
 /// Fails unless the client meant this `identity` and this `hop_position`, so a relay cannot
 /// misreport a neighbour's position or claim another relay's onion key.
@@ -123,6 +151,7 @@ pub fn answer_handshake<'a>(
     identity: &Identity,
     onion_keys: impl IntoIterator<Item = &'a OnionKey>,
     hop_position: u8,
+    extensions: ExtensionSet,
     request: &HandshakeRequest,
 ) -> Result<(HopKeys, HandshakeReply), HandshakeError> {
     let (key_id, message) = request
@@ -137,19 +166,31 @@ pub fn answer_handshake<'a>(
         .prologue(&encode_prologue(identity, hop_position))?
         .local_private_key(onion_key.as_bytes())?
         .build_responder()?;
-    state.read_message(message, &mut [0; MAX_HANDSHAKE_SIZE])?;
-    // The empty payload declines every extension.
-    let reply = write_message(&mut state, Vec::new(), &[])?;
-    Ok((derive_hop_keys(&mut state), reply))
+    let offer = read_message(&mut state, message)?;
+    let extensions = extensions.negotiate_with(&offer, ExtensionScope::Circuit);
+    let answer = extensions.to_list(ExtensionScope::Circuit);
+    let reply = write_message(&mut state, Vec::new(), &answer)?;
+    Ok((derive_hop_keys(&mut state, extensions), reply))
+}
+
+fn read_message(
+    state: &mut HandshakeState,
+    message: &[u8],
+) -> Result<ExtensionList, HandshakeError> {
+    let mut payload = [0; MAX_HANDSHAKE_SIZE];
+    let length = state.read_message(message, &mut payload)?;
+    postcard::from_bytes_exact(&payload[..length]).map_err(|_| HandshakeError::MalformedExtensions)
 }
 
 fn write_message(
     state: &mut HandshakeState,
     mut header: Vec<u8>,
-    payload: &[u8],
+    extensions: &ExtensionList,
 ) -> Result<HandshakeMessage, HandshakeError> {
+    let payload = postcard::to_vec(extensions).expect("an extension list has an encoding");
     let mut message = [0; MAX_HANDSHAKE_SIZE];
-    let length = state.write_message(payload, &mut message[..MAX_HANDSHAKE_SIZE - header.len()])?;
+    let length =
+        state.write_message(&payload, &mut message[..MAX_HANDSHAKE_SIZE - header.len()])?;
     header.extend(&message[..length]);
     Ok(HandshakeMessage(header))
 }
@@ -161,23 +202,30 @@ fn create_builder<'a>(static_key: Option<&OnionKey>) -> Builder<'a> {
 }
 
 fn encode_prologue(identity: &Identity, hop_position: u8) -> Vec<u8> {
-    [PROLOGUE_PREFIX, &identity.0, &[hop_position]].concat()
+    [
+        PROLOGUE_PREFIX,
+        &[NOISE_NK_TYPE],
+        &identity.0,
+        &[hop_position],
+    ]
+    .concat()
 }
 
-fn derive_hop_keys(state: &mut HandshakeState) -> HopKeys {
+fn derive_hop_keys(state: &mut HandshakeState, extensions: ExtensionSet) -> HopKeys {
     let (forward, backward) = state.dangerously_get_raw_split();
     let transcript_hash = state.get_handshake_hash().try_into();
     HopKeys {
         forward,
         backward,
         transcript_hash: transcript_hash.expect("a SHA-256 hash has 32 bytes"),
+        extensions,
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::identity::IdentityKey;
+    use crate::{extension::Extension, identity::IdentityKey};
 
     const IDENTITY: Identity = Identity([7; 32]);
 
@@ -190,7 +238,8 @@ mod tests {
         let onion_keys = [OnionKey::generate(), OnionKey::generate()];
         for key in &onion_keys {
             let (initiator, request) = start_handshake(key);
-            let (hop, reply) = answer_handshake(&IDENTITY, &onion_keys, 1, &request).unwrap();
+            let (hop, reply) =
+                answer_handshake(&IDENTITY, &onion_keys, 1, ExtensionSet::all(), &request).unwrap();
             let client = initiator.finish(&reply).unwrap();
             assert_eq!(client.forward, hop.forward);
             assert_eq!(client.backward, hop.backward);
@@ -203,7 +252,11 @@ mod tests {
     fn a_replayed_request_yields_different_keys() {
         let key = OnionKey::generate();
         let (_, request) = start_handshake(&key);
-        let answer = || answer_handshake(&IDENTITY, [&key], 1, &request).unwrap().0;
+        let answer = || {
+            answer_handshake(&IDENTITY, [&key], 1, ExtensionSet::all(), &request)
+                .unwrap()
+                .0
+        };
         assert_ne!(answer().forward, answer().forward);
     }
 
@@ -211,9 +264,18 @@ mod tests {
     fn a_request_is_bound_to_identity_position_and_onion_key() {
         let key = OnionKey::generate();
         let (_, request) = start_handshake(&key);
-        assert!(answer_handshake(&Identity([8; 32]), [&key], 1, &request).is_err());
-        assert!(answer_handshake(&IDENTITY, [&key], 2, &request).is_err());
-        let error = answer_handshake(&IDENTITY, [&OnionKey::generate()], 1, &request).err();
+        assert!(
+            answer_handshake(&Identity([8; 32]), [&key], 1, ExtensionSet::all(), &request).is_err()
+        );
+        assert!(answer_handshake(&IDENTITY, [&key], 2, ExtensionSet::all(), &request).is_err());
+        let error = answer_handshake(
+            &IDENTITY,
+            [&OnionKey::generate()],
+            1,
+            ExtensionSet::all(),
+            &request,
+        )
+        .err();
         assert_eq!(error, Some(HandshakeError::UnknownOnionKey));
     }
 
@@ -222,26 +284,69 @@ mod tests {
         let key = OnionKey::generate();
         for index in 0..start_handshake(&key).1.len() {
             let (initiator, mut request) = start_handshake(&key);
-            let (_, mut reply) = answer_handshake(&IDENTITY, [&key], 1, &request).unwrap();
+            let (_, mut reply) =
+                answer_handshake(&IDENTITY, [&key], 1, ExtensionSet::all(), &request).unwrap();
+            let reply_index = index % reply.len();
             request.0[index] ^= 0x80;
-            reply.0[index % 48] ^= 0x80;
-            assert!(answer_handshake(&IDENTITY, [&key], 1, &request).is_err());
+            reply.0[reply_index] ^= 0x80;
+            assert!(answer_handshake(&IDENTITY, [&key], 1, ExtensionSet::all(), &request).is_err());
             assert!(initiator.finish(&reply).is_err());
         }
     }
 
     #[test]
-    fn a_hop_declines_an_unknown_extension() {
+    fn both_sides_get_the_circuit_extensions_that_they_share() {
         let key = OnionKey::generate();
-        let (initiator, request) = Initiator::start_with_extensions(
+        let (all, none) = (ExtensionSet::all(), ExtensionSet::default());
+        let shared = ExtensionSet::from_iter([Extension::MoveRequest]);
+        for (offered, supported, expected) in
+            [(all, all, shared), (all, none, none), (none, all, none)]
+        {
+            let mut offer = offered.to_list(ExtensionScope::Circuit);
+            // An unknown extension with the size of an ML-KEM key, and one of another scope.
+            offer.0.insert(999, vec![0xab; 1184]);
+            offer.0.insert(Extension::Surplus as u16, Vec::new());
+            let (initiator, request) =
+                Initiator::start_with_offer(&IDENTITY, &key.get_public_key(), 1, offer).unwrap();
+            let (hop, reply) = answer_handshake(&IDENTITY, [&key], 1, supported, &request).unwrap();
+            let client = initiator.finish(&reply).unwrap();
+            assert_eq!([client.extensions, hop.extensions], [expected; 2]);
+            assert_eq!(client.forward, hop.forward);
+        }
+    }
+
+    /// The relay runs a handshake of its own with the hop, without extensions, and returns that reply.
+    #[test]
+    fn a_relay_on_the_path_cannot_remove_an_extension() {
+        let key = OnionKey::generate();
+        let (initiator, request) = start_handshake(&key);
+        let (_, mut own_request) = Initiator::start_with_offer(
             &IDENTITY,
             &key.get_public_key(),
             1,
-            &[9, 2, 0xab, 0xab],
+            ExtensionList::default(),
         )
         .unwrap();
-        let (hop, reply) = answer_handshake(&IDENTITY, [&key], 1, &request).unwrap();
-        assert_eq!(initiator.finish(&reply).unwrap().forward, hop.forward);
+        let answer =
+            |request: &_| answer_handshake(&IDENTITY, [&key], 1, ExtensionSet::all(), request);
+        assert!(initiator.finish(&answer(&own_request).unwrap().1).is_err());
+        // Its payload is not valid with the client's ephemeral key either.
+        let payload_offset = 1 + KEY_ID_SIZE + 32;
+        own_request.0[..payload_offset].copy_from_slice(&request[..payload_offset]);
+        assert!(answer(&own_request).is_err());
+    }
+
+    #[test]
+    fn an_accepted_extension_that_was_not_offered_fails_the_handshake() {
+        let key = OnionKey::generate();
+        let (mut initiator, request) = start_handshake(&key);
+        let (_, reply) =
+            answer_handshake(&IDENTITY, [&key], 1, ExtensionSet::all(), &request).unwrap();
+        initiator.offer = ExtensionList::default();
+        assert_eq!(
+            initiator.finish(&reply).err(),
+            Some(HandshakeError::UnofferedExtension)
+        );
     }
 
     #[test]

@@ -5,6 +5,7 @@
 pub mod cell;
 pub mod credit;
 mod error;
+pub mod extension;
 pub mod frame;
 pub mod handshake;
 pub mod identity;
@@ -15,5 +16,6 @@ pub mod probe;
 pub mod random;
 pub mod reason;
 pub mod stream;
+mod wire;
 
 pub use error::ProtocolError;

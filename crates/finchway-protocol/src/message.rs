@@ -1,19 +1,21 @@
 //! Messages: what the client and the last hop of a circuit exchange inside cells.
 //!
-//! A payload holds whole messages followed by zeros. The encoding is postcard's, so the order of
-//! variants and fields is part of the wire format.
+//! A payload holds whole messages followed by zeros.
 
 use std::{fmt, net::SocketAddr};
 
 use serde::{Deserialize, Serialize};
+use strum::FromRepr;
 
 use crate::{
     ProtocolError,
+    extension::Extension,
     frame::CircuitPurpose,
     handshake::{HandshakeReply, HandshakeRequest},
     identity::{Identity, Signature},
     onion::CircuitToken,
     reason::{ExtendFailure, ResetReason},
+    wire::{Wire, define_tagged_enum, encode_value, implement_wire_with_postcard},
 };
 
 /// The longest host name of a [`Target`], in bytes. With it an open still fits a small cell.
@@ -39,13 +41,29 @@ pub struct Target {
 }
 
 /// What an exit does with a [`Target`]. It answers a lookup with stream data, one result per line.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, FromRepr)]
+#[serde(into = "u8", try_from = "u8")]
+#[repr(u8)]
 pub enum TargetKind {
-    Connect,
+    Connect = 0,
     /// Looks up the addresses of the name `host`.
-    Resolve,
+    Resolve = 1,
     /// Looks up the name of the address `host`.
-    ResolvePointer,
+    ResolvePointer = 2,
+}
+
+impl From<TargetKind> for u8 {
+    fn from(kind: TargetKind) -> Self {
+        kind as u8
+    }
+}
+
+impl TryFrom<u8> for TargetKind {
+    type Error = ProtocolError;
+
+    fn try_from(tag: u8) -> Result<Self, ProtocolError> {
+        Self::from_repr(tag).ok_or(ProtocolError::MalformedMessage)
+    }
 }
 
 impl Target {
@@ -59,15 +77,17 @@ impl Target {
     }
 }
 
-/// Where the next hop of a circuit listens.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum HopAddress {
-    Socket(SocketAddr),
-    /// Valid only for an endpoint. The exit resolves `host`, of at most [`MAX_HOST_LENGTH`] bytes.
-    Name {
-        host: String,
-        port: u16,
-    },
+define_tagged_enum! {
+    /// Where the next hop of a circuit listens.
+    #[derive(Clone, Debug, PartialEq, Eq, Hash)]
+    pub enum HopAddress {
+        Socket(address: SocketAddr) = 0,
+        /// Valid only for an endpoint. The exit resolves `host`, of at most [`MAX_HOST_LENGTH`] bytes.
+        Name {
+            host: String,
+            port: u16,
+        } = 1,
+    }
 }
 
 impl From<SocketAddr> for HopAddress {
@@ -76,23 +96,25 @@ impl From<SocketAddr> for HopAddress {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Message<'a> {
-    /// Ends the payload.
-    Padding,
-    Control(ControlMessage),
-    Stream(StreamId, #[serde(borrow)] StreamMessage<'a>),
-    /// Asks for a [`Message::Receipt`].
-    Probe,
-    /// The sender has received `probe_count` probes, the last one `delay_micros` ago.
-    Receipt {
-        probe_count: u64,
-        delay_micros: u32,
-    },
-    /// Makes this circuit the standby of the named one, in place of any other.
-    Protect(CircuitToken),
-    /// The far end's one answer to [`Message::Protect`].
-    MoveRequest(MoveRequest),
+define_tagged_enum! {
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub enum Message<'a> {
+        /// Ends the payload.
+        Padding = 0,
+        Control(message: ControlMessage) = 1,
+        Stream(id: StreamId, message: StreamMessage<'a>) = 2,
+        /// Asks for a [`Message::Receipt`].
+        Probe = 3,
+        /// The sender has received `probe_count` probes, the last one `delay_micros` ago.
+        Receipt {
+            probe_count: u64,
+            delay_micros: u32,
+        } = 4,
+        /// Makes this circuit the standby of the named one, in place of any other.
+        Protect(token: CircuitToken) = 5,
+        /// The far end's one answer to [`Message::Protect`].
+        MoveRequest(request: MoveRequest) = 6,
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,55 +162,58 @@ impl CellContent {
     }
 }
 
-/// A message that builds the circuit.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ControlMessage {
-    Extend {
-        address: HopAddress,
-        identity: Identity,
-        purpose: CircuitPurpose,
-        handshake: HandshakeRequest,
-    },
-    Extended(HandshakeReply),
-    ExtendFailed(ExtendFailure),
-    /// Proves the client's identity to an endpoint, by a signature of the handshake transcript.
-    Authenticate {
-        identity: Identity,
-        #[serde(with = "serde_bytes")]
-        signature: Signature,
-    },
+define_tagged_enum! {
+    /// A message that builds the circuit.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub enum ControlMessage {
+        Extend {
+            address: HopAddress,
+            identity: Identity,
+            purpose: CircuitPurpose,
+            handshake: HandshakeRequest,
+        } = 0,
+        Extended(reply: HandshakeReply) = 1,
+        ExtendFailed(failure: ExtendFailure) = 2,
+        /// Proves the client's identity to an endpoint, by a signature of the handshake transcript.
+        Authenticate {
+            identity: Identity,
+            signature: Signature,
+        } = 3,
+    }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum StreamMessage<'a> {
-    /// The stream's next bytes; their offset is implicit.
-    Data(#[serde(with = "serde_bytes")] &'a [u8]),
-    /// Closes this direction. It occupies one offset, so it is acknowledged like a byte.
-    End,
-    Acknowledge {
-        /// The sender may discard everything below this offset.
-        offset: u64,
-        /// A higher [`ResumePoint::credit_limit`].
-        credit_limit: Option<u64>,
-    },
-    /// Gives up credit that an idle stream does not use, unless the receiver has raised
-    /// `credit_limit` meanwhile.
-    ReturnCredit {
-        credit_limit: u64,
-        byte_count: u32,
-    },
-    /// Opens a stream, or attaches an open one to this circuit.
-    Open(OpenRequest),
-    Opened(ResumePoint),
-    Reset(ResetReason),
-    /// Skips to this offset, which the receiver has reached through another circuit.
-    Seek(u64),
-    /// Like [`Self::Open`], for a stream that returns to this circuit and has discarded none of its
-    /// data since it had that identifier. The far end may skip what it has sent here.
-    Reopen(OpenRequest, StreamId),
-    /// The sender's socket has failed, so it discards the receiver's data. Its own remaining data
-    /// and a [`Self::Reset`] follow.
-    StopSending,
+define_tagged_enum! {
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub enum StreamMessage<'a> {
+        /// The stream's next bytes; their offset is implicit.
+        Data(bytes: &'a [u8]) = 0,
+        /// Closes this direction. It occupies one offset, so it is acknowledged like a byte.
+        End = 1,
+        Acknowledge {
+            /// The sender may discard everything below this offset.
+            offset: u64,
+            /// A higher [`ResumePoint::credit_limit`].
+            credit_limit: Option<u64>,
+        } = 2,
+        /// Gives up credit that an idle stream does not use, unless the receiver has raised
+        /// `credit_limit` meanwhile.
+        ReturnCredit {
+            credit_limit: u64,
+            byte_count: u32,
+        } = 3,
+        /// Opens a stream, or attaches an open one to this circuit.
+        Open(request: OpenRequest) = 4,
+        Opened(resume_point: ResumePoint) = 5,
+        Reset(reason: ResetReason) = 6,
+        /// Skips to this offset, which the receiver has reached through another circuit.
+        Seek(offset: u64) = 7,
+        /// Like [`Self::Open`], for a stream that returns to this circuit and has discarded none of its
+        /// data since it had that identifier. The far end may skip what it has sent here.
+        Reopen(request: OpenRequest, previous_id: StreamId) = 8,
+        /// The sender's socket has failed, so it discards the receiver's data. Its own remaining data
+        /// and a [`Self::Reset`] follow.
+        StopSending = 9,
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -217,16 +242,24 @@ pub struct ResumePoint {
     pub credit_limit: u64,
 }
 
+implement_wire_with_postcard!(StreamId, MoveRequest, OpenRequest, ResumePoint, Identity);
+
 impl<'a> Message<'a> {
     /// Removes the first message from `payload`, or returns `None` at its end.
     pub fn decode(payload: &mut &'a [u8]) -> Result<Option<Self>, ProtocolError> {
         if payload.is_empty() {
             return Ok(None);
         }
-        let (message, remainder) =
-            postcard::take_from_bytes(payload).map_err(|_| ProtocolError::MalformedMessage)?;
-        *payload = remainder;
+        let message = Self::read_from(payload).map_err(|_| ProtocolError::MalformedMessage)?;
         Ok((message != Self::Padding).then_some(message))
+    }
+
+    /// Returns the extension that defines this message, or `None` for the base protocol.
+    pub fn get_extension(&self) -> Option<Extension> {
+        match self {
+            Self::Protect(_) | Self::MoveRequest(_) => Some(Extension::MoveRequest),
+            _ => None,
+        }
     }
 }
 
@@ -270,11 +303,11 @@ impl<'a> PayloadWriter<'a> {
         }
         let free_length = self.get_free_length();
         let remainder = &mut self.payload[self.length..][..free_length];
-        let Ok(encoded) = postcard::to_slice(message, remainder) else {
+        let Ok(length) = encode_value(message, remainder) else {
             remainder.fill(0);
             return false;
         };
-        self.length += encoded.len();
+        self.length += length;
         self.content.record_message(message);
         true
     }
@@ -282,7 +315,8 @@ impl<'a> PayloadWriter<'a> {
     /// Returns how many bytes a [`StreamMessage::Data`] of `stream_id` can still carry.
     pub fn get_data_capacity(&self, stream_id: StreamId) -> usize {
         let header = Message::Stream(stream_id, StreamMessage::Data(&[]));
-        let header_size = postcard::serialized_size(&header).expect("a message serializes");
+        let header_size = encode_value(&header, &mut [0; MIN_FREE_LENGTH]);
+        let header_size = header_size.expect("a data message without data has at most 8 bytes");
         // A length from 128 up takes a second byte.
         let capacity = self.get_free_length().saturating_sub(header_size + 1);
         capacity.min(

@@ -10,15 +10,18 @@ use std::fmt;
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
-use strum::VariantArray;
 use zeroize::Zeroizing;
 
-use crate::{ProtocolError, cell::CellSize, handshake::HopKeys, reason::TeardownReason};
+use crate::{
+    ProtocolError, cell::CellSize, extension::ExtensionSet, handshake::HopKeys,
+    reason::TeardownReason, wire::implement_wire_with_postcard,
+};
 
 pub const TAG_SIZE: usize = 16;
 
-/// Guard, middle, exit and an optional endpoint.
-pub const MAX_HOP_COUNT: usize = 4;
+/// Today's longest circuit has four hops. Every relay checks [`REPORT_SIZE`], which follows from this
+/// limit, so no extension can raise it. Each further hop adds 16 bytes to every teardown.
+pub const MAX_HOP_COUNT: usize = 6;
 
 /// Cells that one key may protect: 2^39 AES blocks, an attacker advantage of about 2^-50.
 const MAX_CELL_COUNT: u64 = 1 << 32;
@@ -51,6 +54,8 @@ pub struct Report {
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CircuitToken(pub [u8; 16]);
 
+implement_wire_with_postcard!(SealedReport, CircuitToken);
+
 impl fmt::Debug for CircuitToken {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("CircuitToken(redacted)")
@@ -67,13 +72,23 @@ pub struct Onion {
 impl Onion {
     pub fn for_hop(position: u8, keys: &HopKeys) -> Self {
         Self {
-            layers: smallvec![Layer::new(position.into(), &keys.backward, &keys.forward)],
+            layers: smallvec![Layer::new(
+                position.into(),
+                &keys.backward,
+                &keys.forward,
+                keys.extensions
+            )],
         }
     }
 
     /// Appends the client's layer for the next hop.
     pub fn add_hop(&mut self, keys: &HopKeys) {
-        let layer = Layer::new(self.layers.len(), &keys.forward, &keys.backward);
+        let layer = Layer::new(
+            self.layers.len(),
+            &keys.forward,
+            &keys.backward,
+            keys.extensions,
+        );
         self.layers.push(layer);
     }
 
@@ -88,6 +103,12 @@ impl Onion {
     /// Returns the circuit's name at its last hop so far.
     pub fn get_token(&self) -> Option<CircuitToken> {
         self.layers.last().map(|layer| layer.token)
+    }
+
+    /// Returns the extensions that the client and the last hop so far have negotiated.
+    pub fn get_extensions(&self) -> ExtensionSet {
+        let layer = self.layers.last();
+        layer.map(|layer| layer.extensions).unwrap_or_default()
     }
 
     /// Returns how many bytes at the start of a cell hold messages for, or from, the last layer.
@@ -229,10 +250,16 @@ struct Layer {
     /// How many reports of each [`ReportKind`] this layer has sealed or opened.
     report_counts: [u8; 2],
     token: CircuitToken,
+    extensions: ExtensionSet,
 }
 
 impl Layer {
-    fn new(position: usize, sealing_key: &[u8; 32], opening_key: &[u8; 32]) -> Self {
+    fn new(
+        position: usize,
+        sealing_key: &[u8; 32],
+        opening_key: &[u8; 32],
+        extensions: ExtensionSet,
+    ) -> Self {
         assert!(
             position < MAX_HOP_COUNT,
             "position {position} is past the last hop"
@@ -242,6 +269,7 @@ impl Layer {
             sealing: DirectionKey::new(sealing_key),
             opening: DirectionKey::new(opening_key),
             report_counts: [0; 2],
+            extensions,
             // The ciphers use only the first half of each key.
             token: CircuitToken(std::array::from_fn(|index| {
                 sealing_key[16 + index] ^ opening_key[16 + index]
@@ -325,7 +353,7 @@ fn build_nonce(domain: u8, counter: u64) -> Nonce {
 fn decode_reason(text: &[u8]) -> Option<TeardownReason> {
     let (&code, padding) = text.split_first()?;
     check_padding(padding).ok()?;
-    TeardownReason::VARIANTS.get(usize::from(code)).copied()
+    Some(TeardownReason::from_repr(code).unwrap_or(TeardownReason::Unknown))
 }
 
 fn check_padding(padding: &[u8]) -> Result<(), ProtocolError> {
@@ -345,6 +373,7 @@ mod tests {
             forward: [1; 32],
             backward: [2; 32],
             transcript_hash: [0; 32],
+            extensions: ExtensionSet::default(),
         };
         let (mut hop, mut client) = (Onion::for_hop(0, &keys), Onion::default());
         client.add_hop(&keys);

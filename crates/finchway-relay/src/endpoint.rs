@@ -311,6 +311,7 @@ impl Hop for EndpointState {
             &self.identity,
             [&self.onion_key],
             request.position,
+            finchway_protocol::extension::ExtensionSet::all(),
             &request.handshake,
         )
     }

@@ -10,10 +10,9 @@ use std::{
 
 use finchway_protocol::reason::RefusalReason;
 use socket2::SockRef;
-use strum::VariantArray;
 use tokio::net::TcpStream;
 
-/// Alert descriptions from here up are unassigned. The reason's index is added.
+/// Alert descriptions from here up are unassigned. The reason's code is added, so it must be below 32.
 const FIRST_DESCRIPTION: u8 = 224;
 
 /// Covers the 1,548 bytes that a node sends.
@@ -26,7 +25,7 @@ pub struct ConnectionRefusal(pub RefusalReason);
 /// Sends the refusal on an accepted socket, and closes it.
 pub fn refuse_connection(socket: TcpStream, reason: RefusalReason) {
     // The record type "alert", the legacy version, the length, and the level "fatal".
-    let record = [21, 3, 3, 0, 2, 2, FIRST_DESCRIPTION + reason as u8];
+    let record = [21, 3, 3, 0, 2, 2, FIRST_DESCRIPTION + u8::from(reason)];
     // An error means that the peer has already left.
     let _ = socket.into_std().and_then(|mut socket| {
         // An unread ClientHello would turn the close into a reset, which costs two more packets.
@@ -41,10 +40,9 @@ pub fn refuse_connection(socket: TcpStream, reason: RefusalReason) {
 pub(crate) fn decode_refusal(error: io::Error) -> io::Error {
     if let Some(rustls::Error::AlertReceived(alert)) =
         error.get_ref().and_then(|cause| cause.downcast_ref())
-        && let Some(index) = u8::from(*alert).checked_sub(FIRST_DESCRIPTION)
-        && let Some(&reason) = RefusalReason::VARIANTS.get(usize::from(index))
+        && let Some(code) = u8::from(*alert).checked_sub(FIRST_DESCRIPTION)
     {
-        return io::Error::other(ConnectionRefusal(reason));
+        return io::Error::other(ConnectionRefusal(code.into()));
     }
     error
 }

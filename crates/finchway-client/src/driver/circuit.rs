@@ -192,7 +192,7 @@ impl CircuitTask {
             }
             // A draining far end keeps its streams, and can report their stalls only over a standby.
             CircuitPurpose::Standby => is_far_end && reason.is_draining(),
-            CircuitPurpose::Normal | CircuitPurpose::Detour => false,
+            _ => false,
         }
     }
 

@@ -67,7 +67,8 @@ impl Engine {
                 link.record_timeout_warning(circuit_id, is_active, self.now);
             }
             Frame::Draining { report, .. } => self.handle_draining(key, report)?,
-            Frame::Heartbeat { .. }
+            Frame::Hello { .. }
+            | Frame::Heartbeat { .. }
             | Frame::AckRequest
             | Frame::Rate { .. }
             | Frame::Create { .. } => {

@@ -5,7 +5,7 @@ use std::{mem, time::Instant};
 use finchway_protocol::{
     ProtocolError,
     cell::{Cell, CellSize},
-    frame::{CircuitId, CreateRequest, Demand, Frame},
+    frame::{CircuitId, CircuitPurpose, CreateRequest, Demand, Frame},
     handshake::{HandshakeReply, HopKeys},
     identity::Identity,
     message::{ControlMessage, Message, PayloadWriter},
@@ -26,6 +26,7 @@ use crate::{
     egress::FlowOwner,
     history::{ChannelName, Direction, Event},
     memory::Permit,
+    statistics::count_reason,
     table::{Address, ChannelKey, LinkKey},
 };
 
@@ -53,6 +54,10 @@ impl Engine {
         let circuit_id = self.links.get_mut(link_key)?.allocate_circuit_id()?;
         let role = Role::Requested(self.now + self.suspended_duration);
         let key = self.insert_channel(link_key, circuit_id, role);
+        if self.links[link_key].has_request_backlog() {
+            self.report_refusal(key, RefusalReason::HandshakeBacklog);
+            return Some(key);
+        }
         self.channels[key].set_purpose(request.purpose);
         self.links[link_key].record_admitted_channel();
         let channel = self.channels[key].name;
@@ -109,7 +114,7 @@ impl Engine {
     }
 
     pub(super) fn count_refusal(&mut self, reason: RefusalReason) {
-        self.statistics.refusal_counts[reason as usize] += 1;
+        count_reason(&mut self.statistics.refusal_counts, reason);
     }
 
     /// Adds a layer to a client's circuit.
@@ -189,11 +194,14 @@ impl Engine {
         if let Some(multiplexer) = channel.get_multiplexer() {
             multiplexer.record_control_message(&message, self.now);
         }
-        let mut cell = Cell::zeroed(CellSize::Small);
-        let mut writer =
-            PayloadWriter::new(&mut cell[..channel.onion.get_payload_size(CellSize::Small)]);
-        let is_appended = writer.append_message(&Message::Control(message));
-        assert!(is_appended, "every control message fits a small cell");
+        let message = Message::Control(message);
+        let encode_cell = |size| {
+            let mut cell = Cell::zeroed(size);
+            let mut writer = PayloadWriter::new(&mut cell[..channel.onion.get_payload_size(size)]);
+            writer.append_message(&message).then_some(cell)
+        };
+        let cell = encode_cell(CellSize::Small).or_else(|| encode_cell(CellSize::Large));
+        let cell = cell.expect("every control message fits a large cell");
         let batch = CellBatch::new(&[&cell], false, self.now).expect("a cell has a valid length");
         self.enqueue_cells(key, batch, Demand::Low);
     }
@@ -206,12 +214,14 @@ impl Engine {
         is_excess: bool,
     ) -> Result<(), ProtocolError> {
         self.links[link_key].accept_circuit_id(circuit_id)?;
-        if is_excess {
-            self.send_refusal(link_key, circuit_id, RefusalReason::HandshakeBacklog);
-            return Ok(());
-        }
-        if usize::from(request.position) >= MAX_HOP_COUNT {
-            self.send_refusal(link_key, circuit_id, RefusalReason::Role);
+        let refusal = match request.purpose {
+            _ if is_excess => Some(RefusalReason::HandshakeBacklog),
+            CircuitPurpose::Unknown(_) => Some(RefusalReason::Unsupported),
+            _ if usize::from(request.position) >= MAX_HOP_COUNT => Some(RefusalReason::Role),
+            _ => None,
+        };
+        if let Some(reason) = refusal {
+            self.send_refusal(link_key, circuit_id, reason);
             return Ok(());
         }
         let role = Role::End(Box::new(Multiplexer::new(false, self.now)));
@@ -262,10 +272,15 @@ impl Engine {
             Direction::Received,
             reason,
         );
+        self.report_refusal(key, reason);
+        Ok(())
+    }
+
+    /// Ends a channel that this node has requested.
+    fn report_refusal(&mut self, key: ChannelKey, reason: RefusalReason) {
         let answer = ControlMessage::ExtendFailed(ExtendFailure::Refused(reason));
         self.report_circuit(key, CircuitUpdate::Message(answer));
         self.tear_down_refused_channel(key);
-        Ok(())
     }
 
     /// Returns the time of the channel's unanswered request.

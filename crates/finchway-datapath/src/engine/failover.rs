@@ -7,6 +7,7 @@ use std::{
 
 use finchway_protocol::{
     ProtocolError,
+    extension::Extension,
     message::{MoveRequest, PayloadWriter},
     onion::CircuitToken,
     reason::TeardownReason,
@@ -38,6 +39,12 @@ impl Engine {
 
     pub(super) fn run_failover_command(&mut self, key: ChannelKey, command: FailoverCommand) {
         let now = self.now;
+        let has_move_requests = (self.channels.get(key)).is_some_and(|channel| {
+            channel
+                .onion
+                .get_extensions()
+                .contains(Extension::MoveRequest)
+        });
         let Some(multiplexer) = self.get_multiplexer(key) else {
             if let FailoverCommand::Compare { primary, .. } = command {
                 let standby = self.to_address(key);
@@ -48,6 +55,7 @@ impl Engine {
         let send_time_ms = multiplexer.encode_send_time(now);
         let monitor = &mut multiplexer.monitor;
         match command {
+            FailoverCommand::Protect(..) if !has_move_requests => {}
             FailoverCommand::Protect(token, primary) => {
                 _ = monitor.protect_circuit(token, Some(primary), now)
             }

@@ -7,6 +7,7 @@ use std::{
 
 use finchway_protocol::{
     ProtocolError,
+    extension::ExtensionScope,
     frame::{CircuitId, Demand, Frame},
     reason::TeardownReason,
 };
@@ -52,6 +53,9 @@ impl Engine {
         if !is_local {
             self.ingress.add_link(socket_index, now);
         }
+        let extensions = self.extensions.to_list(ExtensionScope::Link);
+        // It shares a packet with the first circuit request or answer, unless the link's timer comes first.
+        self.links[key].queue_control_frame(&Frame::Hello { extensions });
         // Frames may have arrived together with the end of the TLS handshake.
         self.mark_link_readable(key);
         Ok(key)
@@ -75,6 +79,7 @@ impl Engine {
     }
 
     /// Adds `frame` to the link's next write, and requests one if there is none within `delay`.
+    /// Drops the frame if its extension has not been negotiated.
     pub(super) fn send_control_frame_within(
         &mut self,
         key: LinkKey,
@@ -82,6 +87,9 @@ impl Engine {
         delay: Duration,
     ) {
         let link = &mut self.links[key];
+        if !link.get_extensions().permits(frame.get_extension()) {
+            return;
+        }
         let length = link.queue_control_frame(frame);
         let (flow, now) = (link.control_flow, self.now);
         match frame {
@@ -231,7 +239,15 @@ impl Engine {
     fn handle_frames(&mut self, key: LinkKey, mut input: &[u8]) -> Result<(), ProtocolError> {
         let (mut is_ack_requested, mut request_count) = (false, 0);
         while let Some(frame) = Frame::decode(&mut input)? {
+            if let Some(extension) = frame.get_extension() {
+                self.links[key].get_extensions().require(extension)?;
+            }
             match frame {
+                Frame::Hello { extensions } => {
+                    let extensions =
+                        (self.extensions).negotiate_with(&extensions, ExtensionScope::Link);
+                    self.links[key].set_extensions(extensions)?;
+                }
                 Frame::Heartbeat { elapsed_micros } => self.handle_heartbeat(key, elapsed_micros),
                 Frame::Rate {
                     bytes_per_second,

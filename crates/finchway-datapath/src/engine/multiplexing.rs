@@ -28,7 +28,14 @@ impl Engine {
     ) -> Result<(), ProtocolError> {
         let (mut remainder, mut content) = (payload, CellContent::default());
         let (mut message_count, mut share) = (0, (StreamId(0), 0));
+        let mut control_length = 0;
         while let Some(message) = Message::decode(&mut remainder)? {
+            if let Some(extension) = message.get_extension() {
+                self.channels[key]
+                    .onion
+                    .get_extensions()
+                    .require(extension)?;
+            }
             match message {
                 Message::Stream(id, StreamMessage::Data(data)) => {
                     // The sender's buffer may split a stream's share into two messages.
@@ -43,6 +50,7 @@ impl Engine {
                         "a control message that does not start its cell",
                     ));
                 }
+                Message::Control(_) => control_length = payload.len() - remainder.len(),
                 _ => {}
             }
             message_count += 1;
@@ -59,7 +67,9 @@ impl Engine {
         };
         if is_client {
             let is_large = payload.len() > small_length;
-            if message_count == 0 || (is_large && content.data_length <= 3 * small_length) {
+            let needs_large_cell =
+                content.data_length > 3 * small_length || control_length > small_length;
+            if message_count == 0 || (is_large && !needs_large_cell) {
                 return Err(ProtocolError::Unexpected(
                     "a cell that its content does not need",
                 ));

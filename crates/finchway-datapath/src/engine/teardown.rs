@@ -15,6 +15,7 @@ use crate::{
     command::WorkerCommand,
     effect::CircuitUpdate,
     history::Event,
+    statistics::count_reason,
     table::{Address, ChannelKey, LinkKey},
 };
 
@@ -97,7 +98,7 @@ impl Engine {
                     .open_report(ReportKind::Teardown, sealed_report);
             }
             self.statistics.circuit_count -= 1;
-            self.statistics.teardown_counts[report.reason as usize] += 1;
+            count_reason(&mut self.statistics.teardown_counts, report.reason);
         }
         self.history.record_event(|| Event::Teardown {
             channel: channel.name,

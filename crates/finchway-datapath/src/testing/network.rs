@@ -9,6 +9,7 @@ use std::{
 };
 
 use finchway_protocol::{
+    extension::ExtensionSet,
     frame::{CircuitPurpose, CreateRequest},
     handshake::{HandshakeReply, HandshakeRequest, HopKeys},
     identity::Identity,
@@ -75,6 +76,7 @@ pub(super) fn create_hop_keys(position: u8, handshake: &[u8]) -> HopKeys {
         forward: [position; 32],
         backward,
         transcript_hash: [0; 32],
+        extensions: ExtensionSet::all(),
     }
 }
 

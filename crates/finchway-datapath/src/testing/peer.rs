@@ -4,12 +4,13 @@ use std::{collections::BTreeMap, mem};
 
 use finchway_protocol::{
     cell::{Cell, CellSize},
+    extension::{ExtensionScope, ExtensionSet},
     frame::{CircuitId, CircuitPurpose, CreateRequest, Demand, Frame, MAX_FRAME_SIZE},
     message::{
         ControlMessage, Message, MoveRequest, OpenRequest, PayloadWriter, ResumePoint, StreamId,
         StreamMessage, StreamToken, Target,
     },
-    onion::{CircuitToken, Onion, REPORT_SIZE, SealedReport},
+    onion::{CircuitToken, MAX_HOP_COUNT, Onion, REPORT_SIZE, SealedReport},
     reason::{RefusalReason, ResetReason},
     stream::UPLOAD_WINDOW,
 };
@@ -35,13 +36,16 @@ impl PeerLink {
     pub fn connect_to(network: &mut Network, node: usize) -> Self {
         let [(socket, records), acceptor] = network.create_link_ends();
         network.add_link(node, PEER, acceptor);
-        Self {
+        let mut link = Self {
             session: TlsSession::new(socket, records),
             input: Vec::new(),
             output: Vec::new(),
             next_circuit_id: 1,
             onions: BTreeMap::new(),
-        }
+        };
+        let extensions = ExtensionSet::all().to_list(ExtensionScope::Link);
+        link.queue_frame(&Frame::Hello { extensions });
+        link
     }
 
     /// Writes the queued frames at once, and accepts the circuits that the node has requested.
@@ -61,7 +65,7 @@ impl PeerLink {
                 request,
             } = frame
             {
-                self.add_onion(circuit_id, request.position % 4);
+                self.add_onion(circuit_id, request.position % MAX_HOP_COUNT as u8);
                 self.queue_frame(&Frame::Created {
                     circuit_id,
                     reply: create_handshake().1,
@@ -83,7 +87,7 @@ impl PeerLink {
     pub fn queue_create(&mut self, position: u8, purpose: CircuitPurpose) -> CircuitId {
         let circuit_id = CircuitId(self.next_circuit_id);
         self.next_circuit_id += 2;
-        self.add_onion(circuit_id, position % 4);
+        self.add_onion(circuit_id, position % MAX_HOP_COUNT as u8);
         let request = CreateRequest {
             position,
             purpose,
@@ -125,7 +129,7 @@ impl PeerLink {
         let kind = choices.choose_index(32);
         let Some(&circuit_id) = self.onions.keys().nth_back(index).filter(|_| kind < 28) else {
             self.queue_create(
-                choices.choose_index(5) as u8,
+                choices.choose_value(&[0, 1, 2, 3, MAX_HOP_COUNT as u8]),
                 choices.choose_value(CircuitPurpose::VARIANTS),
             );
             return;
@@ -202,12 +206,12 @@ impl PeerLink {
     }
 }
 
-/// Returns a variant index and three varints. They decode to variants that this file does not list.
+/// Returns a tag and three varints. They decode to variants that this file does not list.
 fn choose_raw_bytes(choices: &mut Choices<'_>, is_needed: bool) -> Vec<u8> {
     if !is_needed {
         return Vec::new();
     }
-    let mut bytes = vec![choices.choose_index(14) as u8];
+    let mut bytes = vec![choices.choose_index(16) as u8];
     for _ in 0..3 {
         bytes.resize(
             bytes.len() + choices.choose_value(&[0, 0, 0, 1, 2, 4, 9]),

@@ -1,9 +1,15 @@
 //! Drives rustls's handshake, and takes no byte beyond it.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
 
 use rustls::{
-    ClientConfig, CommonState, ServerConfig,
+    AlertDescription, ClientConfig, CommonState, ServerConfig,
     client::UnbufferedClientConnection,
     pki_types::ServerName,
     server::UnbufferedServerConnection,
@@ -132,7 +138,24 @@ fn handle_status<Data>(
         }
         Ok(ConnectionState::BlockedHandshake | ConnectionState::WriteTraffic(_)) => Ok(false),
         Ok(_) => Err(convert_error("the peer abandoned the TLS handshake")),
+        Err(
+            rustls::Error::NoApplicationProtocol
+            | rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol),
+        ) => Err(report_version_mismatch()),
         Err(error) => Err(convert_error(error)),
     };
     (status.discard, result)
+}
+
+/// Anybody can cause a mismatch, so the log has only those whose count is a power of eight.
+fn report_version_mismatch() -> io::Error {
+    const MESSAGE: &str = "the peer does not support link protocol version 4; \
+        a node of finchway 0.3.0 or earlier must be upgraded";
+    static MISMATCH_COUNT: AtomicU64 = AtomicU64::new(0);
+
+    let connection_count = MISMATCH_COUNT.fetch_add(1, Ordering::Relaxed) + 1;
+    if 8u64.pow(connection_count.ilog(8)) == connection_count {
+        tracing::warn!(connection_count, "a connection failed: {MESSAGE}");
+    }
+    convert_error(MESSAGE)
 }

@@ -191,3 +191,26 @@ fn random_exchanges_with_rustls_deliver_exactly_the_authentic_data() {
         assert_eq!(plaintext.as_slice(), expected, "seed {seed}");
     }
 }
+
+#[test]
+fn both_ends_name_a_mismatch_of_link_versions() {
+    let key = IdentityKey::generate();
+    let own_key = Arc::new(OptionalClientKey::new(None));
+    let mut config = create_client_config_with_provider(
+        PROVIDER.clone(),
+        own_key,
+        key.get_identity(),
+        Service::Link,
+    );
+    config.alpn_protocols = vec![b"finchway-link/3".to_vec()];
+    let mut client = Handshake::for_client(config.into(), "node".try_into().unwrap()).unwrap();
+    let mut server = Handshake::for_server(create_server_config(&key)).unwrap();
+    let (client_hello, mut alert) = (process_flight(&mut client, &[]).unwrap(), Vec::new());
+    let errors = [
+        server.process_input(&client_hello, &mut alert).unwrap_err(),
+        process_flight(&mut client, &alert).unwrap_err(),
+    ];
+    for error in errors {
+        assert!(error.to_string().contains("version 4"), "{error}");
+    }
+}

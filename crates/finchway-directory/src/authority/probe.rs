@@ -139,7 +139,7 @@ async fn fetch_claim(mut connection: Connection, record: &RelayRecord) -> io::Re
     }
     if descriptor.record.details.is_outdated() {
         return Err(io::Error::other(
-            "the relay's link protocol is outdated; upgrade it to finchway 0.3.0 or later",
+            "the relay's link protocol is outdated; upgrade it to a release after finchway 0.3.0",
         ));
     }
     Ok(Claim::new(

@@ -112,14 +112,14 @@ fn unknown_fields_flags_and_capabilities_pass_through_a_cache() {
 }
 
 #[test]
-fn records_of_release_0_2_0_serve_only_in_lists_from_before_the_upgrade() {
+fn records_of_earlier_link_versions_serve_only_in_lists_from_before_the_upgrade() {
     let (mut signers, settings) = create_signers(1);
     let store = create_store(&settings);
     for (upgraded_count, expected_count) in [(0, 5), (3, 3)] {
         let entries = (0..5).map(|index| {
             let mut record = create_record(index);
             if index >= upgraded_count {
-                record.details.capabilities = vec![1];
+                record.details.capabilities = vec![1 + index as u16 % 2];
             }
             create_entry(record, 100)
         });
@@ -134,11 +134,11 @@ fn records_of_release_0_2_0_serve_only_in_lists_from_before_the_upgrade() {
 }
 
 #[tokio::test]
-async fn authority_tells_a_relay_of_release_0_2_0_to_upgrade() {
+async fn authority_tells_a_relay_of_release_0_3_0_to_upgrade() {
     let network = Network::new(1, 1);
     let (authority, host) = (network.start_authority(0).await, &network.relay_hosts[0]);
     let mut settings = host.get_descriptor_settings();
-    settings.details.capabilities = vec![1];
+    settings.details.capabilities = vec![2];
     let uplink = FixedUplink::new(12_500_000);
     let publisher =
         Publisher::start(network.settings.clone(), settings, &host.key, None, uplink).unwrap();

@@ -2,6 +2,7 @@
 
 use finchway_protocol::{
     ProtocolError,
+    extension::ExtensionList,
     frame::{CircuitId, CircuitPurpose, CreateRequest, Demand, Frame, MAX_FRAME_SIZE},
     handshake::{HandshakeMessage, MAX_HANDSHAKE_SIZE},
     identity::Identity,
@@ -9,13 +10,17 @@ use finchway_protocol::{
         ControlMessage, HopAddress, MAX_HOST_LENGTH, Message, OpenRequest, PayloadWriter,
         ResumePoint, StreamId, StreamMessage, StreamToken, Target,
     },
-    onion::{MAX_HOP_COUNT, SealedReport, TAG_SIZE},
+    onion::{MAX_HOP_COUNT, REPORT_SIZE, SealedReport, TAG_SIZE},
     reason::{ExtendFailure, RefusalReason, ResetReason},
 };
-use proptest::{collection::vec, prelude::*, sample::select};
+use proptest::{
+    collection::{btree_map, vec},
+    prelude::*,
+    sample::select,
+};
 use strum::VariantArray;
 
-/// The payload of a small cell on a circuit to an endpoint.
+/// The payload of a small cell on the longest circuit.
 const SMALLEST_PAYLOAD_SIZE: usize = 512 - MAX_HOP_COUNT * TAG_SIZE;
 
 /// Backs the borrowed fields of generated frames and messages.
@@ -33,15 +38,15 @@ fn generate_slice(length: impl Strategy<Value = usize>) -> impl Strategy<Value =
     (0..2048usize, length).prop_map(|(start, length)| &BYTES[start..start + length])
 }
 
-fn generate_handshake() -> impl Strategy<Value = HandshakeMessage> {
-    vec(any::<u8>(), 0..=MAX_HANDSHAKE_SIZE).prop_map(|bytes| bytes.try_into().unwrap())
+fn generate_handshake(max_size: usize) -> impl Strategy<Value = HandshakeMessage> {
+    vec(any::<u8>(), 0..=max_size).prop_map(|bytes| bytes.try_into().unwrap())
 }
 
 fn generate_frame() -> impl Strategy<Value = Frame<'static>> {
     any::<u32>()
         .prop_map(CircuitId)
         .prop_flat_map(|circuit_id| {
-            let generate_report = || vec(any::<u8>(), 0..66).prop_map(SealedReport);
+            let generate_report = || vec(any::<u8>(), 0..=REPORT_SIZE).prop_map(SealedReport);
             prop_oneof![
                 any::<u32>().prop_map(|elapsed_micros| Frame::Heartbeat { elapsed_micros }),
                 (
@@ -63,8 +68,8 @@ fn generate_frame() -> impl Strategy<Value = Frame<'static>> {
                 }),
                 (
                     any::<u8>(),
-                    select(CircuitPurpose::VARIANTS),
-                    generate_handshake()
+                    any::<u8>().prop_map(CircuitPurpose::from),
+                    generate_handshake(MAX_HANDSHAKE_SIZE)
                 )
                     .prop_map(move |(position, purpose, handshake)| {
                         let request = CreateRequest {
@@ -77,9 +82,16 @@ fn generate_frame() -> impl Strategy<Value = Frame<'static>> {
                             request,
                         }
                     }),
-                generate_handshake().prop_map(move |reply| Frame::Created { circuit_id, reply }),
-                select(RefusalReason::VARIANTS)
+                generate_handshake(MAX_HANDSHAKE_SIZE)
+                    .prop_map(move |reply| Frame::Created { circuit_id, reply }),
+                any::<u8>()
+                    .prop_map(RefusalReason::from)
                     .prop_map(move |reason| Frame::Refused { circuit_id, reason }),
+                btree_map(any::<u16>(), vec(any::<u8>(), 0..20), 0..8).prop_map(|list| {
+                    Frame::Hello {
+                        extensions: ExtensionList(list),
+                    }
+                }),
                 generate_report().prop_map(move |report| Frame::Destroy { circuit_id, report }),
                 generate_report().prop_map(move |report| Frame::Draining { circuit_id, report }),
             ]
@@ -90,8 +102,8 @@ fn generate_control_message() -> impl Strategy<Value = ControlMessage> {
     prop_oneof![
         (
             any::<(std::net::IpAddr, u16, [u8; 32])>(),
-            generate_handshake(),
-            select(CircuitPurpose::VARIANTS)
+            generate_handshake(128),
+            any::<u8>().prop_map(CircuitPurpose::from)
         )
             .prop_map(|((ip, port, identity), handshake, purpose)| {
                 ControlMessage::Extend {
@@ -101,8 +113,9 @@ fn generate_control_message() -> impl Strategy<Value = ControlMessage> {
                     handshake,
                 }
             }),
-        generate_handshake().prop_map(ControlMessage::Extended),
-        select(RefusalReason::VARIANTS)
+        generate_handshake(128).prop_map(ControlMessage::Extended),
+        any::<u8>()
+            .prop_map(RefusalReason::from)
             .prop_map(|reason| ControlMessage::ExtendFailed(ExtendFailure::Refused(reason))),
         any::<([u8; 32], [u8; 64])>().prop_map(|(identity, signature)| {
             let identity = Identity(identity);
@@ -148,7 +161,7 @@ fn generate_message() -> impl Strategy<Value = Message<'static>> {
         (generate_open_request(), any::<u32>())
             .prop_map(|(request, id)| StreamMessage::Reopen(request, StreamId(id))),
         generate_resume_point().prop_map(StreamMessage::Opened),
-        Just(StreamMessage::Reset(ResetReason::UnknownToken)),
+        select(ResetReason::VARIANTS).prop_map(StreamMessage::Reset),
     ];
     prop_oneof![
         1 => generate_control_message().prop_map(Message::Control),
@@ -202,7 +215,7 @@ proptest! {
 
     /// Otherwise a peer could make a link buffer input without limit.
     #[test]
-    fn a_full_buffer_is_never_an_incomplete_frame(header in vec(any::<u8>(), 0..12), kind in 0..12u8, filler: u8) {
+    fn a_full_buffer_is_never_an_incomplete_frame(header in vec(any::<u8>(), 0..12), kind in 0..20u8, filler: u8) {
         let mut bytes = [&[kind][..], &header].concat();
         bytes.resize(MAX_FRAME_SIZE, filler);
         prop_assert_ne!(Frame::decode(&mut &bytes[..]), Ok(None));
@@ -265,4 +278,20 @@ fn only_a_complete_cell_with_the_same_header_is_similar() {
         assert_eq!(first_frame.decode_similar_cell(&mut input), expected_cell);
         assert_eq!(input.len(), expected_cell.map_or(length, |_| 0));
     }
+}
+
+#[test]
+fn the_largest_extend_fits_a_large_cell_of_the_longest_circuit() {
+    let message = Message::Control(ControlMessage::Extend {
+        address: HopAddress::Name {
+            host: "a".repeat(MAX_HOST_LENGTH),
+            port: u16::MAX,
+        },
+        identity: Identity([1; 32]),
+        purpose: CircuitPurpose::Normal,
+        handshake: vec![1; MAX_HANDSHAKE_SIZE].try_into().unwrap(),
+    });
+    let mut payload = [0; 2048 - MAX_HOP_COUNT * TAG_SIZE];
+    assert!(PayloadWriter::new(&mut payload).append_message(&message));
+    assert!(HandshakeMessage::try_from(vec![1; MAX_HANDSHAKE_SIZE + 1]).is_err());
 }

@@ -1,5 +1,6 @@
 //! A cell crosses a circuit unchanged, or the next hop after the change rejects it.
 
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use finchway_protocol::{
     ProtocolError,
     cell::CellSize,
@@ -31,6 +32,7 @@ impl Circuit {
                 forward: [2 * position + 1; 32],
                 backward: [2 * position + 2; 32],
                 transcript_hash: [0; 32],
+                extensions: Default::default(),
             };
             nodes[0].add_hop(&keys);
             nodes.push(Onion::for_hop(position, &keys));
@@ -249,4 +251,26 @@ fn sealing_into_another_buffer_equals_sealing_in_place() {
         // The tag is now where zero padding must be.
         second.seal_cell_into(&expected, &mut output).unwrap_err();
     }
+}
+
+#[test]
+fn a_report_with_an_unassigned_reason_still_names_its_hop() {
+    let mut circuit = Circuit::new(3);
+    let mut bytes = vec![0; REPORT_SIZE];
+    bytes[0] = 200;
+    // The middle's first teardown report, sealed as `docs/protocol.md` says.
+    let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &[4; 16]).unwrap());
+    let nonce = Nonce::assume_unique_for_key(std::array::from_fn(|index| u8::from(index == 0)));
+    let (text, trailer) = bytes.split_at_mut(REPORT_SIZE - 2 * TAG_SIZE);
+    let tag = key.seal_in_place_separate_tag(nonce, Aad::empty(), text);
+    trailer[..TAG_SIZE].copy_from_slice(tag.unwrap().as_ref());
+    let report = circuit.wrap_report(ReportKind::Teardown, SealedReport(bytes), 0..1);
+    let expected = Report {
+        position: Some(1),
+        reason: TeardownReason::Unknown,
+    };
+    assert_eq!(
+        circuit.0[0].open_report(ReportKind::Teardown, report),
+        expected
+    );
 }

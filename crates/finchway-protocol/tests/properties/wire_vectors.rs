@@ -1,11 +1,15 @@
-//! Pins version 3 of the wire format. A change here needs a new protocol version.
+//! Pins version 4 of the wire format. Vectors may be added, but never changed.
 //!
 //! The expected bytes follow from `docs/protocol.md`, and the ciphertexts were computed with
-//! OpenSSL's AES-GCM; none is output of this crate.
+//! OpenSSL's AES-GCM and X25519; none is output of this crate.
+
+use std::fmt::Debug;
 
 use finchway_protocol::{
     cell::CellSize,
+    extension::{Extension, ExtensionScope, ExtensionSet},
     frame::{CircuitId, CircuitPurpose, CreateRequest, Demand, Frame},
+    handshake::{OnionKey, answer_handshake},
     identity::Identity,
     message::{
         ControlMessage, HopAddress, Message, MoveRequest, OpenRequest, PayloadWriter, ResumePoint,
@@ -57,6 +61,13 @@ fn frames_match_their_vectors() {
             "00e209",
         ),
         (Frame::AckRequest, "09"),
+        (
+            Frame::Hello {
+                extensions: ExtensionSet::from_iter([Extension::Surplus])
+                    .to_list(ExtensionScope::Link),
+            },
+            "0f 01 01 00",
+        ),
         (Frame::Stall { circuit_id }, "0b ac02"),
         (Frame::Activate { circuit_id }, "0d ac02"),
         (
@@ -121,7 +132,7 @@ fn frames_match_their_vectors() {
                 circuit_id,
                 reason: RefusalReason::Memory,
             },
-            "06 ac02 03",
+            "06 ac02 06",
         ),
         (
             Frame::Destroy {
@@ -167,17 +178,39 @@ fn control_messages_match_their_vectors() {
             ControlMessage::Extended(vec![0xab; 48].try_into().unwrap()),
             "01 01 30 ab*48",
         ),
-        (ControlMessage::ExtendFailed(refusal), "01 02 00 01"),
+        (ControlMessage::ExtendFailed(refusal), "01 02 00 02"),
         (
             ControlMessage::ExtendFailed(ExtendFailure::Unreachable),
-            "01 02 03",
+            "01 02 03 00",
+        ),
+        (
+            ControlMessage::ExtendFailed(ExtendFailure::Stopped {
+                elapsed_millis: 300,
+            }),
+            "01 02 07 ac02",
+        ),
+        (
+            ControlMessage::ExtendFailed(ExtendFailure::ExitFull(RefusalReason::Unknown(201))),
+            "01 02 06 c901",
+        ),
+        (
+            ControlMessage::Extend {
+                address: HopAddress::Name {
+                    host: "a.b".into(),
+                    port: 443,
+                },
+                identity,
+                purpose: CircuitPurpose::Unknown(200),
+                handshake: vec![0xab; 1400].try_into().unwrap(),
+            },
+            "01 00 01 03 612e62 bb03 cd*32 c8 f80a ab*1400",
         ),
         (
             ControlMessage::Authenticate {
                 identity,
                 signature: [0xab; _],
             },
-            "01 03 cd*32 40 ab*64",
+            "01 03 cd*32 ab*64",
         ),
     ] {
         check_message(Message::Control(message), vector);
@@ -230,7 +263,8 @@ fn stream_messages_match_their_vectors() {
             StreamMessage::Opened(resume_point),
             "02 07 05 80*5 01 808004",
         ),
-        (StreamMessage::Reset(ResetReason::Completed), "02 07 06 09"),
+        (StreamMessage::Reset(ResetReason::Completed), "02 07 06 04"),
+        (StreamMessage::StopSending, "02 07 09"),
     ] {
         check_message(Message::Stream(StreamId(7), message), vector);
     }
@@ -260,25 +294,72 @@ fn failover_messages_match_their_vectors() {
 }
 
 #[test]
-fn reasons_keep_their_codes() {
-    fn join_names(reasons: &[impl ToString]) -> String {
-        reasons
+fn reasons_and_purposes_keep_their_codes() {
+    fn join_codes<T: VariantArray + Copy + Debug>(get_code: impl Fn(T) -> u8) -> String {
+        let mut values = T::VARIANTS.to_vec();
+        values.sort_by_key(|value| get_code(*value));
+        let entries = values
             .iter()
-            .map(ToString::to_string)
-            .collect::<Vec<_>>()
-            .join(" ")
+            .map(|value| format!("{}:{value:?}", get_code(*value)));
+        entries.collect::<Vec<_>>().join(" ")
     }
     assert_eq!(
-        join_names(RefusalReason::VARIANTS),
-        "max_circuits bandwidth interactive_load memory descriptors handshake_backlog \
-         event_loop_lag peer_share quota shutting_down role handshake connection_rate streams \
-         interactive_burst uplink_test"
+        join_codes::<CircuitPurpose>(u8::from),
+        "0:Normal 1:Resume 2:Standby 3:Detour"
     );
     assert_eq!(
-        join_names(TeardownReason::VARIANTS),
-        "finished neighbor link_closed link_timeout protocol_violation memory_limit \
-         activation_refused probe_timeout"
+        join_codes::<RefusalReason>(u8::from),
+        "0:MaxCircuits 1:HandshakeBacklog 2:Bandwidth 3:EventLoopLag 4:InteractiveLoad \
+         5:ConnectionRate 6:Memory 7:InteractiveBurst 8:Descriptors 9:UplinkTest 10:PeerShare \
+         12:Quota 14:ShuttingDown 16:Role 18:Handshake 20:Streams 22:Unsupported"
     );
+    assert_eq!(
+        join_codes(|reason: TeardownReason| reason as u8),
+        "0:Finished 1:Neighbor 2:LinkClosed 3:LinkTimeout 4:ProtocolViolation 5:MemoryLimit \
+         6:ActivationRefused 7:ProbeTimeout 8:Stopped 255:Unknown"
+    );
+    assert_eq!(
+        join_codes(|reason: ResetReason| reason as u8),
+        "0:ConnectionReset 1:UnknownToken 2:ResumeTimeout 3:MemoryLimit 4:Completed \
+         5:ClientMemoryLimit 6:Quota \
+         64:HostUnreachable 65:ConnectionRefused 66:ConnectTimeout 67:HostNotFound 68:Busy \
+         128:NotPermitted 129:Overloaded 130:ResolverFailed 131:EgressFailed 132:EgressTimeout \
+         133:EgressRefused 134:Ipv6Unavailable 135:Ipv6NotPermitted"
+    );
+}
+
+#[test]
+fn unassigned_reasons_are_read_by_their_class() {
+    let create_reset = |reason| Message::Stream(StreamId(7), StreamMessage::Reset(reason));
+    let failure = ControlMessage::ExtendFailed(ExtendFailure::Unreachable);
+    for (vector, expected) in [
+        ("02 07 06 3f", create_reset(ResetReason::ConnectionReset)),
+        ("02 07 06 7f", create_reset(ResetReason::HostUnreachable)),
+        ("02 07 06 ff", create_reset(ResetReason::NotPermitted)),
+        ("01 02 63 ac02", Message::Control(failure)),
+    ] {
+        assert_eq!(decode_payload(&parse_vector(vector)), [expected]);
+    }
+    let is_momentary = |code| RefusalReason::from(code).is_momentary();
+    assert_eq!([200, 201].map(is_momentary), [false, true]);
+}
+
+/// The client's ephemeral key is `02*32`, and it offers the extensions 2 and 999.
+#[test]
+fn a_hop_accepts_the_request_of_its_vector() {
+    let request = parse_vector(
+        "00 a4e09292 ce8d3ad1ccb633ec7b70c17814a5c76ecd029685050d344745ba05870e587d59 \
+         97cbbb3c018a2a4b409848dad0a161a8740d9715dcc399",
+    );
+    let (identity, key) = (Identity([7; 32]), OnionKey::from_bytes(&[1; 32]));
+    let request = request.try_into().unwrap();
+    let (keys, reply) =
+        answer_handshake(&identity, [&key], 2, ExtensionSet::all(), &request).unwrap();
+    assert_eq!(
+        Vec::from_iter(keys.extensions.iter()),
+        [Extension::MoveRequest]
+    );
+    assert_eq!(reply.len(), 32 + 3 + 16);
 }
 
 /// The guard's tag depends on every other byte of the cell.
@@ -308,6 +389,7 @@ fn a_report_of_the_middle_matches_its_vector() {
     assert_eq!(
         hex::encode(report.0),
         "879ebff94254cf0bff5de7c85589e1c1a5f5a62183630ccc393d5b91837c72d59d\
-         b066662df4e3252fb38437fd5dac004b5e206af3607d2d1c3370e5ebcf619e2d"
+         1cc02fc79e9ae8010a4281b791b7b83743a614762090d06127494a58470a04b820\
+         8f3dc177a9f1fa0412b723ac08664184882a95547c8e7d8233b2a6146d1187"
     );
 }

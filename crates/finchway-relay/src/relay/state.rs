@@ -231,6 +231,7 @@ impl Hop for RelayState {
             &self.identity,
             onion_keys.iter(),
             request.position,
+            finchway_protocol::extension::ExtensionSet::all(),
             &request.handshake,
         )
     }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod endpoint;
+mod extensions;
 mod floods;
 mod life_cycle;
 mod misbehaviour;

@@ -18,7 +18,8 @@ pub trait CircuitAcceptor: Send {
     /// Runs on the data-path thread, so it must not block or do public-key work.
     ///
     /// An error refuses the circuit at once. Otherwise answer later, from any thread, with
-    /// [`Circuit::accept`] or [`Circuit::refuse`]. `request.position` is at most 3.
+    /// [`Circuit::accept`] or [`Circuit::refuse`]. `request.purpose` is a known one, and
+    /// `request.position` is below [`MAX_HOP_COUNT`](finchway_protocol::onion::MAX_HOP_COUNT).
     fn admit_circuit(
         &mut self,
         request: CreateRequest,

@@ -140,6 +140,7 @@ impl Relay {
             &self.identity,
             [&self.onion_key],
             request.position,
+            finchway_protocol::extension::ExtensionSet::all(),
             &request.handshake,
         )
         .unwrap();

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, io, mem, sync::Arc, time::Duration};
 use finchway_directory::RelayRecord;
 use finchway_protocol::{
     cell::CellSize,
+    extension::{ExtensionScope, ExtensionSet},
     frame::{CircuitId, CircuitPurpose, CreateRequest, Frame},
     handshake::{Initiator, OnionKey, answer_handshake},
     identity::IdentityKey,
@@ -53,8 +54,11 @@ pub struct MockLink {
 
 impl MockLink {
     pub fn new(stream: TlsStream, role: Role, mut rng: StdRng) -> Self {
+        let mut frames = FrameStream::new(stream);
+        let extensions = ExtensionSet::all().to_list(ExtensionScope::Link);
+        frames.queue_frame(&Frame::Hello { extensions });
         Self {
-            frames: FrameStream::new(stream),
+            frames,
             role,
             enabled_kinds: rng.random(),
             rng,
@@ -135,6 +139,7 @@ impl MockLink {
                     &key.get_identity(),
                     [&onion_key],
                     request.position,
+                    ExtensionSet::all(),
                     &request.handshake,
                 )
                 .unwrap();
