@@ -23,7 +23,7 @@ connections, to shorten a moved service's outage. That would let a client flush 
 watch for the next visitor. Negative answers are not cached.
 
 SERVFAIL can be the domain's fault or the server's. The client always hears `resolver_failed` and tries another exit. The operator
-hears only if a query for the root fails too, so no client can raise the alarm with a broken domain. The exit stays ready, since it still serves
+hears only if a query for the root fails too, so no client can raise the alarm with a broken domain. That rule was later [replaced by counts](bugs/n-resolver-kept-host-name.md). The exit stays ready, since it still serves
 addresses and its other roles.
 
 ## A dropped port

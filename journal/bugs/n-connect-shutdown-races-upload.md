@@ -13,5 +13,6 @@ An independent model's test confirmed it on a busy core: 600 of 601 runs over TC
 
 **Cost.** An application that has finished sending gets the end of file when the script closes the socket, even if its upload is still blocked.
 
-**A regression, which is open and has no test.** If that blocked upload then fails, the complete reply ends in a reset without the end of file before it (4 of 4 runs). The exit status is still 1.
-The new branch skips the shutdown that precedes that reset, and should make it when the upload fails. We keep the change, because the old bug lost output in plain use.
+**A regression.** If that blocked upload then fails, the complete reply ends in a reset without the end of file before it (4 of 4 runs). The exit status is still 1.
+The new branch skipped the shutdown that precedes that reset. The command now makes it when the upload fails: 5 of 5 runs end with an end of file, where a prototype had measured 5 resets before.
+`complete_download_ends_cleanly_although_a_blocked_upload_that_has_ended_is_lost` fails without that.

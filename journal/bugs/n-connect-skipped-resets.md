@@ -29,7 +29,21 @@ That alone races with the parent's `shutdown`. So the child also traces a thread
 
 **Cost.** A second process and about 6 ms, only with a TCP socket as output.
 
-## Open
+### The watchdog is deleted
+
+It was a tracer in a program that otherwise copies bytes, it had caused [the next bug](n-connect-shutdown-races-upload.md), and the usual way to send SIGKILL, `timeout`, defeated it.
+We then ran the controls that we should have run first. Under a parent that shuts the socket down, five runs each:
+
+| The peer sees | `connect`, without the watchdog | `nc -N`, `socat`, `ssh -W` |
+|---|---|---|
+| After the server's reset | Reset | End of file |
+| After SIGKILL, a killed wrapper or a failed open | End of file | End of file |
+
+No script can rely on more than those programs give. Keeping the child without `ptrace` would have kept 98 of the 100 runs above, but also the second process and a result that depends on a race.
+The contract is now: deliver all data, reset after a failure that the process sees, and otherwise use the exit status. `sigkill_resets_a_tcp_output_at_its_last_close` replaces the test above,
+and the two cases below are documented limits without expected-failure tests.
+
+## Limits
 
 **A killed wrapper.** `timeout -s KILL` kills itself too. The parent waits for the wrapper, whose end we cannot delay, and its FIN leaves first. No process can take a FIN back.
 

@@ -1,5 +1,7 @@
 # The resolver's health check asked the wrong questions
 
+The check has since been [deleted](n-resolver-kept-host-name.md), for the reason in the last section.
+
 **Found by** an independent model's test of [the previous repair](n-slow-lookup-outage.md), which had added the latest resolved name to the check.
 
 **How it showed.** Behind dnsmasq without an upstream, 30 of 30 names failed and the exit reported no outage: that name is the one sure to be cached. The release had reported it.
@@ -17,7 +19,7 @@ The check now repeats the latest successful lookup, but only if the server has *
 
 **Cost.** Up to four lookups in 5 s.
 
-## Open: an allowlist and a broken cache give the same responses
+## An allowlist and a broken cache give the same responses
 
 Three expected failures remain. Each has the input of a passing test that requires the opposite, and we tried both other rules:
 
