@@ -8,6 +8,7 @@ mod error;
 pub mod extension;
 pub mod frame;
 pub mod handshake;
+pub mod hop;
 pub mod identity;
 pub mod liveness;
 pub mod message;
