@@ -59,6 +59,8 @@ pub enum CircuitCommand {
     Refuse(RefusalReason),
     /// Adds a layer to a client's circuit.
     AddHop(Identity, HopKeys),
+    /// Makes this node the far end of an unused circuit that it has built, with these keys to a client.
+    BecomeFarEnd(HopKeys),
     /// Sends `reply` to the client of `inbound`, and from then on forwards cells between the two.
     Join {
         inbound: Address,

@@ -92,12 +92,23 @@ impl Onion {
         self.layers.push(layer);
     }
 
+    /// Appends a hop's own layer to those of a circuit that the same node has built.
+    pub fn add_far_end_layer(&mut self, keys: &HopKeys) {
+        let layer = Layer::new(
+            self.layers.len(),
+            &keys.backward,
+            &keys.forward,
+            keys.extensions,
+        );
+        self.layers.push(layer);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.layers.is_empty()
     }
 
-    pub fn get_last_position(&self) -> Option<usize> {
-        self.layers.last().map(|layer| layer.position)
+    pub fn get_last_position(&self) -> Option<u8> {
+        self.layers.last().map(|layer| layer.position as u8)
     }
 
     /// Returns the circuit's name at its last hop so far.

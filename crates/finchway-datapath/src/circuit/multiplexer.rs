@@ -78,6 +78,7 @@ impl EarlyInput {
 }
 
 pub(crate) struct Multiplexer {
+    /// This end opens the streams. Otherwise it is their far end. Either may have built the circuit.
     is_client: bool,
     /// The control plane no longer refers to the circuit.
     is_released: bool,
@@ -137,6 +138,10 @@ impl Multiplexer {
             last_stream_cell_at: now,
             last_credit_wait: None,
         }
+    }
+
+    pub fn is_client(&self) -> bool {
+        self.is_client
     }
 
     pub fn has_messages(&self) -> bool {

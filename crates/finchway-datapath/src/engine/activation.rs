@@ -3,7 +3,11 @@
 //! Otherwise new users could take the slots that the move has freed, and the streams would have none
 //! when they exceed [`STANDBY_ALLOWANCE_BYTES`](finchway_protocol::frame::STANDBY_ALLOWANCE_BYTES).
 
-use finchway_protocol::{frame::Frame, reason::TeardownReason};
+use finchway_protocol::{
+    frame::{CircuitPurpose, Frame},
+    hop::HopRole,
+    reason::TeardownReason,
+};
 
 use super::Engine;
 use crate::{
@@ -17,7 +21,7 @@ use crate::{
 const MAX_SILENT_ATTEMPT_COUNT: u8 = 4;
 
 impl Engine {
-    /// At a client, activates a standby that has had streams in two maintenance periods, so that
+    /// At the node that built it, activates a standby that has had streams in two maintenance periods, so that
     /// transfers get free slots first. At a relay, repeats a refused activation.
     pub(super) fn maintain_activation(&mut self, key: ChannelKey) {
         let Some(channel) = self.channels.get_mut(key) else {
@@ -58,9 +62,9 @@ impl Engine {
         }
         channel.standby_state = Some(StandbyState::AwaitingSlot { attempt_count: 0 });
         channel.try_activate_permit();
-        if let (Role::Forwarding(next), Some(0)) =
-            (&channel.role, channel.onion.get_last_position())
-        {
+        let role = (channel.onion.get_last_position())
+            .and_then(|position| HopRole::for_relay(position, CircuitPurpose::Standby));
+        if let (Role::Forwarding(next), Some(HopRole::Guard)) = (&channel.role, role) {
             let next = *next;
             self.send_command(next.worker, WorkerCommand::SendActivation(next.key));
         }

@@ -91,8 +91,8 @@ impl Engine {
         let channel = &mut self.channels[key];
         let mut writer = PayloadWriter::new(&mut cell[..channel.onion.get_payload_size(size)]);
         let demand = self.scheduler.get_demand(channel.flow, self.now);
-        let is_client = !channel.is_inbound;
         let multiplexer = channel.get_multiplexer()?;
+        let is_client = multiplexer.is_client();
         multiplexer.last_used_at = self.now;
         multiplexer.start_cell(&mut writer, self.now);
         let first_stream = multiplexer.send_queue.iter().next();

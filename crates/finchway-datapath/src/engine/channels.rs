@@ -159,8 +159,8 @@ impl Engine {
         channel.update_charge(&mut self.memory, now);
         self.scheduler
             .record_service(flow, length, channel.get_backlog(), now);
-        if !channel.is_inbound
-            && let Some(multiplexer) = channel.get_multiplexer()
+        if let Some(multiplexer) = channel.get_multiplexer()
+            && multiplexer.is_client()
             && let Some(queued_at) = multiplexer.send_queue.find_oldest_queue_time()
         {
             self.scheduler.advance_promotion(flow, queued_at, now);
@@ -286,7 +286,8 @@ impl Engine {
         }
         let channel = &mut self.channels[key];
         let Role::Forwarding(Address { worker, key }) = channel.role else {
-            if demand != Demand::Low && !channel.is_inbound {
+            if demand != Demand::Low && channel.get_multiplexer().is_some_and(|end| end.is_client())
+            {
                 self.egress.record_download(byte_count, self.now);
             }
             // Stream windows are backed by memory, so the end of a circuit always drains it.

@@ -7,6 +7,7 @@ use finchway_protocol::{
     cell::{Cell, CellSize},
     frame::{CircuitId, CircuitPurpose, CreateRequest, Demand, Frame},
     handshake::{HandshakeReply, HopKeys},
+    hop::{HopRole, MIN_FAR_END_POSITION},
     identity::Identity,
     message::{ControlMessage, Message, PayloadWriter},
     onion::{MAX_HOP_COUNT, Onion},
@@ -29,8 +30,6 @@ use crate::{
     statistics::count_reason,
     table::{Address, ChannelKey, LinkKey},
 };
-
-const EXIT_POSITION: usize = 2;
 
 impl Engine {
     /// Sends `request` on a link, unless that is closed. The answer is a [`CircuitUpdate::Message`]:
@@ -124,7 +123,7 @@ impl Engine {
         };
         self.statistics.circuit_count += u64::from(channel.onion.is_empty());
         channel.onion.add_hop(keys);
-        let is_complete = channel.onion.get_last_position() >= Some(EXIT_POSITION);
+        let is_complete = channel.onion.get_last_position() >= Some(MIN_FAR_END_POSITION);
         let Some(multiplexer) = channel.get_multiplexer() else {
             return;
         };
@@ -134,6 +133,21 @@ impl Engine {
                 return self.reject_circuit_input(key, error);
             }
         }
+    }
+
+    pub(super) fn become_far_end(&mut self, key: ChannelKey, keys: &HopKeys) {
+        let Some(channel) = self.channels.get_mut(key) else {
+            return;
+        };
+        let Some(multiplexer) = channel.get_multiplexer() else {
+            return;
+        };
+        assert!(
+            multiplexer.streams.is_empty(),
+            "a circuit with streams cannot change its side"
+        );
+        *multiplexer = Multiplexer::new(false, self.now);
+        channel.onion.add_far_end_layer(keys);
     }
 
     /// The join continues on the worker of `inbound`. A later teardown takes
@@ -227,7 +241,7 @@ impl Engine {
         let role = Role::End(Box::new(Multiplexer::new(false, self.now)));
         let key = self.insert_channel(link_key, circuit_id, role);
         self.channels[key].set_purpose(request.purpose);
-        if request.position == 0 {
+        if HopRole::for_relay(request.position, request.purpose) == Some(HopRole::Guard) {
             let (flow, control_flow) = (self.channels[key].flow, self.links[link_key].control_flow);
             self.scheduler
                 .assign_link_client(flow, control_flow, self.now);

@@ -106,6 +106,7 @@ impl Engine {
             CircuitCommand::Accept(reply, onion) => self.accept_circuit(key, reply, onion),
             CircuitCommand::Refuse(reason) => self.refuse_circuit(key, reason),
             CircuitCommand::AddHop(identity, keys) => self.add_hop(key, identity, &keys),
+            CircuitCommand::BecomeFarEnd(keys) => self.become_far_end(key, &keys),
             CircuitCommand::Join { inbound, reply } => {
                 self.join_outbound_channel(key, inbound, reply)
             }

@@ -58,14 +58,11 @@ impl Engine {
             self.handle_message(key, message, content, demand)?;
         }
         let channel = &mut self.channels[key];
-        let (is_client, small_length) = (
-            !channel.is_inbound,
-            channel.onion.get_payload_size(CellSize::Small),
-        );
+        let small_length = channel.onion.get_payload_size(CellSize::Small);
         let Some(multiplexer) = channel.get_multiplexer() else {
             return Ok(());
         };
-        if is_client {
+        if multiplexer.is_client() {
             let is_large = payload.len() > small_length;
             let needs_large_cell =
                 content.data_length > 3 * small_length || control_length > small_length;
@@ -108,10 +105,11 @@ impl Engine {
         content: CellContent,
         demand: Demand,
     ) -> Result<(), ProtocolError> {
-        let (is_client, now) = (!self.channels[key].is_inbound, self.now);
+        let now = self.now;
         let Some(multiplexer) = self.get_multiplexer(key) else {
             return Ok(());
         };
+        let is_client = multiplexer.is_client();
         match message {
             Message::Control(message) => {
                 if is_client {

@@ -207,14 +207,13 @@ impl Engine {
     /// Passes a notice on to the end of the circuit, which tears it down unless a probe is answered.
     pub(super) fn handle_stall_notice(&mut self, key: ChannelKey) {
         let channel = &mut self.channels[key];
-        let is_far_end =
-            channel.is_inbound && channel.allows_streams() && channel.onion.get_token().is_some();
+        let may_carry_streams = channel.allows_streams() && channel.onion.get_token().is_some();
         match &mut channel.role {
             &mut Role::Forwarding(other) => {
                 self.send_command(other.worker, WorkerCommand::Stall(other.key))
             }
             Role::End(multiplexer) => {
-                if is_far_end {
+                if may_carry_streams && !multiplexer.is_client() {
                     let age = multiplexer.compute_age(self.now);
                     multiplexer.monitor.record_far_end_age(age);
                 }

@@ -146,6 +146,15 @@ impl Circuit {
         }
     }
 
+    /// Makes this node the far end of a circuit that it has built, after it has answered a client's
+    /// handshake for the next position. The last hop must join the circuit to that client's.
+    ///
+    /// The circuit must have no streams and no unsent message. It then raises
+    /// [`CircuitEvent::StreamRequested`], like an accepted one.
+    pub fn become_far_end(&self, keys: HopKeys) {
+        self.post_command(CircuitCommand::BecomeFarEnd(keys));
+    }
+
     /// Refuses a circuit that was admitted and not accepted.
     pub fn refuse(mut self, reason: RefusalReason) {
         self.is_consumed = true;

@@ -1,5 +1,6 @@
 //! Streams over real sockets and three real data paths.
 
+mod dialling_far_end;
 mod nagle;
 mod network;
 

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
+    sync::oneshot,
 };
 
 pub struct Network {
@@ -33,6 +34,8 @@ pub struct Relay {
     pub outbound_links: Mutex<Vec<Link>>,
     /// A test holds this to delay connections to destinations.
     pub connect_lock: tokio::sync::Mutex<()>,
+    /// Takes the next accepted circuit, which the relay then does not serve.
+    circuit_sender: Mutex<Option<oneshot::Sender<Circuit>>>,
     address: SocketAddr,
     identity: Identity,
     onion_key: OnionKey,
@@ -116,6 +119,7 @@ impl Relay {
             data_path: DataPath::start(settings).unwrap(),
             outbound_links: Mutex::default(),
             connect_lock: Default::default(),
+            circuit_sender: Mutex::default(),
             address: listener.local_addr().unwrap(),
             identity: key.get_identity(),
             onion_key: OnionKey::generate(),
@@ -135,6 +139,16 @@ impl Relay {
         relay
     }
 
+    /// Returns both ends of a new one-hop circuit: that of `builder`, and this relay's.
+    pub async fn accept_circuit_from(&self, builder: &DataPath) -> (Circuit, Circuit) {
+        let (sender, receiver) = oneshot::channel();
+        *self.circuit_sender.lock() = Some(sender);
+        let link = open_link(builder, self.address, self.identity).await;
+        let onion_key = self.onion_key.get_public_key();
+        let circuit = link.build_circuit(self.identity, &onion_key, CircuitPurpose::Normal);
+        (circuit.await.unwrap(), receiver.await.unwrap())
+    }
+
     async fn serve_circuit(self: Arc<Self>, request: CreateRequest, circuit: Circuit) {
         let (keys, reply) = answer_handshake(
             &self.identity,
@@ -145,6 +159,9 @@ impl Relay {
         )
         .unwrap();
         circuit.accept(reply, &keys);
+        if let Some(sender) = self.circuit_sender.lock().take() {
+            return drop(sender.send(circuit));
+        }
         while let Ok(event) = circuit.receive_event().await {
             match event {
                 CircuitEvent::Message(ControlMessage::Extend {
