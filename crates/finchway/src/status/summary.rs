@@ -7,6 +7,7 @@ use finchway_config::{Rate, Size, TimeSpan};
 use finchway_directory::DirectoryStatus;
 use finchway_metrics::Metrics;
 use finchway_relay::{AdmissionStatus, RelayStatus};
+use finchway_transport::window_withdrawal::{WindowPrivilege, WithdrawalStatus};
 
 use super::{
     StatusDetails, StatusReport,
@@ -185,6 +186,11 @@ fn append_relay_rows(rows: &mut Vec<Row>, relay: &RelayStatus) {
     }
     append_directory_rows(rows, &publisher.directory);
     rows.push(create_admission_row(&relay.admission));
+    let withdrawal = relay
+        .window_withdrawal
+        .as_ref()
+        .filter(|_| relay.roles.exit);
+    rows.extend(withdrawal.map(create_withdrawal_row));
     if let Some(quota) = relay.quota {
         let limit = Size(quota.limit_bytes);
         let percent = 100.0 * quota.used_bytes as f64 / quota.limit_bytes.max(1) as f64;
@@ -194,6 +200,20 @@ fn append_relay_rows(rows: &mut Vec<Row>, relay: &RelayStatus) {
         );
         rows.push(Row::new("Monthly quota", text).warn_if(percent >= 100.0));
     }
+}
+
+fn create_withdrawal_row(status: &WithdrawalStatus) -> Row {
+    let count = status.withdrawal_count;
+    let text = match (&status.error, &status.privilege) {
+        (Some(error), _) => {
+            format!("unavailable, so streams that wake together can stall ({error})")
+        }
+        (None, WindowPrivilege::Helper(_)) => format!("by the helper; {count} so far"),
+        (None, WindowPrivilege::OwnCapability) => {
+            format!("with this process's CAP_NET_ADMIN; {count} so far")
+        }
+    };
+    Row::new("Window withdrawal", text).warn_if(status.error.is_some())
 }
 
 fn create_admission_row(admission: &AdmissionStatus) -> Row {

@@ -13,10 +13,11 @@ use std::{
     time::Duration,
 };
 
+use finchway_testnet::up::ManifestEntry;
 use finchway_transport::{
     Socket, SocketOption,
     tcp_info::read_tcp_info,
-    window_withdrawal::{WindowPrivilege, WindowWithdrawer},
+    window_withdrawal::{HELPER_PATH, WindowPrivilege, WindowWithdrawer},
 };
 use rustix::process::Signal;
 use tempfile::TempDir;
@@ -265,6 +266,29 @@ fn helper_without_the_capability_reports_the_kernels_error() {
     let _helper = fixture.start_helper(create_unprivileged_command());
     fixture.wait_for_error("Operation not permitted");
     assert!(!fixture.connect_server().socket.can_withdraw_window());
+}
+
+#[test]
+fn status_shows_whether_an_exit_can_withdraw_windows() {
+    run_in_namespaces(|| {
+        run_script("mount -t tmpfs tmpfs /run");
+        let testnet = Testnet::start_minimal();
+        let exit = testnet.get_node("exit0");
+        let read_status = |node: &ManifestEntry| create_status_command(&node.config).read_text();
+        let wait_for_row = |text: &str| wait_until(text, || read_status(exit).contains(text));
+        wait_for_row("unavailable, so streams that wake together can stall");
+        assert!(!read_status(testnet.get_node("guard0")).contains("Window withdrawal"));
+
+        let listener = OwnedFd::from(UnixListener::bind(HELPER_PATH).unwrap());
+        let helper =
+            BackgroundProcess::spawn(Command::new(FINCHWAY).arg("window-helper").stdin(listener));
+        wait_for_row("by the helper");
+        drop(helper);
+        wait_for_row("unavailable");
+
+        let _exit = restart_under(&[], "relay", exit);
+        wait_for_row("with this process's CAP_NET_ADMIN");
+    });
 }
 
 #[test]
