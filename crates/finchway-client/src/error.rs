@@ -57,6 +57,8 @@ pub enum StreamError {
          NAT router or firewall does not forward its port"
     )]
     EndpointStopped,
+    #[error("the stream's endpoint has stopped")]
+    EndpointShutDown,
     #[error("the node at the endpoint's address does not have the `identity` in `endpoints`")]
     EndpointIdentity,
     #[error("the host name in the endpoint's `address` was not found")]

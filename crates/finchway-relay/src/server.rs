@@ -31,7 +31,7 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::{
     sync::Notify,
-    time::{Instant, interval},
+    time::{Instant, interval, sleep},
 };
 
 use self::{circuit::PendingHandshake, tasks::Tasks, tls_pacer::TlsPacer};
@@ -54,6 +54,9 @@ pub const DEFAULT_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
 
 const STREAM_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The end of the process resets its links, which discards unacknowledged frames. This allows for two
+/// retransmissions of a teardown over a round trip of 100 ms.
+const STOP_REPORT_DURATION: Duration = Duration::from_secs(1);
 
 /// What a relay and an endpoint do differently.
 pub trait Hop: Send + Sync + 'static {
@@ -243,9 +246,19 @@ impl Server {
                     status.circuit_count,
                     status.stream_count,
                 );
-                return;
+                return self.report_stop().await;
             }
             poll_timer.tick().await;
+        }
+    }
+
+    /// A client cannot infer the stop if this node's address falls silent with its process.
+    async fn report_stop(&self) {
+        let deadline = Instant::now() + STOP_REPORT_DURATION;
+        while self.has_streams() && Instant::now() < deadline {
+            // Repeated for the circuits on which clients try to resume in the meantime.
+            self.data_path.report_stop();
+            sleep(DRAIN_POLL_INTERVAL).await;
         }
     }
 }

@@ -37,6 +37,8 @@ pub(crate) enum Request {
     },
     /// Reports the present readiness of the socket with this descriptor, if the worker has it.
     RearmSocket(RawFd),
+    /// Tears down the circuits that end at this node, with the reason `Stopped`.
+    ReportStop,
     Stop,
 }
 

@@ -10,7 +10,9 @@ use crate::route::{MIDDLE_POSITION, Route, Step};
 
 /// Returns what a teardown is evidence against. A hop can implicate only itself or its next link.
 pub fn attribute_teardown(route: &Route, report: Report) -> Option<(Step, Cause)> {
-    use TeardownReason::{ActivationRefused, Finished, MemoryLimit, Neighbor, ProtocolViolation};
+    use TeardownReason::{
+        ActivationRefused, Finished, MemoryLimit, Neighbor, ProtocolViolation, Stopped,
+    };
 
     let Some(position) = report.position.map(usize::from) else {
         // Any other reason is the client's own, and its network may be the cause.
@@ -20,7 +22,7 @@ pub fn attribute_teardown(route: &Route, report: Report) -> Option<(Step, Cause)
     let refusal = match report.reason {
         MemoryLimit => RefusalReason::Memory,
         ActivationRefused => RefusalReason::MaxCircuits,
-        Finished => RefusalReason::ShuttingDown,
+        Finished | Stopped => RefusalReason::ShuttingDown,
         _ => return Some((route.get_step(position + 1), Cause::Teardown)),
     };
     Some((

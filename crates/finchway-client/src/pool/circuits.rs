@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use finchway_protocol::{
     frame::CircuitPurpose,
-    reason::{ExtendFailure, RefusalReason},
+    reason::{ExtendFailure, RefusalReason, TeardownReason},
 };
 use finchway_transport::CircuitHealth;
 
@@ -172,7 +172,18 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
         }
         CircuitEvent::Closed(report) => {
             tables.policy.record_teardown(&route, report, now);
+            // Only the far end itself can seal a report with its position.
+            let has_far_end_stopped = report.reason == TeardownReason::Stopped
+                && report.position.map(usize::from) == Some(route.get_hop_count() - 1);
+            let mut lost_ids = Vec::new();
+            if has_far_end_stopped {
+                lost_ids = fallback::list_attached_streams(tables, path_id, id);
+                lost_ids.extend(&tables.groups[&group_id].streams);
+            }
             remove_failed_circuit(tables, group_id, id, route);
+            for stream_id in lost_ids {
+                streams::handle_far_end_stop(tables, stream_id);
+            }
         }
     }
 }

@@ -141,6 +141,17 @@ pub fn update_stream(tables: &mut Tables, id: StreamId) {
     }
 }
 
+/// Fails the stream if its far end, which has reported its stop, may have had it.
+pub fn handle_far_end_stop(tables: &mut Tables, id: StreamId) {
+    if let Some(stream) = tables.streams.get(&id).filter(|stream| stream.may_resume()) {
+        let error = match stream.destination.is_endpoint() {
+            true => StreamError::EndpointShutDown,
+            false => StreamError::ExitStopped,
+        };
+        finish_stream(tables, id, Err(error));
+    }
+}
+
 /// Keeps a stream that its far end may still have, since the server has to get a reset too.
 fn fail_stream(tables: &mut Tables, id: StreamId, error: StreamError) {
     let now = tables.now;

@@ -176,6 +176,12 @@ impl DataPath {
             .post_to_all_workers(|| Request::Command(Command::AnnounceShutdown));
     }
 
+    /// Tells the client of every circuit that ends here that its streams are lost, by a teardown. Unlike
+    /// a stream's reset, that waits behind no data and for no credit.
+    pub fn report_stop(&self) {
+        self.0.inboxes.post_to_all_workers(|| Request::ReportStop);
+    }
+
     /// Resets all of a client's streams, and returns once their far ends have confirmed that. Until
     /// then the caller keeps the streams attached.
     pub async fn reset_streams(&self) {

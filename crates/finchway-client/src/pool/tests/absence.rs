@@ -7,6 +7,7 @@ use finchway_protocol::{
     frame::CircuitPurpose,
     handshake::OnionPublicKey,
     identity::Identity,
+    onion::Report,
     reason::{ExtendFailure, TeardownReason},
 };
 
@@ -438,6 +439,31 @@ fn reset_link_and_closed_port_reset_no_stream_without_a_closed_monitor_connectio
         simulation.faults.clear();
         simulation.advance_time(5.0);
         assert!(simulation.streams[index].is_open);
+    }
+}
+
+#[test]
+fn only_the_far_ends_own_report_of_a_stop_resets_a_stream() {
+    for (is_endpoint, position, expected_error) in [
+        (false, None, None),
+        (false, Some(1), None),
+        (false, Some(2), Some(StreamError::ExitStopped)),
+        (true, Some(2), None),
+        (true, Some(3), Some(StreamError::EndpointShutDown)),
+    ] {
+        let mut simulation = Simulation::start([2, 3, 2]);
+        let index = match is_endpoint {
+            true => simulation.request_endpoint_stream(),
+            false => simulation.request_stream(0, 443),
+        };
+        simulation.advance_time(5.0);
+        let reason = TeardownReason::Stopped;
+        let circuit_id = simulation.streams[index].circuit_id.unwrap();
+        simulation.close_circuit(circuit_id, Report { position, reason });
+        simulation.advance_time(1.0);
+        let stream = &simulation.streams[index];
+        assert_eq!(stream.result, expected_error.map(Err), "{position:?}");
+        assert!(expected_error.is_some() || stream.is_open);
     }
 }
 
