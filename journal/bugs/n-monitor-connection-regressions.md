@@ -1,4 +1,4 @@
-# Three regressions of the monitor connection, and a TCP proxy's restart (open)
+# Three regressions of the monitor connection, and a TCP proxy's restart
 
 **Found by** an independent model's test of [that fix](n-unprivileged-relay.md).
 
@@ -15,10 +15,26 @@ That probe restores the router's mapping for the FIN's retransmission, or draws 
 
 **Cost.** Two packets per 20 s for each monitor connection.
 
-## Open: a TCP proxy before a far end
+## A TCP proxy before a far end
 
-A proxy that is down for 3 s resets the streams of the running endpoint, as it did with the socket filter. It closes its connections and its port, exactly as a killed endpoint does, so the relay cannot tell the two apart.
-The acceptor would have to know that it is behind a proxy, and a changed source address or port does not show that, since NAT changes them too. We built no attempt.
-By reading, a proxy's idle timeout also still counts if it falls between the start of a firewall's resets and the next probe: about 0.5 s on a link with circuits, and 20 s without.
+A proxy that was down for 3 s reset the streams of the running endpoint, as it had with the socket filter. It closes its connections and its port, exactly as a killed endpoint does.
+We first left that open, reasoning that a changed source address or port does not show a proxy, since NAT changes them too.
 
-`session_survives_a_restart_of_the_tcp_proxy_before_its_endpoint` is expected to fail.
+That reasoning demanded too much. The two errors are not alike: taking a proxy for a direct path loses sessions, and the reverse only delays a reset. And the port alone separates most cases.
+A port forwarding keeps the source, and Linux's masquerading and one-to-one NAT keep its port. A proxy keeps it once in about 14,000 connections.
+
+**Fix.** The acceptor answers the preamble with the source port that it sees. If that is not the relay's own, the relay closes the monitor connection and reports no stop for that link.
+This also ends the case of a proxy's idle timeout just as a firewall starts to reject.
+
+| Rejected on paper | Why |
+|---|---|
+| A key `behind_proxy` | The default would still lose sessions |
+| A byte of urgent data, which NAT passes and a proxy drops | Some firewalls clear or drop it, and it marks the connection for every observer |
+| Comparing TCP timestamps | It needs `TCP_SAVE_SYN` and a parser, and older kernels derive the offset from the addresses alone, so a local proxy can have the same |
+| A second connection that the kernel resets at a kill, since a proxy ends both alike | A third descriptor per link, and an idle timeout beside a rejecting firewall still gives a FIN and a reset |
+| Data that only a dying process sends | Linux flushes a corked socket after 200 ms |
+
+**Test.** `session_survives_a_restart_of_the_tcp_proxy_before_its_endpoint` was the expected failure, and is now an ordinary test.
+
+**Cost.** Six bytes per monitor connection. A kill behind a NAT router that changes source ports, or together with its proxy, gives the [late reset](n-exit-address-taken.md).
+A [graceful stop](n-graceful-stop-sends-no-reset.md) no longer depends on this evidence. A transparent proxy that keeps the source port still passes for a direct path.

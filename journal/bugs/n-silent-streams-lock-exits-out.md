@@ -29,8 +29,8 @@ These still held the address's 128 connections for 3 to 5 minutes. A listener ca
 
 **Cost.** A table entry per stream. Whoever tunnels Finchway links through Finchway can lose them to a reset, and reaches no authority.
 
-**Open.** Connections that request a circuit, or go to a relay, still count if the refused relay cannot find them: those of another exit or user at its address, or streams to a second port or address of the node.
-In the first case the abused exit itself still connects. `links_of_another_process_at_an_exits_address_do_not_block_its_link` is the expected failure.
+**Left open at first.** Connections that request a circuit, or go to a relay, still count if the refused relay cannot find them: those of another exit or user at its address, or streams to a second port or address of the node.
+In the first case the abused exit itself still connects. `links_of_another_process_at_an_exits_address_do_not_block_its_link` was the expected failure.
 A limit per local address would fix the second case, but would be no limit on a host that answers for a whole prefix.
 
 ## Endpoints with a list of clients: fixed
@@ -59,7 +59,22 @@ The name now carries the identity, so such a relay, and a fifth link, get `peer_
 **Cost.** An observer of a link learns which relay has opened it, also among several at one address. 47 bytes per handshake, and up to 128 more descriptors per address for unfinished handshakes. A silent connection beyond the limit gets its refusal after 0.5 s.
 The name proves nothing. By calculation, a flood of over 256 stalled handshakes a second still competes with the relay's, as it does within the limit.
 
-## Endpoints that admit everyone: no fix in this design
+## Endpoints that admit everyone: fixed
 
-An endpoint has no relay list, and so no key by which to recognize an exit. A program at the exit's address can send the same bytes as the exit, including circuits and heartbeats.
-Any rule that refuses or evicts among them can therefore hit the exit, and without one, a single address takes the endpoint's descriptors. A fix needs endpoints that follow the directory, which we did not build.
+An endpoint has no relay list, and a program at the exit's address can send the same bytes as the exit. From that we first concluded that only endpoints which follow the directory could tell them apart.
+But the bytes are not all: a stream cannot choose its source port.
+
+**Fix.** An exit that gets `peer_share` connects once more, from a port between 600 and 1023, or without `CAP_NET_BIND_SERVICE` between 16384 and 32767. Beyond an address's limit, an endpoint admits 16 connections from each range.
+So no stream of any exit, to any port or address of the endpoint, takes that room. Neither does a program without privileges beside a packaged exit.
+
+| Rejected on paper | Why |
+|---|---|
+| Evict the address's link with the fewest streams | Whoever can only block a new link today could then close an established one |
+| Let an address have more while descriptors are free | It raises 128 to thousands, which streams also reach |
+| Always connect from a low port | Some firewalls drop those, which would break ordinary links |
+| Endpoints that follow the directory | They would need a network file and contact authorities, and an exit's link must stay anonymous, since the address may forward to a relay |
+
+**Tests.** The expected failure is now an ordinary test. The two tests of the older rules now put a TCP proxy before the endpoint, because the low port would let them pass without those rules.
+
+**Cost.** One more TCP handshake and ClientHello after such a refusal, and 32 more descriptors per address.
+Where NAT or a proxy changes the port, only the older rules apply. A program on the exit's host that may bind the same ports can still fill them, as it can fill the exit's line.

@@ -39,6 +39,9 @@ const RECOMMENDED_DESCRIPTOR_LIMIT: usize = 16_384;
 /// A client needs one; the rest is for clients behind one NAT and relays on one host.
 const MAX_CONNECTIONS_PER_ADDRESS: usize = 128;
 
+/// An exit needs one; the rest is for several exits at one address, and for links that they have lost.
+const MAX_LOW_PORT_CONNECTIONS: usize = 16;
+
 /// Beyond its address's limit. A relay needs one, and its earlier links may not have timed out yet.
 const MAX_RESERVED_LINKS_PER_RELAY: usize = 4;
 
@@ -433,6 +436,7 @@ impl Admission {
         let (resources, holder) = (self.get_resources(), self.get_holder(address));
         let max_count = match address {
             Holder::Relay(_) => MAX_RESERVED_LINKS_PER_RELAY,
+            Holder::LowPorts(..) => MAX_LOW_PORT_CONNECTIONS,
             _ => MAX_CONNECTIONS_PER_ADDRESS,
         };
         let acquire_from = |pool: &Pool, (capacity, reason)| {

@@ -17,6 +17,7 @@ mod error;
 mod position;
 mod relay;
 mod server;
+mod source_port;
 mod throttle;
 
 pub use crate::{

@@ -3,6 +3,9 @@
 //! The link itself cannot show that: a killed process resets it, and so does a firewall or another
 //! host at the peer's address. The acceptor of a monitor connection has no unread input, so its
 //! kernel sends a FIN, which neither of those does.
+//!
+//! A TCP proxy before the acceptor sends the same FIN when only the proxy ends. So the acceptor answers
+//! with the source port that it sees, which a proxy changes and most NAT routers keep.
 
 use std::{io, time::Duration};
 
@@ -14,6 +17,8 @@ use tokio::{
 
 /// All that the initiator sends. No TLS record starts with its first byte.
 const PREAMBLE: [u8; 4] = [0, 0, 0, 3];
+/// The acceptor sends the preamble and the initiator's port, and nothing else.
+const ANSWER_BYTES: usize = PREAMBLE.len() + size_of::<u16>();
 
 /// Probes keep the NAT mapping of an idle connection, and find a peer that has rebooted.
 pub const KEEPALIVE_IDLE_TIME: Duration = Duration::from_mins(2);
@@ -22,16 +27,27 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(20);
 /// The lowest `TCP_KEEPIDLE`. A connection that has been idle for longer sends a probe at once.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Makes `socket` a monitor connection. Returns `Ok` at the peer's FIN, and fails on a reset, a
-/// timeout or a refusal.
+/// Makes `socket` a monitor connection. Returns false if it may end at a TCP proxy, whose FIN says
+/// nothing about the peer's process.
+pub async fn start_monitoring(socket: &mut TcpStream) -> io::Result<bool> {
+    socket.write_all(&PREAMBLE).await?;
+    let mut answer = [0; ANSWER_BYTES];
+    socket.read_exact(&mut answer).await?;
+    match answer.split_first_chunk() {
+        Some((&PREAMBLE, port)) => Ok(port == socket.local_addr()?.port().to_be_bytes()),
+        // A refusal.
+        _ => Err(io::ErrorKind::InvalidData.into()),
+    }
+}
+
+/// Returns `Ok` at the peer's FIN on a monitor connection, and fails on a reset or a timeout.
 ///
 /// A probe follows `link_closure`. It restores a lost NAT mapping for the FIN's retransmission. And
-/// a firewall answers it with a reset, so that the FIN of a TCP proxy's idle timeout is not read.
+/// a firewall answers it with a reset, so that the FIN of a middlebox's idle timeout is not read.
 pub async fn wait_for_peer_exit(
     mut socket: TcpStream,
     link_closure: impl Future,
 ) -> io::Result<()> {
-    socket.write_all(&PREAMBLE).await?;
     tokio::select! {
         biased;
         result = wait_for_fin(&mut socket, PROBE_INTERVAL) => result,
@@ -39,10 +55,15 @@ pub async fn wait_for_peer_exit(
     }
 }
 
-/// Consumes the preamble of a monitor connection, if that is the input of `socket`.
-pub fn read_preamble(socket: &TcpStream) -> bool {
+/// Consumes and answers the preamble of a monitor connection, if that is the input of `socket`.
+pub fn answer_preamble(socket: &TcpStream) -> bool {
     let mut input = [0; PREAMBLE.len()];
-    socket.try_read(&mut input).ok() == Some(PREAMBLE.len()) && input == PREAMBLE
+    socket.try_read(&mut input).ok() == Some(PREAMBLE.len())
+        && input == PREAMBLE
+        && socket.peer_addr().is_ok_and(|address| {
+            let answer = [&PREAMBLE[..], &address.port().to_be_bytes()].concat();
+            SockRef::from(socket).send(&answer).is_ok()
+        })
 }
 
 /// Keeps an accepted monitor connection open until its peer closes it or `eviction` completes.
@@ -80,11 +101,15 @@ mod tests {
     /// Returns the acceptor's socket and the initiator's task.
     async fn accept_monitor_connection() -> (TcpStream, JoinHandle<io::Result<()>>) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let initiator = TcpStream::connect(listener.local_addr().unwrap()).await;
-        let task = tokio::spawn(wait_for_peer_exit(initiator.unwrap(), pending::<()>()));
+        let address = listener.local_addr().unwrap();
+        let mut initiator = TcpStream::connect(address).await.unwrap();
+        let task = tokio::spawn(async move {
+            assert!(start_monitoring(&mut initiator).await?);
+            wait_for_peer_exit(initiator, pending::<()>()).await
+        });
         let (socket, _) = listener.accept().await.unwrap();
         wait_for_client_hello(&socket).await.unwrap_err();
-        assert!(read_preamble(&socket));
+        assert!(answer_preamble(&socket));
         (socket, task)
     }
 

@@ -14,6 +14,8 @@ use finchway_transport::Reservation;
 use ipnet::IpNet;
 use parking_lot::Mutex;
 
+use crate::source_port::LowPortClass;
+
 /// A holder may have this multiple of the units that stay free, so alone it gets 7/8 of a pool.
 ///
 /// The rule needs no count of competitors and never takes a unit back; see `journal/admission.md`.
@@ -29,6 +31,8 @@ pub enum Holder {
     RelayHandshakes(IpNet),
     /// The links that such handshakes have opened, by the first half of the relay's identity.
     Relay([u8; 16]),
+    /// An endpoint's connections beyond a network's limit, from the ports that refused exits use.
+    LowPorts(IpNet, LowPortClass),
     /// One connection or circuit.
     Unique(u64),
 }
@@ -50,6 +54,17 @@ impl Holder {
         match self {
             Self::Network(network) => Self::RelayHandshakes(network),
             holder => holder,
+        }
+    }
+
+    /// Returns the holder of this network's connection from `source_port` beyond its limit, if any.
+    pub fn to_low_ports(self, source_port: u16) -> Option<Self> {
+        match self {
+            Self::Network(network) => Some(Self::LowPorts(
+                network,
+                LowPortClass::from_port(source_port)?,
+            )),
+            _ => None,
         }
     }
 

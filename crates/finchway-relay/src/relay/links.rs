@@ -1,25 +1,25 @@
 //! Opens and accepts a relay's links.
 
 use std::{
+    future::pending,
     io::{self, ErrorKind},
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use finchway_protocol::{
     identity::Identity,
-    reason::{ExtendFailure, TeardownReason},
+    reason::{ExtendFailure, RefusalReason, TeardownReason},
 };
 use finchway_transport::{
     Link,
     connection_refusal::ConnectionRefusal,
-    monitor_connection::wait_for_peer_exit,
+    monitor_connection::{start_monitoring, wait_for_peer_exit},
     tcp_socket::connect_node,
     tls::{Connector, SECOND_HANDSHAKE_DELAY, Service, TlsStream},
 };
 use tokio::{
-    net::TcpStream,
     sync::{Mutex, SetOnce},
     time::{sleep, timeout},
 };
@@ -32,11 +32,13 @@ use super::{
 use crate::{
     admission::{Holder, LinkLeases},
     server::{Peer, add_link, charge_outgoing_handshake, lacks_route},
+    source_port::connect_from_low_port,
 };
 
 /// Covers the TCP and TLS handshakes with two lost SYNs.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// For the TCP handshakes at a relay's other addresses after its recorded stop. Covers one lost SYN.
+/// For a TCP handshake when another one has already given a result: at a relay's other addresses after
+/// its recorded stop, or from another port after a refusal. Covers one lost SYN.
 const ALTERNATIVE_CONNECT_TIMEOUT: Duration = Duration::from_millis(1300);
 /// A killed process's listener may close after its links.
 const PORT_CHECK_DELAY: Duration = Duration::from_millis(200);
@@ -119,19 +121,15 @@ impl RelayState {
     ) -> Result<(Link, SocketAddr), ExtendFailure> {
         self.server.check_descriptors();
         let admission = &self.server.admission;
-        let (identity, connector, descriptor) = match next_hop {
+        let (identity, descriptor) = match next_hop {
             NextHop::Relay(identity) => (
                 identity,
-                &self.connector,
                 admission
                     .admit_outgoing_link()
                     .ok_or(ExtendFailure::Unreachable),
             ),
-            // Anonymous, because `address` may forward to a relay, which would adopt an
-            // authenticated link and send other clients' circuits through the forwarder.
             NextHop::Endpoint(identity, _) => (
                 identity,
-                &Connector::new(None),
                 admission
                     .admit_destination(circuit)
                     .map_err(ExtendFailure::ExitFull),
@@ -142,12 +140,7 @@ impl RelayState {
         let connect = async {
             match next_hop {
                 NextHop::Relay(_) => self.connect_relay(identity, address).await,
-                NextHop::Endpoint(..) => {
-                    let socket = self.connect_socket(next_hop, address).await?;
-                    connector
-                        .connect_over(socket, identity, Service::Link)
-                        .await
-                }
+                NextHop::Endpoint(..) => self.connect_endpoint(identity, address).await,
             }
         };
         let stream = timeout(CONNECT_TIMEOUT, connect)
@@ -168,21 +161,37 @@ impl RelayState {
         Ok((link.map_err(|_| ExtendFailure::Unreachable)?, address))
     }
 
-    async fn connect_socket(
+    fn select_source(&self, next_hop: NextHop, address: SocketAddr) -> Option<IpAddr> {
+        match next_hop {
+            NextHop::Relay(_) => None,
+            NextHop::Endpoint(..) => self.exit.read().as_ref()?.select_source(address.ip()),
+        }
+    }
+
+    async fn connect_endpoint(
         &self,
-        next_hop: NextHop,
+        identity: Identity,
         address: SocketAddr,
-    ) -> io::Result<TcpStream> {
-        let exit = self
-            .exit
-            .read()
-            .clone()
-            .filter(|_| matches!(next_hop, NextHop::Endpoint(..)));
-        connect_node(
-            address,
-            exit.and_then(|exit| exit.select_source(address.ip())),
-        )
-        .await
+    ) -> io::Result<TlsStream> {
+        let source = self.select_source(NextHop::Endpoint(identity, address), address);
+        // Anonymous, because `address` may forward to a relay, which would adopt an
+        // authenticated link and send other clients' circuits through the forwarder.
+        let connector = Connector::new(None);
+        let connect_tls = |socket| connector.connect_over(socket, identity, Service::Link);
+        let error = match connect_tls(connect_node(address, source).await?).await {
+            Err(error) if get_refusal(&error) == Some(RefusalReason::PeerShare) => error,
+            result => return result,
+        };
+        charge_outgoing_handshake(self.server.data_path.get_uplink());
+        let connect = timeout(
+            ALTERNATIVE_CONNECT_TIMEOUT,
+            connect_from_low_port(address, source),
+        );
+        match connect.await {
+            Ok(Ok(socket)) => connect_tls(socket).await,
+            // A firewall may block such ports, which says nothing about the endpoint.
+            _ => Err(error),
+        }
     }
 
     /// Also tries the relay's other listed addresses. Clients take a closed port or another identity as
@@ -226,7 +235,7 @@ impl RelayState {
             })?;
             let _tls_guard = timeout(SECOND_HANDSHAKE_DELAY, tls_lock.lock()).await;
             match (self.connector.connect_over(socket, identity, Service::Link)).await {
-                Err(error) if !is_refusal(&error) => Err(error),
+                Err(error) if get_refusal(&error).is_none() => Err(error),
                 // A refusal is the relay's own answer, and ends the race too.
                 result => Ok(result),
             }
@@ -306,23 +315,30 @@ impl RelayState {
         }
     }
 
-    /// Returns when one monitor connection has ended.
+    /// Returns when one monitor connection has ended, unless another would be of no use.
     async fn detect_stop(&self, next_hop: NextHop, address: SocketAddr, link: &Link) -> Option<()> {
-        let _descriptor = self.server.admission.admit_monitor_connection()?;
-        let connect = || timeout(CONNECT_TIMEOUT, self.connect_socket(next_hop, address));
-        let socket = connect().await.ok()?.ok()?;
+        let descriptor = self.server.admission.admit_monitor_connection()?;
+        let source = self.select_source(next_hop, address);
+        let connect = || timeout(CONNECT_TIMEOUT, connect_node(address, source));
+        let mut socket = connect().await.ok()?.ok()?;
+        let answer = timeout(CONNECT_TIMEOUT, start_monitoring(&mut socket)).await;
+        if !answer.ok()?.ok()? {
+            tracing::debug!("a far end may be behind a TCP proxy, so its stop cannot be detected");
+            drop((socket, descriptor));
+            return pending().await;
+        }
         wait_for_peer_exit(socket, link.wait_closed()).await.ok()?;
         (self.stop_history).record_stop(next_hop, address, Instant::now());
         sleep(PORT_CHECK_DELAY).await;
-        // A TCP proxy before a running node closes idle connections too, but its port stays open.
+        // A transparent proxy before a running node closes idle connections too, but its port stays open.
         connect().await.ok()?.ok()?;
         self.stop_history.remove_stop(next_hop);
         Some(())
     }
 }
 
-fn is_refusal(error: &io::Error) -> bool {
-    (error.get_ref()).is_some_and(|cause| cause.is::<ConnectionRefusal>())
+fn get_refusal(error: &io::Error) -> Option<RefusalReason> {
+    Some(error.get_ref()?.downcast_ref::<ConnectionRefusal>()?.0)
 }
 
 fn classify_connect_error(error: io::Error) -> ExtendFailure {

@@ -16,7 +16,7 @@ use finchway_transport::{
     connection_refusal::refuse_connection,
     connection_slots::ConnectionSlots,
     listener::{accept_connection, bind_listener},
-    monitor_connection::{hold_connection, read_preamble},
+    monitor_connection::{answer_preamble, hold_connection},
     pending_handshakes::{PendingHandshake, PendingHandshakes, wait_for_client_hello},
     tls::{Accepted, Acceptor, Service, is_protocol_offered, parse_relay_name},
 };
@@ -110,11 +110,21 @@ async fn accept_connections<H: Hop>(
         charge_incoming_connection(server.data_path.get_uplink());
         server.check_descriptors();
         let address = Holder::from_address(peer_address.ip());
-        let admission = admit_or_evict(&*hop, &handshakes, address).await;
+        let (mut holder, mut admission) =
+            (address, admit_or_evict(&*hop, &handshakes, address).await);
+        if !H::HAS_RELAY_LIST
+            && matches!(admission, Err(RefusalReason::PeerShare))
+            && let Some(low_ports) = address.to_low_ports(peer_address.port())
+        {
+            (holder, admission) = (
+                low_ports,
+                admit_or_evict(&*hop, &handshakes, low_ports).await,
+            );
+        }
         let handshaker = handshaker.clone();
         let mut reason = match admission {
             Ok(leases) => {
-                let handshake = handshakes.add_handshake(address);
+                let handshake = handshakes.add_handshake(holder);
                 server.tasks.spawn_handshake(handshaker.serve_admitted(
                     hop.clone(),
                     socket,
@@ -218,7 +228,7 @@ impl Handshaker {
         let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
         match timeout_at(deadline, handshake.receive_client_hello(&socket)).await {
             Ok(Some(Ok(()))) => {}
-            Ok(Some(Err(_))) if read_preamble(&socket) => {
+            Ok(Some(Err(_))) if answer_preamble(&socket) => {
                 hold_connection(socket, handshake.run_until_evicted(pending::<()>())).await;
                 return drop(leases);
             }

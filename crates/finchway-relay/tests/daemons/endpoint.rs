@@ -15,18 +15,21 @@ use finchway_storage::DataDirectory;
 use finchway_transport::{
     Circuit, StreamEvent,
     frame_stream::FrameStream,
+    listener::bind_listener,
     tcp_socket::connect_node,
-    tls::{Connector, Service},
+    tls::{Connector, Service, TlsStream},
 };
 use futures_util::future::select_all;
 use prometheus_client::registry::Registry;
 use tokio::{
+    io::copy_bidirectional,
     net::{TcpSocket, TcpStream},
     time::{sleep, timeout},
 };
 
 use crate::support::{
-    Network, TestStream, extend_circuit, get_failure, reserve_address, run_with_timeout, wait_until,
+    LOOPBACK, Network, TestStream, extend_circuit, get_failure, reserve_address, run_with_timeout,
+    wait_until,
 };
 
 struct Fixture {
@@ -86,6 +89,22 @@ impl Fixture {
             record,
             client_key,
         }
+    }
+
+    /// Makes exits reach the endpoint through a TCP proxy, which hides their source ports.
+    fn add_proxy(mut self) -> Self {
+        let listener = bind_listener(LOOPBACK).unwrap();
+        self.record.addresses = vec![listener.local_addr().unwrap()];
+        let address = self.settings.listen[0];
+        tokio::spawn(async move {
+            while let Ok((mut incoming, _)) = listener.accept().await {
+                tokio::spawn(async move {
+                    let mut outgoing = TcpStream::connect(address).await?;
+                    copy_bidirectional(&mut incoming, &mut outgoing).await
+                });
+            }
+        });
+        self
     }
 
     /// Returns a circuit to the endpoint, and the unsent message that authenticates `key` on it.
@@ -459,7 +478,7 @@ async fn idle_tls_connections_from_an_exits_address_do_not_block_its_link() {
 
 #[tokio::test]
 async fn streams_that_act_as_links_do_not_block_their_exits_link() {
-    let fixture = Fixture::start_public().await;
+    let fixture = Fixture::start_public().await.add_proxy();
     let (network, record) = (&fixture.network, &fixture.record);
     let (stream_circuit, mut other_stream) = network.open_echo_stream().await;
     let open_stream = || {
@@ -494,16 +513,43 @@ async fn streams_that_act_as_links_do_not_block_their_exits_link() {
     other_stream.check_echo(5000).await;
 }
 
-/// Known issue: the endpoint's limit counts these connections, and the exit does not own them.
 #[tokio::test]
-#[should_panic(expected = "the exit's address is locked out")]
 async fn links_of_another_process_at_an_exits_address_do_not_block_its_link() {
     assert_extends_beside_other_links(Fixture::start_public().await).await;
 }
 
 #[tokio::test]
+async fn low_source_ports_have_a_limit_of_their_own() {
+    let fixture = Fixture::start_public().await;
+    let (address, identity) = (fixture.settings.listen[0], fixture.record.identity);
+    let mut low_ports = 20_000..30_000;
+    let mut connect_from_low_port = async || {
+        let socket = TcpSocket::new_v4().unwrap();
+        let bind_port = |port| socket.bind(([127, 0, 0, 1], port).into()).ok();
+        low_ports.find_map(bind_port).unwrap();
+        socket.connect(address).await.unwrap()
+    };
+    let get_connection_count = || fixture.endpoint.get_status().admission.descriptor_count;
+    let mut links = Vec::new();
+    // A new link evicts the previous one if that has only just created its circuit.
+    let message = loop {
+        assert!(get_connection_count() <= 128 + 16);
+        let socket = connect_from_low_port().await;
+        match Connector::new(None)
+            .connect_over(socket, identity, Service::Link)
+            .await
+        {
+            Ok(stream) => links.push(request_circuit_over(stream, &fixture.record).await),
+            Err(error) => break error.to_string(),
+        }
+    };
+    assert_eq!(get_connection_count(), 128 + 16);
+    assert!(message.contains("peer_share"), "{message}");
+}
+
+#[tokio::test]
 async fn unauthorized_links_at_an_exits_address_do_not_block_its_link() {
-    assert_extends_beside_other_links(Fixture::start_with(false).await).await;
+    assert_extends_beside_other_links(Fixture::start_with(false).await.add_proxy()).await;
 }
 
 #[tokio::test]
@@ -555,7 +601,11 @@ async fn assert_extends_beside_other_links(fixture: Fixture) {
 async fn request_circuit(socket: TcpStream, endpoint: &RelayRecord) -> FrameStream {
     let connector = Connector::new(None);
     let tls = connector.connect_over(socket, endpoint.identity, Service::Link);
-    let mut link = FrameStream::new(tls.await.unwrap());
+    request_circuit_over(tls.await.unwrap(), endpoint).await
+}
+
+async fn request_circuit_over(stream: TlsStream, endpoint: &RelayRecord) -> FrameStream {
+    let mut link = FrameStream::new(stream);
     let (_, handshake) = Initiator::start(&endpoint.identity, &endpoint.onion_key, 3).unwrap();
     link.queue_frame(&Frame::Create {
         circuit_id: CircuitId(1),

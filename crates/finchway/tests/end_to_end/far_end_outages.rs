@@ -225,25 +225,61 @@ fn session_survives_the_idle_timeout_of_a_tcp_proxy_behind_a_rejecting_firewall(
     });
 }
 
-/// A known issue. See `journal/bugs/n-monitor-connection-regressions.md`.
 #[test]
-#[ignore = "slow: run by .ci/run"]
 fn session_survives_a_restart_of_the_tcp_proxy_before_its_endpoint() {
     run_in_namespaces(|| {
-        let has_survived = survives_fault_of_tcp_proxy(|testnet, port, close_connections| {
-            reject_with_resets(&format!("tcp dport {port} tcp flags syn"));
-            close_connections();
-            // A busy host may need longer for the reset.
-            let deadline = Instant::now() + TIMEOUT / 3;
-            while Instant::now() < deadline && testnet.fetch_client_status().latest_error.is_none()
-            {
-                thread::sleep(Duration::from_millis(100));
+        assert!(survives_fault_of_tcp_proxy(
+            |testnet, port, close_connections| {
+                reject_with_resets(&format!("tcp dport {port} tcp flags syn"));
+                close_connections();
+                wait_for_teardown(testnet);
             }
-        });
-        // `should_panic` cannot mark a test that runs in a child process.
-        let result = std::panic::catch_unwind(|| assert!(has_survived, "the session was reset"));
-        result.expect_err("the known bug is gone; make this an ordinary test");
+        ));
     });
+}
+
+/// Sends SIGTERM to a far end with an idle stream and a blocked download. Its address answers no new
+/// connection, as when a container's network is removed with its process.
+fn assert_graceful_stop_resets_streams(name: &str, expected_error: &str) {
+    let (server, connections) = start_accepting_server();
+    let testnet = Testnet::start_with_endpoint(server);
+    let (far_end, destination) = match name {
+        "endpoint" => (&testnet.manifest.endpoints[0], "service.finch:1".to_owned()),
+        _ => (testnet.get_node("exit0"), server.to_string()),
+    };
+    reload_config(far_end, "shutdown_timeout = '1 s'", 0);
+    let [(idle_stream, idle_server), (download, mut sender)] = [(); 2].map(|()| {
+        let stream = testnet.open_stream(&destination);
+        (stream, connections.recv().unwrap())
+    });
+    thread::spawn(move || while sender.write_all(&PAYLOAD).is_ok() {});
+    let port = far_end.address.unwrap().port();
+    run_script(&format!(
+        "nft 'table ip fault {{ chain input {{ type filter hook input priority 0; \
+         tcp dport {port} tcp flags syn drop; }}; }}'"
+    ));
+    send_signal(far_end.pid, Signal::TERM);
+    assert_is_reset(&idle_stream);
+    assert_is_reset(&idle_server);
+    let (bytes, end) = read_until_end(download);
+    assert!(
+        bytes
+            .chunks(PAYLOAD.len())
+            .all(|chunk| PAYLOAD.starts_with(chunk))
+    );
+    assert_eq!(end, Err(ErrorKind::ConnectionReset));
+    let error = testnet.fetch_client_status().latest_error.unwrap();
+    assert_contains(&error.message, expected_error);
+}
+
+#[test]
+fn exit_that_stops_gracefully_resets_its_streams_although_its_address_falls_silent() {
+    run_in_namespaces(|| assert_graceful_stop_resets_streams("exit", "exit has stopped"));
+}
+
+#[test]
+fn endpoint_that_stops_gracefully_resets_its_streams_although_its_address_falls_silent() {
+    run_in_namespaces(|| assert_graceful_stop_resets_streams("endpoint", "endpoint has stopped"));
 }
 
 fn remove_exit_role(exit: &ManifestEntry, middle: &ManifestEntry) {

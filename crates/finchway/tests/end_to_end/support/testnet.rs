@@ -195,7 +195,7 @@ pub fn kill_node(node: &ManifestEntry) {
     wait_until("the node exits", || !super::is_running(node.pid));
 }
 
-/// Kills `far_end` once it has read the preamble of a monitor connection whose initiator is still there.
+/// Kills `far_end` once it has answered the preamble of a monitor connection whose initiator is still there.
 /// An earlier kill is a known issue. See `journal/bugs/n-kill-before-monitor-connection.md`.
 pub fn kill_monitored_node(far_end: &ManifestEntry) {
     let owner = format!("pid={},", far_end.pid);
@@ -212,6 +212,7 @@ pub fn kill_monitored_node(far_end: &ManifestEntry) {
         rows.iter().any(|row| {
             row[0] == "0"
                 && row.contains(&"bytes_received:4")
+                && row.contains(&"bytes_sent:6")
                 && row.iter().any(|column| column.contains(&owner))
                 && rows
                     .iter()
