@@ -17,12 +17,16 @@ use crate::table::{Table, format_distribution, format_number};
 const SHAPED_DESCRIPTION: &str = "\
 40 chat streams and 20 downloads cross the same three relays, each on its own onion circuit.
 Every relay has a line of 30 Mbit/s each way with 100 ms FIFOs, and is not told that rate.
-The round trip of the bare path is 75 ms. Each scheduler takes about 20 s.";
+Each scheduler takes about 20 s.";
 
 const SHAPED_LEGEND: &str = "\
 fifo   a baseline: writes until the socket is full
 kist   a baseline: limits each socket by its congestion window, as Tor does
 paced  Finchway's own: also paces all sockets together, just under the line's estimated rates";
+
+const TABLE_LEGEND: &str = "\
+Excess is a chat's round trip under load minus its own idle median.
+The bare path is plain TCP through the same hosts.";
 
 const LOOPBACK_DESCRIPTION: &str = "\
 User namespaces or iproute2 are unavailable, so there is no shaped network to compare schedulers on.
@@ -121,19 +125,22 @@ fn compare_schedulers(
                 SchedulerKind::Paced => format!("{scheduler} (Finchway)"),
                 _ => format!("{scheduler} (baseline)"),
             },
-            format_distribution(&latency.idle_ms),
-            format_distribution(&latency.loaded_ms),
-            format_number(latency.added_p99_ms),
+            format_number(latency.excess_p99_ms),
+            format_number(latency.bare_ms.p50),
+            format_number(latency.idle_ms.p50),
+            format_distribution(&latency.scheduled_ms),
             format_number(report.bulk["download"].goodput_mbit_per_second),
         ]);
     }
     let header = [
         "Scheduler",
-        "Idle p50 / p99, ms",
-        "Loaded p50 / p99, ms",
-        "Added p99, ms",
+        "Excess p99, ms",
+        "Bare p50",
+        "Idle p50",
+        "Loaded p50 / p99",
         "Bulk, Mbit/s",
     ];
-    write!(io::stdout(), "\n{}", Table::new(header, rows))?;
+    let table = Table::new(header, rows);
+    writeln!(io::stdout(), "\n{table}{TABLE_LEGEND}")?;
     Ok(exit_code)
 }

@@ -61,6 +61,8 @@ pub struct WorkloadRecords {
     pub resets: Vec<Reset>,
     pub gaps: Vec<Gap>,
     pub connections: Vec<ProxyConnection>,
+    /// When an attempt to open a stream failed, also if it was repeated.
+    pub failed_open_times: Vec<Duration>,
 }
 
 /// A period in which the receiver of a bulk flow got no byte.

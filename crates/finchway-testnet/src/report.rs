@@ -10,6 +10,7 @@ mod latency;
 mod network;
 mod plot;
 mod queue;
+mod recovery;
 mod resource;
 mod table;
 mod target;

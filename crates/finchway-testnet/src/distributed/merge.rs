@@ -113,6 +113,7 @@ fn add_workload(total: &mut WorkloadRecords, addend: WorkloadRecords) {
         resets,
         gaps,
         connections,
+        failed_open_times,
     } = addend;
     total.exchanges.extend(exchanges);
     total.transfers.extend(transfers);
@@ -129,6 +130,7 @@ fn add_workload(total: &mut WorkloadRecords, addend: WorkloadRecords) {
     total.resets.extend(resets);
     total.gaps.extend(gaps);
     total.connections.extend(connections);
+    total.failed_open_times.extend(failed_open_times);
 }
 
 #[cfg(test)]

@@ -102,6 +102,10 @@ impl Flow {
     pub async fn connect(&self, circuit_index: usize) -> Result<Stream> {
         loop {
             let result = self.connect_once(circuit_index).await;
+            if result.is_err() {
+                let now = self.recorder.clock.now();
+                self.recorder.records.lock().failed_open_times.push(now);
+            }
             let socks_error = result.as_ref().err().and_then(|error| error.downcast_ref());
             let is_refused = matches!(
                 socks_error,

@@ -7,9 +7,10 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::check::MAX_ADDED_LATENCY_MS;
-use super::latency::{LatencyReport, get_completion_ms, select_exchanges};
+use super::latency::LatencyReport;
 use super::queue::{compute_utilization, select_samples};
-use crate::records::{LinkSample, Records, WorkloadRecords};
+use super::recovery::{RecoveryReport, measure_latency_recovery};
+use crate::records::{LinkSample, Records};
 use crate::scenario::{Scenario, WorkloadKind};
 use crate::timeline::Timeline;
 
@@ -22,6 +23,8 @@ const UTILIZATION_WINDOW_LENGTH: usize = 6;
 pub struct ChangeReport {
     pub at_seconds: f64,
     pub node: String,
+    #[serde(flatten)]
+    pub recovery: RecoveryReport,
     /// The shortest prefix of the period without which the added p99 is at most 50 ms.
     pub latency_recovery_seconds: f64,
     /// When the uplink of the first changed node has been 90% used for half a second.
@@ -56,6 +59,7 @@ pub fn summarize_changes(
         ChangeReport {
             at_seconds: change.at.as_duration().as_secs_f64(),
             node: change.node.clone(),
+            recovery: RecoveryReport::new(scenario, records, &period),
             latency_recovery_seconds: latency_recoveries.fold(f64::NAN, f64::max),
             utilization_recovery_seconds: queues.map_or(f64::NAN, |queues| {
                 measure_utilization_recovery(&queues.uplink, &period)
@@ -63,25 +67,6 @@ pub fn summarize_changes(
         }
     });
     reports.collect()
-}
-
-/// Scans backward from the end of `period` until over 1% of the exchanges exceed `limit_ms`.
-fn measure_latency_recovery(
-    records: &WorkloadRecords,
-    limit_ms: f64,
-    period: &Range<Duration>,
-) -> f64 {
-    let tolerated_count = select_exchanges(records, period).count() / 100;
-    let slow_exchanges =
-        select_exchanges(records, period).filter(|exchange| get_completion_ms(exchange) > limit_ms);
-    let mut offsets: Vec<_> = slow_exchanges
-        .map(|exchange| exchange.scheduled_time - period.start)
-        .collect();
-    offsets.sort_unstable();
-    offsets
-        .iter()
-        .nth_back(tolerated_count)
-        .map_or(0.0, Duration::as_secs_f64)
 }
 
 fn measure_utilization_recovery(samples: &[LinkSample], period: &Range<Duration>) -> f64 {

@@ -69,7 +69,8 @@ fn render_latency(report: &Report, records: &Records, timeline: &Timeline) -> Re
         @if !report.latency.is_empty() {
             h2 { "Latency" }
             p.note {
-                "From the request to the last byte of its response. Added is loaded minus idle. "
+                "From the request to the last byte of its response. Excess is every loaded exchange minus its flow's idle median. "
+                "Added is the loaded percentile minus the idle one, without the exchanges that a fault hit. "
                 "The bare path is plain TCP through the same hosts. A failed exchange is infinitely slow."
             }
             (table::tabulate_latency(report))

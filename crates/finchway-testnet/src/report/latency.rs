@@ -11,6 +11,8 @@ use crate::records::{Exchange, Records, WorkloadRecords};
 use crate::statistics::{Distribution, compute_median, to_milliseconds};
 use crate::timeline::Timeline;
 
+type GetLatency = fn(&Exchange) -> f64;
+
 #[derive(Debug, Serialize)]
 pub struct LatencyReport {
     /// Until the last byte of the response.
@@ -19,10 +21,20 @@ pub struct LatencyReport {
     pub first_byte: PhaseLatencies,
     /// The exchanges of all phases that completed without a refusal.
     pub accepted_count: u64,
+    /// The scheduled exchanges of the loaded phase that failed or did not finish, for any reason.
+    pub failed_count: usize,
 }
 
 #[derive(Debug, Serialize)]
 pub struct PhaseLatencies {
+    /// The headline: the p99 of `excess_ms`.
+    pub excess_p99_ms: f64,
+    /// `scheduled_ms` after subtracting each flow's idle median.
+    pub excess_ms: Distribution,
+    /// Every exchange that was scheduled in the loaded phase, also if a fault hit it.
+    pub scheduled_ms: Distribution,
+    /// This field and the following ones omit the periods in which a fault had hit a flow's own circuit.
+    pub undisrupted_excess_p99_ms: f64,
     pub bare_ms: Distribution,
     pub idle_ms: Distribution,
     pub loaded_ms: Distribution,
@@ -31,56 +43,120 @@ pub struct PhaseLatencies {
     pub added_p99_ms: f64,
 }
 
-impl LatencyReport {
-    /// With `has_unequal_paths`, added latency is relative to each flow's own idle median. The
-    /// percentiles would otherwise describe only the longest paths, and hide a queue on the others.
-    pub fn new(records: &WorkloadRecords, timeline: &Timeline, has_unequal_paths: bool) -> Self {
-        let summarize_phases = |get_latency: fn(&Exchange) -> f64| {
-            let [bare_ms, idle_ms, loaded_ms]: [Distribution; 3] = split_phases(records, timeline)
-                .map(|exchanges| exchanges.map(get_latency).collect());
-            let mut flow_samples = BTreeMap::<_, Vec<_>>::new();
-            let [_, idle_exchanges, _] = split_phases(records, timeline);
-            for exchange in
-                idle_exchanges.filter(|exchange| has_unequal_paths && exchange.timing.is_some())
-            {
-                flow_samples
-                    .entry(exchange.flow_index)
-                    .or_default()
-                    .push(get_latency(exchange));
+/// Subtracts an idle median from latencies.
+pub struct IdleMedians {
+    get_latency: GetLatency,
+    by_flow: BTreeMap<usize, f64>,
+    /// The median over all flows, for a flow without one of its own.
+    pooled_ms: f64,
+}
+
+impl IdleMedians {
+    pub fn new(
+        records: &WorkloadRecords,
+        timeline: &Timeline,
+        get_latency: GetLatency,
+        is_per_flow: bool,
+    ) -> Self {
+        let [_, idle_exchanges, _] = split_phases(records, timeline);
+        let (mut flow_samples, mut samples) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for exchange in idle_exchanges {
+            samples.push(get_latency(exchange));
+            if is_per_flow && exchange.timing.is_some() {
+                let flow_samples = flow_samples.entry(exchange.flow_index).or_default();
+                flow_samples.push(get_latency(exchange));
             }
-            let medians: BTreeMap<_, _> = flow_samples
+        }
+        Self {
+            get_latency,
+            by_flow: flow_samples
                 .into_iter()
                 .map(|(flow_index, samples)| (flow_index, compute_median(samples)))
-                .collect();
-            let get_excess = |exchange: &Exchange| {
-                get_latency(exchange) - medians.get(&exchange.flow_index).unwrap_or(&idle_ms.p50)
-            };
-            let [_, idle_excess, loaded_excess]: [Distribution; 3] =
-                split_phases(records, timeline)
-                    .map(|exchanges| exchanges.map(get_excess).collect());
-            let ([_, idle_exchanges, _], mut flow_indexes) =
-                (split_phases(records, timeline), BTreeSet::new());
-            let later_excess: Distribution = idle_exchanges
-                .filter(|exchange| !flow_indexes.insert(exchange.flow_index))
-                .map(get_excess)
-                .collect();
-            PhaseLatencies {
-                bare_ms,
-                idle_ms,
-                loaded_ms,
-                idle_over_bare_p50_ms: idle_ms.p50 - bare_ms.p50,
-                added_p50_ms: subtract_idle(loaded_excess.p50, idle_excess.p50),
-                added_p99_ms: compute_added_p99(loaded_excess, idle_excess, later_excess),
-            }
-        };
+                .collect(),
+            pooled_ms: Distribution::from_iter(samples).p50,
+        }
+    }
+
+    fn compute_excess(&self, exchange: &Exchange) -> f64 {
+        let median_ms = self.by_flow.get(&exchange.flow_index);
+        subtract_idle(
+            (self.get_latency)(exchange),
+            *median_ms.unwrap_or(&self.pooled_ms),
+        )
+    }
+
+    /// Returns the excess of each exchange of the loaded phase, or none without idle exchanges.
+    pub fn list_loaded_excess(&self, records: &WorkloadRecords, timeline: &Timeline) -> Vec<f64> {
+        select_exchanges(records, &timeline.loaded)
+            .map(|exchange| self.compute_excess(exchange))
+            .filter(|excess_ms| !excess_ms.is_nan())
+            .collect()
+    }
+}
+
+/// One workload's records, and what its latencies are compared with.
+pub struct LatencyInput<'a> {
+    pub timeline: &'a Timeline,
+    pub records: &'a WorkloadRecords,
+    /// The result of [`get_undisrupted_records`].
+    pub undisrupted_records: &'a WorkloadRecords,
+    /// Whether all exchanges of a flow use one stream. Only then does it have an idle median of its own.
+    pub has_lasting_streams: bool,
+    /// Makes added latency relative to each flow's own idle median too. The percentiles would
+    /// otherwise describe only the longest paths, and hide a queue on the others.
+    pub has_unequal_paths: bool,
+}
+
+impl LatencyReport {
+    pub fn new(input: &LatencyInput) -> Self {
+        let records = input.undisrupted_records;
         let completed = records
             .exchanges
             .iter()
             .filter(|exchange| exchange.timing.is_some());
+        let failed = select_exchanges(input.records, &input.timeline.loaded)
+            .filter(|exchange| exchange.timing.is_none());
         Self {
             accepted_count: completed.count() as u64 - records.refusal_count,
-            completion: summarize_phases(get_completion_ms),
-            first_byte: summarize_phases(get_first_byte_ms),
+            failed_count: failed.count(),
+            completion: PhaseLatencies::new(input, get_completion_ms),
+            first_byte: PhaseLatencies::new(input, get_first_byte_ms),
+        }
+    }
+}
+
+impl PhaseLatencies {
+    fn new(input: &LatencyInput, get_latency: GetLatency) -> Self {
+        let (timeline, records) = (input.timeline, input.undisrupted_records);
+        let [bare_ms, idle_ms, loaded_ms]: [Distribution; 3] =
+            split_phases(records, timeline).map(|exchanges| exchanges.map(get_latency).collect());
+        let [excess_medians, added_medians] = [input.has_lasting_streams, input.has_unequal_paths]
+            .map(|is_per_flow| IdleMedians::new(records, timeline, get_latency, is_per_flow));
+        let [excess_ms, undisrupted_excess_ms] = [input.records, records].map(|records| {
+            Distribution::from_iter(excess_medians.list_loaded_excess(records, timeline))
+        });
+        let get_excess = |exchange| added_medians.compute_excess(exchange);
+        let [_, idle_excess, loaded_excess]: [Distribution; 3] =
+            split_phases(records, timeline).map(|exchanges| exchanges.map(get_excess).collect());
+        let ([_, idle_exchanges, _], mut flow_indexes) =
+            (split_phases(records, timeline), BTreeSet::new());
+        let later_excess: Distribution = idle_exchanges
+            .filter(|exchange| !flow_indexes.insert(exchange.flow_index))
+            .map(get_excess)
+            .collect();
+        Self {
+            excess_p99_ms: excess_ms.p99,
+            excess_ms,
+            scheduled_ms: select_exchanges(input.records, &timeline.loaded)
+                .map(get_latency)
+                .collect(),
+            undisrupted_excess_p99_ms: undisrupted_excess_ms.p99,
+            bare_ms,
+            idle_ms,
+            loaded_ms,
+            idle_over_bare_p50_ms: idle_ms.p50 - bare_ms.p50,
+            added_p50_ms: subtract_idle(loaded_excess.p50, idle_excess.p50),
+            added_p99_ms: compute_added_p99(loaded_excess, idle_excess, later_excess),
         }
     }
 }
@@ -180,37 +256,70 @@ mod tests {
         }
     }
 
+    fn create_report(
+        records: &WorkloadRecords,
+        undisrupted_records: &WorkloadRecords,
+        has_unequal_paths: bool,
+    ) -> LatencyReport {
+        LatencyReport::new(&LatencyInput {
+            timeline: &Timeline::new(&Phases::default()),
+            records,
+            undisrupted_records,
+            has_lasting_streams: true,
+            has_unequal_paths,
+        })
+    }
+
+    /// Takes each exchange's flow index and latency.
+    fn create_records(idle: &[(usize, u64)], loaded: &[(usize, u64)]) -> WorkloadRecords {
+        let timeline = Timeline::new(&Phases::default());
+        let mut records = WorkloadRecords::default();
+        for (start_time, samples) in [(timeline.idle.start, idle), (timeline.loaded.start, loaded)]
+        {
+            let exchanges = samples
+                .iter()
+                .map(|&(flow_index, ms)| create_exchange(flow_index, start_time, ms));
+            records.exchanges.extend(exchanges);
+        }
+        records
+    }
+
+    #[test]
+    fn slow_idle_tail_and_long_path_do_not_lower_the_excess() {
+        let idle = [(0, 125), (0, 125), (0, 1000), (1, 500)];
+        let records = create_records(&idle, &[(0, 375), (1, 500)]);
+        let latencies = create_report(&records, &records, false).completion;
+        assert_eq!(latencies.added_p99_ms, -500.0);
+        assert_eq!(latencies.excess_p99_ms, 250.0);
+    }
+
+    #[test]
+    fn excess_includes_the_exchanges_that_a_fault_hit() {
+        let undisrupted = create_records(&[(0, 125)], &[(0, 250)]);
+        let mut records = create_records(&[(0, 125)], &[(0, 250), (0, 2000)]);
+        let latencies = create_report(&records, &undisrupted, false).completion;
+        assert_eq!(latencies.excess_p99_ms, 1875.0);
+        assert_eq!(latencies.scheduled_ms.max, 2000.0);
+        assert_eq!(latencies.undisrupted_excess_p99_ms, 125.0);
+        assert_eq!(latencies.added_p99_ms, 125.0);
+        records.exchanges[2].timing = None;
+        let report = create_report(&records, &undisrupted, false);
+        assert_eq!(report.failed_count, 1);
+        assert_eq!(report.completion.excess_p99_ms, f64::INFINITY);
+    }
+
     #[test]
     fn slow_first_answer_does_not_hide_a_queue() {
-        let timeline = Timeline::new(&Phases::default());
-        let (idle_time, loaded_time) = (timeline.idle.start, timeline.loaded.start);
-        let mut records = WorkloadRecords::default();
-        for (start_time, latency_ms) in [(idle_time, 250), (idle_time, 125), (loaded_time, 250)] {
-            records
-                .exchanges
-                .push(create_exchange(0, start_time, latency_ms));
-        }
-        let report = LatencyReport::new(&records, &timeline, false);
+        let records = create_records(&[(0, 250), (0, 125)], &[(0, 250)]);
+        let report = create_report(&records, &records, false);
         assert_eq!(report.completion.added_p99_ms, 125.0);
     }
 
     #[test]
     fn long_path_does_not_hide_a_queue_on_a_short_one() {
-        let timeline = Timeline::new(&Phases::default());
-        let mut records = WorkloadRecords::default();
-        let (idle_time, loaded_time) = (timeline.idle.start, timeline.loaded.start);
-        for (flow_index, start_time, latency_ms) in [
-            (0, idle_time, 500),
-            (0, loaded_time, 500),
-            (1, idle_time, 125),
-            (1, loaded_time, 250),
-        ] {
-            records
-                .exchanges
-                .push(create_exchange(flow_index, start_time, latency_ms));
-        }
+        let records = create_records(&[(0, 500), (1, 125)], &[(0, 500), (1, 250)]);
         let compute_added_p99 = |records: &WorkloadRecords, has_unequal_paths| {
-            LatencyReport::new(records, &timeline, has_unequal_paths)
+            create_report(records, records, has_unequal_paths)
                 .completion
                 .added_p99_ms
         };

@@ -9,11 +9,13 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use super::latency::{IdleMedians, get_completion_ms};
 use crate::experiment::Experiment;
 use crate::history::HistoryReport;
 use crate::records::{DelayLineRecords, MachineOutage, MachineRecords, Records};
-use crate::scenario::{Node, NodeKind};
+use crate::scenario::{Node, NodeKind, Scenario, WorkloadKind};
 use crate::statistics::Distribution;
+use crate::timeline::Timeline;
 use flows::{ExcessLatency, measure_flows};
 use outliers::Outliers;
 use view::{RunView, compute_mean};
@@ -43,7 +45,10 @@ pub struct NetworkReport {
     pub earlier_drop_count: Distribution,
     /// Over the relays that have each label.
     pub uplink_use_percent: BTreeMap<String, Distribution>,
-    /// Every interactive flow that has an idle latency.
+    /// The excess latency of every scheduled exchange of the interactive flows that have an idle
+    /// latency, also after a fault or a move.
+    pub all_exchanges: Distribution,
+    /// The same flows, each until its first move and without the periods in which a fault had hit it.
     pub all_flows: ExcessLatency,
     /// Interactive flows that cross at least one saturated relay.
     pub saturation: ExcessLatency,
@@ -106,6 +111,7 @@ impl NetworkReport {
                 (tunnel.cold_start_drop_count + tunnel.earlier_frames.drop_count) as f64
             }),
             uplink_use_percent: summarize_by_label(&run.nodes, &run.uplink_use),
+            all_exchanges: summarize_all_exchanges(&experiment.scenario, records),
             all_flows: ExcessLatency::new(&Vec::from_iter(&flows), run.loaded.end),
             saturation: ExcessLatency::new(&saturated_flows, run.loaded.end),
             opening: ExcessLatency::new(&saturated_flows, run.loaded.start + OPENING_DURATION),
@@ -117,6 +123,19 @@ impl NetworkReport {
             outages: records.outages.clone(),
         }
     }
+}
+
+fn summarize_all_exchanges(scenario: &Scenario, records: &Records) -> Distribution {
+    let timeline = Timeline::new(&scenario.phases);
+    let workloads = scenario.workloads.iter();
+    workloads
+        .filter(|workload| workload.kind == WorkloadKind::Interactive)
+        .flat_map(|workload| {
+            let records = &records.workloads[&workload.name];
+            IdleMedians::new(records, &timeline, get_completion_ms, true)
+                .list_loaded_excess(records, &timeline)
+        })
+        .collect()
 }
 
 fn summarize_by_label(

@@ -41,14 +41,15 @@ pub(super) fn tabulate_latency(report: &Report) -> Table {
     let format_row = |name: String, latencies: &PhaseLatencies| {
         [
             name,
+            format_distribution(&latencies.excess_ms),
             format_distribution(&latencies.bare_ms),
             format_distribution(&latencies.idle_ms),
-            format_distribution(&latencies.loaded_ms),
+            format_distribution(&latencies.scheduled_ms),
             [latencies.added_p50_ms, latencies.added_p99_ms]
                 .map(format_number)
                 .join(" / "),
-            format_number(latencies.loaded_ms.max),
-            latencies.loaded_ms.sample_count.to_string(),
+            format_number(latencies.scheduled_ms.max),
+            latencies.scheduled_ms.sample_count.to_string(),
         ]
     };
     let mut rows = Vec::new();
@@ -67,10 +68,11 @@ pub(super) fn tabulate_latency(report: &Report) -> Table {
     Table::new(
         [
             "Latency, p50 / p99 ms",
+            "Excess",
             "Bare path",
             "Idle",
             "Loaded",
-            "Added",
+            "Added (P3)",
             "Max",
             "Samples",
         ],
@@ -136,11 +138,26 @@ pub(super) fn tabulate_changes(report: &Report) -> Table {
     let rows = report.changes.iter().map(|change| {
         [
             format!("{} at {} s", change.node, change.at_seconds),
+            format_number(change.recovery.recovery_seconds),
+            format_number(change.recovery.goodput_recovery_seconds),
+            format_number(change.recovery.p99_recovery_seconds),
+            format_number(change.recovery.admission_recovery_seconds),
             format_number(change.latency_recovery_seconds),
             format_number(change.utilization_recovery_seconds),
         ]
     });
-    Table::new(["Change", "Latency recovers, s", "90% use, s"], rows)
+    Table::new(
+        [
+            "Seconds after a change",
+            "Recovered",
+            "Goodput",
+            "p99",
+            "Admission",
+            "P3 holds",
+            "90% use",
+        ],
+        rows,
+    )
 }
 
 pub(super) fn tabulate_faults(report: &Report) -> Table {
@@ -259,9 +276,14 @@ pub(super) fn tabulate_saturation(report: &Report) -> Table {
             format_number(latency.added_p99_ms),
         ]
     });
+    let total_row = report.network.iter().map(|network| {
+        let excess = format_distribution(&network.all_exchanges);
+        ["Every exchange, also after faults", "-", "-", &excess, "-"].map(str::to_owned)
+    });
+    let rows = total_row.chain(rows);
     Table::new(
         [
-            "Over the flow's idle median, p50 / p99 ms",
+            "Excess, p50 / p99 ms",
             "Flows",
             "Idle",
             "Loaded",

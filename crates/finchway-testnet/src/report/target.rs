@@ -14,6 +14,9 @@ use crate::table::format_number;
 /// The bound of promise P4.
 const MAX_PROGRESS_GAP_MS: f64 = 1000.0;
 
+/// A slower idle network would lower the excess latency, which therefore counts only within this bound.
+const MAX_IDLE_OVER_BARE_MS: f64 = 2.0;
+
 const HISTORY_LIMITS: [(&str, f64); 9] = [
     ("history.teardown.max_ms", 5000.0),
     ("history.recovery_after_kill.max_ms", 1000.0),
@@ -102,7 +105,22 @@ fn list_targets(report: &Report) -> BTreeMap<String, Target> {
         .bulk_workloads
         .iter()
         .map(|name| (format!("bulk.{name}.longest_gap_ms"), MAX_PROGRESS_GAP_MS));
+    // Where paths differ, the forwarders of the bare path are not on the relays that the flows use.
+    let idle_limits = (scenario.workloads.iter())
+        .filter(|workload| workload.has_added_latency() && !scenario.has_unequal_paths(workload))
+        .filter(|workload| {
+            report.latency[&workload.name]
+                .completion
+                .bare_ms
+                .sample_count
+                > 0
+        })
+        .map(|workload| {
+            let path = format!("latency.{}.idle_over_bare_p50_ms", workload.name);
+            (path, MAX_IDLE_OVER_BARE_MS)
+        });
     latency_limits
+        .chain(idle_limits)
         .chain(progress_limits)
         .chain(
             history_limits
@@ -217,6 +235,32 @@ mod tests {
                 run_check("connection-flood.toml", "flood", flood, "accepted_count"),
                 expected
             );
+        }
+    }
+
+    #[test]
+    fn idle_median_must_be_within_2_ms_of_the_bare_path() {
+        // The default bare phase starts at 1 s, and the idle phase at 6 s.
+        let create_exchange = |(start_seconds, latency_ms)| {
+            let start_time = Duration::from_secs(start_seconds);
+            let end_time = start_time + Duration::from_millis(latency_ms);
+            Exchange {
+                flow_index: 0,
+                scheduled_time: start_time,
+                timing: Some(ExchangeTiming {
+                    start_time,
+                    first_byte_time: end_time,
+                    end_time,
+                }),
+            }
+        };
+        for (idle_ms, expected) in [(126, true), (128, false)] {
+            let chat = WorkloadRecords {
+                exchanges: [(2, 125), (7, idle_ms)].map(create_exchange).into(),
+                ..WorkloadRecords::default()
+            };
+            let passed = run_check("home-relay.toml", "chat", chat, "idle_over_bare");
+            assert_eq!(passed, expected);
         }
     }
 

@@ -8,7 +8,7 @@ use super::bulk::BulkReport;
 use super::capacity::CapacityReport;
 use super::change::{self, ChangeReport};
 use super::check::Check;
-use super::latency::{LatencyReport, get_undisrupted_records};
+use super::latency::{LatencyInput, LatencyReport, get_undisrupted_records};
 use super::network::NetworkReport;
 use super::queue::QueueReport;
 use super::resource::{self, EmulationReport, RoleReport};
@@ -61,14 +61,14 @@ impl Report {
             if workload.kind.is_bulk() {
                 bulk.insert(name, BulkReport::new(workload, workload_records, &timeline));
             } else if workload.kind != WorkloadKind::Idle {
-                latency.insert(
-                    name,
-                    LatencyReport::new(
-                        workload_records,
-                        &timeline,
-                        scenario.has_unequal_paths(workload),
-                    ),
-                );
+                let input = LatencyInput {
+                    timeline: &timeline,
+                    records: &records.workloads[&name],
+                    undisrupted_records: workload_records,
+                    has_lasting_streams: workload.kind.has_lasting_streams(),
+                    has_unequal_paths: scenario.has_unequal_paths(workload),
+                };
+                latency.insert(name, LatencyReport::new(&input));
             }
         }
         let list_relayed_workloads = |is_selected: fn(&Workload) -> bool| {

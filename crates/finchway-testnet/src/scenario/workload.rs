@@ -146,6 +146,11 @@ impl WorkloadKind {
         )
     }
 
+    /// Returns whether a flow keeps one stream, as opposed to opening one for each exchange or transfer.
+    pub fn has_lasting_streams(self) -> bool {
+        !matches!(self, Self::Fetch | Self::Link | Self::Churn)
+    }
+
     /// Returns whether the kind's one exchange starts at `stop`.
     pub fn is_interrupted(self) -> bool {
         matches!(self, Self::Cancel | Self::Reset)

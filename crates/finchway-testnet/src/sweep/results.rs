@@ -129,13 +129,13 @@ impl fmt::Display for RunResult {
             return write!(formatter, "{}: {error}", self.key);
         }
         let [latency, goodput] = [
-            self.find_worst_latency("added_p99_ms"),
+            self.find_worst_latency("excess_p99_ms"),
             self.compute_goodput(),
         ]
         .map(|value| format_number(value.unwrap_or(f64::NAN)));
         write!(
             formatter,
-            "{}: added p99 {latency} ms, {goodput} Mbit/s, failed checks: {}",
+            "{}: excess p99 {latency} ms, {goodput} Mbit/s, failed checks: {}",
             self.key,
             self.failed_checks.len()
         )

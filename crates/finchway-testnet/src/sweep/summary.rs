@@ -13,6 +13,7 @@ use super::results::{FORMAT_VERSION, RunResult, UNFINISHED_FILE_NAME, read_resul
 use crate::statistics::{compute_median, estimate_median_change};
 use crate::table::{Table, format_number};
 
+const EXCESS_P99: &str = "Excess p99, ms";
 const ADDED_P99: &str = "Added p99, ms";
 const GOODPUT: &str = "Mbit/s";
 
@@ -106,7 +107,11 @@ pub(super) fn print_failures(results: &[RunResult]) -> Result<ExitCode> {
 /// Computes a value from a run and the baseline's runs of the same scenario and kernel.
 type Metric = fn(&RunResult, &[&RunResult]) -> Option<f64>;
 
-const DEFAULT_METRICS: [(&str, Metric); 6] = [
+const DEFAULT_METRICS: [(&str, Metric); 7] = [
+    (EXCESS_P99, |run, _| match run.error {
+        Some(_) => Some(f64::INFINITY),
+        None => run.find_worst_latency("excess_p99_ms"),
+    }),
     (ADDED_P99, compute_added_p99),
     ("Added p50, ms", |run, _| {
         run.find_worst_latency("added_p50_ms")
@@ -266,6 +271,7 @@ mod tests {
             "latency": { "chat": {
                 "idle_ms": { "p99": idle_ms },
                 "loaded_ms": { "sample_count": 9 },
+                "excess_p99_ms": added_ms,
                 "added_p99_ms": added_ms,
             }},
         });
@@ -294,7 +300,8 @@ mod tests {
         let mut results =
             [5.0, f64::INFINITY, 5.0].map(|added_ms| create_result(0, 1, 80.0, added_ms));
         results[2].error = Some("no report".to_owned());
-        let group = summarize_groups(&results, &[ADDED_P99]).remove(0);
+        let group = summarize_groups(&results, &[EXCESS_P99, ADDED_P99]).remove(0);
+        assert_eq!(group.metrics[EXCESS_P99].median, f64::INFINITY);
         assert_eq!(group.metrics[ADDED_P99].median, f64::INFINITY);
         assert_eq!(group.failed_run_count, 1);
     }
