@@ -14,10 +14,9 @@ use crate::records::node_history::{HISTORY_FILE_NAME, NodeHistory, read_history_
 use crate::records::{CapacityRecords, DelayLineRecords, MachineRecords, Records, TunnelRecords};
 use crate::scenario::NodeKind;
 use crate::system::{self, Daemon};
+use crate::threads::{compute_thread_count, get_max_thread_count};
 use crate::timeline::{Clock, Timeline};
 use crate::{fault, load, monitor};
-
-const MAX_LOAD_THREADS: usize = 4;
 
 impl Experiment {
     /// Runs all phases on `network`. Each daemon's files go in a subdirectory of `node_directory`.
@@ -43,10 +42,10 @@ impl Experiment {
         let loaded_relay = processes
             .iter()
             .find(|(host, _)| peers.is_some() && host.node.group.kind == NodeKind::Relay);
-        let mut thread_count = thread::available_parallelism()?.get().div_ceil(2);
-        if peers.is_none() {
-            thread_count = thread_count.min(MAX_LOAD_THREADS);
-        }
+        let thread_count = match peers {
+            Some(_) => get_max_thread_count(),
+            None => compute_thread_count(network.hosts.len()),
+        };
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(thread_count)
             .thread_name("load")

@@ -25,6 +25,7 @@ mod statistics;
 mod sweep;
 mod system;
 mod table;
+mod threads;
 mod timeline;
 pub mod up;
 

@@ -15,6 +15,7 @@ use crate::experiment::{Experiment, System};
 use crate::network::{Host, Network};
 use crate::node::Node;
 use crate::scenario::NodeKind;
+use crate::threads::is_large_network;
 use cpu_quota::CpuQuota;
 pub use daemon::Daemon;
 
@@ -76,8 +77,9 @@ pub fn start_daemons<'a>(
 /// Gives a large group of clients the CPU weight of four processes. Hundreds of clients that wake
 /// together would otherwise preempt the delay line and the relays for over 100 ms.
 fn compute_niceness(host: &Host, network: &Network) -> u8 {
-    /// All daemons of a machine depend on its tunnel threads, which must not queue behind them.
-    const DISTRIBUTED_NICENESS: u8 = 10;
+    /// All daemons depend on the threads of the delay line and the tunnel, which must not queue
+    /// behind hundreds of them.
+    const LARGE_NETWORK_NICENESS: u8 = 10;
 
     let client_count = network
         .hosts
@@ -85,11 +87,9 @@ fn compute_niceness(host: &Host, network: &Network) -> u8 {
         .filter(|member| member.node.group.name == host.node.group.name)
         .filter(|member| member.node.group.kind == NodeKind::Client)
         .count();
+    let is_large = network.get_machine_index().is_some() || is_large_network(network.hosts.len());
     // Each step of niceness divides the weight by 1.25.
-    (client_count as f64 / 4.0).log(1.25) as u8
-        + network
-            .get_machine_index()
-            .map_or(0, |_| DISTRIBUTED_NICENESS)
+    (client_count as f64 / 4.0).log(1.25) as u8 + u8::from(is_large) * LARGE_NETWORK_NICENESS
 }
 
 pub fn collect_ready_times(daemons: &[Daemon]) -> BTreeMap<String, Duration> {

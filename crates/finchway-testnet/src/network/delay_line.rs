@@ -31,14 +31,13 @@ use super::impairment::LinkImpairments;
 use super::tunnel::{DELIVERY_THREAD_COUNT, Tunnel};
 use crate::records::DelayLineRecords;
 use crate::scenario::{Change, Scenario};
+use crate::threads::compute_thread_count;
 
 /// The longest sleep while frames are queued, which is also the shortest accurate delay.
 const MAX_SLEEP: Duration = Duration::from_micros(400);
 /// With a tunnel, frames are read in batches, so that they cause no wake-ups here and fewer in the
 /// machine's own network stack. Their emulated delay absorbs the wait.
 const TUNNEL_BATCH_INTERVAL: Duration = Duration::from_millis(1);
-/// A thread forwards 60,000 frames a second, because it also runs each receiver's TCP input.
-const MAX_THREAD_COUNT: usize = 4;
 const MAX_READS_PER_ITERATION: usize = 64;
 const IDLE_POLL_TIMEOUT_MS: u16 = 100;
 
@@ -96,10 +95,10 @@ impl DelayLine {
         let thread_count = match routes.tunnel {
             // A second reader of the tunnel would reorder frames.
             Some(_) => 1,
-            None => thread::available_parallelism()?.get().div_ceil(2),
+            None => compute_thread_count(routes.interfaces.len()),
         };
         let mut shards = Vec::new();
-        for index in 0..thread_count.min(MAX_THREAD_COUNT) as u64 {
+        for index in 0..thread_count as u64 {
             let socket = open_packet_socket().context("cannot open the delay line's socket")?;
             let shard = Arc::new(Mutex::new(Shard {
                 links: links.clone(),

@@ -1,0 +1,27 @@
+//! How the harness divides the machine's cores between itself and the daemons.
+
+use std::thread;
+
+/// Small networks get this many threads of each kind, for their bursts. More would only add
+/// wake-ups to the CPU time of a measurement.
+const SMALL_NETWORK_THREAD_COUNT: usize = 4;
+/// A host of a generated network sends 700 to 1,500 packets a second. A thread of the delay line
+/// forwards 60,000, because it also runs each receiver's TCP input, and needs a reserve for bursts.
+const HOSTS_PER_THREAD: usize = 16;
+
+/// Returns the most threads of one kind: half of the usable cores. The daemons need the rest.
+pub fn get_max_thread_count() -> usize {
+    thread::available_parallelism().map_or(1, |count| count.get().div_ceil(2))
+}
+
+/// Returns the threads of the delay line, and those of the load generator, for `host_count` hosts.
+pub fn compute_thread_count(host_count: usize) -> usize {
+    (host_count / HOSTS_PER_THREAD)
+        .max(SMALL_NETWORK_THREAD_COUNT)
+        .min(get_max_thread_count())
+}
+
+/// Returns whether so many daemons can be runnable at once that the harness needs priority over them.
+pub fn is_large_network(host_count: usize) -> bool {
+    host_count / HOSTS_PER_THREAD > SMALL_NETWORK_THREAD_COUNT
+}
