@@ -15,22 +15,15 @@ use finchway_config::NodeKind;
 use finchway_directory::Authority;
 use finchway_relay::{Endpoint, Relay};
 use finchway_storage::load_or_create_identity_key;
-use finchway_testnet::{
-    DemoArguments, GenerateArguments, MergeArguments, RandomArguments, RecoverArguments,
-    RunArguments, SummarizeArguments, SweepArguments, merge_shares, print_generated_scenario,
-    print_random_scenario, recover_share,
-    report::{PlotArguments, print_latency_plot},
-    run_demo, run_scenario, run_sweep, summarize_sweeps,
-    up::{UpArguments, run_local_network},
-};
 use tracing::level_filters::LevelFilter;
 
 use crate::{
     config::format_effective_config,
     connect::{ConnectArguments, run_connect},
-    daemon::{run_client_group, run_daemon},
+    daemon::run_daemon,
     network::{format_network_file, sign_network_file},
     status::{DaemonSelector, format_relays, format_status, request_reload, run_top},
+    testnet::{DemoArguments, TestnetArguments, run_demo, run_testnet},
     window_helper::run_window_helper,
 };
 
@@ -119,8 +112,8 @@ pub enum Command {
     #[command(subcommand)]
     Network(NetworkCommand),
     /// Run test networks on this machine
-    #[command(subcommand)]
-    Testnet(TestnetCommand),
+    #[command(arg_required_else_help = cfg!(feature = "testnet"))]
+    Testnet(TestnetArguments),
     /// Write man pages and shell completions
     GenerateAssets {
         /// Where to create the directories man and completions
@@ -145,44 +138,11 @@ pub enum NetworkCommand {
     },
 }
 
-#[derive(Debug, Subcommand)]
-pub enum TestnetCommand {
-    /// Run a network on loopback until SIGINT or SIGTERM
-    ///
-    /// Writes DIR/testnet.json, which lists every node's addresses, once all clients can open
-    /// streams through all relays. The exits allow loopback destinations only.
-    Up(UpArguments),
-    /// Run a scenario in network namespaces, check the promises and write a report
-    Run(RunArguments),
-    /// Run scenarios over many seeds, kernels and binaries, in virtual or real time
-    Sweep(SweepArguments),
-    /// Print one summary of the results of several sweeps
-    Summarize(SummarizeArguments),
-    /// Combine the records of a run on several machines into one checked report
-    Merge(MergeArguments),
-    /// Write the records of a machine that was killed during a run on several machines
-    Recover(RecoverArguments),
-    /// Print a scenario with the size and proportions of a public relay network
-    Generate(GenerateArguments),
-    /// Run the clients of a scenario's node that has clients_per_process
-    #[command(hide = true)]
-    Clients {
-        #[arg(long, value_name = "N")]
-        count: u16,
-        #[command(flatten)]
-        config: ConfigArgument,
-    },
-    /// Print a scenario with a randomly drawn topology and load
-    Random(RandomArguments),
-    /// Print an SVG chart that compares the loaded latency of several runs
-    Plot(PlotArguments),
-}
-
 #[derive(Debug, Args)]
 pub struct ConfigArgument {
     /// The daemon's configuration file
     #[arg(long = "config", value_name = "FILE")]
-    path: PathBuf,
+    pub path: PathBuf,
 }
 
 pub fn run_command(command: Command) -> Result<ExitCode> {
@@ -215,22 +175,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Network(NetworkCommand::Sign { config, file }) => {
             print_result(&sign_network_file(&config.path, &file)?)?
         }
-        Command::Testnet(TestnetCommand::Up(arguments)) => run_local_network(&arguments)?,
-        Command::Testnet(TestnetCommand::Run(arguments)) => return run_scenario(arguments),
-        Command::Testnet(TestnetCommand::Sweep(arguments)) => return run_sweep(arguments),
-        Command::Testnet(TestnetCommand::Summarize(arguments)) => {
-            return summarize_sweeps(&arguments);
-        }
-        Command::Testnet(TestnetCommand::Merge(arguments)) => return merge_shares(arguments),
-        Command::Testnet(TestnetCommand::Recover(arguments)) => recover_share(&arguments)?,
-        Command::Testnet(TestnetCommand::Generate(arguments)) => {
-            print_generated_scenario(&arguments)?
-        }
-        Command::Testnet(TestnetCommand::Clients { count, config }) => {
-            run_client_group(&config.path, count)?
-        }
-        Command::Testnet(TestnetCommand::Random(arguments)) => print_random_scenario(arguments)?,
-        Command::Testnet(TestnetCommand::Plot(arguments)) => print_latency_plot(&arguments)?,
+        Command::Testnet(arguments) => return run_testnet(arguments),
         Command::GenerateAssets { output_directory } => generate_assets(&output_directory)
             .with_context(|| format!("cannot write to {}", output_directory.display()))?,
     }

@@ -1,5 +1,6 @@
 //! The life cycle that all daemons share: start, metrics and status, reload and shutdown.
 
+#[cfg(feature = "testnet")]
 mod client_group;
 mod kinds;
 
@@ -35,12 +36,12 @@ use tokio::{
 };
 use tracing::{error, info, warn};
 
-use self::client_group::ClientGroup;
+#[cfg(feature = "testnet")]
+pub use self::client_group::run_client_group;
 use crate::{
     config::{Config, KindConfig},
     huge_pages,
     logging::start_log_thread,
-    process::apply_parent_death_signal,
     status::{
         ConfigFileId, DaemonMetrics, DescriptorReserve, Request, StatusDetails, StatusReport,
         StatusServer, log_summaries,
@@ -98,21 +99,10 @@ pub fn run_daemon<D: Daemon>(config_path: &Path) -> Result<()> {
     run_life_cycle(config_path, D::start)
 }
 
-/// Runs `client_count` clients in this process.
-pub fn run_client_group(config_path: &Path, client_count: u16) -> Result<()> {
-    run_life_cycle(
-        config_path,
-        async |settings: Settings<ClientGroup>, data_directory, registry: &mut Registry| {
-            let mut group = ClientGroup::start(settings.clone(), data_directory, registry).await?;
-            group.add_clients(&settings, client_count)?;
-            Ok(group)
-        },
-    )
-}
-
 fn run_life_cycle<D: Daemon>(config_path: &Path, start_daemon: impl Start<D>) -> Result<()> {
     let hangups = listen_for_hangups()?;
-    apply_parent_death_signal()?;
+    #[cfg(feature = "testnet")]
+    crate::testnet::apply_parent_death_signal()?;
     start_log_thread()?;
     let (config, settings) = Config::load(config_path)?;
     let runtime = create_runtime(config.data_path.worker_threads)?;

@@ -9,6 +9,8 @@ mod logging;
 mod network;
 mod process;
 mod status;
+#[cfg_attr(not(feature = "testnet"), path = "testnet_launcher.rs")]
+mod testnet;
 mod window_helper;
 
 use std::{io, process::ExitCode};

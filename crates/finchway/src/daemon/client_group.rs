@@ -1,6 +1,6 @@
 //! Many clients in one process, for test networks with more clients than processes.
 
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use finchway_client::{Client, ClientSettings};
@@ -8,15 +8,27 @@ use finchway_storage::DataDirectory;
 use finchway_transport::listener::bind_listener;
 use prometheus_client::registry::Registry;
 
-use super::Daemon;
+use super::{Daemon, run_life_cycle};
 use crate::{config::ClientConfig, status::StatusDetails};
 
+/// Runs `client_count` clients in this process.
+pub fn run_client_group(config_path: &Path, client_count: u16) -> Result<()> {
+    run_life_cycle(
+        config_path,
+        async |settings: ClientSettings, data_directory, registry: &mut Registry| {
+            let mut group = ClientGroup::start(settings.clone(), data_directory, registry).await?;
+            group.add_clients(&settings, client_count)?;
+            Ok(group)
+        },
+    )
+}
+
 /// The clients share the data path and the directory. Each has its own guards, links and circuits.
-pub struct ClientGroup(Vec<Client>);
+struct ClientGroup(Vec<Client>);
 
 impl ClientGroup {
     /// Adds clients without persistent state, on the ports that follow `socks_listen`.
-    pub fn add_clients(&mut self, settings: &ClientSettings, total_count: u16) -> Result<()> {
+    fn add_clients(&mut self, settings: &ClientSettings, total_count: u16) -> Result<()> {
         ensure!(
             settings.directory.testing_network,
             "a client group requires testing_network = true"
