@@ -9,6 +9,7 @@
 The cache was a third holder: it kept expired names, and those of failed lookups, until 16,384 others displaced them.
 
 **Fix.** No query now has a name other than the current lookup's, the root, or `a.root-servers.net`. The same runs send the name 0 times, and 12 queries in all instead of 12 and 54. A task removes expired cache entries every minute.
+The report of blocked ports still holds up to three failed hosts per port in memory, and sends them nowhere.
 
 ## Counts instead of a diagnosis
 

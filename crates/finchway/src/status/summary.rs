@@ -134,7 +134,7 @@ fn list_exit_warnings(relay: &RelayStatus) -> Vec<String> {
     warnings.extend(
         exit.resolver_error
             .iter()
-            .map(|cause| format!("DNS is failing ({cause})")),
+            .map(|cause| format!("DNS lookups are failing ({cause})")),
     );
     warnings.extend(
         exit.blocked_ports
@@ -186,6 +186,13 @@ fn append_relay_rows(rows: &mut Vec<Row>, relay: &RelayStatus) {
     }
     append_directory_rows(rows, &publisher.directory);
     rows.push(create_admission_row(&relay.admission));
+    if let Some(counts) = relay.exit.as_ref().map(|exit| exit.recent_lookups) {
+        let text = format!(
+            "{} answered, {} refused, {} unanswered",
+            counts.answered, counts.refused, counts.unanswered
+        );
+        rows.push(Row::new("Recent lookups", text));
+    }
     let withdrawal = relay
         .window_withdrawal
         .as_ref()
