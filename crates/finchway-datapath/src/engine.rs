@@ -169,7 +169,7 @@ impl Engine {
             egress: Egress::new(shared.uplink.clone(), shard, now),
             scheduler: Scheduler::new(settings.scheduler, now),
             is_relay: settings.is_relay,
-            extensions: ExtensionSet::all(),
+            extensions: settings.extensions,
             padding_resumes_at: now,
             ingress: Ingress::new(index, shared.downlink.clone(), settings.scheduler, now),
             effects: VecDeque::new(),

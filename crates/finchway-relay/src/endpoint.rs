@@ -311,7 +311,7 @@ impl Hop for EndpointState {
             &self.identity,
             [&self.onion_key],
             request.position,
-            finchway_protocol::extension::ExtensionSet::all(),
+            self.server.data_path.get_extensions(),
             &request.handshake,
         )
     }

@@ -10,7 +10,13 @@ use std::{
 use finchway_datapath::{
     Command, LinkKey, Shared, Socket, StreamCommand, StreamEvent, StreamUpdate, tls::RecordLayer,
 };
-use finchway_protocol::{frame::CreateRequest, message::StreamToken};
+use finchway_protocol::{
+    extension::{ExtensionScope, ExtensionSet},
+    frame::CreateRequest,
+    handshake::{HandshakeError, HandshakeRequest, Initiator, OnionPublicKey},
+    identity::Identity,
+    message::StreamToken,
+};
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
@@ -44,6 +50,7 @@ pub(crate) enum Request {
 
 pub(crate) struct Inboxes {
     pub shared: Arc<Shared>,
+    pub extensions: ExtensionSet,
     /// Set once the node is an exit.
     pub window_withdrawer: OnceLock<WindowWithdrawer>,
     workers: Vec<(Mutex<Vec<Request>>, Waker)>,
@@ -51,16 +58,28 @@ pub(crate) struct Inboxes {
 }
 
 impl Inboxes {
-    pub fn new(shared: Arc<Shared>, polls: &[Poll]) -> io::Result<Self> {
+    pub fn new(shared: Arc<Shared>, polls: &[Poll], extensions: ExtensionSet) -> io::Result<Self> {
         let workers = polls
             .iter()
             .map(|poll| Ok((Mutex::default(), Waker::new(poll.registry(), WAKER_TOKEN)?)));
         Ok(Self {
             shared,
+            extensions,
             window_withdrawer: OnceLock::new(),
             workers: workers.collect::<io::Result<_>>()?,
             stream_listeners: Mutex::default(),
         })
+    }
+
+    /// Starts a client's handshake, which offers this node's extensions.
+    pub fn start_handshake(
+        &self,
+        identity: &Identity,
+        onion_key: &OnionPublicKey,
+        position: u8,
+    ) -> Result<(Initiator, HandshakeRequest), HandshakeError> {
+        let offer = self.extensions.to_list(ExtensionScope::Circuit);
+        Initiator::start_with_offer(identity, onion_key, position, offer)
     }
 
     pub fn get_worker_count(&self) -> usize {

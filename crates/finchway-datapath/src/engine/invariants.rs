@@ -71,6 +71,11 @@ impl Engine {
         })
     }
 
+    #[cfg(test)]
+    pub(crate) fn list_channels(&self) -> Vec<ChannelKey> {
+        self.channels.collect_key_slice(0, 1)
+    }
+
     /// Returns the numbers of channels, streams and streams with waiting actions.
     pub(crate) fn count_entries(&self) -> [usize; 3] {
         [

@@ -2,6 +2,7 @@
 
 use std::{io::IoSlice, sync::Arc, thread, time::Duration};
 
+use finchway_protocol::extension::ExtensionSet;
 use finchway_protocol::reason::{ResetReason, TeardownReason};
 use finchway_scheduler::SchedulerKind;
 
@@ -96,6 +97,7 @@ impl Case {
             max_queue_memory: AMPLE_MEMORY,
             worker_count: 1 + choices.choose_index(3),
             is_relay: node != CLIENT && node != ENDPOINT,
+            extensions: ExtensionSet::all(),
             records_history: false,
             seed: [node as u8; 32],
         });

@@ -231,7 +231,7 @@ impl Hop for RelayState {
             &self.identity,
             onion_keys.iter(),
             request.position,
-            finchway_protocol::extension::ExtensionSet::all(),
+            self.server.data_path.get_extensions(),
             &request.handshake,
         )
     }

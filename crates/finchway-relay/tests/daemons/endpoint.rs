@@ -13,7 +13,7 @@ use finchway_protocol::{
 use finchway_relay::{AuthorizedClients, DEFAULT_SHUTDOWN_TIMEOUT, Endpoint, EndpointSettings};
 use finchway_storage::DataDirectory;
 use finchway_transport::{
-    Circuit, StreamEvent,
+    Circuit, DataPathSettings, StreamEvent,
     frame_stream::FrameStream,
     listener::bind_listener,
     tcp_socket::connect_node,
@@ -28,8 +28,8 @@ use tokio::{
 };
 
 use crate::support::{
-    LOOPBACK, Network, TestStream, extend_circuit, get_failure, reserve_address, run_with_timeout,
-    wait_until,
+    LOOPBACK, Network, TestStream, check_move_to_standby, create_settings_without_extensions,
+    extend_circuit, get_failure, reserve_address, run_with_timeout, wait_until,
 };
 
 struct Fixture {
@@ -43,17 +43,17 @@ struct Fixture {
 
 impl Fixture {
     async fn start() -> Self {
-        Self::start_with(true).await
+        Self::start_with(true, Default::default()).await
     }
 
     async fn start_public() -> Self {
-        let mut fixture = Self::start_with(false).await;
+        let mut fixture = Self::start_with(false, Default::default()).await;
         fixture.settings.authorized_clients = AuthorizedClients::Everyone;
         fixture.endpoint.reload(fixture.settings.clone()).unwrap();
         fixture
     }
 
-    async fn start_with(testing_network: bool) -> Self {
+    async fn start_with(testing_network: bool, data_path: DataPathSettings) -> Self {
         let (network, client_key) = (Network::start().await, IdentityKey::generate());
         let data_directory =
             DataDirectory::open(network.directory.path().join("endpoint")).unwrap();
@@ -70,7 +70,7 @@ impl Fixture {
             resume_timeout: None,
             shutdown_timeout: DEFAULT_SHUTDOWN_TIMEOUT,
             testing_network,
-            data_path: Default::default(),
+            data_path,
         };
         let record = RelayRecord {
             identity,
@@ -440,7 +440,7 @@ async fn a_standby_to_an_endpoint_activates_at_a_full_exit_without_streams() {
 
 #[tokio::test]
 async fn silent_connections_from_an_exits_address_do_not_block_its_link() {
-    let fixture = Fixture::start_with(false).await;
+    let fixture = Fixture::start_with(false, Default::default()).await;
     let mut silent_sockets = Vec::new();
     for _ in 0..140 {
         silent_sockets.push(
@@ -462,7 +462,7 @@ async fn silent_connections_from_an_exits_address_do_not_block_its_link() {
 
 #[tokio::test]
 async fn idle_tls_connections_from_an_exits_address_do_not_block_its_link() {
-    let fixture = Fixture::start_with(false).await;
+    let fixture = Fixture::start_with(false, Default::default()).await;
     let (address, connector) = (fixture.settings.listen[0], Connector::new(None));
     let identity = fixture.record.identity;
     let mut idle_connections = Vec::new();
@@ -549,12 +549,17 @@ async fn low_source_ports_have_a_limit_of_their_own() {
 
 #[tokio::test]
 async fn unauthorized_links_at_an_exits_address_do_not_block_its_link() {
-    assert_extends_beside_other_links(Fixture::start_with(false).await.add_proxy()).await;
+    assert_extends_beside_other_links(
+        Fixture::start_with(false, Default::default())
+            .await
+            .add_proxy(),
+    )
+    .await;
 }
 
 #[tokio::test]
 async fn link_of_a_stream_that_has_resumed_at_a_full_endpoint_is_not_evicted() {
-    let mut fixture = Fixture::start_with(false).await;
+    let mut fixture = Fixture::start_with(false, Default::default()).await;
     let lost_circuit = fixture
         .build_authenticated_circuit(&fixture.client_key)
         .await;
@@ -667,4 +672,16 @@ async fn slow_connects_make_no_request_wait_and_end_with_their_streams() {
     timeout(step_timeout, release)
         .await
         .expect("reset streams keep their descriptors");
+}
+
+#[tokio::test]
+async fn an_endpoint_without_extensions_carries_and_moves_a_stream() {
+    let fixture = Fixture::start_with(true, create_settings_without_extensions()).await;
+    let build_circuit = || fixture.build_authenticated_circuit(&fixture.client_key);
+    check_move_to_standby(
+        &fixture.network,
+        build_circuit().await,
+        build_circuit().await,
+    )
+    .await;
 }

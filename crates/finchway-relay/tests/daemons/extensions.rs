@@ -1,11 +1,13 @@
 //! Relays work beside nodes of earlier and later releases, which support other extensions and codes.
 
 use finchway_protocol::{
+    cell::CellSize,
     extension::{Extension, ExtensionScope, ExtensionSet},
     frame::{CircuitId, CircuitPurpose, CreateRequest, Frame},
     handshake::{HandshakeRequest, Initiator, MAX_HANDSHAKE_SIZE, OnionPublicKey},
     identity::IdentityKey,
-    message::ControlMessage,
+    message::{ControlMessage, Message},
+    onion::CircuitToken,
     reason::{ExtendFailure, RefusalReason},
 };
 use finchway_transport::{
@@ -15,12 +17,23 @@ use finchway_transport::{
 };
 use tokio::net::TcpListener;
 
-use crate::support::{LOOPBACK, Network, extend_circuit, get_failure, run_with_timeout};
+use crate::support::{
+    CIRCUIT_ID, LOOPBACK, Network, check_move_to_standby, create_settings_without_extensions,
+    extend_circuit, get_failure, open_raw_link, run_with_timeout,
+};
 
 /// No release has assigned these.
 const UNKNOWN_EXTENSION: u16 = 999;
 const UNKNOWN_PURPOSE: CircuitPurpose = CircuitPurpose::Unknown(200);
 const UNKNOWN_REASON: RefusalReason = RefusalReason::Unknown(201);
+
+async fn start_network_without_extensions_at(node: &str) -> Network {
+    Network::start_with(|role| match role == node {
+        true => create_settings_without_extensions(),
+        false => Default::default(),
+    })
+    .await
+}
 
 /// Sends `Extend` with any handshake, and returns the answer.
 async fn exchange_extend(circuit: &Circuit, request: ControlMessage) -> ControlMessage {
@@ -29,6 +42,34 @@ async fn exchange_extend(circuit: &Circuit, request: ControlMessage) -> ControlM
         CircuitEvent::Message(answer) => answer,
         CircuitEvent::StreamRequested(_) => panic!("a client gets no stream request"),
     }
+}
+
+#[tokio::test]
+async fn a_node_without_extensions_works_at_every_position() {
+    for node in ["client", "guard", "middle", "exit"] {
+        let network = start_network_without_extensions_at(node).await;
+        let (primary, standby) = tokio::join!(network.build_circuit(3), network.build_circuit(3));
+        check_move_to_standby(&network, primary, standby).await;
+    }
+}
+
+#[tokio::test]
+async fn a_message_of_a_declined_extension_closes_only_its_circuit() {
+    let network = start_network_without_extensions_at("exit").await;
+    let (_circuit, mut bystander) = network.open_echo_stream().await;
+    let (_, middle_onion) = open_raw_link(&network, 1).await;
+    assert!(
+        middle_onion
+            .get_extensions()
+            .contains(Extension::MoveRequest)
+    );
+    let (mut link, mut onion) = open_raw_link(&network, 2).await;
+    assert_eq!(onion.get_extensions(), ExtensionSet::default());
+    let message = Message::Protect(CircuitToken([1; 16]));
+    link.queue_messages(CIRCUIT_ID, &mut onion, CellSize::Small, &[message]);
+    let teardown = link.find_frame(|frame| matches!(frame, Frame::Destroy { .. }).then_some(()));
+    run_with_timeout(teardown).await.unwrap();
+    bystander.check_echo(5000).await;
 }
 
 #[tokio::test]

@@ -6,6 +6,8 @@ mod raw_link;
 
 use std::time::Duration;
 
+use finchway_protocol::extension::ExtensionSet;
+use finchway_transport::{Circuit, DataPathSettings};
 use tokio::time::{sleep, timeout};
 
 pub use self::{
@@ -32,4 +34,22 @@ pub async fn wait_until(mut condition: impl FnMut() -> bool) {
         }
     })
     .await;
+}
+
+pub fn create_settings_without_extensions() -> DataPathSettings {
+    DataPathSettings {
+        extensions: ExtensionSet::default(),
+        ..Default::default()
+    }
+}
+
+/// Pairs two circuits to one far end, and checks that a stream works on each in turn.
+pub async fn check_move_to_standby(network: &Network, primary: Circuit, standby: Circuit) {
+    primary.set_standby(&standby);
+    let stream = network.client.open_stream(&primary, network.echo_address);
+    let mut stream = stream.await.unwrap();
+    stream.check_echo(300_000).await;
+    stream.attach_to(&standby).await.unwrap();
+    stream.check_echo(300_000).await;
+    assert_eq!([primary.get_teardown(), standby.get_teardown()], [None; 2]);
 }

@@ -3,7 +3,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use finchway_datapath::{Address, CircuitCommand, CircuitHealth, Command, MAX_STREAMS_PER_CIRCUIT};
 use finchway_protocol::{
     frame::CircuitPurpose,
-    handshake::{HandshakeError, HandshakeReply, HopKeys, Initiator, OnionPublicKey},
+    handshake::{HandshakeError, HandshakeReply, HopKeys, OnionPublicKey},
     identity::Identity,
     message::{ControlMessage, HopAddress},
     onion::{MAX_HOP_COUNT, Onion, Report},
@@ -96,7 +96,8 @@ impl Circuit {
             usize::from(self.position) < MAX_HOP_COUNT,
             "the circuit has all its hops"
         );
-        let (initiator, handshake) = Initiator::start(&identity, onion_key, self.position)?;
+        let (initiator, handshake) =
+            (self.inboxes).start_handshake(&identity, onion_key, self.position)?;
         self.send_message(ControlMessage::Extend {
             address: address.into(),
             identity,

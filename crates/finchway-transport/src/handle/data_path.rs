@@ -11,6 +11,7 @@ use std::{
 
 use finchway_datapath::{Command, DataPathStatus, Downlink, Engine, EngineSettings, Load, Uplink};
 use finchway_protocol::{
+    extension::ExtensionSet,
     message::{MAX_HOST_LENGTH, Target},
     random::generate_secret,
     reason::RefusalReason,
@@ -38,6 +39,8 @@ pub struct DataPathSettings {
     pub worker_threads: usize,
     /// Any other node wakes less often while it is idle.
     pub is_relay: bool,
+    /// The protocol extensions that the node supports. Hops can tell a client with fewer from other clients.
+    pub extensions: ExtensionSet,
     /// Where to append [`history`](crate::history) records. Only for testing networks.
     pub history_file: Option<PathBuf>,
 }
@@ -50,6 +53,7 @@ impl Default for DataPathSettings {
             max_queue_memory: 512 << 20,
             worker_threads: 1,
             is_relay: false,
+            extensions: ExtensionSet::all(),
             history_file: None,
         }
     }
@@ -76,11 +80,12 @@ impl DataPath {
             max_queue_memory: settings.max_queue_memory,
             worker_count: polls.len(),
             is_relay: settings.is_relay,
+            extensions: settings.extensions,
             records_history: settings.history_file.is_some(),
             seed: *generate_secret(),
         };
         let (shared, engines) = Engine::create_all(&engine_settings, Instant::now());
-        let inboxes = Arc::new(Inboxes::new(shared, &polls)?);
+        let inboxes = Arc::new(Inboxes::new(shared, &polls, settings.extensions)?);
         let data_path = Self(Arc::new(Workers {
             inboxes: inboxes.clone(),
             assigned_link_count: AtomicUsize::new(0),
@@ -231,6 +236,11 @@ impl DataPath {
     /// Registers the metrics under names without the `finchway_` prefix, which `registry` adds.
     pub fn register_metrics(&self, registry: &mut Registry) {
         registry.register_collector(Box::new(MetricsCollector(self.0.inboxes.shared.clone())));
+    }
+
+    /// Returns the extensions with which this node answers handshakes.
+    pub fn get_extensions(&self) -> ExtensionSet {
+        self.0.inboxes.extensions
     }
 
     pub fn get_uplink(&self) -> &Uplink {

@@ -3,7 +3,7 @@ use std::{sync::Arc, time::Duration};
 use finchway_datapath::{Command, LinkCommand, LinkKey, Permit};
 use finchway_protocol::{
     frame::{CircuitPurpose, CreateRequest},
-    handshake::{HandshakeReply, Initiator, OnionPublicKey},
+    handshake::{HandshakeReply, OnionPublicKey},
     identity::Identity,
     onion::Report,
     reason::{RefusalReason, TeardownReason},
@@ -45,7 +45,7 @@ impl Link {
         onion_key: &OnionPublicKey,
         purpose: CircuitPurpose,
     ) -> Result<Circuit, BuildError> {
-        let (initiator, handshake) = Initiator::start(&identity, onion_key, 0)?;
+        let (initiator, handshake) = self.inboxes.start_handshake(&identity, onion_key, 0)?;
         let (mut circuit, reply) = self
             .request_circuit(CreateRequest {
                 position: 0,

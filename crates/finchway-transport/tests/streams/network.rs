@@ -154,7 +154,7 @@ impl Relay {
             &self.identity,
             [&self.onion_key],
             request.position,
-            finchway_protocol::extension::ExtensionSet::all(),
+            self.data_path.get_extensions(),
             &request.handshake,
         )
         .unwrap();

@@ -10,7 +10,7 @@ use finchway_protocol::{
     reason::{ExtendFailure, ResetReason},
 };
 use finchway_transport::{
-    BuildError, Circuit, DataPath, Link, Stream, StreamEvent,
+    BuildError, Circuit, DataPath, DataPathSettings, Link, Stream, StreamEvent,
     tls::{Connector, Service},
 };
 use tokio::{
@@ -28,8 +28,8 @@ pub struct TestStream {
 }
 
 impl TestClient {
-    pub fn start() -> Self {
-        Self(DataPath::start(&Default::default()).unwrap())
+    pub fn start(settings: &DataPathSettings) -> Self {
+        Self(DataPath::start(settings).unwrap())
     }
 
     pub async fn open_link(&self, relay: &TestRelay, own_key: Option<&IdentityKey>) -> Link {

@@ -12,7 +12,7 @@ use finchway_directory::{
 use finchway_protocol::{frame::CircuitPurpose, identity::IdentityKey};
 use finchway_relay::{DEFAULT_SHUTDOWN_TIMEOUT, Relay, RelaySettings, RelayStatus};
 use finchway_storage::DataDirectory;
-use finchway_transport::{Circuit, Link};
+use finchway_transport::{Circuit, DataPathSettings, Link};
 use prometheus_client::registry::Registry;
 use tempfile::TempDir;
 use tokio::net::{TcpListener, TcpSocket};
@@ -91,6 +91,11 @@ pub struct Network {
 
 impl Network {
     pub async fn start() -> Self {
+        Self::start_with(|_| DataPathSettings::default()).await
+    }
+
+    /// `create_settings` gets `"client"`, or a relay's role.
+    pub async fn start_with(create_settings: impl Fn(&str) -> DataPathSettings) -> Self {
         let directory = TempDir::new().unwrap();
         let open_directory =
             |name: &str| Arc::new(DataDirectory::open(directory.path().join(name)).unwrap());
@@ -121,7 +126,7 @@ impl Network {
                 quota_start_day: Default::default(),
                 shutdown_timeout: DEFAULT_SHUTDOWN_TIMEOUT * 10,
                 directory: directory_settings.clone(),
-                data_path: Default::default(),
+                data_path: create_settings(role),
             };
             let subscriber = subscriber.clone();
             TestRelay {
@@ -142,7 +147,7 @@ impl Network {
         wait_until(|| relays.iter().all(has_full_view) && subscriber.get_view().is_usable()).await;
         Self {
             relays,
-            client: TestClient::start(),
+            client: TestClient::start(&create_settings("client")),
             echo_address: start_echo_server().await,
             directory,
             _authority: authority,
