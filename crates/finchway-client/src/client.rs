@@ -9,7 +9,10 @@ use std::{
 };
 
 use finchway_directory::{DirectoryError, Subscriber};
-use finchway_protocol::identity::{Identity, IdentityKey};
+use finchway_protocol::{
+    hop::HopRole,
+    identity::{Identity, IdentityKey},
+};
 use finchway_storage::{DataDirectory, StorageError};
 use finchway_transport::{DataPath, listener::bind_listener, tls::Connector};
 use parking_lot::Mutex;
@@ -28,7 +31,7 @@ use crate::{
     policy::GuardSample,
     pool::{IsolationKey, Pool},
     proxy::{self, OpenError, Request},
-    route::{ENDPOINT_POSITION, Hop},
+    route::Hop,
     services::ClientServices,
     settings::{ClientSettings, EndpointError, Isolation, PathSettings, index_endpoints},
     status::{ClientStatus, ErrorStatus},
@@ -397,7 +400,7 @@ fn classify_error(error: StreamError) -> OpenError {
         | Error::EndpointNotFound
         | Error::EndpointIdentity
         | Error::Unreachable {
-            position: ENDPOINT_POSITION,
+            role: HopRole::Endpoint,
         } => OpenError::HostUnreachable,
         Error::ConnectionRefused | Error::ConnectionReset | Error::EndpointStopped => {
             OpenError::ConnectionRefused

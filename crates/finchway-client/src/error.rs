@@ -1,15 +1,18 @@
 //! Why a stream did not open, or was reset. No message names a destination.
 
-use finchway_protocol::reason::{RefusalReason, ResetReason};
+use finchway_protocol::{
+    hop::HopRole,
+    reason::{RefusalReason, ResetReason},
+};
 
-use crate::route::{ENDPOINT_POSITION, EXIT_POSITION};
-
-const POSITION_NAMES: [&str; 4] = [
-    "every guard",
-    "every usable middle",
-    "every usable exit",
-    "the endpoint",
-];
+fn describe_candidates(role: HopRole) -> &'static str {
+    match role {
+        HopRole::Guard => "every guard",
+        HopRole::Middle | HopRole::Detour => "every usable middle",
+        HopRole::Exit => "every usable exit",
+        HopRole::Endpoint => "the endpoint",
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StreamError {
@@ -32,13 +35,13 @@ pub enum StreamError {
     Suspended,
     #[error("the client is shutting down")]
     ShuttingDown,
-    #[error("{} refuses new circuits: {reason}", POSITION_NAMES[*.position])]
+    #[error("{} refuses new circuits: {reason}", describe_candidates(*.role))]
     Refused {
-        position: usize,
+        role: HopRole,
         reason: RefusalReason,
     },
-    #[error("{} is unreachable", POSITION_NAMES[*.position])]
-    Unreachable { position: usize },
+    #[error("{} is unreachable", describe_candidates(*.role))]
+    Unreachable { role: HopRole },
     #[error("the stream's exit has stopped")]
     ExitStopped,
     #[error("the exit or endpoint has no room for another stream")]
@@ -107,17 +110,17 @@ impl StreamError {
         }
     }
 
-    /// Returns whether every relay for a position is full, and will not have room in a moment.
+    /// Returns whether every relay for a role is full, and will not have room in a moment.
     pub fn is_lack_of_capacity(self) -> bool {
         use RefusalReason::{Handshake, Role, ShuttingDown};
 
-        let Self::Refused { position, reason } = self else {
+        let Self::Refused { role, reason } = self else {
             return false;
         };
         match reason {
             Handshake | Role => false,
             // The next list may name another relay, but nothing replaces an endpoint.
-            ShuttingDown => position == ENDPOINT_POSITION,
+            ShuttingDown => role == HopRole::Endpoint,
             _ => !reason.is_momentary(),
         }
     }
@@ -126,10 +129,10 @@ impl StreamError {
     pub(crate) fn extends_resume_timeout(self) -> bool {
         use RefusalReason::{Handshake, Quota, Role, ShuttingDown};
 
-        let Self::Refused { position, reason } = self else {
+        let Self::Refused { role, reason } = self else {
             return false;
         };
-        position < EXIT_POSITION || !matches!(reason, Handshake | Quota | Role | ShuttingDown)
+        !role.is_far_end() || !matches!(reason, Handshake | Quota | Role | ShuttingDown)
     }
 
     /// Returns whether the process that had the stream no longer runs.

@@ -6,13 +6,16 @@ use std::{
     sync::Arc,
 };
 
-use finchway_directory::RelayRecord;
-use finchway_protocol::{handshake::OnionPublicKey, identity::Identity, message::HopAddress};
+use finchway_directory::{RelayRecord, Role};
+use finchway_protocol::{
+    handshake::OnionPublicKey, hop::HopRole, identity::Identity, message::HopAddress,
+};
 
+/// Every route starts with its guard.
 pub const GUARD_POSITION: usize = 0;
-pub const MIDDLE_POSITION: usize = 1;
-pub const EXIT_POSITION: usize = 2;
-pub const ENDPOINT_POSITION: usize = 3;
+
+/// The relays of a route without a detour.
+pub const DIRECT_ROLES: [HopRole; 3] = [HopRole::Guard, HopRole::Middle, HopRole::Exit];
 
 pub type Relay = Arc<RelayRecord>;
 
@@ -46,17 +49,17 @@ pub enum FarEnd {
 
 #[derive(Clone, Debug)]
 pub struct Route {
-    pub relays: [Relay; 3],
+    /// In the order of their positions. No two have the same role.
+    relays: Vec<(HopRole, Relay)>,
+    /// Follows the relays. A route with a detour has none.
     pub endpoint: Option<Arc<Hop>>,
-    /// A second middle, before the exit. A route with one has no `endpoint`.
-    pub detour: Option<Relay>,
 }
 
 /// One hop of a route, and the link that leads to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Step {
-    /// A detour counts as a middle, and the exit behind it as any other.
-    pub position: usize,
+    /// A detour counts as a middle.
+    pub role: HopRole,
     /// `None` for the guard.
     pub from: Option<Identity>,
     pub to: Identity,
@@ -127,11 +130,11 @@ impl ExitTarget {
 }
 
 impl FarEnd {
-    /// Returns the far end's position, and its identity as in a [`Step`].
-    pub fn get_node(&self) -> (usize, Identity) {
+    /// Returns the far end's role, and its identity as in a [`Step`].
+    pub fn get_node(&self) -> (HopRole, Identity) {
         match self {
-            Self::Exit(exit) => (EXIT_POSITION, exit.identity),
-            Self::Endpoint(endpoint) => (ENDPOINT_POSITION, endpoint.node_id),
+            Self::Exit(exit) => (HopRole::Exit, exit.identity),
+            Self::Endpoint(endpoint) => (HopRole::Endpoint, endpoint.node_id),
         }
     }
 }
@@ -146,16 +149,82 @@ impl PartialEq for FarEnd {
     }
 }
 
+/// Returns the role for which the directory must list a relay that serves in `role`.
+pub fn get_listed_role(role: HopRole) -> Role {
+    match role {
+        HopRole::Guard => Role::Guard,
+        HopRole::Middle | HopRole::Detour => Role::Middle,
+        HopRole::Exit => Role::Exit,
+        HopRole::Endpoint => unreachable!("an endpoint is not a relay"),
+    }
+}
+
 impl Route {
+    /// `relays` have the [`DIRECT_ROLES`].
+    pub fn new(relays: [&Relay; 3], endpoint: Option<Arc<Hop>>) -> Self {
+        Self {
+            relays: DIRECT_ROLES
+                .into_iter()
+                .zip(relays.map(Relay::clone))
+                .collect(),
+            endpoint,
+        }
+    }
+
+    /// Returns this route with `detour` before its last relay.
+    pub fn with_detour(&self, detour: &Relay) -> Self {
+        let mut route = self.clone();
+        route
+            .relays
+            .insert(self.relays.len() - 1, (HopRole::Detour, detour.clone()));
+        route
+    }
+
+    pub fn has_detour(&self) -> bool {
+        self.find_relay(HopRole::Detour).is_some()
+    }
+
+    pub fn iter_relays(&self) -> impl Iterator<Item = (HopRole, &Relay)> + Clone {
+        self.relays.iter().map(|(role, relay)| (*role, relay))
+    }
+
+    pub fn find_relay(&self, role: HopRole) -> Option<&Relay> {
+        Some(&self.relays.get(self.find_position(role)?)?.1)
+    }
+
+    /// Panics if the route has no relay in `role`.
+    pub fn get_relay(&self, role: HopRole) -> &Relay {
+        self.find_relay(role)
+            .expect("the route has a relay in this role")
+    }
+
+    pub fn find_position(&self, role: HopRole) -> Option<usize> {
+        (0..self.get_hop_count()).find(|&position| self.get_role(position) == role)
+    }
+
+    /// A `position` past the end denotes the last hop.
+    pub fn get_role(&self, position: usize) -> HopRole {
+        let relay = self.relays.get(position.min(self.get_hop_count() - 1));
+        relay.map_or(HopRole::Endpoint, |(role, _)| *role)
+    }
+
+    /// Panics if the route has no hop in `role`.
+    pub fn get_step_to(&self, role: HopRole) -> Step {
+        self.get_step(
+            self.find_position(role)
+                .expect("the route has a hop in this role"),
+        )
+    }
+
     pub fn get_hop_count(&self) -> usize {
-        self.iter_relays().count() + usize::from(self.endpoint.is_some())
+        self.relays.len() + usize::from(self.endpoint.is_some())
     }
 
     pub fn get_hop(&self, position: usize) -> Hop {
-        let Some(relay) = self.iter_relays().nth(position) else {
+        let Some((_, relay)) = self.relays.get(position) else {
             return self.get_endpoint().clone();
         };
-        let previous = self.iter_relays().take(position).last().unwrap_or(relay);
+        let (_, previous) = &self.relays[position.saturating_sub(1)];
         let address = relay.find_address_from(previous);
         Hop {
             identity: relay.identity,
@@ -167,13 +236,16 @@ impl Route {
 
     /// A `position` past the end, which only a faulty hop reports, denotes the last hop.
     pub fn get_step(&self, position: usize) -> Step {
-        let get_identity = |position: usize| match self.iter_relays().nth(position) {
-            Some(relay) => relay.identity,
+        let get_identity = |position: usize| match self.relays.get(position) {
+            Some((_, relay)) => relay.identity,
             None => self.get_endpoint().node_id,
         };
         let position = position.min(self.get_hop_count() - 1);
         Step {
-            position: position - usize::from(self.detour.is_some() && position > MIDDLE_POSITION),
+            role: match self.get_role(position) {
+                HopRole::Detour => HopRole::Middle,
+                role => role,
+            },
             from: position.checked_sub(1).map(get_identity),
             to: get_identity(position),
         }
@@ -188,19 +260,11 @@ impl Route {
     }
 
     pub fn count_shared_relays(&self, other: &Self) -> usize {
-        let is_shared = |relay: &&Relay| other.contains_node(relay.identity);
+        let is_shared = |(_, relay): &(_, &Relay)| other.contains_node(relay.identity);
         self.iter_relays().filter(is_shared).count()
     }
 
-    fn iter_relays(&self) -> impl Iterator<Item = &Relay> {
-        let [guard, middle, exit] = &self.relays;
-        [guard, middle]
-            .into_iter()
-            .chain(&self.detour)
-            .chain([exit])
-    }
-
     fn get_endpoint(&self) -> &Hop {
-        self.endpoint.as_ref().expect("the route has four hops")
+        self.endpoint.as_ref().expect("the route has an endpoint")
     }
 }

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use finchway_protocol::{
     frame::CircuitPurpose,
     handshake::AUTHENTICATION_CONTEXT,
+    hop::{HopRole, LAST_POSITION},
     identity::IdentityKey,
     message::ControlMessage,
     onion::Report,
@@ -20,7 +21,7 @@ use super::{
 };
 use crate::{
     pool::{BuildOrder, CircuitEvent, Event},
-    route::{ENDPOINT_POSITION, EXIT_POSITION, GUARD_POSITION, Hop, MIDDLE_POSITION},
+    route::{GUARD_POSITION, Hop},
 };
 
 /// Is added to the stall timeout. It covers a retransmission at a round trip of several seconds.
@@ -57,14 +58,12 @@ impl CircuitTask {
         link: Option<LinkReceiver>,
         base: Option<Circuit>,
     ) -> Result<(Circuit, bool), CircuitEvent> {
-        let mut is_resume_only = self.order.route.detour.is_some();
+        let mut is_resume_only = self.order.route.has_detour();
         let is_exempt = self.order.purpose == CircuitPurpose::Resume;
-        let (circuit, first_position) = match base {
-            Some(circuit) => (circuit, ENDPOINT_POSITION),
-            None => (
-                self.create_circuit(link, &mut is_resume_only).await?,
-                MIDDLE_POSITION,
-            ),
+        let route = &self.order.route;
+        let (circuit, hop_count) = match base {
+            Some(circuit) => (circuit, route.iter_relays().count()),
+            None => (self.create_circuit(link, &mut is_resume_only).await?, 1),
         };
         // An unfinished circuit is closed at once, also if the build is cancelled, because it
         // occupies capacity that the next attempt may need.
@@ -74,7 +73,7 @@ impl CircuitTask {
             false => self.request_window.acquire_initial_permit().await,
         };
         let extension_start_time = Instant::now();
-        for position in first_position..self.order.route.get_hop_count() {
+        for position in hop_count..route.get_hop_count() {
             let handshake = self.extend_circuit(&mut circuit, position, &mut is_resume_only);
             let extension = self.run_handshake(position, handshake);
             let transcript_hash = (self.request_window)
@@ -82,13 +81,13 @@ impl CircuitTask {
                     !is_exempt && self.is_uplink_slow()
                 })
                 .await?;
-            if self.order.query_position == Some(position) {
+            if self.order.query_role == Some(route.get_role(position)) {
                 return Err(CircuitEvent::Closed(Report {
                     position: None,
                     reason: TeardownReason::Finished,
                 }));
             }
-            if position == ENDPOINT_POSITION && self.order.route.endpoint.is_some() {
+            if route.get_role(position) == HopRole::Endpoint {
                 let key = &self.identity_key;
                 circuit.send_message(ControlMessage::Authenticate {
                     identity: key.get_identity(),
@@ -119,11 +118,11 @@ impl CircuitTask {
             .wait_for_link()
             .await
             .ok_or(CircuitEvent::Closed(report))?;
-        let guard = &self.order.route.relays[GUARD_POSITION];
+        let guard = self.order.route.get_relay(HopRole::Guard);
         let build = |purpose| link.build_circuit(guard.identity, &guard.onion_key, purpose);
         let handshake = async {
-            let result = build(self.get_initial_purpose(GUARD_POSITION)).await;
-            if self.should_declare_resume(GUARD_POSITION, &result) {
+            let result = build(self.get_initial_purpose(HopRole::Guard)).await;
+            if self.should_declare_resume(HopRole::Guard, &result) {
                 *is_resume_only = true;
                 return build(CircuitPurpose::Resume).await;
             }
@@ -161,15 +160,16 @@ impl CircuitTask {
             onion_key,
             ..
         } = route.get_hop(position);
+        let role = route.get_role(position);
         let result = circuit
             .extend_to(
                 address.clone(),
                 identity,
                 &onion_key,
-                self.get_initial_purpose(position),
+                self.get_initial_purpose(role),
             )
             .await;
-        if self.should_declare_resume(position, &result) {
+        if self.should_declare_resume(role, &result) {
             *is_resume_only = true;
             return circuit
                 .extend_to(address, identity, &onion_key, CircuitPurpose::Resume)
@@ -180,13 +180,14 @@ impl CircuitTask {
 
     /// Only a refusal makes the client declare a resume, because the previous hop sees that too.
     /// The move reserve of a hop before the far end applies to no momentary refusal but `UplinkTest`.
-    fn should_declare_resume<T>(&self, position: usize, result: &Result<T, BuildError>) -> bool {
+    fn should_declare_resume<T>(&self, role: HopRole, result: &Result<T, BuildError>) -> bool {
         let Err(BuildError::Failed(ExtendFailure::Refused(reason))) = result else {
             return false;
         };
-        let is_far_end = position + 1 == self.order.route.get_hop_count();
+        let route = &self.order.route;
+        let is_far_end = role == route.get_role(route.get_hop_count() - 1);
         match self.order.purpose {
-            _ if self.order.route.detour.is_some() && position >= EXIT_POSITION => false,
+            _ if route.has_detour() && !role.is_guard_or_middle() => false,
             CircuitPurpose::Resume => {
                 !reason.is_momentary() || *reason == RefusalReason::UplinkTest || is_far_end
             }
@@ -196,12 +197,11 @@ impl CircuitTask {
         }
     }
 
-    fn get_initial_purpose(&self, position: usize) -> CircuitPurpose {
-        let has_detour = self.order.route.detour.is_some();
+    fn get_initial_purpose(&self, role: HopRole) -> CircuitPurpose {
         match self.order.purpose {
-            _ if has_detour && position == EXIT_POSITION => CircuitPurpose::Detour,
-            _ if has_detour && position > EXIT_POSITION => CircuitPurpose::Resume,
-            _ if self.order.query_position > Some(position) => CircuitPurpose::Standby,
+            _ if role == HopRole::Detour => CircuitPurpose::Detour,
+            _ if role == HopRole::Exit && self.order.route.has_detour() => CircuitPurpose::Resume,
+            _ if self.order.query_role.is_some_and(|last| last != role) => CircuitPurpose::Standby,
             CircuitPurpose::Resume => CircuitPurpose::Normal,
             purpose => purpose,
         }
@@ -225,7 +225,7 @@ impl CircuitTask {
             }
             Ok(Err(BuildError::Closed(report))) => return Err(CircuitEvent::Closed(report)),
             Ok(Err(BuildError::Failed(ExtendFailure::ExitFull(reason)))) => {
-                if position == ENDPOINT_POSITION {
+                if position == usize::from(LAST_POSITION) {
                     return Err(CircuitEvent::HopFailed {
                         position: position - 1,
                         failure: ExtendFailure::Refused(reason),

@@ -10,7 +10,10 @@ use std::{
 };
 
 use finchway_directory::Subscriber;
-use finchway_protocol::identity::{Identity, IdentityKey};
+use finchway_protocol::{
+    hop::HopRole,
+    identity::{Identity, IdentityKey},
+};
 use finchway_storage::DataDirectory;
 use finchway_transport::{Circuit, Stream, read_suspended_duration};
 use parking_lot::Mutex;
@@ -33,7 +36,7 @@ use crate::{
     guard_file::save_guards,
     policy::Outage,
     pool::{BuildOrder, CircuitId, Effect, Event, IsolationKey, Pool, StreamId},
-    route::{GUARD_POSITION, Hop, Relay},
+    route::{Hop, Relay},
     services::ClientServices,
     settings::PathSettings,
     tasks::TaskGroup,
@@ -289,7 +292,7 @@ impl Executor {
     }
 
     fn start_build(&mut self, order: BuildOrder) {
-        let (id, guard) = (order.id, order.route.relays[GUARD_POSITION].identity);
+        let (id, guard) = (order.id, order.route.get_relay(HopRole::Guard).identity);
         let link = self.links.get(&guard).map(|(link, _)| link.clone());
         let base = order
             .base

@@ -1,12 +1,13 @@
 //! Attributes a circuit's teardown to a link or a node.
 
 use finchway_protocol::{
+    hop::HopRole,
     onion::Report,
     reason::{ExtendFailure, RefusalReason, TeardownReason},
 };
 
 use super::health::Cause;
-use crate::route::{MIDDLE_POSITION, Route, Step};
+use crate::route::{Route, Step};
 
 /// Returns what a teardown is evidence against. A hop can implicate only itself or its next link.
 pub fn attribute_teardown(route: &Route, report: Report) -> Option<(Step, Cause)> {
@@ -17,7 +18,7 @@ pub fn attribute_teardown(route: &Route, report: Report) -> Option<(Step, Cause)
     let Some(position) = report.position.map(usize::from) else {
         // Any other reason is the client's own, and its network may be the cause.
         return matches!(report.reason, Neighbor | ProtocolViolation)
-            .then(|| (route.get_step(MIDDLE_POSITION), Cause::InvalidReport));
+            .then(|| (route.get_step_to(HopRole::Middle), Cause::InvalidReport));
     };
     let refusal = match report.reason {
         MemoryLimit => RefusalReason::Memory,

@@ -9,13 +9,14 @@ use std::{
 };
 
 use finchway_protocol::{
+    hop::HopRole,
     identity::Identity,
     reason::{ExtendFailure, RefusalReason},
 };
 
 use crate::{
     backoff::compute_backoff,
-    route::{ENDPOINT_POSITION, EXIT_POSITION, ExitTarget, Step},
+    route::{ExitTarget, Step},
 };
 
 /// A component is avoided for twice as long as it has been failing, within these bounds.
@@ -35,11 +36,11 @@ const CONFIRMATION_TIME: Duration = Duration::from_secs(2);
 /// A silent node is reported at least this often while builds reach its hop.
 const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(12);
 
-/// A node's failures count for one position, so that no report about a later hop affects a guard.
+/// A node's failures count for one role, so that no report about a later hop affects a guard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Component {
-    Node(usize, Identity),
-    Link(usize, Identity, Identity),
+    Node(HopRole, Identity),
+    Link(HopRole, Identity, Identity),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -187,9 +188,7 @@ impl Health {
         }
         if cause.get_refusal().is_some() {
             self.unreachable_far_ends.remove(&step.to);
-        } else if cause == Cause::Build(ExtendFailure::Unreachable)
-            && step.position >= EXIT_POSITION
-        {
+        } else if cause == Cause::Build(ExtendFailure::Unreachable) && step.role.is_far_end() {
             let reports = self
                 .unreachable_far_ends
                 .entry(step.to)
@@ -200,14 +199,14 @@ impl Health {
 
     /// Adds to the failure of `step` that its node has closed a monitor connection.
     fn record_closed_link(&mut self, step: Step) {
-        let node = Component::Node(step.position, step.to);
+        let node = Component::Node(step.role, step.to);
         if let Some(failure) = self.failures.get_mut(&node) {
             failure.has_closed_link = true;
         }
     }
 
     pub fn record_handshake_time(&mut self, step: Step, started_at: Instant) {
-        if step.position >= EXIT_POSITION {
+        if step.role.is_far_end() {
             let time = self.handshake_times.entry(step.to).or_insert(started_at);
             *time = started_at.max(*time);
         }
@@ -215,7 +214,7 @@ impl Health {
 
     /// Returns whether a component of `step` had been failing.
     pub fn record_success(&mut self, step: Step) -> bool {
-        if let Some(from) = step.from.filter(|_| step.position >= EXIT_POSITION) {
+        if let Some(from) = step.from.filter(|_| step.role.is_far_end()) {
             self.verified_links.insert((from, step.to));
         }
         self.unreachable_far_ends.remove(&step.to);
@@ -267,20 +266,20 @@ impl Health {
     }
 
     /// Returns whether any recent report, confirmed or not, concerns the node.
-    pub fn is_suspect(&self, position: usize, node: Identity, now: Instant) -> bool {
-        self.get_recent_failure(Component::Node(position, node), now)
+    pub fn is_suspect(&self, role: HopRole, node: Identity, now: Instant) -> bool {
+        self.get_recent_failure(Component::Node(role, node), now)
             .is_some()
     }
 
     /// Returns whether the node has a lasting refusal or a confirmed failure.
-    pub fn is_failing(&self, position: usize, node: Identity, now: Instant) -> bool {
-        self.get_recent_failure(Component::Node(position, node), now)
+    pub fn is_failing(&self, role: HopRole, node: Identity, now: Instant) -> bool {
+        self.get_recent_failure(Component::Node(role, node), now)
             .is_some_and(|failure| failure.reports.is_confirmed && !failure.is_momentary())
     }
 
     /// Returns whether a recent handshake with the node failed, which no later hop can cause.
-    pub fn has_failed_build(&self, position: usize, node: Identity, now: Instant) -> bool {
-        self.get_recent_failure(Component::Node(position, node), now)
+    pub fn has_failed_build(&self, role: HopRole, node: Identity, now: Instant) -> bool {
+        self.get_recent_failure(Component::Node(role, node), now)
             .is_some_and(|failure| {
                 matches!(failure.cause, Cause::Build(_)) && !failure.is_momentary()
             })
@@ -297,8 +296,8 @@ impl Health {
     }
 
     /// Returns the node's latest answer, if that was a refusal.
-    pub fn get_refusal(&self, position: usize, node: Identity) -> Option<RefusalReason> {
-        let failure = self.failures.get(&Component::Node(position, node))?;
+    pub fn get_refusal(&self, role: HopRole, node: Identity) -> Option<RefusalReason> {
+        let failure = self.failures.get(&Component::Node(role, node))?;
         failure
             .cause
             .get_refusal()
@@ -306,23 +305,19 @@ impl Health {
     }
 
     /// Returns whether the node has refused a circuit, and has not fully recovered.
-    pub fn has_refused(&self, position: usize, node: Identity) -> bool {
-        self.get_unrecovered_refusal(position, node).is_some()
+    pub fn has_refused(&self, role: HopRole, node: Identity) -> bool {
+        self.get_unrecovered_refusal(role, node).is_some()
     }
 
     /// Returns the node's latest refusal, unless it has fully recovered.
-    pub fn get_unrecovered_refusal(
-        &self,
-        position: usize,
-        node: Identity,
-    ) -> Option<RefusalReason> {
-        let failure = self.failures.get(&Component::Node(position, node))?;
+    pub fn get_unrecovered_refusal(&self, role: HopRole, node: Identity) -> Option<RefusalReason> {
+        let failure = self.failures.get(&Component::Node(role, node))?;
         failure.cause.get_refusal()
     }
 
     /// Returns why the node does not exist, if that was confirmed at or after `time`.
-    pub fn get_absence(&self, position: usize, node: Identity, time: Instant) -> Option<Absence> {
-        let failure = self.failures.get(&Component::Node(position, node))?;
+    pub fn get_absence(&self, role: HopRole, node: Identity, time: Instant) -> Option<Absence> {
+        let failure = self.failures.get(&Component::Node(role, node))?;
         let series = (failure.closed_port.iter().chain(&failure.absence))
             .find(|series| series.reports.is_confirmed && series.reports.last_time >= time)?;
         Some(Absence {
@@ -341,12 +336,12 @@ impl Health {
     /// Returns whether a recent handshake over the link failed.
     pub fn has_failed_link(
         &self,
-        position: usize,
+        role: HopRole,
         from: Identity,
         to: Identity,
         now: Instant,
     ) -> bool {
-        self.get_recent_failure(Component::Link(position, from, to), now)
+        self.get_recent_failure(Component::Link(role, from, to), now)
             .is_some_and(|failure| matches!(failure.cause, Cause::Build(_)))
     }
 
@@ -407,10 +402,10 @@ impl Health {
 
 /// Returns the link, unless it is the client's own, and the node.
 fn list_components(step: Step) -> [Option<Component>; 2] {
-    let Step { position, from, to } = step;
+    let Step { role, from, to } = step;
     [
-        from.map(|from| Component::Link(position, from, to)),
-        Some(Component::Node(position, to)),
+        from.map(|from| Component::Link(role, from, to)),
+        Some(Component::Node(role, to)),
     ]
 }
 
@@ -454,7 +449,7 @@ impl Failure {
             Cause::Build(Refused(_)) => (self.absence, self.closed_port) = (None, None),
             Cause::Teardown | Cause::InvalidReport | Cause::Build(Unreachable) => {}
             // The previous relay's directory lacks the node.
-            Cause::Build(NotPermitted) if step.position < ENDPOINT_POSITION => {}
+            Cause::Build(NotPermitted) if step.role != HopRole::Endpoint => {}
             Cause::Build(failure) => {
                 // Timeouts at other relays contradict a single reporter.
                 let is_only_reporter = matches!(self.build_reporter, Some((_, false)));
@@ -518,14 +513,13 @@ impl Reports {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::route::EXIT_POSITION;
 
     const EXIT: Identity = Identity([9; 32]);
     const FULL: ExtendFailure = ExtendFailure::Refused(RefusalReason::MaxCircuits);
 
     fn create_step(middle_index: u8) -> Step {
         Step {
-            position: EXIT_POSITION,
+            role: HopRole::Exit,
             from: Some(Identity([middle_index; 32])),
             to: EXIT,
         }
@@ -548,8 +542,8 @@ mod tests {
     #[test]
     fn success_over_another_link_clears_the_node_but_not_the_link() {
         let (mut health, now) = create_health(ExtendFailure::Unreachable);
-        assert!(health.is_suspect(EXIT_POSITION, EXIT, now));
-        assert!(!health.is_failing(EXIT_POSITION, EXIT, now));
+        assert!(health.is_suspect(HopRole::Exit, EXIT, now));
+        assert!(!health.is_failing(HopRole::Exit, EXIT, now));
         assert!(health.record_success(create_step(2)));
         let count_failures = |middle_index, now| {
             let steps = [create_step(middle_index)].into_iter();
@@ -563,10 +557,10 @@ mod tests {
     fn avoidance_grows_with_the_duration_of_the_failure() {
         let (mut health, start) = create_health(FULL);
         let now = start + MIN_AVOIDANCE;
-        assert!(!health.is_failing(EXIT_POSITION, EXIT, now));
+        assert!(!health.is_failing(HopRole::Exit, EXIT, now));
         health.record_failure(create_step(1), Cause::Build(FULL), now);
-        assert!(health.is_failing(EXIT_POSITION, EXIT, now + MIN_AVOIDANCE));
-        assert!(!health.is_failing(EXIT_POSITION, EXIT, now + 2 * MIN_AVOIDANCE));
+        assert!(health.is_failing(HopRole::Exit, EXIT, now + MIN_AVOIDANCE));
+        assert!(!health.is_failing(HopRole::Exit, EXIT, now + 2 * MIN_AVOIDANCE));
     }
 
     #[test]
@@ -597,11 +591,11 @@ mod tests {
                 health.record_failure(create_step(middle_index), cause, now);
             }
             assert_eq!(
-                health.get_absence(EXIT_POSITION, EXIT, start).is_some(),
+                health.get_absence(HopRole::Exit, EXIT, start).is_some(),
                 expected
             );
             assert_eq!(
-                health.get_absence(EXIT_POSITION, EXIT, start + MAX_AVOIDANCE),
+                health.get_absence(HopRole::Exit, EXIT, start + MAX_AVOIDANCE),
                 None
             );
         }

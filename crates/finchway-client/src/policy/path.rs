@@ -6,7 +6,7 @@ use std::{
 };
 
 use finchway_directory::{RelayRecord, Role};
-use finchway_protocol::identity::Identity;
+use finchway_protocol::{hop::HopRole, identity::Identity};
 use finchway_scheduler::TokenBucket;
 use rand::seq::IteratorRandom;
 
@@ -17,7 +17,7 @@ use super::{
 use crate::{
     error::StreamError,
     random::create_rng,
-    route::{ENDPOINT_POSITION, EXIT_POSITION, ExitTarget, Hop, MIDDLE_POSITION, Relay, Step},
+    route::{ExitTarget, Hop, Relay, Step},
 };
 
 const MIDDLE_COUNT: usize = 3;
@@ -171,7 +171,7 @@ impl Path {
             now,
             ..
         } = context;
-        let is_failing = |exit| health.is_failing(EXIT_POSITION, exit, now) && !has_circuit(exit);
+        let is_failing = |exit| health.is_failing(HopRole::Exit, exit, now) && !has_circuit(exit);
         let (own_exits, full_exits) = (self.exits.clone(), self.full_exits.clone());
         let lacking_exits =
             Vec::from_iter(self.missing_services.iter().filter_map(|(exit, service)| {
@@ -224,7 +224,7 @@ impl Path {
         // Every exit has failed, so they are probed in turn.
         let get_failure_time = |exit: &RelayRecord| {
             let step = Step {
-                position: EXIT_POSITION,
+                role: HopRole::Exit,
                 from: None,
                 to: exit.identity,
             };
@@ -242,7 +242,7 @@ impl Path {
         new_exit.or(own_exit).cloned().ok_or_else(|| {
             if relays.draw_relay(Role::Exit, is_allowed).is_some() {
                 StreamError::Unreachable {
-                    position: EXIT_POSITION,
+                    role: HopRole::Exit,
                 }
             } else if relays.draw_relay(Role::Exit, |_| true).is_some() {
                 StreamError::ExitPolicy
@@ -279,8 +279,8 @@ impl Path {
             exits.extend(record.filter(|exit| is_candidate(exits, exit)).cloned());
         }
         let is_usable = |exit: &RelayRecord| {
-            !health.is_failing(EXIT_POSITION, exit.identity, now)
-                && !health.has_failed_link(ENDPOINT_POSITION, exit.identity, endpoint.node_id, now)
+            !health.is_failing(HopRole::Exit, exit.identity, now)
+                && !health.has_failed_link(HopRole::Endpoint, exit.identity, endpoint.node_id, now)
         };
         if exits.iter().filter(|exit| is_usable(exit)).count() < MIN_USABLE_EXIT_COUNT
             && let Some(exit) = context.draw_relay(Role::Exit, |exit| {
@@ -316,7 +316,7 @@ impl Path {
         let is_usable = |identity: &Identity| {
             let record = relays.get_relay(identity, Role::Middle);
             record.is_some_and(|middle| is_compatible(middle))
-                && !health.has_failed_build(MIDDLE_POSITION, *identity, now)
+                && !health.has_failed_build(HopRole::Middle, *identity, now)
         };
         loop {
             let usable_count = self
@@ -340,7 +340,7 @@ impl Path {
             let is_healthy = |middle: &RelayRecord| {
                 is_new(middle)
                     && !(has_guard && is_guard(&middle.identity))
-                    && !health.is_suspect(MIDDLE_POSITION, middle.identity, now)
+                    && !health.is_suspect(HopRole::Middle, middle.identity, now)
             };
             let mut middle = recent_middles.draw_middle(context, is_needed, is_healthy);
             if !is_replacement {
@@ -383,7 +383,7 @@ impl Path {
         let is_suitable = |middle: &RelayRecord| {
             !self.middles.contains(&middle.identity)
                 && !self.backup_middles.contains(&middle.identity)
-                && !health.is_suspect(MIDDLE_POSITION, middle.identity, now)
+                && !health.is_suspect(HopRole::Middle, middle.identity, now)
                 && guards
                     .iter()
                     .any(|guard| relays.can_join([guard, middle, exit]))

@@ -5,9 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_protocol::identity::Identity;
+use finchway_protocol::{hop::HopRole, identity::Identity};
 
-use crate::route::{GUARD_POSITION, MIDDLE_POSITION, Route};
+use crate::route::Route;
 
 /// The latest result of each recent pair of a guard and a middle, newest first.
 ///
@@ -65,7 +65,7 @@ impl PathBias {
 
     pub fn record_success(&mut self, route: &Route) {
         self.insert_result(route, Outcome::Success);
-        let guard = route.relays[GUARD_POSITION].identity;
+        let guard = route.get_relay(HopRole::Guard).identity;
         let (failure_count, middle_count) = self.count_failures(true, |other| other == guard);
         if 100 * failure_count < FAILURE_THRESHOLD.min_percent / 2 * middle_count {
             self.failure_periods.remove(&guard);
@@ -88,7 +88,7 @@ impl PathBias {
 
     fn insert_failure(&mut self, route: &Route, outcome: Outcome, now: Instant) {
         self.insert_result(route, outcome);
-        let guard = route.relays[GUARD_POSITION].identity;
+        let guard = route.get_relay(HopRole::Guard).identity;
         let (period_count, end_time) = self.failure_periods.entry(guard).or_insert((0, now));
         if now >= *end_time {
             (*period_count, *end_time) = (*period_count + 1, now + Self::FAILURE_PERIOD);
@@ -126,7 +126,7 @@ impl PathBias {
 
     fn insert_result(&mut self, route: &Route, outcome: Outcome) {
         let [guard, middle] =
-            [GUARD_POSITION, MIDDLE_POSITION].map(|position| route.relays[position].identity);
+            [HopRole::Guard, HopRole::Middle].map(|role| route.get_relay(role).identity);
         self.results
             .retain(|result| (result.guard, result.middle) != (guard, middle));
         self.results.push_front(PairResult {

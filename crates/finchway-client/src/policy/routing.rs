@@ -3,12 +3,12 @@
 use std::time::{Duration, Instant};
 
 use finchway_directory::Role;
-use finchway_protocol::{identity::Identity, reason::RefusalReason};
+use finchway_protocol::{hop::HopRole, identity::Identity, reason::RefusalReason};
 
 use super::{health::Health, path::Context};
 use crate::{
     error::StreamError,
-    route::{FarEnd, GUARD_POSITION, MIDDLE_POSITION, Relay, Route, Step},
+    route::{DIRECT_ROLES, FarEnd, Relay, Route, Step},
 };
 
 /// What the next circuit of a path has to satisfy.
@@ -68,13 +68,14 @@ impl RouteRequest<'_> {
         routes.sort_by_cached_key(|route| {
             let penalty = health.compute_penalty(route.iter_steps(), now);
             (
-                penalty.failure_count + usize::from(is_reconnecting(&route.relays[0])),
+                penalty.failure_count
+                    + usize::from(is_reconnecting(route.get_relay(HopRole::Guard))),
                 self.iter_shared_counts(route).sum::<usize>(),
                 self.has_stalled_guard(route),
                 penalty,
                 self.failed_route
                     .map(|failed| route.count_shared_relays(failed)),
-                has_disjoint_routes && is_guard(&route.relays[MIDDLE_POSITION]),
+                has_disjoint_routes && is_guard(route.get_relay(HopRole::Middle)),
             )
         });
         let mut obstacle = routes
@@ -115,23 +116,17 @@ impl RouteRequest<'_> {
                 let exits = exits
                     .iter()
                     .filter(|exit| context.relays.can_join([guard, middle, exit]));
-                routes.extend(exits.map(|exit| Route {
-                    relays: [guard, middle, exit].map(Relay::clone),
-                    endpoint: endpoint.cloned(),
-                    detour: None,
-                }));
+                routes
+                    .extend(exits.map(|exit| Route::new([guard, middle, exit], endpoint.cloned())));
             }
         }
         let (relays, direct_count) = (context.relays, routes.len());
         let detours = self.detours.iter();
         for detour in detours.filter_map(|detour| relays.get_relay(detour, Role::Middle)) {
             for index in 0..direct_count {
-                let [guard, middle, exit] = &routes[index].relays;
+                let [guard, middle, exit] = DIRECT_ROLES.map(|role| routes[index].get_relay(role));
                 if relays.can_join([guard, middle, detour]) && relays.can_link(detour, exit) {
-                    routes.push(Route {
-                        detour: Some(detour.clone()),
-                        ..routes[index].clone()
-                    });
+                    routes.push(routes[index].with_detour(detour));
                 }
             }
         }
@@ -140,7 +135,7 @@ impl RouteRequest<'_> {
 
     /// A guard that delays a middle's handshake must not get another middle for it.
     fn has_stalled_guard(&self, route: &Route) -> bool {
-        let guard = route.relays[GUARD_POSITION].identity;
+        let guard = route.get_relay(HopRole::Guard).identity;
         self.stalled_steps
             .iter()
             .any(|step| step.from == Some(guard))
@@ -154,8 +149,8 @@ impl RouteRequest<'_> {
 
     fn get_probe_time(&self, health: &Health, route: &Route) -> Option<Instant> {
         let admits_resume = |step: &Step| {
-            (step.position, step.to) == self.far_end.get_node()
-                && (health.get_unrecovered_refusal(step.position, step.to)).is_some_and(|reason| {
+            (step.role, step.to) == self.far_end.get_node()
+                && (health.get_unrecovered_refusal(step.role, step.to)).is_some_and(|reason| {
                     self.is_resume || (self.is_standby && reason.is_draining())
                 })
         };
@@ -181,16 +176,16 @@ fn find_obstacle(health: &Health, route: &Route, now: Instant) -> Option<StreamE
         let penalty = health.compute_penalty([step].into_iter(), now);
         Some((step, penalty.latest_failure_time?))
     });
-    let (Step { position, to, .. }, _) = failures.max_by_key(|(_, time)| *time)?;
-    Some(match health.get_refusal(position, to) {
-        Some(reason) => StreamError::Refused { position, reason },
-        None => StreamError::Unreachable { position },
+    let (Step { role, to, .. }, _) = failures.max_by_key(|(_, time)| *time)?;
+    Some(match health.get_refusal(role, to) {
+        Some(reason) => StreamError::Refused { role, reason },
+        None => StreamError::Unreachable { role },
     })
 }
 
 fn has_only_momentary_failures(health: &Health, route: &Route, now: Instant) -> bool {
     route.iter_steps().all(|step| {
-        let refusal = health.get_refusal(step.position, step.to);
+        let refusal = health.get_refusal(step.role, step.to);
         refusal.is_some_and(RefusalReason::is_momentary)
             || health
                 .compute_penalty([step].into_iter(), now)

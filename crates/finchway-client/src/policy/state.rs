@@ -9,6 +9,7 @@ use std::{
 
 use finchway_directory::{NetworkView, RelayRecord, Role};
 use finchway_protocol::{
+    hop::HopRole,
     identity::Identity,
     onion::Report,
     reason::{ExtendFailure, RefusalReason},
@@ -28,9 +29,7 @@ use super::{
 use crate::{
     error::StreamError,
     random::create_rng,
-    route::{
-        EXIT_POSITION, ExitTarget, FarEnd, GUARD_POSITION, MIDDLE_POSITION, Relay, Route, Step,
-    },
+    route::{DIRECT_ROLES, ExitTarget, FarEnd, Relay, Route, Step, get_listed_role},
     settings::PathSettings,
     status::GuardStatus,
 };
@@ -132,46 +131,41 @@ impl Policy {
         })
     }
 
-    /// Returns whether the directory and the settings still allow each relay in its position, and
-    /// the three together.
+    /// Returns whether the directory and the settings still allow each relay in its role, and
+    /// all of them together.
     pub fn allows_route(&self, route: &Route) -> bool {
-        let detour = route.detour.iter().map(|relay| (relay, Role::Middle));
-        let mut hops = route.relays.iter().zip(Role::ALL).chain(detour);
-        hops.all(|(relay, role)| self.relays.get_relay(&relay.identity, role).is_some())
-            && !self.has_conflict(route)
+        let mut hops = route.iter_relays();
+        hops.all(|(role, relay)| {
+            self.relays
+                .get_relay(&relay.identity, get_listed_role(role))
+                .is_some()
+        }) && !self.has_conflict(route)
     }
 
     /// Returns whether open streams leave `route` if there is another. They cannot leave its far end.
     pub fn is_route_obsolete(&self, route: &Route) -> bool {
         let relays = &self.relays;
-        let hops = route.relays.iter().zip(Role::ALL);
         // A guard that is no longer active is left once another one works.
-        let is_withdrawn = |(relay, role): (&Relay, Role)| {
+        let is_withdrawn = |(role, relay): (HopRole, &Relay)| {
             self.is_excluded(&relay.identity)
-                || role != Role::Guard
+                || role != HopRole::Guard
                     && relays.view.is_usable()
-                    && relays.get_relay(&relay.identity, role).is_none()
+                    && relays
+                        .get_relay(&relay.identity, get_listed_role(role))
+                        .is_none()
         };
-        let detour = route.detour.iter().map(|relay| (relay, Role::Middle));
-        let earlier_count = EXIT_POSITION + usize::from(route.endpoint.is_some());
-        hops.take(earlier_count).chain(detour).any(is_withdrawn) || self.has_conflict(route)
+        let earlier_count = route.get_hop_count() - 1;
+        route.iter_relays().take(earlier_count).any(is_withdrawn) || self.has_conflict(route)
     }
 
     /// Returns whether the present records put two of the relays in one family or subnet.
     fn has_conflict(&self, route: &Route) -> bool {
         let view = &self.relays.view;
-        let [guard, middle, exit] = route
-            .relays
-            .each_ref()
-            .map(|relay| view.get_relay(&relay.identity).unwrap_or(relay));
-        let detour = route
-            .detour
-            .iter()
-            .map(|relay| view.get_relay(&relay.identity).unwrap_or(relay));
-        [[guard, middle], [middle, exit], [guard, exit]]
-            .into_iter()
-            .chain(detour.flat_map(|detour| [guard, middle, exit].map(|other| [other, detour])))
-            .any(|[first, second]| !view.are_independent(first, second))
+        let records = (route.iter_relays())
+            .map(|(_, relay)| view.get_relay(&relay.identity).unwrap_or(relay));
+        records.clone().enumerate().any(|(index, second)| {
+            (records.clone().take(index)).any(|first| !view.are_independent(first, second))
+        })
     }
 
     pub fn is_excluded(&self, relay: &Identity) -> bool {
@@ -260,7 +254,7 @@ impl Policy {
         }
         if request.is_resume {
             let can_serve = |guard: &Relay| {
-                let refusal = health.get_refusal(GUARD_POSITION, guard.identity);
+                let refusal = health.get_refusal(HopRole::Guard, guard.identity);
                 refusal.is_none_or(RefusalReason::is_momentary)
                     && exits
                         .iter()
@@ -294,7 +288,7 @@ impl Policy {
             reserve = self.guards.find_reserve(relays, |guard| {
                 relays.view.are_independent(guard, &exits[0])
                     && self.guards.is_working(&guard.identity)
-                    && !health.is_failing(GUARD_POSITION, guard.identity, now)
+                    && !health.is_failing(HopRole::Guard, guard.identity, now)
             });
             context.guards = reserve.as_slice();
         }
@@ -320,7 +314,7 @@ impl Policy {
                     || matches!(
                         obstacle,
                         StreamError::Unreachable {
-                            position: ..EXIT_POSITION
+                            role: HopRole::Guard | HopRole::Middle
                         }
                     )
             })
@@ -331,42 +325,48 @@ impl Policy {
         for step in selection.route.iter().flat_map(Route::iter_steps) {
             self.health.record_probe(step, now);
             // The build probably ends here, and must not take later hops' probes from other routes.
-            if self.health.get_refusal(step.position, step.to).is_some() {
+            if self.health.get_refusal(step.role, step.to).is_some() {
                 break;
             }
         }
         selection
     }
 
-    /// Returns `route` with each relay at `position` that has no recent failure and is not in
+    /// Returns `route` with each relay for `role` that has no recent failure and is not in
     /// `omitted_relays`, or no route if there are more than `max_count` such relays.
     pub fn list_query_routes(
         &self,
         route: &Route,
-        position: usize,
+        role: HopRole,
         mut omitted_relays: HashSet<Identity>,
         max_count: usize,
         now: Instant,
     ) -> Vec<Route> {
         let mut routes = Vec::new();
-        while let Some(relay) = self.relays.draw_relay(Role::ALL[position], |relay| {
-            let mut records = route.relays.each_ref().map(|relay| &**relay);
-            records[position] = relay;
+        while let Some(relay) = self.relays.draw_relay(get_listed_role(role), |relay| {
+            let records = DIRECT_ROLES.map(|other| {
+                if other == role {
+                    relay
+                } else {
+                    route.get_relay(other)
+                }
+            });
             !omitted_relays.contains(&relay.identity)
-                && !self.health.is_suspect(position, relay.identity, now)
+                && !self.health.is_suspect(role, relay.identity, now)
                 && self.relays.can_join(records)
         }) {
             if routes.len() == max_count {
                 return Vec::new();
             }
             omitted_relays.insert(relay.identity);
-            let mut relays = route.relays.clone();
-            relays[position] = relay.clone();
-            routes.push(Route {
-                relays,
-                endpoint: None,
-                detour: None,
+            let relays = DIRECT_ROLES.map(|other| {
+                if other == role {
+                    relay
+                } else {
+                    route.get_relay(other)
+                }
             });
+            routes.push(Route::new(relays, None));
         }
         routes
     }
@@ -501,20 +501,17 @@ impl Policy {
     /// Returns whether new circuits to `exit` fail, or it may no longer be used.
     pub fn is_exit_failing(&self, exit: Identity, now: Instant) -> bool {
         self.relays.get_relay(&exit, Role::Exit).is_none()
-            || self.health.is_failing(EXIT_POSITION, exit, now)
+            || self.health.is_failing(HopRole::Exit, exit, now)
     }
 
     pub fn has_failed_link(&self, step: Step, now: Instant) -> bool {
-        (step.from).is_some_and(|from| {
-            self.health
-                .has_failed_link(step.position, from, step.to, now)
-        })
+        (step.from).is_some_and(|from| self.health.has_failed_link(step.role, from, step.to, now))
     }
 
     /// Returns why `far_end` does not exist, if that was confirmed at or after `time`.
     pub fn get_absence(&self, far_end: &FarEnd, time: Instant) -> Option<Absence> {
-        let (position, identity) = far_end.get_node();
-        self.health.get_absence(position, identity, time)
+        let (role, identity) = far_end.get_node();
+        self.health.get_absence(role, identity, time)
     }
 
     /// Returns the latest series of refusals. Momentary ones do not count.
@@ -535,7 +532,7 @@ impl Policy {
         self.health.retain_far_ends(far_ends);
         self.health.remove_expired(now);
         self.guards
-            .restore_unavailable(|guard| !self.health.has_refused(GUARD_POSITION, guard));
+            .restore_unavailable(|guard| !self.health.has_refused(HopRole::Guard, guard));
     }
 
     fn record_route_failure(&mut self, route: &Route, step: Step, cause: Cause, now: Instant) {
@@ -543,7 +540,7 @@ impl Policy {
         // The guard's list may be older than the client's.
         let may_be_unlisted = cause == Cause::Build(ExtendFailure::NotPermitted)
             && self.relays.view.is_newly_listed(&step.to);
-        let is_guard_report = step == route.get_step(MIDDLE_POSITION);
+        let is_guard_report = step == route.get_step_to(HopRole::Middle);
         if is_guard_report && cause == Cause::Teardown {
             self.path_bias.record_delay(route, now);
         } else if is_guard_report
@@ -565,7 +562,7 @@ impl Policy {
                 let period = period.filter(|period| now - period.end < MAX_REFUSAL_INTERVAL);
                 self.refusal_period = Some(period.map_or(now, |period| period.start)..now);
             }
-            if step.position == GUARD_POSITION
+            if step.role == HopRole::Guard
                 && matches!(reason, Quota | Role | ShuttingDown)
                 && self.get_link_state(&step.to) == Some(LinkState::Connected)
             {
@@ -633,7 +630,7 @@ impl Policy {
 
 fn create_guard_step(guard: Identity) -> Step {
     Step {
-        position: GUARD_POSITION,
+        role: HopRole::Guard,
         from: None,
         to: guard,
     }
@@ -651,7 +648,7 @@ fn list_guards<'a>(
     if let Some(first_index) = rotation.checked_rem(working.len()) {
         working.rotate_left(first_index);
     }
-    working.sort_by_cached_key(|guard| health.is_suspect(GUARD_POSITION, guard.identity, now));
+    working.sort_by_cached_key(|guard| health.is_suspect(HopRole::Guard, guard.identity, now));
     working.truncate(MAX_COMPARED_GUARD_COUNT);
     working
 }

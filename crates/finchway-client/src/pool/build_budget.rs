@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use finchway_scheduler::WindowedMinimum;
 
-use crate::route::ENDPOINT_POSITION;
+use finchway_protocol::hop::HopRole;
+
+use crate::route::DIRECT_ROLES;
 
 /// A build and its first stream's request send about this many bytes, with headers and ACKs.
 const BUILD_WIRE_BYTES: f64 = 2500.0;
@@ -15,21 +17,21 @@ const DURATION_WINDOW: Duration = Duration::from_secs(60);
 pub struct BuildBudget {
     /// In bytes per second.
     pub slow_uplink_rate: Option<f64>,
-    /// The shortest recent handshake with each relay position, which excludes the uplink's queue.
-    hop_durations: [WindowedMinimum<Duration>; ENDPOINT_POSITION],
+    /// The shortest recent handshake in each of the [`DIRECT_ROLES`], which excludes the uplink's queue.
+    hop_durations: [WindowedMinimum<Duration>; DIRECT_ROLES.len()],
 }
 
 impl BuildBudget {
     pub fn new(now: Instant) -> Self {
         Self {
             slow_uplink_rate: None,
-            hop_durations: [WindowedMinimum::new(DURATION_WINDOW, now); ENDPOINT_POSITION],
+            hop_durations: [WindowedMinimum::new(DURATION_WINDOW, now); DIRECT_ROLES.len()],
         }
     }
 
-    pub fn record_handshake(&mut self, position: usize, duration: Duration, now: Instant) {
-        if let Some(minimum) = self.hop_durations.get_mut(position) {
-            minimum.record_sample(duration, now);
+    pub fn record_handshake(&mut self, role: HopRole, duration: Duration, now: Instant) {
+        if let Some(index) = DIRECT_ROLES.iter().position(|other| *other == role) {
+            self.hop_durations[index].record_sample(duration, now);
         }
     }
 

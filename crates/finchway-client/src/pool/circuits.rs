@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use finchway_protocol::{
     frame::CircuitPurpose,
+    hop::HopRole,
     reason::{ExtendFailure, RefusalReason, TeardownReason},
 };
 use finchway_transport::CircuitHealth;
@@ -19,7 +20,7 @@ use crate::{
     backoff::{add_jitter, compute_backoff},
     error::StreamError,
     policy::{LinkState, RouteSelection},
-    route::{EXIT_POSITION, FarEnd, GUARD_POSITION, MIDDLE_POSITION, Route},
+    route::{FarEnd, Route},
 };
 
 /// Spreads a mass resume over several round trips, so that it cannot flood the next relay.
@@ -57,8 +58,10 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
     match event {
         CircuitEvent::HopAdded { position, duration } => {
             tables.stall_timer.record_sample(duration);
-            (tables.build_budget).record_handshake(position, duration, now);
-            tables.diagnostics.record_admission(path_id, position);
+            (tables.build_budget).record_handshake(route.get_role(position), duration, now);
+            tables
+                .diagnostics
+                .record_admission(path_id, route.get_role(position));
             if let Some(build) = tables.get_group_mut(group_id).find_build(id) {
                 build.hop_count = position + 1;
                 let started_at = build.started_at;
@@ -98,10 +101,13 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
                         route.get_step(position).to,
                         has_waiting_streams,
                     );
-                    if has_waiting_streams && route.detour.is_none() {
-                        tables
-                            .diagnostics
-                            .record_refusal(path_id, &route, position, now);
+                    if has_waiting_streams && !route.has_detour() {
+                        tables.diagnostics.record_refusal(
+                            path_id,
+                            &route,
+                            route.get_role(position),
+                            now,
+                        );
                     }
                 }
                 _ => {}
@@ -128,7 +134,7 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
             circuit.is_obsolete = is_obsolete;
             for build in std::mem::take(&mut group.builds) {
                 let is_overdue = build.is_middle_overdue();
-                let has_middle = build.hop_count > MIDDLE_POSITION;
+                let has_middle = build.has_hop(HopRole::Middle);
                 if is_overdue && has_middle {
                     tables.policy.record_delayed_middle(&build.route, now);
                 }
@@ -137,7 +143,7 @@ pub fn handle_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
                     && !has_middle
                     && tables
                         .diagnostics
-                        .insert_build(build.id, &build.route, MIDDLE_POSITION);
+                        .insert_build(build.id, &build.route, HopRole::Middle);
                 if is_diagnostic {
                     tables.circuit_groups.remove(&build.id);
                 } else {
@@ -246,34 +252,34 @@ pub fn plan_next_build(tables: &mut Tables) -> bool {
 /// Starts the pending capacity query, if any. It omits the relays of running builds, whose last
 /// free slot it could take.
 pub fn start_capacity_query(tables: &mut Tables) {
-    let Some((route, position)) = tables.diagnostics.take_query() else {
+    let Some((route, role)) = tables.diagnostics.take_query() else {
         return;
     };
-    let guard = &route.relays[GUARD_POSITION].identity;
+    let guard = &route.get_relay(HopRole::Guard).identity;
     if tables.policy.get_link_state(guard) != Some(LinkState::Connected) {
         return;
     }
     let running_relays = tables.running_builds.iter().filter_map(|id| {
         let group = tables.groups.get(tables.circuit_groups.get(id)?)?;
-        Some(group.get_route(*id)?.relays[position].identity)
+        Some(group.get_route(*id)?.get_relay(role).identity)
     });
     let max_count = tables.diagnostics.count_free_slots();
     let routes = tables.policy.list_query_routes(
         &route,
-        position,
+        role,
         running_relays.collect(),
         max_count,
         tables.now,
     );
     for route in routes {
         let id = tables.create_id();
-        if tables.diagnostics.insert_build(id, &route, position) {
+        if tables.diagnostics.insert_build(id, &route, role) {
             tables.effects.push_back(Effect::Build(BuildOrder {
                 id,
                 route,
                 purpose: CircuitPurpose::Normal,
                 base: None,
-                query_position: Some(position),
+                query_role: Some(role),
                 stall_timeout: tables.stall_timer.get_timeout(),
             }));
         }
@@ -282,14 +288,14 @@ pub fn start_capacity_query(tables: &mut Tables) {
 
 /// Ignores failures of earlier hops, because the query's own builds may have caused them.
 fn handle_diagnostic_event(tables: &mut Tables, id: CircuitId, event: CircuitEvent) {
-    let Some((route, end_position)) = tables.diagnostics.get_build(id) else {
+    let Some((route, last_role)) = tables.diagnostics.get_build(id) else {
         return;
     };
     match event {
         CircuitEvent::HopOverdue { .. } => return,
-        CircuitEvent::HopAdded { position, .. } if position < end_position => return,
+        CircuitEvent::HopAdded { position, .. } if route.get_role(position) != last_role => return,
         CircuitEvent::HopAdded { position, duration } => {
-            if position == MIDDLE_POSITION && duration > tables.stall_timer.get_timeout() {
+            if last_role == HopRole::Middle && duration > tables.stall_timer.get_timeout() {
                 tables.policy.record_delayed_middle(&route, tables.now);
             } else {
                 tables.policy.record_circuit(&route);
@@ -301,12 +307,12 @@ fn handle_diagnostic_event(tables: &mut Tables, id: CircuitId, event: CircuitEve
         CircuitEvent::HopFailed {
             position,
             failure: failure @ ExtendFailure::Refused(_),
-        } if position == end_position => {
+        } if route.get_role(position) == last_role => {
             tables
                 .policy
                 .record_step_failure(route.get_step(position), failure, tables.now);
         }
-        CircuitEvent::HopFailed { position, failure } if position == end_position => {
+        CircuitEvent::HopFailed { position, failure } if route.get_role(position) == last_role => {
             tables
                 .policy
                 .record_build_failure(&route, position, failure, tables.now);
@@ -375,7 +381,7 @@ fn leave_route_over_both_guards(tables: &mut Tables, id: GroupId) {
         return;
     };
     let crosses_both_guards = |circuit: &Circuit| {
-        let middle = &circuit.route.relays[MIDDLE_POSITION].identity;
+        let middle = &circuit.route.get_relay(HopRole::Middle).identity;
         tables.policy.get_link_state(middle) == Some(LinkState::Connected)
     };
     if !crosses_both_guards(primary)
@@ -401,7 +407,7 @@ fn add_backup_middles(tables: &mut Tables, id: GroupId) {
     let (
         FarEnd::Exit(exit),
         Some(StreamError::Unreachable {
-            position: EXIT_POSITION,
+            role: HopRole::Exit,
         }),
         Some(online_since),
     ) = (
@@ -420,9 +426,10 @@ fn add_backup_middles(tables: &mut Tables, id: GroupId) {
     if let Some(entry) = tables.paths.get_mut(&group.path_id) {
         let working_middles = (tables.groups.values().flat_map(Group::iter_circuits))
             .filter(|circuit| {
-                circuit.is_sound() && circuit.route.relays[EXIT_POSITION].identity == exit.identity
+                circuit.is_sound()
+                    && circuit.route.get_relay(HopRole::Exit).identity == exit.identity
             })
-            .map(|circuit| circuit.route.relays[MIDDLE_POSITION].identity);
+            .map(|circuit| circuit.route.get_relay(HopRole::Middle).identity);
         tables
             .policy
             .add_backup_middle(&mut entry.path, exit, wait, working_middles, now);
@@ -486,7 +493,7 @@ fn start_build(tables: &mut Tables, group_id: GroupId, route: Route, priority: P
             Priority::Standby => CircuitPurpose::Standby,
         },
         base: None,
-        query_position: None,
+        query_role: None,
         stall_timeout: tables.stall_timer.get_timeout(),
     }));
 }

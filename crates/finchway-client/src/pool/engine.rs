@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_protocol::identity::Identity;
+use finchway_protocol::{hop::HopRole, identity::Identity};
 
 use super::{
     circuits,
@@ -149,7 +149,7 @@ impl Pool {
         if let Some(Effect::Build(order)) = tables.effects.front()
             && order.base.is_none()
         {
-            let guard = order.route.relays[GUARD_POSITION].clone();
+            let guard = order.route.get_relay(HopRole::Guard).clone();
             if let Some(effect) = self.links.request_link(tables, &guard) {
                 return Some(effect);
             }

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use finchway_directory::NetworkView;
 use finchway_protocol::{
     frame::CircuitPurpose,
+    hop::HopRole,
     identity::Identity,
     onion::Report,
     reason::{ExtendFailure, RefusalReason},
@@ -141,7 +142,7 @@ pub struct BuildOrder {
     pub purpose: CircuitPurpose,
     /// An unused circuit through the route's relays, which the build consumes.
     pub base: Option<CircuitId>,
-    /// A capacity query ends at this position. The hops before it count it as a standby.
-    pub query_position: Option<usize>,
+    /// A capacity query ends at the hop in this role. The hops before it count it as a standby.
+    pub query_role: Option<HopRole>,
     pub stall_timeout: Duration,
 }

@@ -2,12 +2,13 @@
 //!
 //! Relays may refuse or delay the group's own for longer than the stream could wait.
 
+use finchway_protocol::hop::HopRole;
+
 use super::{
     event::{CircuitId, StreamId},
     group::{Group, GroupKind, MAX_STREAM_COUNT, PathId},
     tables::{Stream, Tables},
 };
-use crate::route::EXIT_POSITION;
 
 /// Returns the circuit for `stream`, whose `group` has no primary. `None` leaves it where it is.
 pub fn select_circuit(tables: &Tables, stream: &Stream, group: &Group) -> Option<CircuitId> {
@@ -17,13 +18,13 @@ pub fn select_circuit(tables: &Tables, stream: &Stream, group: &Group) -> Option
     }
     let get_usable_primary = |other: &Group| {
         let primary = other.primary.as_ref()?;
-        let mut relays = primary.route.relays[..EXIT_POSITION]
-            .iter()
-            .chain(&primary.route.detour);
+        let mut relays = primary.route.iter_relays();
         let is_usable = other.far_end.get_node() == group.far_end.get_node()
             && primary.is_sound()
             && tables.count_attached_streams(primary.id) < MAX_STREAM_COUNT
-            && !relays.any(|relay| tables.policy.is_excluded(&relay.identity));
+            && !relays.any(|(role, relay)| {
+                role != HopRole::Exit && tables.policy.is_excluded(&relay.identity)
+            });
         (is_usable || stream.circuit_id == Some(primary.id)).then_some(primary.id)
     };
     let owner_id = stream

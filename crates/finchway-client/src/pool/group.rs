@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use finchway_protocol::identity::Identity;
+use finchway_protocol::{hop::HopRole, identity::Identity};
 use finchway_scheduler::TokenBucket;
 use finchway_transport::{CircuitHealth, MAX_STREAMS_PER_CIRCUIT};
 
@@ -13,7 +13,7 @@ use super::event::{CircuitId, StreamId};
 use crate::{
     error::StreamError,
     policy::RouteRequest,
-    route::{FarEnd, MIDDLE_POSITION, Route, Step},
+    route::{FarEnd, Route, Step},
     status::{CircuitState, CircuitStatus, HopStatus},
 };
 
@@ -449,9 +449,14 @@ impl Group {
 }
 
 impl Build {
+    /// Returns whether the handshake with the hop in `role` is complete.
+    pub fn has_hop(&self, role: HopRole) -> bool {
+        (self.route.find_position(role)).is_some_and(|position| position < self.hop_count)
+    }
+
     pub fn is_middle_overdue(&self) -> bool {
         self.stalled_step
-            .is_some_and(|step| step.position == MIDDLE_POSITION)
+            .is_some_and(|step| step.role == HopRole::Middle)
     }
 }
 
@@ -467,7 +472,7 @@ impl Circuit {
     }
 
     fn has_detour(&self) -> bool {
-        self.route.detour.is_some()
+        self.route.has_detour()
     }
 
     fn is_shorter_former_primary(&self, primary: &Self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use finchway_protocol::{identity::Identity, reason::ExtendFailure};
+use finchway_protocol::{hop::HopRole, identity::Identity, reason::ExtendFailure};
 
 use super::{
     circuits,
@@ -14,7 +14,7 @@ use super::{
 use crate::{
     error::StreamError,
     policy::{LinkState, Outage},
-    route::{GUARD_POSITION, Relay},
+    route::Relay,
 };
 
 #[derive(Default)]
@@ -127,7 +127,7 @@ impl GuardLinks {
         for guard in tables.policy.update_active_guards(tables.now).0 {
             let mut routes = (tables.circuit_groups.iter())
                 .filter_map(|(id, group_id)| tables.groups.get(group_id)?.get_route(*id));
-            if routes.any(|route| route.relays[GUARD_POSITION].identity == guard.identity) {
+            if routes.any(|route| route.get_relay(HopRole::Guard).identity == guard.identity) {
                 continue;
             }
             let state = match tables.policy.get_link_state(&guard.identity) {
@@ -167,7 +167,7 @@ fn leave_guards(tables: &mut Tables, previous_guards: &[Identity], active_guards
     {
         for id in Vec::from_iter(tables.groups.keys().copied()) {
             circuits::mark_obsolete(tables, id, |circuit| {
-                circuit.route.relays[GUARD_POSITION].identity == *guard
+                circuit.route.get_relay(HopRole::Guard).identity == *guard
             });
         }
     }

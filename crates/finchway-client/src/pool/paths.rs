@@ -14,7 +14,7 @@ use crate::{
     destination::Destination,
     error::StreamError,
     policy::Path,
-    route::{ExitTarget, FarEnd, Hop, Route},
+    route::{ExitTarget, FarEnd, Hop},
 };
 
 /// Bounds for how long an exit can link the streams of one isolation key.
@@ -181,16 +181,15 @@ fn take_spare(tables: &mut Tables, destination: &Destination) -> Option<PathId> 
         let base = group
             .primary
             .take_if(|circuit| has_one_circuit && is_unused(circuit))?;
-        let route = Route {
-            endpoint: Some(endpoint.clone()),
-            ..base.route
-        };
+        let mut route = base.route;
+        let hop_count = route.get_hop_count();
+        route.endpoint = Some(endpoint.clone());
         group.far_end = FarEnd::Endpoint(endpoint.clone());
         group.builds.push(Build {
             id: build_id,
             route: route.clone(),
             started_at,
-            hop_count: route.relays.len(),
+            hop_count,
             stalled_step: None,
         });
         tables.circuit_groups.remove(&base.id);
@@ -200,7 +199,7 @@ fn take_spare(tables: &mut Tables, destination: &Destination) -> Option<PathId> 
             route,
             purpose: CircuitPurpose::Normal,
             base: Some(base.id),
-            query_position: None,
+            query_role: None,
             stall_timeout,
         }));
     }

@@ -28,7 +28,7 @@ use crate::{
 const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long after a fault or a suspend the teardown of a stream's circuit arrives at the latest.
 const DETACHMENT_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a request waits while every relay for a position is full. It covers one probe of each,
+/// How long a request waits while every relay for a role is full. It covers one probe of each,
 /// and leaves time for the error to reach the application within a second.
 const REFUSAL_TIMEOUT: Duration = Duration::from_millis(600);
 /// A request that was already waiting gets this long from the first refusal, which closes idle circuits.
@@ -356,7 +356,7 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
     let has_circuit = group.is_some_and(|group| group.primary.is_some());
     let mut error = stream.obstacle;
     if let Some(group) = group {
-        let (position, _) = group.far_end.get_node();
+        let (role, _) = group.far_end.get_node();
         let awaits_uplink = !has_circuit
             && !stream.is_pinned
             && tables.build_budget.slow_uplink_rate.is_some()
@@ -367,7 +367,7 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
                     .any(|build| build.stalled_step.is_none()));
         error = (group.obstacle)
             .or(awaits_uplink.then_some(StreamError::UplinkFull))
-            .unwrap_or(StreamError::Unreachable { position });
+            .unwrap_or(StreamError::Unreachable { role });
         // An endpoint's exit is selected only with the route.
         if error == StreamError::ExitPolicy
             && !has_circuit
@@ -383,7 +383,10 @@ fn compute_deadline(tables: &Tables, stream: &Stream) -> Result<Option<Instant>,
         }
     }
     // A relay that refuses a racing build may have admitted an earlier one.
-    let is_admitted = group.iter().flat_map(|group| &group.builds).any(|build| matches!(error, StreamError::Refused { position, .. } if position < build.hop_count));
+    let is_admitted = group
+        .iter()
+        .flat_map(|group| &group.builds)
+        .any(|build| matches!(error, StreamError::Refused { role, .. } if build.has_hop(role)));
     let full_since = (tables.policy.get_refusal_period())
         .filter(|period| {
             error.is_lack_of_capacity() && !is_admitted && period.end >= stream.start_time
@@ -492,7 +495,7 @@ fn check_absence(
 
 /// Returns whether a relay that has not failed to reach `far_end` is extending a circuit to it.
 fn has_pending_extension(tables: &Tables, far_end: &FarEnd) -> bool {
-    let (position, _) = far_end.get_node();
+    let (role, _) = far_end.get_node();
     let group_ids = tables
         .running_builds
         .iter()
@@ -502,10 +505,10 @@ fn has_pending_extension(tables: &Tables, far_end: &FarEnd) -> bool {
         .filter(|group| group.far_end == *far_end)
         .flat_map(|group| &group.builds)
         .any(|build| {
-            build.hop_count == position
+            build.route.find_position(role) == Some(build.hop_count)
                 && !tables
                     .policy
-                    .has_failed_link(build.route.get_step(position), tables.now)
+                    .has_failed_link(build.route.get_step_to(role), tables.now)
         })
 }
 

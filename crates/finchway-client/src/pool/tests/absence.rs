@@ -6,6 +6,7 @@ use finchway_directory::Role;
 use finchway_protocol::{
     frame::CircuitPurpose,
     handshake::OnionPublicKey,
+    hop::HopRole,
     identity::Identity,
     onion::Report,
     reason::{ExtendFailure, TeardownReason},
@@ -712,7 +713,9 @@ fn detour_around_silent_links_shows_the_guards_to_no_further_middle() {
                 .circuits
                 .values()
                 .filter(|circuit| circuit.order.purpose == CircuitPurpose::Resume);
-            HashSet::<_>::from_iter(circuits.map(|circuit| circuit.order.route.relays[1].identity))
+            HashSet::<_>::from_iter(
+                circuits.map(|circuit| circuit.order.route.get_relay(HopRole::Middle).identity),
+            )
         };
         let mut middles = HashSet::new();
         for _ in 0..4 {
@@ -774,7 +777,7 @@ fn open_stream_on_detour(simulation: &mut Simulation) -> usize {
 
 fn get_detour(simulation: &Simulation, index: usize) -> Option<Identity> {
     let circuit = &simulation.circuits[&simulation.streams[index].circuit_id.unwrap()];
-    Some(circuit.order.route.detour.as_ref()?.identity)
+    Some(circuit.order.route.find_relay(HopRole::Detour)?.identity)
 }
 
 #[test]

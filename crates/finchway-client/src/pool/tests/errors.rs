@@ -2,6 +2,7 @@
 
 use finchway_directory::Role;
 use finchway_protocol::{
+    hop::HopRole,
     onion::Report,
     reason::{ExtendFailure, RefusalReason, ResetReason, TeardownReason},
 };
@@ -14,6 +15,7 @@ use super::{
 use crate::{
     error::StreamError,
     pool::event::{CircuitEvent, Event},
+    route::DIRECT_ROLES,
     settings::PathSettings,
     status::CircuitState,
 };
@@ -26,7 +28,7 @@ fn assert_fails(simulation: &mut Simulation, index: usize, seconds: f64, expecte
 
 #[test]
 fn request_to_a_draining_endpoint_fails_within_a_second_and_open_streams_remain() {
-    let (position, reason) = (3, RefusalReason::ShuttingDown);
+    let (role, reason) = (HopRole::Endpoint, RefusalReason::ShuttingDown);
     let mut simulation = Simulation::start([3; 3]);
     let open_index = simulation.request_endpoint_stream();
     simulation.advance_time(1.0);
@@ -37,7 +39,7 @@ fn request_to_a_draining_endpoint_fails_within_a_second_and_open_streams_remain(
             &mut simulation,
             index,
             0.95,
-            StreamError::Refused { position, reason },
+            StreamError::Refused { role, reason },
         );
         simulation.advance_time(10.0);
     }
@@ -55,7 +57,7 @@ fn request_fails_within_a_second_when_a_position_is_full() {
         let mut simulation = Simulation::start([relay_count; 3]);
         (0..relay_count).for_each(|index| simulation.fail_node(get_identity(role, index), FULL));
         let expected = StreamError::Refused {
-            position: role as usize,
+            role: DIRECT_ROLES[role as usize],
             reason: RefusalReason::MaxCircuits,
         };
         for user_index in [0, 0, 1, 2, 2] {
@@ -244,7 +246,7 @@ fn endpoint_failures_name_their_cause() {
         (
             FULL,
             StreamError::Refused {
-                position: 3,
+                role: HopRole::Endpoint,
                 reason: RefusalReason::MaxCircuits,
             },
         ),

@@ -4,6 +4,7 @@ use std::{collections::HashSet, time::Duration};
 
 use finchway_directory::Role;
 use finchway_protocol::{
+    hop::HopRole,
     onion::Report,
     reason::{ExtendFailure, RefusalReason, TeardownReason},
 };
@@ -456,7 +457,13 @@ fn exit_without_its_role_or_quota_does_not_prolong_the_resume_timeout() {
 fn online_client_resets_the_streams_of_a_dead_exit() {
     let cases = [
         (STOPPED, 1.0, StreamError::ExitStopped),
-        (SILENT, 55.1, StreamError::Unreachable { position: 2 }),
+        (
+            SILENT,
+            55.1,
+            StreamError::Unreachable {
+                role: HopRole::Exit,
+            },
+        ),
     ];
     for (fault, seconds, expected) in cases {
         let mut simulation = Simulation::start([2, 3, 3]);

@@ -4,6 +4,7 @@ use std::{collections::HashSet, time::Duration};
 
 use finchway_directory::Role;
 use finchway_protocol::{
+    hop::HopRole,
     onion::Report,
     reason::{ExtendFailure, TeardownReason},
 };
@@ -91,7 +92,10 @@ fn substitute_serves_only_while_all_preferred_guards_are_down() {
         simulation.advance_time(2.0);
         assert!(simulation.streams[index].is_open);
         for circuit in simulation.circuits.values() {
-            assert_eq!(circuit.order.route.relays[0].identity, preferred_guards[0]);
+            assert_eq!(
+                circuit.order.route.get_relay(HopRole::Guard).identity,
+                preferred_guards[0]
+            );
         }
     }
 }

@@ -13,6 +13,7 @@ use super::{
 use crate::{
     error::StreamError,
     pool::event::{CircuitEvent, Event},
+    route::DIRECT_ROLES,
     settings::PathSettings,
     status::CircuitState,
 };
@@ -332,7 +333,7 @@ fn hops_differ_in_family_and_subnet_and_share_an_ip_version() {
     let mut simulation = Simulation::start_with(&records, PathSettings::default());
     open_paths(&mut simulation, 200);
     for route in &simulation.routes {
-        let [guard, middle, exit] = &route.relays;
+        let [guard, middle, exit] = DIRECT_ROLES.map(|role| route.get_relay(role));
         assert!(
             middle
                 .find_address_from(guard)
@@ -491,7 +492,7 @@ fn streams_avoid_hops_that_have_since_declared_one_family() {
         // The first two take the spares.
         let [.., index] = [0, 1, 2].map(|user_index| simulation.request_stream(user_index, 443));
         let route = simulation.routes.last().unwrap().clone();
-        let family = positions.map(|position| route.relays[position].identity);
+        let family = positions.map(|position| route.get_step(position).to);
         simulation.advance_time(if is_building { 0.05 } else { 1.0 });
         for record in records
             .iter_mut()

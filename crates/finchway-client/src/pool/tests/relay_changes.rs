@@ -1,17 +1,13 @@
 //! What open streams do when the directory or the settings withdraw relays.
 
 use finchway_directory::NetworkView;
-use finchway_protocol::handshake::OnionPublicKey;
+use finchway_protocol::{handshake::OnionPublicKey, hop::HopRole};
 
 use super::{
     network::{START_TIME, create_records},
     simulation::{STOPPED, Simulation},
 };
-use crate::{
-    pool::event::Event,
-    route::{EXIT_POSITION, MIDDLE_POSITION},
-    settings::PathSettings,
-};
+use crate::{pool::event::Event, settings::PathSettings};
 
 const RELAY_COUNTS: [u8; 3] = [2, 4, 4];
 
@@ -27,15 +23,15 @@ fn start_stream(is_endpoint: bool) -> (Simulation, usize) {
 
 #[test]
 fn open_stream_leaves_an_excluded_or_unlisted_relay_unless_that_is_its_far_end() {
-    for (is_endpoint, position, can_move) in [
-        (true, MIDDLE_POSITION, true),
-        (true, EXIT_POSITION, true),
-        (false, MIDDLE_POSITION, true),
-        (false, EXIT_POSITION, false),
+    for (is_endpoint, role, can_move) in [
+        (true, HopRole::Middle, true),
+        (true, HopRole::Exit, true),
+        (false, HopRole::Middle, true),
+        (false, HopRole::Exit, false),
     ] {
         for is_excluded in [true, false] {
             let (mut simulation, index) = start_stream(is_endpoint);
-            let relay = simulation.get_relays(index)[position];
+            let relay = simulation.get_relay(index, role);
             if is_excluded {
                 simulation.send_event(Event::Reload(PathSettings {
                     excluded_relays: [relay].into(),
@@ -63,7 +59,7 @@ fn open_stream_resumes_without_a_usable_view_but_no_new_one_opens() {
             simulation.set_view(listed_records, START_TIME);
             let new_index = simulation.request_stream(0, 443);
             for _ in 0..3 {
-                simulation.fail_node(simulation.get_relays(index)[MIDDLE_POSITION], STOPPED);
+                simulation.fail_node(simulation.get_relay(index, HopRole::Middle), STOPPED);
                 simulation.advance_time(5.0);
                 assert!(simulation.streams[index].is_open);
                 assert!(!simulation.streams[new_index].is_open);
@@ -86,7 +82,7 @@ fn check_resume_after_denial(middle_counts: &[usize], has_exits: bool, has_denia
     }));
     let index = simulation.request_stream(0, 443);
     simulation.advance_time(2.0);
-    assert_eq!(simulation.get_relays(index)[MIDDLE_POSITION], own_middle);
+    assert_eq!(simulation.get_relay(index, HopRole::Middle), own_middle);
     let exits = if has_exits { &records[6..] } else { &[] };
     for count in middle_counts {
         let listed_records = records[..2 + count].iter().chain(exits);
@@ -131,7 +127,7 @@ fn resume_avoids_relays_that_were_denied_as_the_last_of_their_role() {
 #[test]
 fn resume_at_an_unlisted_exit_uses_its_last_listed_key() {
     let (mut simulation, index) = start_stream(false);
-    let exit = simulation.get_relays(index)[EXIT_POSITION];
+    let exit = simulation.get_relay(index, HopRole::Exit);
     let (mut records, onion_key) = (create_records(RELAY_COUNTS), OnionPublicKey([1; 32]));
     for record in &mut records {
         record.onion_key = onion_key;
@@ -145,7 +141,7 @@ fn resume_at_an_unlisted_exit_uses_its_last_listed_key() {
     simulation.advance_time(5.0);
     let circuit = &simulation.circuits[&simulation.streams[index].circuit_id.unwrap()];
     assert_eq!(
-        circuit.order.route.relays[EXIT_POSITION].onion_key,
+        circuit.order.route.get_relay(HopRole::Exit).onion_key,
         onion_key
     );
 }

@@ -1,17 +1,16 @@
 //! Where a path sends a request after an earlier one has failed at three exits.
 
 use finchway_directory::Role;
-use finchway_protocol::reason::ResetReason;
+use finchway_protocol::{hop::HopRole, reason::ResetReason};
 
 use super::{network::get_identity, simulation::Simulation};
-use crate::route::EXIT_POSITION;
 
 /// Returns the number of requests that fail while the path's first `exit_count` exits answer `reason`.
 fn count_failed_requests(exit_count: usize, reason: ResetReason) -> usize {
     let mut simulation = Simulation::start([2, 3, 20]);
     for _ in 0..exit_count {
         let index = simulation.open_stream(0);
-        let exit = simulation.get_relays(index)[EXIT_POSITION];
+        let exit = simulation.get_relay(index, HopRole::Exit);
         simulation
             .open_failures
             .insert(exit, ResetReason::Overloaded);

@@ -10,6 +10,7 @@ use finchway_directory::RelayRecord;
 use finchway_protocol::{
     frame::CircuitPurpose,
     handshake::OnionPublicKey,
+    hop::HopRole,
     identity::Identity,
     message::HopAddress,
     onion::Report,
@@ -29,7 +30,7 @@ use crate::{
         },
     },
     proxy::Credentials,
-    route::{EXIT_POSITION, ExitTarget, Hop, Route},
+    route::{DIRECT_ROLES, ExitTarget, Hop, Route},
     settings::PathSettings,
 };
 
@@ -183,14 +184,13 @@ impl Simulation {
         index
     }
 
-    pub fn get_relays(&self, stream_index: usize) -> [Identity; 3] {
+    pub fn get_relay(&self, stream_index: usize, role: HopRole) -> Identity {
         let circuit = &self.circuits[&self.streams[stream_index].circuit_id.unwrap()];
-        circuit
-            .order
-            .route
-            .relays
-            .each_ref()
-            .map(|relay| relay.identity)
+        circuit.order.route.get_relay(role).identity
+    }
+
+    pub fn get_relays(&self, stream_index: usize) -> [Identity; 3] {
+        DIRECT_ROLES.map(|role| self.get_relay(stream_index, role))
     }
 
     pub fn list_builds(&self) -> Vec<CircuitId> {
@@ -213,7 +213,7 @@ impl Simulation {
     pub fn collect_hops(&self, position: usize) -> HashSet<Identity> {
         self.routes
             .iter()
-            .map(|route| route.relays[position].identity)
+            .map(|route| route.get_step(position).to)
             .collect()
     }
 
@@ -316,7 +316,10 @@ impl Simulation {
                 Effect::SaveGuards(sample) => self.saved_sample = sample,
                 Effect::SetCaches(_) | Effect::RefreshDirectory => {}
                 Effect::Build(order) => {
-                    assert!(self.links.contains_key(&order.route.relays[0].identity));
+                    assert!(
+                        self.links
+                            .contains_key(&order.route.get_relay(HopRole::Guard).identity)
+                    );
                     assert!(
                         order
                             .base
@@ -408,7 +411,9 @@ impl Simulation {
         let is_link_broken = step
             .from
             .is_some_and(|from| self.broken_links.contains(&(from, step.to)));
-        let link = self.links.get(&circuit.order.route.relays[0].identity);
+        let link = self
+            .links
+            .get(&circuit.order.route.get_relay(HopRole::Guard).identity);
         let delay = step
             .from
             .and_then(|from| self.link_delays.get(&(from, step.to)));
@@ -460,7 +465,10 @@ impl Simulation {
             }
             (_, None) if duration < self.min_handshake_duration => return,
             (_, None) => {
-                if let Some(from) = step.from.filter(|_| position >= EXIT_POSITION) {
+                if let Some(from) = step
+                    .from
+                    .filter(|_| !circuit.order.route.get_role(position).is_guard_or_middle())
+                {
                     self.stop_times.insert((from, step.to), None);
                 }
                 (circuit.hop_count, circuit.hop_start_time) = (position + 1, self.now);
