@@ -30,6 +30,8 @@ pub struct Entry {
     pub link: SetOnce<Result<Link, ExtendFailure>>,
     /// The address in the first request for a circuit whose exit or endpoint is the link's peer.
     pub far_end_address: SetOnce<SocketAddr>,
+    /// Set once the first monitor connection has been answered, or has failed.
+    pub monitor_attempt: SetOnce<()>,
 }
 
 impl Entry {
@@ -38,6 +40,7 @@ impl Entry {
             created_at: Instant::now(),
             link: SetOnce::new_with(link.map(Ok)),
             far_end_address: SetOnce::new(),
+            monitor_attempt: SetOnce::new(),
         })
     }
 
@@ -90,6 +93,10 @@ impl LinkTable {
             entries.insert(NextHop::Relay(peer), entry.clone());
         }
         entry
+    }
+
+    pub fn get_entry(&self, next_hop: NextHop) -> Option<Arc<Entry>> {
+        self.0.lock().get(&next_hop).cloned()
     }
 
     /// Returns up to `max_count` arbitrary links to listed relays.

@@ -38,7 +38,7 @@ use crate::{
 /// Covers the TCP and TLS handshakes with two lost SYNs.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For a TCP handshake when another one has already given a result: at a relay's other addresses after
-/// its recorded stop, or from another port after a refusal. Covers one lost SYN.
+/// its recorded stop, from another port after a refusal, or beside a new link. Covers one lost SYN.
 const ALTERNATIVE_CONNECT_TIMEOUT: Duration = Duration::from_millis(1300);
 /// A killed process's listener may close after its links.
 const PORT_CHECK_DELAY: Duration = Duration::from_millis(200);
@@ -271,7 +271,7 @@ impl RelayState {
                     address = entry.far_end_address.wait() => *address,
                 };
                 let address = address.unwrap_or(requested_address);
-                Box::pin(state.monitor_far_end(next_hop, address, link)).await;
+                Box::pin(state.monitor_far_end(next_hop, address, link, &entry)).await;
             });
             next_hop
         });
@@ -290,8 +290,25 @@ impl RelayState {
         });
     }
 
+    /// Returns once a kill of an endpoint would be detected, so that no stream opens earlier.
+    ///
+    /// That costs a new link's first circuits one round trip. Links to exits are too many and too
+    /// short-lived for it (`journal/bugs/n-kill-before-monitor-connection.md`).
+    pub async fn wait_until_monitored(&self, next_hop: NextHop) {
+        if let (NextHop::Endpoint(..), Some(entry)) = (next_hop, self.links.get_entry(next_hop)) {
+            // A firewall may let the link pass, and drop every further connection.
+            let _ = timeout(ALTERNATIVE_CONNECT_TIMEOUT, entry.monitor_attempt.wait()).await;
+        }
+    }
+
     /// Keeps a monitor connection to `next_hop` while `link` is open, and records the node's stop.
-    async fn monitor_far_end(&self, next_hop: NextHop, address: SocketAddr, link: Link) {
+    async fn monitor_far_end(
+        &self,
+        next_hop: NextHop,
+        address: SocketAddr,
+        link: Link,
+        entry: &Entry,
+    ) {
         let wait_for_expiry = async {
             if link.wait_closed().await != TeardownReason::Finished {
                 sleep(MONITOR_GRACE_PERIOD).await;
@@ -301,7 +318,8 @@ impl RelayState {
             let mut retry_delay = MIN_MONITOR_RETRY_DELAY;
             while !link.is_closed() {
                 let start_time = Instant::now();
-                self.detect_stop(next_hop, address, &link).await;
+                self.detect_stop(next_hop, address, &link, entry).await;
+                entry.monitor_attempt.set(()).ok();
                 if start_time.elapsed() > retry_delay {
                     retry_delay = MIN_MONITOR_RETRY_DELAY;
                 }
@@ -316,12 +334,19 @@ impl RelayState {
     }
 
     /// Returns when one monitor connection has ended, unless another would be of no use.
-    async fn detect_stop(&self, next_hop: NextHop, address: SocketAddr, link: &Link) -> Option<()> {
+    async fn detect_stop(
+        &self,
+        next_hop: NextHop,
+        address: SocketAddr,
+        link: &Link,
+        entry: &Entry,
+    ) -> Option<()> {
         let descriptor = self.server.admission.admit_monitor_connection()?;
         let source = self.select_source(next_hop, address);
         let connect = || timeout(CONNECT_TIMEOUT, connect_node(address, source));
         let mut socket = connect().await.ok()?.ok()?;
         let answer = timeout(CONNECT_TIMEOUT, start_monitoring(&mut socket)).await;
+        entry.monitor_attempt.set(()).ok();
         if !answer.ok()?.ok()? {
             tracing::debug!("a far end may be behind a TCP proxy, so its stop cannot be detected");
             drop((socket, descriptor));

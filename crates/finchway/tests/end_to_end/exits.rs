@@ -473,7 +473,7 @@ fn killed_endpoint_resets_its_sessions_although_aaaa_queries_fail() {
         reload_config(&testnet.manifest.clients[0], &changes, 0);
         let mut stream = testnet.open_stream("a.finch:1");
         assert_echoes(&stream, b"before the kill");
-        kill_monitored_node(endpoint);
+        kill_node(endpoint);
         assert_eq!(
             stream.read(&mut [0]).unwrap_err().kind(),
             ErrorKind::ConnectionReset
@@ -549,7 +549,7 @@ fn slow_name_server_does_not_keep_the_old_address_of_a_restarted_endpoint() {
         reload_config(&testnet.manifest.clients[0], &changes, 0);
         let mut stream = testnet.open_stream("a.finch:1");
         assert_echoes(&stream, b"before the kill");
-        kill_monitored_node(endpoint);
+        kill_node(endpoint);
         assert_eq!(
             stream.read(&mut [0]).unwrap_err().kind(),
             ErrorKind::ConnectionReset

@@ -130,7 +130,7 @@ fn endpoint_that_listens_on_one_address_of_its_name_survives_a_pause() {
             thread::sleep(Duration::from_secs(8));
         });
         assert_echoes(&stream, b"still open");
-        kill_monitored_node(endpoint);
+        kill_node(endpoint);
         assert_is_reset(&stream);
     });
 }
@@ -152,8 +152,27 @@ fn session_survives_while_another_host_refuses_connections_at_the_address_of_its
         thread::sleep(Duration::from_secs(4));
         run_script("nft delete table ip fault");
         assert_echoes(&stream, b"still open");
-        kill_monitored_node(endpoint);
+        kill_node(endpoint);
         assert_is_reset(&stream);
+    });
+}
+
+#[test]
+fn endpoint_that_is_killed_right_after_a_streams_open_resets_it() {
+    run_in_namespaces(|| {
+        let testnet = Testnet::start_with_endpoint(start_echo_server());
+        let endpoint = &testnet.manifest.endpoints[0];
+        let port = endpoint.address.unwrap().port();
+        // Drops the first preamble of a monitor connection, a packet of 56 bytes, which TCP repeats after 0.2 s.
+        run_script(&format!(
+            "nft 'table ip fault {{ chain input {{ type filter hook input priority 0; \
+             tcp dport {port} meta length 56 limit rate 1/hour burst 1 packets counter drop; }}; }}'"
+        ));
+        let stream = testnet.open_stream("service.finch:1");
+        kill_node(endpoint);
+        assert_is_reset(&stream);
+        let rules = String::from_utf8(run_script("nft list table ip fault")).unwrap();
+        assert_contains(&rules, "counter packets 1 ");
     });
 }
 
