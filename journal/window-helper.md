@@ -32,12 +32,15 @@ which also rewrites the host's routes and firewall. An exit parses input from ev
 We found that by reading. The wrapper reports a lent socket as connected, and the re-arm delivers the error afterwards.
 
 **The unit.** `CAP_NET_ADMIN` is checked against the passed socket's namespace, so the helper can have `PrivateNetwork`, no address family and no `ioctl`. `systemd-analyze security` rates it 1.1.
-No test has run it under systemd.
+No test has run it under systemd. Under `strace`, the only call that the unit's filter denies was `ioctl`, and the helper worked with `EPERM` injected there.
+
+**Cost.** A call from a Python client took 40, 134 and 135 µs in the median of three runs of 2,000, with a p99 of 189 to 382 µs, on a host with a load average of 40. The helper has one thread and 3 MB of private memory.
 
 ## Tests
 
 `operation/window_helper.rs` runs the real helper under `strace`, which stops it after each of its four system calls on the socket. The test then continues it, or kills and restarts it.
 In all eight cases a pushed reply, both ends of file and a reset in either direction arrive.
+Without the repeated call after a kill, four of these tests fail.
 
 ## What remains
 
