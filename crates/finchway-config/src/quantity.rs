@@ -122,10 +122,13 @@ fn parse_duration(text: &str) -> Option<Duration> {
 fn split_number(text: &str) -> Result<(f64, &str), &'static str> {
     let unit_index = text.find(char::is_alphabetic).ok_or("has no unit")?;
     let (number, unit) = text.split_at(unit_index);
-    if number.contains(',') {
+    // A duration can have further numbers, and commas between its parts.
+    let later_numbers = (unit.split(char::is_alphabetic)).map(|part| part.trim_matches([' ', ',']));
+    let mut numbers = std::iter::once(number.trim()).chain(later_numbers);
+    if numbers.clone().any(|number| number.contains(',')) {
         return Err("has a comma, which can be a decimal mark or a thousands separator");
     }
-    if has_ambiguous_point(number.trim()) {
+    if numbers.any(has_ambiguous_point) {
         return Err(
             "has a point before exactly three digits, which can be a decimal mark or a thousands \
              separator; remove the point or write another number of decimals",
@@ -296,6 +299,7 @@ mod tests {
             ("1.5 d", 129_600_000_000),
             ("1 week", 604_800_000_000),
             ("1 day 1h", 90_000_000_000),
+            ("1 day, 1h", 90_000_000_000),
         ] {
             assert_eq!(text.parse::<TimeSpan>().unwrap().0.as_micros(), micros);
         }
@@ -311,6 +315,8 @@ mod tests {
             "1.000.000 B".parse::<Size>().err(),
             "1.500 kbit/s".parse::<Rate>().err(),
             "3.600 s".parse::<TimeSpan>().err(),
+            "1m 1.000s".parse::<TimeSpan>().err(),
+            "1h 1,000s".parse::<TimeSpan>().err(),
         ];
         for error in errors {
             let message = error.expect("the value is ambiguous").to_string();
