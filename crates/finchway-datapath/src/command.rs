@@ -156,6 +156,8 @@ pub(crate) enum WorkerCommand {
         id: StreamId,
         reason: ResetReason,
     },
+    /// The circuit's other channel has been demoted.
+    Demote(ChannelKey),
     /// A heartbeat is overdue on or behind the circuit's other channel.
     Stall(ChannelKey),
     /// The link of the circuit's other channel is about to time out, or no longer is.

@@ -21,6 +21,7 @@ mod channels;
 mod circuit_setup;
 mod client_streams;
 mod commands;
+mod demotion;
 mod eviction;
 mod failover;
 mod far_streams;

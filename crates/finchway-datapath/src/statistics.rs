@@ -66,9 +66,8 @@ impl Statistics {
         }
     }
 
-    /// The uplink's capacity includes headers, and a low-rate message has a segment and an ACK of its own.
     pub(crate) fn record_interactive_write(&mut self, byte_count: usize) {
-        self.unmetered_interactive_bytes += byte_count + 2 * crate::PACKET_HEADER_BYTES;
+        self.unmetered_interactive_bytes += to_low_rate_wire_bytes(byte_count);
     }
 
     pub fn record_write(&mut self, byte_count: usize) {
@@ -128,6 +127,11 @@ impl DelayHistogram {
             .zip(self.counts)
             .collect()
     }
+}
+
+/// The uplink's capacity includes headers, and a low-rate message has a segment and an ACK of its own.
+pub(crate) fn to_low_rate_wire_bytes(byte_count: usize) -> usize {
+    byte_count + 2 * crate::PACKET_HEADER_BYTES
 }
 
 fn add_elements(totals: &mut [u64], counts: &[u64]) {

@@ -18,6 +18,8 @@ pub enum Extension {
     Surplus = 1,
     /// Of a circuit: [`Message::Protect`](crate::message::Message::Protect), and the answer to it.
     MoveRequest = 2,
+    /// Of a link: [`Frame::Demote`](crate::frame::Frame::Demote).
+    Demote = 3,
 }
 
 /// Who negotiates an extension.
@@ -32,7 +34,7 @@ pub enum ExtensionScope {
 impl Extension {
     pub fn get_scope(self) -> ExtensionScope {
         match self {
-            Self::Surplus => ExtensionScope::Link,
+            Self::Surplus | Self::Demote => ExtensionScope::Link,
             Self::MoveRequest => ExtensionScope::Circuit,
         }
     }

@@ -19,6 +19,7 @@ use crate::{
     },
     command::WorkerCommand,
     history::{Direction, Event},
+    statistics::to_low_rate_wire_bytes,
     table::{Address, ChannelKey},
 };
 
@@ -59,6 +60,7 @@ impl Engine {
             }
             Frame::Stall { .. } => self.handle_stall_notice(key),
             Frame::Activate { .. } => self.handle_activation(key),
+            Frame::Demote { .. } => self.handle_demotion(key),
             Frame::TimeoutWarning {
                 circuit_id,
                 is_active,
@@ -120,7 +122,7 @@ impl Engine {
         let demand = self.scheduler.get_demand(flow, now);
         let is_bulk = self.scheduler.is_bulk(flow, now);
         let wait = self.scheduler.get_wait(flow, now);
-        let (mut length, mut forwarded_bytes) = (0, 0);
+        let (mut length, mut forwarded_bytes, mut wire_bytes) = (0, 0, 0);
         self.served_channel = Some(key);
         while length < limit && self.channels[key].get_backlog() == Backlog::Ready {
             let (channel, output) = (&mut self.channels[key], &mut output[length..]);
@@ -148,6 +150,7 @@ impl Engine {
             }
             length += range.end;
             let (channel, cell) = (&mut self.channels[key], &output[range]);
+            wire_bytes += to_low_rate_wire_bytes(cell.len());
             self.statistics
                 .record_relayed_cell(cell.len(), is_bulk, delay);
             self.history
@@ -155,6 +158,7 @@ impl Engine {
         }
         self.served_channel = None;
         self.update_monitor(key);
+        let must_demote = self.scheduler.record_low_rate_load(flow, wire_bytes, now);
         let channel = &mut self.channels[key];
         channel.update_charge(&mut self.memory, now);
         self.scheduler
@@ -187,6 +191,9 @@ impl Engine {
         }
         if !is_bulk {
             self.record_low_rate_wait(wait);
+        }
+        if must_demote {
+            self.demote_circuit(key);
         }
         self.admit_traffic(key, length);
         length

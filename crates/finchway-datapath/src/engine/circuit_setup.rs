@@ -228,10 +228,18 @@ impl Engine {
         is_excess: bool,
     ) -> Result<(), ProtocolError> {
         self.links[link_key].accept_circuit_id(circuit_id)?;
+        let control_flow = self.links[link_key].control_flow;
+        let is_guard =
+            HopRole::for_relay(request.position, request.purpose) == Some(HopRole::Guard);
+        let exceeds_share = is_guard
+            && self
+                .scheduler
+                .exceeds_low_rate_share(control_flow, self.now);
         let refusal = match request.purpose {
             _ if is_excess => Some(RefusalReason::HandshakeBacklog),
             CircuitPurpose::Unknown(_) => Some(RefusalReason::Unsupported),
             _ if usize::from(request.position) >= MAX_HOP_COUNT => Some(RefusalReason::Role),
+            CircuitPurpose::Normal if exceeds_share => Some(RefusalReason::PeerShare),
             _ => None,
         };
         if let Some(reason) = refusal {
@@ -241,8 +249,8 @@ impl Engine {
         let role = Role::End(Box::new(Multiplexer::new(false, self.now)));
         let key = self.insert_channel(link_key, circuit_id, role);
         self.channels[key].set_purpose(request.purpose);
-        if HopRole::for_relay(request.position, request.purpose) == Some(HopRole::Guard) {
-            let (flow, control_flow) = (self.channels[key].flow, self.links[link_key].control_flow);
+        if is_guard {
+            let flow = self.channels[key].flow;
             self.scheduler
                 .assign_link_client(flow, control_flow, self.now);
             self.egress

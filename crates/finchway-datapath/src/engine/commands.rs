@@ -76,6 +76,7 @@ impl Engine {
                 self.send_draining(key, TeardownReason::Finished, Some(report))
             }
             WorkerCommand::Failover(key, command) => self.run_failover_command(key, command),
+            WorkerCommand::Demote(key) => self.demote_circuit(key),
             WorkerCommand::Stall(key) => self.request_stall_notice(key),
             WorkerCommand::TimeoutWarning { key, is_active } => {
                 self.send_timeout_warning(key, is_active)

@@ -13,6 +13,7 @@ use crate::{
     effect::Effect,
     egress::FlowOwner,
     socket::table::SocketOwner,
+    statistics::to_low_rate_wire_bytes,
     stream::connection::Connection,
     table::{LinkKey, StreamKey},
 };
@@ -200,22 +201,31 @@ impl Engine {
             limit.min(quantum)
         };
         let byte_count = self.write_stream_data(key, limit.max(MIN_DESTINATION_WRITE));
-        if urgency == Urgency::Interactive && !bypasses_uplink && byte_count > 0 {
-            self.statistics.record_interactive_write(byte_count);
-        }
         let stream = &self.streams[key];
         let flow = stream.connection.as_ref().and_then(Connection::get_flow);
+        let flow = flow.expect("the socket is paced");
+        if !bypasses_uplink && byte_count > 0 {
+            if urgency == Urgency::Interactive {
+                self.statistics.record_interactive_write(byte_count);
+            }
+            (self.scheduler).record_low_rate_load(
+                flow,
+                to_low_rate_wire_bytes(byte_count),
+                self.now,
+            );
+        }
+        if let Some(channel) =
+            (stream.attachment.as_ref()).and_then(|to| self.channels.get(to.channel))
+        {
+            self.scheduler.inherit_demotion(flow, channel.flow);
+        }
         let backlog = match stream.receiver.get_undelivered_bytes() {
             0 => Backlog::Empty,
             _ if stream.can_deliver_data() => Backlog::Ready,
             _ => Backlog::Blocked,
         };
-        self.scheduler.record_service(
-            flow.expect("the socket is paced"),
-            byte_count,
-            backlog,
-            self.now,
-        );
+        self.scheduler
+            .record_service(flow, byte_count, backlog, self.now);
         self.egress
             .record_destination_write(socket, byte_count, urgency, self.now);
         self.count_write(byte_count);

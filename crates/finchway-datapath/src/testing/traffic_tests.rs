@@ -10,7 +10,11 @@ use super::{
     choices::Choices,
     network::{CLIENT, EXIT},
 };
-use crate::{Command, LinkCommand, StreamEvent};
+use crate::{
+    Command, LinkCommand, StreamEvent,
+    command::{CommandBatch, WorkerCommand},
+    table::Address,
+};
 
 const ROUND_DURATION: Duration = Duration::from_millis(1);
 
@@ -438,4 +442,27 @@ fn upload_that_starts_behind_the_queue_of_another_progresses_or_is_reported() {
             || case.client.streams[1].last_event == Some(StreamEvent::Blocked),
         "no byte of the upload has arrived after 1 s"
     );
+}
+
+#[test]
+fn demotion_reaches_the_exit_in_both_directions_and_expires() {
+    let mut case = Case::new(&mut Choices(&[]));
+    (case.client).open_stream(&mut case.network, EXIT, (1 << 20, 1 << 20));
+    get_application(&mut case).write_limit = 0;
+    case.network.server_write_limit = 0;
+    run_rounds(&mut case, 500);
+    // Returns the low-rate load of the exit's cells and its writes to the server after 2 s of chat.
+    let measure_chat = |case: &mut Case| {
+        for _ in 0..20 {
+            get_application(case).write_limit += 100;
+            case.network.servers[0].1.write_limit += 100;
+            run_rounds(case, 100);
+        }
+        case.network.nodes[EXIT].shared.get_load().interactive_rate
+    };
+    let Address { worker, key } = case.client.streams[0].circuit.unwrap();
+    let command = Command::Batch(CommandBatch(vec![WorkerCommand::Demote(key)]));
+    case.network.nodes[CLIENT].post_command(worker, command);
+    let rates = [(); 3].map(|()| measure_chat(&mut case));
+    assert!(rates[0] < 500 && rates[2] > 5000, "{rates:?}");
 }

@@ -5,9 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
-use super::{LOW_RATE_CELL_BYTES_PER_SECOND, activity::BURST_SECONDS};
+use super::{LOW_RATE_CELL_BYTES_PER_SECOND, activity::BURST_SECONDS, demotion::ClientLoad};
 use crate::{DecayingMaximum, TokenBucket, Urgency};
 
 /// Among `n` backlogged users, a client may have this many shares in `n` plus this many. Every other
@@ -37,6 +37,7 @@ struct State {
     peak_weight: DecayingMaximum,
     bulk_served_at: Instant,
     expedited_drains: TokenBucket,
+    low_rate_load: ClientLoad,
 }
 
 impl ClientShare {
@@ -45,6 +46,7 @@ impl ClientShare {
             all_service: TokenBucket::new(0.0, LEAD_SECONDS, now),
             priority_bytes: TokenBucket::new(0.0, f64::MAX, now),
             total_weight: 0,
+            low_rate_load: ClientLoad::new(now),
             bulk_served_at: now,
             expedited_drains: TokenBucket::new(1.0, SHARE_COUNT, now),
             peak_weight: DecayingMaximum::new(Duration::from_secs_f64(MAX_DEBT_SECONDS), now),
@@ -54,6 +56,10 @@ impl ClientShare {
     /// Returns whether the client's low-rate flows together are within its share.
     pub(super) fn admits_low_rate(&self, now: Instant) -> bool {
         self.0.lock().priority_bytes.get_tokens(now) > 0.0
+    }
+
+    pub(super) fn lock_low_rate_load(&self) -> MappedMutexGuard<'_, ClientLoad> {
+        MutexGuard::map(self.0.lock(), |state| &mut state.low_rate_load)
     }
 
     /// Changes the weight of one flow.

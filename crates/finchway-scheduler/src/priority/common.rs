@@ -5,7 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{Scheduler, Shard, floor::MAX_SERVICE_INTERVAL, weight::WeightLimit};
+use super::{
+    Scheduler, Shard, demotion::LowRateLoad, floor::MAX_SERVICE_INTERVAL, weight::WeightLimit,
+};
 use crate::RateMeter;
 
 /// Workers exchange their [`CommonState`] at most this often.
@@ -22,6 +24,8 @@ pub(crate) struct CommonState {
     /// without one.
     user_seconds: Option<RateMeter>,
     unmerged_user_seconds: f64,
+    low_rate_bytes: Option<LowRateLoad<RateMeter>>,
+    pub(super) unmerged_low_rate_bytes: LowRateLoad<f64>,
 }
 
 impl CommonState {
@@ -55,5 +59,9 @@ impl<T: Copy> Scheduler<T> {
             .get_or_insert_with(|| RateMeter::new(MAX_USER_INTERVAL, now));
         meter.record_amount(mem::take(&mut self.common.unmerged_user_seconds), now);
         self.user_count = meter.get_rate(now).round();
+        let amounts = mem::take(&mut self.common.unmerged_low_rate_bytes);
+        self.low_rates = (common.low_rate_bytes)
+            .get_or_insert_with(|| LowRateLoad::new(now))
+            .record_amounts(amounts, now);
     }
 }

@@ -35,6 +35,10 @@ pub(super) struct Flow<T> {
     pub activity: Activity,
     pub usage: FlowUsage,
     pub decayed_count: DecayedCount,
+    /// The recent low-rate service of a client's flow, in bytes per second, as of `served_at`.
+    pub low_rate: f32,
+    /// Until this time the flow is bulk whatever it sends, because its client exceeds its share.
+    pub demoted_until: Micros,
     /// The socket's virtual time at which the flow's last bulk service ended.
     pub virtual_finish: u64,
     pub first_served_at: Option<Micros>,
@@ -72,6 +76,8 @@ impl<T> Flow<T> {
             activity: Activity::default(),
             usage: FlowUsage::default(),
             decayed_count: DecayedCount::default(),
+            low_rate: 0.0,
+            demoted_until: 0,
             virtual_finish: 0,
             first_served_at: None,
             served_at: None,
@@ -84,6 +90,10 @@ impl<T> Flow<T> {
             entry: None,
             timeout_at: None,
         }
+    }
+
+    pub fn is_bulk(&self, now: Micros) -> bool {
+        self.activity.is_bulk(now) || now < self.demoted_until
     }
 
     pub fn is_idle_circuit(&self, now: Micros) -> bool {

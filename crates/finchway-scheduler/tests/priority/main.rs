@@ -1,6 +1,7 @@
 //! Tests of the priority order, on a simulated uplink in virtual time.
 
 mod classes;
+mod demotion;
 mod properties;
 mod simulation;
 mod surges;

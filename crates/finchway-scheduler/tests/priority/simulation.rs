@@ -32,6 +32,8 @@ pub struct Uplink {
     pub flows: BTreeMap<usize, Flow>,
     shard: Shard,
     pub downlink_rate: Option<f64>,
+    /// All bytes that were written for flows that were not bulk.
+    pub low_rate_bytes: usize,
     socket_count: usize,
     rate: u64,
     pub now: Instant,
@@ -46,6 +48,7 @@ impl Uplink {
             flows: BTreeMap::new(),
             shard: Shard::create_all(1).next().unwrap(),
             downlink_rate: None,
+            low_rate_bytes: 0,
             socket_count,
             rate,
             now,
@@ -119,6 +122,12 @@ impl Uplink {
             } else {
                 Backlog::Ready
             };
+            if (self.scheduler).record_low_rate_load(flow.id, cell_count * CELL_SIZE, self.now) {
+                self.scheduler.demote_flow(flow.id, self.now);
+            }
+            if !self.scheduler.is_bulk(flow.id, self.now) {
+                self.low_rate_bytes += cell_count * CELL_SIZE;
+            }
             self.scheduler
                 .record_service(flow.id, cell_count * CELL_SIZE, backlog, self.now);
             length += cell_count * CELL_SIZE;

@@ -1,0 +1,35 @@
+//! Spreads the demotion of a circuit, whose client exceeds its low-rate share at the guard, to both
+//! directions and to all later hops. Those then neither prioritize nor refuse new users for its traffic.
+
+use finchway_protocol::frame::Frame;
+
+use super::Engine;
+use crate::{circuit::channel::Role, command::WorkerCommand, table::ChannelKey};
+
+impl Engine {
+    /// Demotes this channel and the circuit's other one, and tells the next hop.
+    pub(super) fn demote_circuit(&mut self, key: ChannelKey) {
+        let Some(channel) = self.channels.get(key) else {
+            return;
+        };
+        // This also ends the exchange of commands between the two channels.
+        if !self.scheduler.demote_flow(channel.flow, self.now) {
+            return;
+        }
+        let (link, circuit_id, is_inbound) =
+            (channel.link, channel.get_circuit_id(), channel.is_inbound);
+        if let Role::Forwarding(other) = channel.role {
+            self.send_command(other.worker, WorkerCommand::Demote(other.key));
+        }
+        if !is_inbound {
+            self.send_control_frame(link, &Frame::Demote { circuit_id });
+        }
+    }
+
+    /// The frame counts only on its way from the guard.
+    pub(super) fn handle_demotion(&mut self, key: ChannelKey) {
+        if self.channels[key].is_inbound {
+            self.demote_circuit(key);
+        }
+    }
+}
