@@ -14,6 +14,7 @@ use finchway_transport::Reservation;
 use ipnet::IpNet;
 use parking_lot::Mutex;
 
+use super::capacity::Limit;
 use crate::source_port::LowPortClass;
 
 /// A holder may have this multiple of the units that stay free, so alone it gets 7/8 of a pool.
@@ -21,7 +22,8 @@ use crate::source_port::LowPortClass;
 /// The rule needs no count of competitors and never takes a unit back; see `journal/admission.md`.
 const SHARE_FACTOR: usize = 7;
 
-const UNIT_WEIGHT: usize = 10;
+pub const UNIT_WEIGHT: usize = 10;
+pub const TENTH_WEIGHT: usize = 1;
 
 /// Who a unit is charged to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -74,30 +76,90 @@ impl Holder {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Shortage {
-    /// The pool is full, or many holders together have nearly filled it.
-    Capacity,
-    /// The holder has its maximum or most of the used units, and the free ones are kept for others.
-    Share,
+/// A pool's counts at one instant, as they concern one requester.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PoolUsage {
+    pub lease_count: usize,
+    total_weight: usize,
+    /// The requester's part of `total_weight`. `None` if the requester may take all of the pool.
+    held_weight: Option<usize>,
 }
 
-impl Shortage {
-    /// `limit_reason` names what set the pool's capacity.
-    pub fn to_reason(self, limit_reason: RefusalReason) -> RefusalReason {
-        match self {
-            Self::Capacity => limit_reason,
-            Self::Share => RefusalReason::PeerShare,
+impl PoolUsage {
+    /// Returns the used units, rounded up.
+    pub fn get_used_count(self) -> usize {
+        self.total_weight.div_ceil(UNIT_WEIGHT)
+    }
+
+    /// Returns the units that tenths use, rounded up.
+    pub fn get_fractional_count(self) -> usize {
+        self.count_tenths().div_ceil(UNIT_WEIGHT)
+    }
+
+    /// Returns the number of leases of a whole unit.
+    pub fn get_whole_count(self) -> usize {
+        self.lease_count - self.count_tenths()
+    }
+
+    /// Returns the units that the requester uses, rounded up.
+    pub fn get_held_count(self) -> usize {
+        self.held_weight.unwrap_or(0).div_ceil(UNIT_WEIGHT)
+    }
+
+    pub fn ignore_holder(self) -> Self {
+        Self {
+            held_weight: None,
+            ..self
         }
+    }
+
+    /// Returns the counts after the requester has got one more lease.
+    pub fn add_lease(self, weight: usize) -> Self {
+        Self {
+            lease_count: self.lease_count + 1,
+            total_weight: self.total_weight + weight,
+            held_weight: self.held_weight.map(|held_weight| held_weight + weight),
+        }
+    }
+
+    /// As [`Self::check_room`] for one unit, without a fixed maximum per holder.
+    pub fn check_unit(self, limit: Limit) -> Result<(), RefusalReason> {
+        self.check_room(UNIT_WEIGHT, limit, usize::MAX)
+    }
+
+    /// Checks that `weight` more fits `limit` and the requester's share. The reason is `PeerShare` only
+    /// if the requester has its maximum or most of the used units; otherwise many have filled the pool.
+    pub fn check_room(
+        self,
+        weight: usize,
+        limit: Limit,
+        max_per_holder: usize,
+    ) -> Result<(), RefusalReason> {
+        let free_weight = (limit.count.saturating_mul(UNIT_WEIGHT))
+            .checked_sub(self.total_weight + weight)
+            .ok_or(limit.reason)?;
+        let max_weight = max_per_holder.saturating_mul(UNIT_WEIGHT);
+        let share = (free_weight.saturating_mul(SHARE_FACTOR).min(max_weight)).max(UNIT_WEIGHT);
+        match self.held_weight.filter(|held| held + weight > share) {
+            None => Ok(()),
+            Some(held) if 2 * held > self.total_weight || held >= max_weight => {
+                Err(RefusalReason::PeerShare)
+            }
+            Some(_) => Err(limit.reason),
+        }
+    }
+
+    fn count_tenths(self) -> usize {
+        (self.lease_count * UNIT_WEIGHT - self.total_weight) / (UNIT_WEIGHT - TENTH_WEIGHT)
     }
 }
 
 /// A clone shares the units.
 #[derive(Clone, Default)]
-pub struct Pool(Arc<Mutex<Usage>>);
+pub struct Pool(Arc<Mutex<Counters>>);
 
 #[derive(Default)]
-struct Usage {
+struct Counters {
     lease_count: usize,
     total_weight: usize,
     by_holder: HashMap<Holder, usize>,
@@ -105,110 +167,67 @@ struct Usage {
 
 /// One unit of a [`Pool`], or a tenth of one, which is free again when this is dropped.
 pub struct Lease {
-    usage: Arc<Mutex<Usage>>,
+    counters: Arc<Mutex<Counters>>,
     holder: Option<Holder>,
     weight: usize,
 }
 
 impl Pool {
-    /// Takes one of `capacity` units. Without a `holder`, only `capacity` applies.
-    pub fn acquire_lease(
-        &self,
-        holder: Option<Holder>,
-        capacity: usize,
-        max_per_holder: usize,
-    ) -> Result<Lease, Shortage> {
-        self.acquire_weight(holder, UNIT_WEIGHT, capacity, max_per_holder)
-    }
-
-    pub fn acquire_tenth(
-        &self,
-        holder: Option<Holder>,
-        capacity: usize,
-    ) -> Result<Lease, Shortage> {
-        self.acquire_weight(holder, UNIT_WEIGHT / 10, capacity, capacity)
+    pub fn get_usage(&self, requester: Option<Holder>) -> PoolUsage {
+        self.0.lock().get_usage(requester)
     }
 
     /// Returns the used units, rounded up.
     pub fn get_used_count(&self) -> usize {
-        self.0.lock().total_weight.div_ceil(UNIT_WEIGHT)
+        self.get_usage(None).get_used_count()
     }
 
-    /// Returns the units that tenths use, rounded up.
-    pub fn get_fractional_count(&self) -> usize {
-        self.0.lock().count_tenths().div_ceil(UNIT_WEIGHT)
+    /// Takes `weight` without any check.
+    pub fn create_lease(&self, holder: Option<Holder>, weight: usize) -> Lease {
+        self.insert_lease(&mut self.0.lock(), holder, weight)
     }
 
-    /// Returns the number of leases of a whole unit.
-    pub fn get_whole_count(&self) -> usize {
-        let usage = self.0.lock();
-        usage.lease_count - usage.count_tenths()
-    }
-
-    /// Returns the units that `holder` uses, rounded up.
-    pub fn get_held_count(&self, holder: Holder) -> usize {
-        let weight = self.0.lock().by_holder.get(&holder).copied();
-        weight.unwrap_or(0).div_ceil(UNIT_WEIGHT)
-    }
-
-    pub fn get_lease_count(&self) -> usize {
-        self.0.lock().lease_count
-    }
-
-    fn acquire_weight(
+    /// Takes one unit within `limit`, and within the share of `holder` if there is one.
+    pub fn acquire_lease(
         &self,
         holder: Option<Holder>,
+        limit: Limit,
+    ) -> Result<Lease, RefusalReason> {
+        let counters = &mut *self.0.lock();
+        counters.get_usage(holder).check_unit(limit)?;
+        Ok(self.insert_lease(counters, holder, UNIT_WEIGHT))
+    }
+
+    fn insert_lease(
+        &self,
+        counters: &mut Counters,
+        holder: Option<Holder>,
         weight: usize,
-        capacity: usize,
-        max_per_holder: usize,
-    ) -> Result<Lease, Shortage> {
-        let mut usage = self.0.lock();
-        usage.add_weight(holder, weight, capacity, max_per_holder)?;
-        usage.lease_count += 1;
-        Ok(Lease {
-            usage: self.0.clone(),
+    ) -> Lease {
+        counters.lease_count += 1;
+        counters.add_weight(holder, weight);
+        Lease {
+            counters: self.0.clone(),
             holder,
             weight,
-        })
+        }
     }
 }
 
-impl Usage {
-    fn count_tenths(&self) -> usize {
-        (self.lease_count * UNIT_WEIGHT - self.total_weight) / (UNIT_WEIGHT - 1)
+impl Counters {
+    fn get_usage(&self, requester: Option<Holder>) -> PoolUsage {
+        PoolUsage {
+            lease_count: self.lease_count,
+            total_weight: self.total_weight,
+            held_weight: requester.map(|holder| self.by_holder.get(&holder).copied().unwrap_or(0)),
+        }
     }
 
-    fn add_weight(
-        &mut self,
-        holder: Option<Holder>,
-        weight: usize,
-        capacity: usize,
-        max_per_holder: usize,
-    ) -> Result<(), Shortage> {
-        let free_weight = capacity
-            .saturating_mul(UNIT_WEIGHT)
-            .checked_sub(self.total_weight + weight);
-        let free_weight = free_weight.ok_or(Shortage::Capacity)?;
-        if let Some(holder) = holder {
-            let max_weight = max_per_holder.saturating_mul(UNIT_WEIGHT);
-            let share = free_weight
-                .saturating_mul(SHARE_FACTOR)
-                .min(max_weight)
-                .max(UNIT_WEIGHT);
-            let held_weight = self.by_holder.entry(holder).or_default();
-            if *held_weight + weight > share {
-                let is_dominant =
-                    2 * *held_weight > self.total_weight || *held_weight >= max_weight;
-                return Err(if is_dominant {
-                    Shortage::Share
-                } else {
-                    Shortage::Capacity
-                });
-            }
-            *held_weight += weight;
-        }
+    fn add_weight(&mut self, holder: Option<Holder>, weight: usize) {
         self.total_weight += weight;
-        Ok(())
+        if let Some(holder) = holder {
+            *self.by_holder.entry(holder).or_default() += weight;
+        }
     }
 }
 
@@ -217,13 +236,14 @@ impl Lease {
         self.weight == UNIT_WEIGHT
     }
 
-    /// Makes a tenth a whole unit, under the rules for a new lease.
-    pub fn grow_to_unit(&mut self, capacity: usize) -> Result<(), Shortage> {
-        self.usage
-            .lock()
-            .add_weight(self.holder, UNIT_WEIGHT - self.weight, capacity, capacity)?;
+    pub fn get_holder(&self) -> Option<Holder> {
+        self.holder
+    }
+
+    /// Makes a tenth a whole unit, without any check.
+    pub fn grow_to_unit(&mut self) {
+        (self.counters.lock()).add_weight(self.holder, UNIT_WEIGHT - self.weight);
         self.weight = UNIT_WEIGHT;
-        Ok(())
     }
 }
 
@@ -231,11 +251,11 @@ impl Reservation for Lease {}
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        let mut usage = self.usage.lock();
-        usage.lease_count -= 1;
-        usage.total_weight -= self.weight;
+        let mut counters = self.counters.lock();
+        counters.lease_count -= 1;
+        counters.total_weight -= self.weight;
         if let Some(holder) = self.holder
-            && let Entry::Occupied(entry) = usage
+            && let Entry::Occupied(entry) = counters
                 .by_holder
                 .entry(holder)
                 .and_modify(|weight| *weight -= self.weight)
@@ -251,7 +271,8 @@ mod tests {
     use super::*;
 
     fn acquire_all(pool: &Pool, holder: Option<Holder>, capacity: usize) -> Vec<Lease> {
-        std::iter::from_fn(|| pool.acquire_lease(holder, capacity, usize::MAX).ok()).collect()
+        let limit = Limit::new(capacity, RefusalReason::Bandwidth);
+        std::iter::from_fn(|| pool.acquire_lease(holder, limit).ok()).collect()
     }
 
     #[test]
@@ -291,16 +312,14 @@ mod tests {
         let pool = Pool::default();
         let [first, second] = [(); 2].map(|()| Some(Holder::create_unique()));
         let _leases = acquire_all(&pool, first, 4);
-        assert_eq!(pool.acquire_lease(first, 4, 4).err(), Some(Shortage::Share));
-        let _lease = pool.acquire_lease(second, 4, 4).unwrap();
-        assert_eq!(
-            pool.acquire_lease(None, 4, 4).err(),
-            Some(Shortage::Capacity)
-        );
-        assert_eq!(
-            pool.acquire_lease(None, 2, 4).err(),
-            Some(Shortage::Capacity)
-        );
+        let find_reason = |holder, count| {
+            let limit = Limit::new(count, RefusalReason::Bandwidth);
+            pool.get_usage(holder).check_unit(limit).err()
+        };
+        assert_eq!(find_reason(first, 4), Some(RefusalReason::PeerShare));
+        let _lease = acquire_all(&pool, second, 4);
+        assert_eq!(find_reason(None, 4), Some(RefusalReason::Bandwidth));
+        assert_eq!(find_reason(None, 2), Some(RefusalReason::Bandwidth));
     }
 
     #[test]

@@ -26,7 +26,7 @@ use super::{
     idle_link::{adjust_idle_timeout, enable_keepalive},
 };
 use crate::{
-    admission::{Holder, Lease, LinkLeases, ResumeLeases},
+    admission::{CircuitRequest, Holder, Lease, LinkLeases, ResumeLeases},
     position,
 };
 
@@ -93,20 +93,18 @@ impl<H: Hop> CircuitAcceptor for LinkAcceptor<H> {
         let hop = self.hop.upgrade().ok_or(RefusalReason::ShuttingDown)?;
         hop.authorize_circuit(&self.peer, &request)?;
         let server = hop.get_server();
-        let result = server.admission.admit_circuit(&request, self.peer.holder);
-        if result.is_ok()
-            && !self.is_loopback
-            && request.purpose != CircuitPurpose::Resume
-            && server.admission.awaits_uplink_test()
-        {
-            server.demand_increased.notify_one();
-            return Err(RefusalReason::UplinkTest);
-        }
-        if matches!(
-            result,
-            Err(RefusalReason::Bandwidth | RefusalReason::Streams)
-        ) {
-            server.uplink_exhausted.notify_waiters();
+        let circuit_request = CircuitRequest {
+            purpose: request.purpose,
+            position: request.position,
+            is_loopback: self.is_loopback,
+        };
+        let result = (server.admission).admit_circuit(circuit_request, self.peer.holder);
+        match result {
+            Err(RefusalReason::UplinkTest) => server.demand_increased.notify_one(),
+            Err(RefusalReason::Bandwidth | RefusalReason::Streams) => {
+                server.uplink_exhausted.notify_waiters()
+            }
+            _ => {}
         }
         let leases = match result {
             Err(reason)

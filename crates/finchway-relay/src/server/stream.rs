@@ -11,7 +11,7 @@ use tokio::{
 };
 
 use super::Server;
-use crate::admission::{Holder, Lease, Pool, StreamLeases};
+use crate::admission::{Holder, Lease, Limit, Pool, StreamLeases, UNIT_WEIGHT};
 
 /// Covers name resolution and all connection attempts, and ends before the client's own timeout.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -116,11 +116,12 @@ async fn wait_for_cancellation(
     cancelled_opens: &Pool,
 ) {
     sleep(CANCELLATION_CHECK_INTERVAL).await;
-    let _lease = slow_connects.acquire_lease(None, usize::MAX, usize::MAX);
+    let _lease = slow_connects.create_lease(None, UNIT_WEIGHT);
     while !is_closed() {
         sleep(CANCELLATION_CHECK_INTERVAL).await;
     }
-    if let Ok(_lease) = cancelled_opens.acquire_lease(None, MAX_CANCELLED_OPENS, usize::MAX) {
+    let limit = Limit::new(MAX_CANCELLED_OPENS, RefusalReason::Descriptors);
+    if let Ok(_lease) = cancelled_opens.acquire_lease(None, limit) {
         sleep(CANCELLED_OPEN_TIMEOUT).await;
     }
 }

@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, sleep_until, timeout},
 };
 
-use crate::admission::{Holder, Pool, UplinkBound};
+use crate::admission::{Holder, Limit, Pool, UplinkBound};
 
 /// What either side sends for one connection, with packet headers. Most is the ML-KEM key share.
 const HANDSHAKE_WIRE_BYTES: usize = 2000;
@@ -96,10 +96,10 @@ impl TlsPacer {
             }
             UplinkBound::AtLeast(_) => usize::MAX,
         };
-        let _lease = self
-            .waiting_handshakes
-            .acquire_lease(holder, max_backlog, usize::MAX)
-            .map_err(|shortage| shortage.to_reason(RefusalReason::ConnectionRate))?;
+        let _lease = self.waiting_handshakes.acquire_lease(
+            holder,
+            Limit::new(max_backlog, RefusalReason::ConnectionRate),
+        )?;
         let reserve_interval = async {
             let mut budget = self.budget.lock().await;
             let now = Instant::now().into_std();

@@ -1,0 +1,359 @@
+//! The admission decision: a pure function of a node's capacity, its usage and the request's class.
+
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use finchway_protocol::{frame::CircuitPurpose, reason::RefusalReason};
+use finchway_scheduler::priority::MAX_LOW_RATE_PERCENT;
+
+use super::{
+    capacity::{Capacity, Limit},
+    ledger::Usage,
+    pool::{Holder, PoolUsage, TENTH_WEIGHT, UNIT_WEIGHT},
+};
+use crate::position;
+
+/// A client needs one; the rest is for clients behind one NAT and relays on one host.
+const MAX_CONNECTIONS_PER_ADDRESS: usize = 128;
+
+/// An exit needs one; the rest is for several exits at one address, and for links that they have lost.
+const MAX_LOW_PORT_CONNECTIONS: usize = 16;
+
+/// Beyond its address's limit. A relay needs one, and its earlier links may not have timed out yet.
+const MAX_RESERVED_LINKS_PER_RELAY: usize = 4;
+
+/// Two per stream of a full circuit, and half as many again for cancelled requests.
+pub const MAX_DESCRIPTORS_PER_CIRCUIT: usize = 3 * finchway_transport::MAX_STREAMS_PER_CIRCUIT;
+
+/// Holds a burst of 1,000 requests from one client, and takes one thread about 0.1 s.
+const HANDSHAKE_LIMIT: Limit = Limit::new(1280, RefusalReason::HandshakeBacklog);
+
+/// Resume attempts beyond one per stream, for racing builds and for streams that have just closed.
+const SPARE_RESUME_ATTEMPTS: usize = 128;
+
+/// Capacity that new users cannot take, so that each admitted circuit can have a standby.
+const STANDBY_RESERVE_PERCENT: usize = 10;
+/// The same for streams that move, because their old circuits count until they are torn down.
+const MOVE_RESERVE_PERCENT: usize = 50;
+
+/// A cell waits for about one event loop iteration to be read and for another to be written.
+const MAX_EVENT_LOOP_LAG: Duration = Duration::from_millis(25);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestClass {
+    Circuit(CircuitRequest),
+    /// A standby at `position` starts to count as a whole circuit.
+    Activation {
+        position: u8,
+    },
+    /// A circuit to a full far end, on which a stream can only resume. The streams have nowhere else
+    /// to go, and other clients may have taken their lost circuit's slot, so not even `max_circuits` applies.
+    ResumeAttempt,
+    /// A resume attempt at an exit becomes an ordinary circuit to an endpoint.
+    ForwardedMove,
+    Stream,
+    /// One more socket, for an address that a circuit's client chose.
+    Destination,
+    /// See [`RequestClass::for_connection`].
+    IncomingConnection {
+        max_per_holder: usize,
+    },
+    /// A connection to a listed relay.
+    OutgoingLink,
+    MonitorConnection,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CircuitRequest {
+    pub purpose: CircuitPurpose,
+    /// This node's position in the circuit.
+    pub position: u8,
+    /// The peer is one of the operator's own processes, and its link does not cross the uplink.
+    pub is_loopback: bool,
+}
+
+impl CircuitRequest {
+    /// Returns whether the peer gets only a share of the circuits and handshakes. Only a guard can tell
+    /// clients apart: limiting a relay's share would refuse all the clients behind that relay.
+    pub fn has_peer_share(&self) -> bool {
+        self.position == position::GUARD
+    }
+
+    pub fn get_weight(&self) -> usize {
+        match self.purpose {
+            CircuitPurpose::Standby => TENTH_WEIGHT,
+            _ => UNIT_WEIGHT,
+        }
+    }
+}
+
+impl RequestClass {
+    /// Returns the class of an incoming connection that counts against `holder`.
+    pub fn for_connection(holder: Holder) -> Self {
+        let max_per_holder = match holder {
+            Holder::Relay(_) => MAX_RESERVED_LINKS_PER_RELAY,
+            Holder::LowPorts(..) => MAX_LOW_PORT_CONNECTIONS,
+            _ => MAX_CONNECTIONS_PER_ADDRESS,
+        };
+        Self::IncomingConnection { max_per_holder }
+    }
+
+    /// Returns whether this asks a guard or middle for a slot for moving streams, which it cannot verify.
+    pub fn is_unverified_move(self) -> bool {
+        match self {
+            Self::Circuit(request) => {
+                request.purpose == CircuitPurpose::Resume && request.position < position::EXIT
+            }
+            Self::Activation { position } => position < position::EXIT,
+            _ => false,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Refusal {
+    pub reason: RefusalReason,
+    pub scope: RefusalScope,
+}
+
+/// Which check has failed, where the caller acts on that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RefusalScope {
+    /// A guard or middle has no slot within `max_circuits`.
+    Slot,
+    /// A stream lacks something that it needs in order to connect, and that pending connects release.
+    Connect,
+    Other,
+}
+
+impl RefusalScope {
+    fn to_refusal(self, reason: RefusalReason) -> Refusal {
+        Refusal {
+            reason,
+            scope: self,
+        }
+    }
+}
+
+impl From<RefusalReason> for Refusal {
+    fn from(reason: RefusalReason) -> Self {
+        RefusalScope::Other.to_refusal(reason)
+    }
+}
+
+/// Decides whether a node with `capacity` and `usage` has room for one request of `class`.
+pub fn decide_admission(
+    capacity: &Capacity,
+    usage: &Usage,
+    class: RequestClass,
+) -> Result<(), Refusal> {
+    match class {
+        RequestClass::Circuit(request) => decide_circuit(capacity, usage, request)?,
+        RequestClass::Activation { position } => {
+            if position < position::EXIT {
+                check_slot(capacity, usage, class)?;
+            }
+            let limit = compute_class_limit(capacity, usage, class);
+            (usage.circuits).check_room(UNIT_WEIGHT - TENTH_WEIGHT, limit, limit.count)?;
+        }
+        RequestClass::ResumeAttempt => {
+            let max_count = usage.load.stream_count + SPARE_RESUME_ATTEMPTS;
+            let limit = Limit::new(max_count, RefusalReason::MaxCircuits);
+            (usage.handshakes.ignore_holder()).check_unit(HANDSHAKE_LIMIT)?;
+            usage.resume_attempts.ignore_holder().check_unit(limit)?;
+            usage.new_resume_attempts.check_unit(limit)?;
+        }
+        RequestClass::ForwardedMove => {
+            let limit = compute_class_limit(capacity, usage, class);
+            // The request's own circuit is still among the attempts.
+            let circuit_count = (usage.circuits.get_used_count() + 1)
+                .saturating_sub(usage.resume_attempts.get_used_count());
+            if limit.reason == RefusalReason::Memory || circuit_count > limit.count {
+                return Err(limit.reason.into());
+            }
+        }
+        RequestClass::Stream => decide_stream(capacity, usage)?,
+        RequestClass::Destination => check_destination(capacity, usage, usage.descriptors)?,
+        RequestClass::IncomingConnection { max_per_holder } => {
+            let limit = capacity.compute_incoming_limit();
+            (usage.descriptors).check_room(UNIT_WEIGHT, limit, max_per_holder)?;
+            let max_count = capacity.compute_max_incoming_count();
+            let limit = Limit::new(max_count, RefusalReason::Descriptors);
+            (usage.incoming_connections).check_room(UNIT_WEIGHT, limit, max_per_holder)?;
+        }
+        RequestClass::OutgoingLink => usage
+            .descriptors
+            .check_unit(capacity.compute_link_limit())?,
+        // It must not take a descriptor that is reserved for links.
+        RequestClass::MonitorConnection => {
+            (usage.descriptors).check_unit(capacity.compute_destination_limit(usage))?
+        }
+    }
+    Ok(())
+}
+
+/// Returns why a new user would be refused a circuit, a connection or a stream, if it would be.
+pub fn find_new_user_refusal(capacity: &Capacity, usage: &Usage) -> Option<RefusalReason> {
+    let circuit = RequestClass::Circuit(CircuitRequest {
+        purpose: CircuitPurpose::Normal,
+        position: position::GUARD,
+        is_loopback: false,
+    });
+    let connection = RequestClass::IncomingConnection {
+        max_per_holder: MAX_CONNECTIONS_PER_ADDRESS,
+    };
+    [circuit, connection]
+        .into_iter()
+        .chain(capacity.serves_streams.then_some(RequestClass::Stream))
+        .filter_map(|class| decide_admission(capacity, usage, class).err())
+        .map(|refusal| refusal.reason)
+        .min_by_key(|reason| reason.is_momentary())
+}
+
+/// The table of reserves: returns the limit on circuits, raised by the reserve that `class` may use.
+fn compute_class_limit(capacity: &Capacity, usage: &Usage, class: RequestClass) -> Limit {
+    use CircuitPurpose::Standby;
+    use RequestClass::{Activation, Circuit, ForwardedMove};
+
+    let Limit { count, reason } = capacity.compute_circuit_limit(usage);
+    let [for_standbys, for_moves] = [STANDBY_RESERVE_PERCENT, MOVE_RESERVE_PERCENT]
+        .map(|percent| (count * percent).div_ceil(100));
+    // All streams of a far end may move at once, and no other node can take them.
+    let for_own_streams = usage.load.stream_count.min(count);
+    let lacks_memory = reason == RefusalReason::Memory;
+    let reserve = match class {
+        // An activation needs no further memory, so it has a reserve even when that is the limit.
+        Activation {
+            position: ..position::EXIT,
+        } => for_moves,
+        // An exit cannot count the streams that it forwards to an endpoint.
+        Activation {
+            position: position::EXIT,
+        } if !lacks_memory => for_own_streams.max(for_moves),
+        Activation { .. } => for_own_streams,
+        _ if lacks_memory => 0,
+        ForwardedMove => for_moves,
+        Circuit(_) if class.is_unverified_move() => for_moves,
+        Circuit(CircuitRequest {
+            purpose: Standby, ..
+        }) => for_standbys,
+        // Standbys that fit their reserve take no room from new users.
+        _ => for_standbys.min(usage.circuits.get_fractional_count()),
+    };
+    // Anybody can hold resume attempts, so they must not lock out the clients of a private endpoint.
+    let uncounted_attempts = match class {
+        Circuit(CircuitRequest {
+            position: position::ENDPOINT,
+            ..
+        }) if !lacks_memory => usage.new_resume_attempts.get_used_count(),
+        _ => 0,
+    };
+    Limit::new(count + reserve + uncounted_attempts, reason)
+}
+
+fn decide_circuit(
+    capacity: &Capacity,
+    usage: &Usage,
+    request: CircuitRequest,
+) -> Result<(), Refusal> {
+    let capacity = &match request.purpose {
+        CircuitPurpose::Normal => capacity.apply_saturation(),
+        _ => capacity.ignore_saturation(),
+    };
+    if let Some(reason) = find_overload(capacity, usage) {
+        return Err(reason.into());
+    }
+    let class = RequestClass::Circuit(request);
+    if request.purpose != CircuitPurpose::Standby {
+        if request.position < position::EXIT {
+            check_slot(capacity, usage, class)?;
+        } else if usage.streams.get_used_count() >= capacity.compute_flow_count() {
+            return Err(RefusalReason::Streams.into());
+        }
+    }
+    let [circuits, handshakes] =
+        [usage.circuits, usage.handshakes].map(|pool| match request.has_peer_share() {
+            true => pool,
+            false => pool.ignore_holder(),
+        });
+    let limit = compute_class_limit(capacity, usage, class);
+    circuits.check_room(request.get_weight(), limit, limit.count)?;
+    let circuit_count = circuits.add_lease(request.get_weight()).get_used_count();
+
+    // The backlog drains within a second, and an authorized client's circuits leave their share within
+    // a round trip, so both refusals are momentary even for a peer at its share.
+    let mut result = handshakes.check_unit(HANDSHAKE_LIMIT);
+    if request.position == position::ENDPOINT {
+        // The peer gets only a share of the circuits that are free.
+        let unauthorized = usage.unauthorized_circuits;
+        let max_count =
+            unauthorized.get_used_count() + 1 + limit.count.saturating_sub(circuit_count);
+        result = result.and(unauthorized.check_unit(Limit::new(max_count, limit.reason)));
+    }
+    result.map_err(|_| RefusalReason::HandshakeBacklog)?;
+
+    let may_wait = !request.is_loopback && request.purpose != CircuitPurpose::Resume;
+    if may_wait && capacity.requires_uplink_test(circuit_count) {
+        return Err(RefusalReason::UplinkTest.into());
+    }
+    Ok(())
+}
+
+fn decide_stream(capacity: &Capacity, usage: &Usage) -> Result<(), Refusal> {
+    let limit = Limit::new(capacity.compute_flow_count(), RefusalReason::Streams);
+    usage.streams.check_unit(limit)?;
+    // Until it is connected, a stream may have two DNS queries or connection attempts in progress.
+    check_destination(capacity, usage, usage.descriptors)
+        .and(check_destination(
+            capacity,
+            usage,
+            usage.descriptors.add_lease(UNIT_WEIGHT),
+        ))
+        .and(usage.connecting_streams.ignore_holder().check_unit(limit))
+        .map_err(|reason| RefusalScope::Connect.to_refusal(reason))
+}
+
+fn check_destination(
+    capacity: &Capacity,
+    usage: &Usage,
+    descriptors: PoolUsage,
+) -> Result<(), RefusalReason> {
+    let limit = capacity.compute_destination_limit(usage);
+    descriptors.check_room(UNIT_WEIGHT, limit, MAX_DESCRIPTORS_PER_CIRCUIT)
+}
+
+/// Applies `max_circuits` as a hard limit at a guard or middle. Moves have priority within it.
+fn check_slot(capacity: &Capacity, usage: &Usage, class: RequestClass) -> Result<(), Refusal> {
+    let max_circuits = capacity.max_circuits.unwrap_or(usize::MAX);
+    let used_count = usage.circuits.get_whole_count();
+    let has_slot = if class.is_unverified_move() {
+        used_count < max_circuits
+    } else {
+        used_count + usage.lost_slot_count < max_circuits && !usage.has_waiting_move
+    };
+    (has_slot.then_some(())).ok_or(RefusalScope::Slot.to_refusal(RefusalReason::MaxCircuits))
+}
+
+/// Returns the reason, other than their number, for which circuits must be refused.
+pub fn find_overload(capacity: &Capacity, usage: &Usage) -> Option<RefusalReason> {
+    // Low-rate streams that overload has backlogged count as bulk for a while, so their share of a
+    // full uplink dips although their demand has not.
+    let divisor = if usage.had_recent_overload { 2 } else { 1 };
+    let saturated_rate = capacity.saturated_rate.map(|rate| rate / divisor);
+    let max_rate = (capacity.uplink_rate.into_iter().chain(saturated_rate).min())
+        .map_or(u64::MAX, |rate| rate / 100 * MAX_LOW_RATE_PERCENT);
+    let load = &usage.load;
+    if usage.descriptors.get_used_count() >= capacity.max_descriptors {
+        Some(RefusalReason::Descriptors)
+    } else if load.event_loop_lag > MAX_EVENT_LOOP_LAG {
+        Some(RefusalReason::EventLoopLag)
+    } else if load.interactive_rate.min(load.sustained_interactive_rate) > max_rate {
+        Some(RefusalReason::InteractiveLoad)
+    } else if load.interactive_rate > max_rate {
+        Some(RefusalReason::InteractiveBurst)
+    } else {
+        None
+    }
+}

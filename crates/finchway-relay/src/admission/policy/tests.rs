@@ -1,0 +1,306 @@
+use std::time::Instant;
+
+use CircuitPurpose::{Normal, Resume, Standby};
+use RefusalReason::*;
+use finchway_transport::Load;
+
+use super::*;
+use crate::admission::{
+    Lease, Pool,
+    capacity::UPLINK_RATE_PER_CIRCUIT,
+    ledger::{LOST_SLOT_DURATION, Ledger},
+};
+
+/// An exit with the default limits, whose load and time the test sets.
+struct Node {
+    capacity: Capacity,
+    load: Load,
+    ledger: Ledger,
+    leases: Vec<Lease>,
+    now: Instant,
+}
+
+impl Node {
+    fn new() -> Self {
+        Self {
+            capacity: Capacity {
+                uplink_rate: None,
+                saturated_rate: None,
+                proven_rate: None,
+                max_circuits: None,
+                max_descriptors: 20_000,
+                max_queue_memory: 512 << 20,
+                serves_streams: true,
+            },
+            load: Load::default(),
+            ledger: Ledger::default(),
+            leases: Vec::new(),
+            now: Instant::now(),
+        }
+    }
+
+    fn add_leases(&mut self, select_pool: fn(&Ledger) -> &Pool, count: usize) {
+        let pool = select_pool(&self.ledger);
+        (self.leases).extend((0..count).map(|_| pool.create_lease(None, UNIT_WEIGHT)));
+    }
+
+    fn set_interactive_rate(&mut self, rate: u64) {
+        (
+            self.load.interactive_rate,
+            self.load.sustained_interactive_rate,
+        ) = (rate, rate);
+    }
+
+    fn get_usage(&mut self) -> Usage {
+        (self.ledger).get_usage(self.load, Some(Holder::create_unique()), self.now)
+    }
+
+    fn compute_circuit_limit(&mut self) -> Limit {
+        let usage = self.get_usage();
+        self.capacity.compute_circuit_limit(&usage)
+    }
+
+    /// Decides on a new peer's request, and takes no lease.
+    fn find_refusal(&mut self, class: RequestClass) -> Option<RefusalReason> {
+        let usage = self.get_usage();
+        let decision = decide_admission(&self.capacity, &usage, class);
+        (self.ledger).record_decision(&self.capacity, &usage, class, decision, self.now);
+        decision.err().map(|refusal| refusal.reason)
+    }
+
+    fn find_circuit_refusal(&mut self, purpose: CircuitPurpose) -> Option<RefusalReason> {
+        self.find_refusal(create_circuit_class(purpose, position::MIDDLE))
+    }
+
+    fn find_status_refusal(&mut self) -> Option<RefusalReason> {
+        let usage = self.get_usage();
+        find_new_user_refusal(&self.capacity, &usage)
+    }
+
+    /// Adds whole circuits until a request of `class` is refused, and returns their number.
+    fn fill_circuits(mut self, class: RequestClass) -> usize {
+        while self.find_refusal(class).is_none() {
+            self.add_leases(|ledger| &ledger.circuits, 1);
+        }
+        self.ledger.circuits.get_used_count()
+    }
+}
+
+fn create_circuit_class(purpose: CircuitPurpose, position: u8) -> RequestClass {
+    RequestClass::Circuit(CircuitRequest {
+        purpose,
+        position,
+        is_loopback: false,
+    })
+}
+
+#[test]
+fn each_class_gets_its_reserve() {
+    let activate_at = |position| RequestClass::Activation { position };
+    for (class, expected_count) in [
+        (create_circuit_class(Normal, position::GUARD), 100),
+        (create_circuit_class(Standby, position::GUARD), 110),
+        (create_circuit_class(Resume, position::MIDDLE), 150),
+        (create_circuit_class(Resume, position::EXIT), 100),
+        (activate_at(position::MIDDLE), 150),
+        (activate_at(position::EXIT), 150),
+        (activate_at(position::ENDPOINT), 120),
+        (RequestClass::ForwardedMove, 150),
+    ] {
+        let mut node = Node::new();
+        node.capacity.uplink_rate = Some(100 * UPLINK_RATE_PER_CIRCUIT);
+        node.load.stream_count = 20;
+        assert_eq!(node.fill_circuits(class), expected_count, "{class:?}");
+    }
+}
+
+#[test]
+fn the_lowest_capacity_names_the_reason() {
+    let mut node = Node::new();
+    node.add_leases(|ledger| &ledger.descriptors, 7000);
+    assert!(
+        node.compute_circuit_limit().count > 25_000,
+        "the defaults fit a busy relay"
+    );
+    node.capacity.max_circuits = Some(5000);
+    assert_eq!(node.compute_circuit_limit(), Limit::new(5000, MaxCircuits));
+    node.capacity.uplink_rate = Some(6_250_000);
+    assert_eq!(node.compute_circuit_limit(), Limit::new(1743, Bandwidth));
+    node.load.queue_memory = 500 << 20;
+    assert_eq!(node.compute_circuit_limit(), Limit::new(0, Memory));
+}
+
+#[test]
+fn the_defaults_fit_a_busy_exit() {
+    let mut node = Node::new();
+    node.add_leases(|ledger| &ledger.circuits, 26_000);
+    node.add_leases(|ledger| &ledger.descriptors, 14_000);
+    (node.load.stream_count, node.load.queue_memory) = (11_000, 200 << 20);
+    assert_eq!(node.find_status_refusal(), None);
+}
+
+#[test]
+fn interactive_load_counts_against_a_known_capacity_and_is_momentary_unless_sustained() {
+    let mut node = Node::new();
+    node.load.interactive_rate = 1_000_000;
+    assert_eq!(node.find_circuit_refusal(Normal), None);
+    node.capacity.uplink_rate = Some(2_000_000);
+    assert_eq!(node.find_circuit_refusal(Normal), None);
+    node.capacity.uplink_rate = Some(1_250_000);
+    assert!(node.find_circuit_refusal(Normal).unwrap().is_momentary());
+    node.load.sustained_interactive_rate = 900_000;
+    assert_eq!(node.find_circuit_refusal(Normal), Some(InteractiveLoad));
+}
+
+#[test]
+fn saturated_rate_replaces_an_unknown_or_outdated_capacity() {
+    for uplink_rate in [None, Some(2_500_000)] {
+        let mut node = Node::new();
+        (node.capacity.uplink_rate, node.capacity.saturated_rate) = (uplink_rate, Some(250_000));
+        for (rate, expected) in [(100_000, None), (200_000, Some(InteractiveLoad))] {
+            node.set_interactive_rate(rate);
+            assert_eq!(node.find_circuit_refusal(Normal), expected);
+        }
+    }
+}
+
+#[test]
+fn saturated_rate_refuses_no_resume_or_standby() {
+    let mut node = Node::new();
+    node.capacity.saturated_rate = Some(250_000);
+    node.load.interactive_rate = 200_000;
+    let is_refused =
+        [Normal, Resume, Standby].map(|purpose| node.find_circuit_refusal(purpose).is_some());
+    assert_eq!(is_refused, [true, false, false]);
+}
+
+#[test]
+fn uplink_that_has_slowed_limits_the_number_of_new_circuits_only() {
+    for (rate, purpose, expected_count) in [
+        (358_400, Normal, 100),
+        (358_400, Resume, 1000),
+        (3_000_000, Normal, 1000),
+    ] {
+        let mut node = Node::new();
+        (node.capacity.uplink_rate, node.capacity.saturated_rate) = (Some(3_584_000), Some(rate));
+        assert_eq!(node.capacity.find_slowed_rate().is_some(), rate == 358_400);
+        let class = create_circuit_class(purpose, position::EXIT);
+        assert_eq!(node.fill_circuits(class), expected_count);
+    }
+}
+
+#[test]
+fn full_uplink_keeps_refusing_through_a_dip_of_its_low_rate_share() {
+    let mut node = Node::new();
+    let start = node.now;
+    node.capacity.saturated_rate = Some(100_000);
+    for (seconds, percent, is_refused) in [
+        (0, 50, false),
+        (1, 80, true),
+        (9, 50, true),
+        (10, 30, false),
+        (22, 50, false),
+    ] {
+        node.set_interactive_rate(1000 * percent);
+        node.now = start + Duration::from_secs(seconds);
+        let reason = node.find_circuit_refusal(Normal);
+        assert_eq!(reason.is_some(), is_refused, "{percent}% at {seconds} s");
+    }
+}
+
+#[test]
+fn lag_and_descriptors_have_their_own_reasons() {
+    let mut node = Node::new();
+    node.load.event_loop_lag = Duration::from_millis(30);
+    assert_eq!(node.find_circuit_refusal(Normal), Some(EventLoopLag));
+    node.add_leases(|ledger| &ledger.descriptors, 20_000);
+    assert_eq!(node.find_circuit_refusal(Normal), Some(Descriptors));
+}
+
+#[test]
+fn incoming_connections_cannot_stop_the_circuits_of_connected_clients() {
+    let mut node = Node::new();
+    assert_eq!(
+        node.capacity.compute_incoming_limit(),
+        Limit::new(17_000, Descriptors)
+    );
+    node.add_leases(|ledger| &ledger.descriptors, 17_000);
+    assert_eq!(node.find_circuit_refusal(Normal), None);
+}
+
+#[test]
+fn streams_leave_room_for_the_circuits_that_resume_them() {
+    for max_queue_memory in [8 << 20, 512 << 20] {
+        let mut node = Node::new();
+        node.capacity.max_queue_memory = max_queue_memory;
+        node.add_leases(|ledger| &ledger.circuits, 100);
+        while node.find_refusal(RequestClass::Destination).is_none() {
+            node.add_leases(|ledger| &ledger.descriptors, 1);
+        }
+        assert!(node.fill_circuits(create_circuit_class(Resume, position::EXIT)) >= 200);
+    }
+}
+
+#[test]
+fn only_moves_get_the_slots_of_lost_circuits() {
+    let mut node = Node::new();
+    node.capacity.max_circuits = Some(10);
+    node.add_leases(|ledger| &ledger.circuits, 8);
+    (0..2).for_each(|_| node.ledger.record_lost_circuit(Some(10), node.now));
+    assert_eq!(node.find_circuit_refusal(Normal), Some(MaxCircuits));
+    assert_eq!(node.find_circuit_refusal(Resume), None);
+    assert_eq!(node.find_circuit_refusal(Normal), None);
+    node.add_leases(|ledger| &ledger.circuits, 1);
+    assert_eq!(node.find_circuit_refusal(Normal), Some(MaxCircuits));
+    node.now += LOST_SLOT_DURATION;
+    assert_eq!(node.find_circuit_refusal(Normal), None);
+}
+
+#[test]
+fn expired_slots_do_not_displace_that_of_a_newly_lost_circuit() {
+    let mut node = Node::new();
+    node.capacity.max_circuits = Some(1);
+    node.ledger.record_lost_circuit(Some(1), node.now);
+    node.now += LOST_SLOT_DURATION;
+    node.ledger.record_lost_circuit(Some(1), node.now);
+    assert_eq!(node.find_circuit_refusal(Normal), Some(MaxCircuits));
+}
+
+#[test]
+fn refused_move_does_not_release_the_slot_of_a_lost_circuit() {
+    let mut node = Node::new();
+    node.capacity.max_circuits = Some(1);
+    node.ledger.record_lost_circuit(Some(1), node.now);
+    node.add_leases(|ledger| &ledger.handshakes, HANDSHAKE_LIMIT.count);
+    assert_eq!(node.find_circuit_refusal(Resume), Some(HandshakeBacklog));
+    node.leases.clear();
+    assert_eq!(node.find_circuit_refusal(Normal), Some(MaxCircuits));
+}
+
+#[test]
+fn a_refused_move_gets_the_next_free_slot() {
+    let mut node = Node::new();
+    node.capacity.max_circuits = Some(10);
+    for (circuit_count, purpose, wait_seconds, is_admitted) in [
+        (10, Normal, 0, false),
+        (9, Normal, 0, true),
+        (10, Resume, 0, false),
+        (9, Normal, 0, false),
+        (9, Resume, 0, true),
+        (9, Normal, 2, true),
+    ] {
+        node.leases.clear();
+        node.add_leases(|ledger| &ledger.circuits, circuit_count);
+        node.now += Duration::from_secs(wait_seconds);
+        assert_eq!(node.find_circuit_refusal(purpose).is_none(), is_admitted);
+    }
+}
+
+#[test]
+fn status_shows_that_a_far_end_accepts_no_more_connections() {
+    let mut node = Node::new();
+    node.add_leases(|ledger| &ledger.descriptors, 10_000);
+    assert_eq!(node.find_status_refusal(), None);
+    node.add_leases(|ledger| &ledger.incoming_connections, 10_000);
+    assert_eq!(node.find_status_refusal(), Some(Descriptors));
+}
